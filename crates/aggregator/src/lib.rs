@@ -1,0 +1,3 @@
+//! The aggregator role, with its history, HTTP API and console.
+
+pub mod cli;

@@ -1,0 +1,3 @@
+//! The command path, from frequency digests through controller, relay and concentrator.
+
+pub mod cli;

@@ -1,0 +1,3 @@
+//! The coordinator role, which keeps epochs, placement and membership.
+
+pub mod cli;

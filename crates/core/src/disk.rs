@@ -1,0 +1,23 @@
+//! One folder on a disk. Every role stores through this, so drills and simulations can make it fail.
+
+use std::io;
+
+/// A flat folder. A file's creation, renaming or removal survives a power cut only after [`Disk::sync_folder`].
+pub trait Disk: Send + Sync {
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Creates the file if it is missing.
+    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync_folder(&self) -> io::Result<()>;
+}
+
+/// Writes survive a power cut only after [`DiskFile::sync`]. If that fails, they must be written again.
+pub trait DiskFile: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn set_size(&self, size: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}

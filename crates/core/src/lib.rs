@@ -1,0 +1,18 @@
+//! Types and messages that the server roles share.
+
+pub mod disk;
+pub mod map;
+pub mod message;
+pub mod node;
+pub mod roster;
+pub mod settings;
+pub mod time;
+pub mod totals;
+
+pub use map::{ClusterMap, NodeInfo, NodeState, Placement};
+pub use message::{Lane, Message, Outbox};
+pub use node::{NodeId, Role};
+pub use roster::Roster;
+pub use settings::Settings;
+pub use time::{ClusterTime, Mono};
+pub use totals::Totals;

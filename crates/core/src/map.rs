@@ -1,0 +1,80 @@
+//! The cluster map: which nodes exist, and which of them serve each feeder.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use nordlicht_wire::FeederId;
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Role, Settings};
+
+/// The coordinators' agreed state, as every node holds a copy of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Rises with every change.
+    pub version: u64,
+    pub nodes: BTreeMap<NodeId, NodeInfo>,
+    /// Indexed by feeder.
+    pub placements: Vec<Placement>,
+    /// The version of the roster that goes with this map.
+    pub roster_version: u64,
+    pub settings: Settings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// Where other nodes reach it, by both UDP and TCP.
+    pub peer: SocketAddr,
+    /// Where clients reach it: devices for a gateway or relay, HTTP for an aggregator.
+    pub public: Option<SocketAddr>,
+    /// Its failure domain. The two copies of a feeder, and its two relays, go to different ones if they can.
+    pub site: String,
+    pub state: NodeState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    Down,
+    /// Running, but handing its work to others.
+    Draining,
+}
+
+/// The gateways and relays of one feeder, by their index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The map version at which `owner` or `copy` last changed.
+    pub epoch: u64,
+    pub owner: u16,
+    /// Never the owner. While it is down and no other gateway is up, nothing is acked.
+    pub copy: u16,
+    /// The same twice only in a cluster with one relay.
+    pub relays: [u16; 2],
+}
+
+impl ClusterMap {
+    pub fn placement(&self, feeder: FeederId) -> Option<&Placement> {
+        self.placements.get(usize::from(feeder))
+    }
+
+    /// Every node of a role, in any state.
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
+        self.nodes.range(role.node(0)..=role.node(u16::MAX)).map(|(id, info)| (*id, info))
+    }
+
+    /// Where devices reach a feeder's owner and its copy.
+    pub fn gateway_addresses(&self, feeder: FeederId) -> Option<[SocketAddr; 2]> {
+        let placement = self.placement(feeder)?;
+        self.public_pair(Role::Gateway, [placement.owner, placement.copy])
+    }
+
+    pub fn relay_addresses(&self, feeder: FeederId) -> Option<[SocketAddr; 2]> {
+        self.public_pair(Role::Relay, self.placement(feeder)?.relays)
+    }
+
+    fn public_pair(&self, role: Role, pair: [u16; 2]) -> Option<[SocketAddr; 2]> {
+        let [first, second] = pair.map(|index| self.nodes.get(&role.node(index))?.public);
+        Some([first?, second?])
+    }
+}

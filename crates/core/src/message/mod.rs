@@ -1,0 +1,59 @@
+//! Everything that nodes say to each other, one module for each conversation.
+//!
+//! Any message may be lost, delayed or repeated. Its sender's role is authenticated.
+
+pub mod admin;
+pub mod control;
+pub mod copy;
+pub mod lease;
+pub mod member;
+pub mod query;
+pub mod windows;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Member(member::MemberMessage),
+    Lease(lease::LeaseMessage),
+    Control(control::ControlMessage),
+    Copy(copy::CopyMessage),
+    Windows(windows::WindowsMessage),
+    Query(query::QueryMessage),
+    Admin(admin::AdminMessage),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// One sealed datagram, sent at once. At most [`Lane::URGENT_BYTES`] when encoded.
+    Urgent,
+    /// A TLS stream: in order, with gaps where a connection broke or its bounded queue overflowed.
+    Bulk,
+}
+
+impl Lane {
+    pub const URGENT_BYTES: usize = 1350;
+}
+
+impl Message {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Member(message) => message.lane(),
+            Self::Control(message) => message.lane(),
+            Self::Lease(_) => Lane::Urgent,
+            Self::Copy(_) | Self::Windows(_) | Self::Query(_) | Self::Admin(_) => Lane::Bulk,
+        }
+    }
+}
+
+/// The messages that a state machine wants sent. Its driver drains it after every call.
+#[derive(Debug, Default)]
+pub struct Outbox(pub Vec<(NodeId, Message)>);
+
+impl Outbox {
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        self.0.push((to, message));
+    }
+}

@@ -1,0 +1,115 @@
+//! Which device holds which seat, and when.
+
+use std::sync::OnceLock;
+
+use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
+use serde::{Deserialize, Serialize};
+
+/// Consecutive devices on consecutive seats, enrolled for the same windows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub first_seat: SeatId,
+    pub first_device: DeviceId,
+    pub count: u32,
+    pub from: Window,
+    /// The first window in which these seats are empty again, or [`Window::NEVER`].
+    pub until: Window,
+    /// At `until` the devices go to another feeder, and are not revoked.
+    pub moved: bool,
+}
+
+impl Run {
+    pub fn covers(&self, window: Window) -> bool {
+        (self.from..self.until).contains(&window)
+    }
+}
+
+/// One feeder's seats. Seats are only ever added, so a stored reading's seat names its device for good.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll {
+    pub region: RegionId,
+    /// In the order of seats, from seat 0, without gaps.
+    pub runs: Vec<Run>,
+}
+
+impl Roll {
+    pub fn seats(&self) -> u32 {
+        self.runs.last().map_or(0, |run| run.first_seat + run.count)
+    }
+
+    pub fn run(&self, seat: SeatId) -> Option<&Run> {
+        self.runs.get(self.runs.partition_point(|run| run.first_seat + run.count <= seat))
+    }
+
+    pub fn device(&self, seat: SeatId) -> Option<DeviceId> {
+        self.run(seat).map(|run| run.first_device + (seat - run.first_seat))
+    }
+
+    /// The denominator of coverage. It visits every run, so callers keep the answer between changes.
+    pub fn enrolled(&self, window: Window) -> u32 {
+        self.runs.iter().filter(|run| run.covers(window)).map(|run| run.count).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    pub version: u64,
+    feeders: Vec<Roll>,
+    /// Built at first use: the runs that have no end, sorted by device, as (first device, count, first seat).
+    #[serde(skip)]
+    by_device: OnceLock<Vec<(DeviceId, u32, Seat)>>,
+}
+
+impl Roster {
+    pub fn new(version: u64, feeders: Vec<Roll>) -> Self {
+        Self { version, feeders, by_device: OnceLock::new() }
+    }
+
+    /// Devices numbered from 0 in the order of feeders, with feeder `f` in region `f % regions`.
+    pub fn numbered(sizes: &[u32], regions: RegionId) -> Self {
+        let mut first_device = 0;
+        let roll = |(feeder, &count): (usize, &u32)| {
+            let run = Run {
+                first_seat: 0,
+                first_device,
+                count,
+                from: Window(0),
+                until: Window::NEVER,
+                moved: false,
+            };
+            first_device += count;
+            Roll { region: (feeder % usize::from(regions)) as RegionId, runs: vec![run] }
+        };
+        Self::new(1, sizes.iter().enumerate().map(roll).collect())
+    }
+
+    /// Indexed by feeder.
+    pub fn feeders(&self) -> &[Roll] {
+        &self.feeders
+    }
+
+    pub fn roll(&self, feeder: FeederId) -> Option<&Roll> {
+        self.feeders.get(usize::from(feeder))
+    }
+
+    pub fn device(&self, seat: Seat) -> Option<DeviceId> {
+        self.roll(seat.feeder)?.device(seat.index)
+    }
+
+    /// The device's newest seat, unless it is revoked or was never enrolled.
+    pub fn seat(&self, device: DeviceId) -> Option<Seat> {
+        let index = self.by_device.get_or_init(|| {
+            let mut index = Vec::new();
+            for (feeder, roll) in (0..=FeederId::MAX).zip(&self.feeders) {
+                let open = roll.runs.iter().filter(|run| run.until == Window::NEVER && run.count > 0);
+                index.extend(
+                    open.map(|run| (run.first_device, run.count, Seat { feeder, index: run.first_seat })),
+                );
+            }
+            index.sort_unstable();
+            index
+        });
+        let (first, count, seat) = *index[..index.partition_point(|run| run.0 <= device)].last()?;
+        (device - first < count).then(|| Seat { index: seat.index + (device - first), ..seat })
+    }
+}

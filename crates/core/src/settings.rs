@@ -1,0 +1,77 @@
+//! What operators set while the cluster runs.
+
+use std::collections::BTreeMap;
+
+use nordlicht_wire::{FULL_ACTIVATION, FeederId, RegionId};
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterTime;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// While set, every region behaves as disarmed.
+    pub emergency_stop: bool,
+    /// Indexed by region.
+    pub regions: Vec<RegionSettings>,
+    /// The load limit of a feeder without one of its own, for each enrolled device, in both directions.
+    pub limit_w_per_device: u32,
+    pub feeder_limits_w: BTreeMap<FeederId, u64>,
+}
+
+impl Settings {
+    pub const DEFAULT_LIMIT_W_PER_DEVICE: u32 = 4000;
+
+    pub fn new(regions: RegionId, droop: Droop) -> Self {
+        Self {
+            emergency_stop: false,
+            regions: vec![RegionSettings { armed: true, droop, manual: None }; regions.into()],
+            limit_w_per_device: Self::DEFAULT_LIMIT_W_PER_DEVICE,
+            feeder_limits_w: BTreeMap::new(),
+        }
+    }
+
+    pub fn feeder_limit_w(&self, feeder: FeederId, enrolled: u32) -> u64 {
+        let default = u64::from(self.limit_w_per_device) * u64::from(enrolled);
+        self.feeder_limits_w.get(&feeder).copied().unwrap_or(default)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionSettings {
+    /// A disarmed region's commands name no class, so every device keeps to its own schedule.
+    pub armed: bool,
+    pub droop: Droop,
+    pub manual: Option<Manual>,
+}
+
+/// An activation that replaces the droop law until it expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manual {
+    pub activation: i16,
+    pub until: ClusterTime,
+}
+
+/// The control law: nothing within the deadband around 50 Hz, then a straight line to full activation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Droop {
+    pub deadband_mhz: u16,
+    /// Greater than `deadband_mhz`.
+    pub full_mhz: u16,
+}
+
+impl Default for Droop {
+    fn default() -> Self {
+        Self { deadband_mhz: 20, full_mhz: 200 }
+    }
+}
+
+impl Droop {
+    /// In thousandths, positive below 50 Hz.
+    pub fn activation(&self, frequency_mhz: u16) -> i16 {
+        let deviation = 50_000 - i32::from(frequency_mhz);
+        let span = (i32::from(self.full_mhz) - i32::from(self.deadband_mhz)).max(1);
+        let beyond = (deviation.abs() - i32::from(self.deadband_mhz)).clamp(0, span);
+        (deviation.signum() * beyond * i32::from(FULL_ACTIVATION) / span) as i16
+    }
+}

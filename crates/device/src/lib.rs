@@ -1,0 +1,1 @@
+//! The logic of one device, for firmware and for the simulator.

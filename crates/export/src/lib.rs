@@ -1,0 +1,3 @@
+//! Export of readings, windows and commands.
+
+pub mod cli;

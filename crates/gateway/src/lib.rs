@@ -1,0 +1,3 @@
+//! The gateway role, which checks, saves, copies and acknowledges readings.
+
+pub mod cli;

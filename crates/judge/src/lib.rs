@@ -1,0 +1,3 @@
+//! Checks a drill's record against the promises.
+
+pub mod cli;

@@ -1,0 +1,1 @@
+//! Majority leases and cluster time.

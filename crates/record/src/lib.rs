@@ -1,0 +1,1 @@
+//! The open format of a drill's record.

@@ -1,0 +1,3 @@
+//! Sockets, clocks, disks and configuration under every role.
+
+pub mod cli;

@@ -1,0 +1,1 @@
+//! Drill scenarios, and the grid and fleet that they describe.

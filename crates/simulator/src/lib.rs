@@ -1,0 +1,3 @@
+//! Simulated devices, links and concentrators.
+
+pub mod cli;

@@ -1,0 +1,1 @@
+//! Columnar, checksummed segments of readings.

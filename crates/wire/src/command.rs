@@ -1,0 +1,157 @@
+//! Signed commands. Every relay forwards the same bytes to every device of a range of feeders.
+
+use ed25519_dalek::{Signature, Signer};
+
+use crate::bytes::{Reader, Writer};
+use crate::{FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, RegionId, Rejected, SigningKey, VerifyingKey};
+
+pub const MAX_ANCHORS: usize = 16;
+pub const MAX_LIMITS: usize = 128;
+
+const HEAD: usize = 32;
+const ANCHOR: usize = 20;
+const LIMIT: usize = 6;
+const SIGNATURE: usize = 64;
+const _: () = assert!(HEAD + MAX_ANCHORS * ANCHOR + MAX_LIMITS * LIMIT + SIGNATURE <= MAX_DATAGRAM);
+
+/// Field order matters: any newer epoch outranks every older sequence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct Fence {
+    pub epoch: u64,
+    pub seq: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommandHead {
+    pub region: RegionId,
+    /// The command is for the region's feeders from this one to `last_feeder`, inclusive.
+    pub first_feeder: FeederId,
+    pub last_feeder: FeederId,
+    pub fence: Fence,
+    /// What the control law asks, in thousandths of each device's headroom.
+    pub activation: i16,
+    /// Added to `activation`, to make up for what limited feeders can't give.
+    pub boost: i16,
+    /// The [`crate::Class::bit`]s of the classes that act. The others keep to their own schedule.
+    pub classes: u8,
+    /// How long after `Anchor::issued_us` the setpoint holds.
+    pub hold_ms: u16,
+}
+
+/// A command's lifetime on one relay's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Anchor {
+    pub relay_boot: u64,
+    /// The relay's clock had passed this when the command was signed.
+    pub issued_us: u64,
+    /// The issuer's lease lasts at least until the relay's clock reads `issued_us + accept_us`.
+    pub accept_us: u32,
+}
+
+/// Bounds on the activation of one feeder's devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct Limit {
+    pub feeder: FeederId,
+    pub low: i16,
+    pub high: i16,
+}
+
+/// A well-formed command. Only [`Command::verify`] shows that a controller signed it.
+#[derive(Clone, Copy, Debug)]
+pub struct Command<'a> {
+    pub head: CommandHead,
+    anchors: &'a [[u8; ANCHOR]],
+    limits: &'a [[u8; LIMIT]],
+    signed: &'a [u8],
+    signature: &'a [u8; SIGNATURE],
+}
+
+impl<'a> Command<'a> {
+    /// Writes a signed command into `buffer`, and returns the part that it fills.
+    pub fn sign<'b>(
+        head: &CommandHead,
+        anchors: &[Anchor],
+        limits: &[Limit],
+        key: &SigningKey,
+        buffer: &'b mut [u8; MAX_DATAGRAM],
+    ) -> &'b [u8] {
+        assert!(anchors.len() <= MAX_ANCHORS && limits.len() <= MAX_LIMITS);
+        let mut writer = Writer(buffer);
+        writer.uint::<1>(Kind::Command as u8).uint::<2>(head.region);
+        writer.uint::<2>(head.first_feeder).uint::<2>(head.last_feeder);
+        writer.uint::<8>(head.fence.epoch).uint::<8>(head.fence.seq);
+        writer.uint::<2>(head.activation.cast_unsigned()).uint::<2>(head.boost.cast_unsigned());
+        writer.uint::<1>(head.classes).uint::<2>(head.hold_ms);
+        writer.uint::<1>(anchors.len() as u8).uint::<1>(limits.len() as u8);
+        for anchor in anchors {
+            writer.uint::<8>(anchor.relay_boot).uint::<8>(anchor.issued_us).uint::<4>(anchor.accept_us);
+        }
+        for limit in limits {
+            writer.uint::<2>(limit.feeder);
+            writer.uint::<2>(limit.low.cast_unsigned()).uint::<2>(limit.high.cast_unsigned());
+        }
+        let len = MAX_DATAGRAM - writer.0.len();
+        let signature = key.sign(&buffer[..len]).to_bytes();
+        buffer[len..len + SIGNATURE].copy_from_slice(&signature);
+        &buffer[..len + SIGNATURE]
+    }
+
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Rejected> {
+        let (signed, signature) = bytes.split_last_chunk().ok_or(Rejected::Malformed)?;
+        let (head, lists) = signed.split_at_checked(HEAD).ok_or(Rejected::Malformed)?;
+        let mut reader = Reader(head);
+        let kind = reader.u8();
+        let head = CommandHead {
+            region: reader.u16(),
+            first_feeder: reader.u16(),
+            last_feeder: reader.u16(),
+            fence: Fence { epoch: reader.uint::<8>(), seq: reader.uint::<8>() },
+            activation: reader.u16().cast_signed(),
+            boost: reader.u16().cast_signed(),
+            classes: reader.u8(),
+            hold_ms: reader.u16(),
+        };
+        let (anchors, limits) = (usize::from(reader.u8()) * ANCHOR, usize::from(reader.u8()) * LIMIT);
+        if kind != Kind::Command as u8 || lists.len() != anchors + limits {
+            return Err(Rejected::Malformed);
+        }
+        let (anchors, limits) = lists.split_at(anchors);
+        Ok(Self { head, anchors: anchors.as_chunks().0, limits: limits.as_chunks().0, signed, signature })
+    }
+
+    pub fn verify(&self, key: &VerifyingKey) -> Result<(), Rejected> {
+        key.verify_strict(self.signed, &Signature::from_bytes(self.signature)).map_err(|_| Rejected::Forged)
+    }
+
+    #[inline]
+    pub fn addresses(&self, region: RegionId, feeder: FeederId) -> bool {
+        self.head.region == region && (self.head.first_feeder..=self.head.last_feeder).contains(&feeder)
+    }
+
+    #[inline]
+    pub fn anchors(&self) -> impl Iterator<Item = Anchor> + 'a {
+        self.anchors.iter().map(|bytes| {
+            let mut reader = Reader(bytes);
+            Anchor { relay_boot: reader.uint::<8>(), issued_us: reader.uint::<8>(), accept_us: reader.u32() }
+        })
+    }
+
+    #[inline]
+    pub fn limits(&self) -> impl Iterator<Item = Limit> + 'a {
+        self.limits.iter().map(|bytes| {
+            let mut reader = Reader(bytes);
+            Limit { feeder: reader.u16(), low: reader.u16().cast_signed(), high: reader.u16().cast_signed() }
+        })
+    }
+
+    /// The activation for one feeder's devices, after boost and limits.
+    #[inline]
+    pub fn order_for(&self, feeder: FeederId) -> i16 {
+        let wanted = self.head.activation.saturating_add(self.head.boost);
+        let limit = self.limits().find(|limit| limit.feeder == feeder);
+        let limited = limit.map_or(wanted, |limit| wanted.max(limit.low).min(limit.high));
+        limited.clamp(-FULL_ACTIVATION, FULL_ACTIVATION)
+    }
+}

@@ -1,0 +1,133 @@
+//! What all frames share: the kind byte, splitting a bundle, sealing and opening.
+
+use aegis::aegis128l::Aegis128L;
+
+use crate::bytes::{Reader, Writer};
+use crate::{Ack, Hello, Join, Key, Reading, Route, Seat, Sentinel, Welcome};
+
+pub const HEADER: usize = 16;
+pub const TAG: usize = 16;
+
+/// The high four bits of a frame's first byte. The low four belong to the kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Kind {
+    Reading = 0x10,
+    Ack = 0x20,
+    Join = 0x30,
+    Route = 0x40,
+    Hello = 0x50,
+    Welcome = 0x60,
+    Sentinel = 0x70,
+    /// Signed, not sealed. It fills the rest of its datagram.
+    Command = 0x80,
+}
+
+impl Kind {
+    /// The kind that starts `bytes`, and the length of its frame.
+    #[inline]
+    fn of(bytes: &[u8]) -> Option<(Self, usize)> {
+        Some(match bytes.first()? >> 4 {
+            1 => (Self::Reading, Reading::LEN),
+            2 => (Self::Ack, Ack::LEN),
+            3 => (Self::Join, Join::LEN),
+            4 => (Self::Route, Route::LEN),
+            5 => (Self::Hello, Hello::LEN),
+            6 => (Self::Welcome, Welcome::LEN),
+            7 => (Self::Sentinel, Sentinel::LEN),
+            8 => (Self::Command, bytes.len()),
+            _ => return None,
+        })
+    }
+
+    /// The seat that a frame's clear header names. Hellos, welcomes and commands name none.
+    #[inline]
+    pub fn seat(self, frame: &[u8]) -> Option<Seat> {
+        match self {
+            Self::Hello | Self::Welcome | Self::Command => None,
+            _ => Some(Reader(frame.get(1..6)?).seat()),
+        }
+    }
+
+    /// The device that the clear header of a hello or welcome names.
+    pub fn device(self, frame: &[u8]) -> Option<crate::DeviceId> {
+        match self {
+            Self::Hello | Self::Welcome => Some(Reader(frame.get(1..5)?).u32()),
+            _ => None,
+        }
+    }
+}
+
+/// Why bytes are not a frame or command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejected {
+    /// Truncated, of an unknown kind, or with an impossible field.
+    Malformed,
+    /// The tag or signature is wrong.
+    Forged,
+}
+
+/// The frames of a datagram. After one error it ends, since the next frame's start is unknown.
+#[inline]
+pub fn frames(datagram: &[u8]) -> Frames<'_> {
+    Frames(datagram)
+}
+
+pub struct Frames<'a>(&'a [u8]);
+
+impl<'a> Iterator for Frames<'a> {
+    type Item = Result<(Kind, &'a [u8]), Rejected>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let bytes = core::mem::take(&mut self.0);
+        if bytes.is_empty() {
+            return None;
+        }
+        let split = Kind::of(bytes).and_then(|(kind, len)| Some((kind, bytes.split_at_checked(len)?)));
+        let Some((kind, (frame, rest))) = split else { return Some(Err(Rejected::Malformed)) };
+        self.0 = rest;
+        Some(Ok((kind, frame)))
+    }
+}
+
+/// Builds a frame. `fill` writes the header after its first byte, then the plaintext.
+#[inline(always)]
+pub(crate) fn seal<const N: usize>(key: &Key, first: u8, fill: impl FnOnce(&mut Writer<'_>)) -> [u8; N] {
+    let mut frame = [0; N];
+    fill(Writer(&mut frame[..N - TAG]).uint::<1>(first));
+    let (header, rest) = frame.split_first_chunk_mut::<HEADER>().expect("a frame has a header");
+    let (body, tag) = rest.split_last_chunk_mut::<TAG>().expect("a frame has a tag");
+    *tag = Aegis128L::<TAG>::new(&key.0, header).encrypt_in_place(body, &[]);
+    frame
+}
+
+/// Checks a frame's kind and length.
+#[inline(always)]
+pub(crate) fn sized<const N: usize>(kind: Kind, frame: &[u8]) -> Result<&[u8; N], Rejected> {
+    frame.as_array().filter(|frame| frame[0] & 0xF0 == kind as u8).ok_or(Rejected::Malformed)
+}
+
+/// Returns the frame with its body decrypted.
+#[inline(always)]
+pub(crate) fn open<const N: usize>(key: &Key, kind: Kind, frame: &[u8]) -> Result<[u8; N], Rejected> {
+    let mut frame = *sized::<N>(kind, frame)?;
+    let (header, rest) = frame.split_first_chunk_mut::<HEADER>().expect("a frame has a header");
+    let (body, tag) = rest.split_last_chunk_mut::<TAG>().expect("a frame has a tag");
+    Aegis128L::<TAG>::new(&key.0, header).decrypt_in_place(body, tag, &[]).map_err(|_| Rejected::Forged)?;
+    Ok(frame)
+}
+
+impl Writer<'_> {
+    #[inline(always)]
+    pub fn seat(&mut self, seat: Seat) -> &mut Self {
+        self.uint::<2>(seat.feeder).uint::<3>(seat.index)
+    }
+}
+
+impl Reader<'_> {
+    #[inline(always)]
+    pub fn seat(&mut self) -> Seat {
+        Seat { feeder: self.u16(), index: self.uint::<3>() as u32 }
+    }
+}

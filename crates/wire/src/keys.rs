@@ -1,0 +1,18 @@
+//! Per-device keys.
+
+use crate::DeviceId;
+
+/// One device's AEGIS-128L key. A device has two: one for gateways and one for relays.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Key(pub [u8; 16]);
+
+/// The secret from which one role derives its key for any device. Gateways and relays hold different ones.
+#[derive(Clone, PartialEq, Eq)]
+pub struct MasterKey(pub [u8; 32]);
+
+impl MasterKey {
+    pub fn device_key(&self, device: DeviceId) -> Key {
+        let hash = blake3::keyed_hash(&self.0, &device.to_le_bytes());
+        Key(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}

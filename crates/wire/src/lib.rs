@@ -1,0 +1,39 @@
+//! The frames and commands that devices exchange with the servers. `docs/protocol.md` is the reference.
+//!
+//! A frame is a 16-byte clear header, a ciphertext and a 16-byte tag. The header is the nonce, and its
+//! first byte gives the frame's length, so a bundle is nothing but frames laid end to end.
+
+#![no_std]
+
+mod bytes;
+mod command;
+mod frame;
+mod keys;
+mod reading;
+mod route;
+mod session;
+mod slot;
+mod uplink;
+
+pub use command::{Anchor, Command, CommandHead, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
+pub use ed25519_dalek::{SigningKey, VerifyingKey};
+pub use frame::{Frames, HEADER, Kind, Rejected, TAG, frames};
+pub use keys::{Key, MasterKey};
+pub use reading::{Ack, Class, Reading, ReadingHead, Refusal, Sentinel, State, Values, Verdict};
+pub use route::{Join, Route};
+pub use session::{Hello, Place, Welcome};
+pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};
+pub use uplink::{ENVELOPE, unwrap_envelope, wrap_envelope};
+
+/// The largest datagram between a device or concentrator and a server.
+pub const MAX_DATAGRAM: usize = 1200;
+/// The length of a window.
+pub const WINDOW_MS: u64 = 200;
+/// How many windows late a reading may be: 10 minutes.
+pub const HORIZON_WINDOWS: u64 = 3000;
+/// The longest time for which one command holds a setpoint.
+pub const MAX_HOLD_MS: u16 = 2000;
+/// Safety assumes that every monotonic clock runs within this of the right rate.
+pub const MAX_DRIFT_PPM: u64 = 1000;
+/// An activation of 1.0. Positive activations raise the frequency: less load, more injection.
+pub const FULL_ACTIVATION: i16 = 1000;

@@ -1,0 +1,268 @@
+//! Readings, their acks, and the sentinel's short form of a reading.
+
+use crate::bytes::{Reader, Writer};
+use crate::frame::{open, seal, sized};
+use crate::{HEADER, Interval, Key, Kind, Rejected, Seat, TAG, WINDOW_MS, Window, phase_ms};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum Class {
+    Battery = 0,
+    HeatPump = 1,
+    Charger = 2,
+    Solar = 3,
+}
+
+impl Class {
+    pub const ALL: [Self; 4] = [Self::Battery, Self::HeatPump, Self::Charger, Self::Solar];
+
+    /// This class's bit in a command's `classes`.
+    pub const fn bit(self) -> u8 {
+        1 << self as u8
+    }
+}
+
+/// Bits 0 and 1: the class. Bit 2: following a command. Bits 3 to 6: charge, in fifteenths. Bit 7: a fault.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct State(pub u8);
+
+impl State {
+    #[inline]
+    pub const fn new(class: Class, following: bool, charge: u8) -> Self {
+        Self(class as u8 | (following as u8) << 2 | (charge & 15) << 3)
+    }
+
+    #[inline]
+    pub const fn class(self) -> Class {
+        Class::ALL[(self.0 & 3) as usize]
+    }
+
+    pub const fn following(self) -> bool {
+        self.0 & 4 != 0
+    }
+
+    pub const fn charge(self) -> u8 {
+        (self.0 >> 3) & 15
+    }
+}
+
+/// What a device measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct Values {
+    /// Positive when drawn from the grid.
+    pub power_w: i32,
+    pub frequency_mhz: u16,
+    pub state: State,
+}
+
+impl Values {
+    pub const FREQUENCY_MHZ: core::ops::RangeInclusive<u16> = 40_000..=60_000;
+    pub const MAX_POWER_W: i32 = 1_000_000;
+
+    /// Gateways refuse values that no home device can measure.
+    #[inline]
+    pub fn is_valid(&self) -> bool {
+        Self::FREQUENCY_MHZ.contains(&self.frequency_mhz)
+            && self.power_w.unsigned_abs() <= Self::MAX_POWER_W as u32
+    }
+}
+
+/// The clear header of a reading or sentinel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadingHead {
+    pub seat: Seat,
+    /// The sample time: milliseconds of cluster time since 1970.
+    pub time_ms: u64,
+    pub interval: Interval,
+    /// The device's boot count. It keeps nonces apart even if its clock is wrong.
+    pub boot: u32,
+}
+
+impl ReadingHead {
+    #[inline]
+    pub const fn window(&self) -> Window {
+        Window::of_ms(self.time_ms)
+    }
+
+    #[inline]
+    pub const fn offset_ms(&self) -> u8 {
+        (self.time_ms % WINDOW_MS) as u8
+    }
+
+    #[inline]
+    pub const fn slot(&self) -> u8 {
+        self.interval.slot(self.offset_ms())
+    }
+
+    /// True for one reading in each window, however fast the device reports: its vote on the frequency.
+    #[inline]
+    pub const fn votes(&self) -> bool {
+        self.slot() == self.interval.slot(phase_ms(self.seat))
+    }
+
+    #[inline(always)]
+    fn write<'w, 'b>(&self, writer: &'w mut Writer<'b>) -> &'w mut Writer<'b> {
+        writer.seat(self.seat).uint::<6>(self.time_ms).uint::<4>(self.boot)
+    }
+
+    #[inline(always)]
+    fn read(frame: &[u8]) -> Self {
+        let mut reader = Reader(frame);
+        let interval = Interval::from_bits(reader.u8());
+        Self { interval, seat: reader.seat(), time_ms: reader.uint::<6>(), boot: reader.u32() }
+    }
+}
+
+/// Device to gateway. A retry is the same bytes again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reading {
+    pub head: ReadingHead,
+    pub values: Values,
+}
+
+impl Reading {
+    pub const LEN: usize = HEADER + 6 + TAG;
+    /// The wire has 24 bits for power. Anything beyond them saturates, and so stays invalid.
+    const POWER_LIMIT: i32 = (1 << 23) - 1;
+
+    #[inline]
+    pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
+        let Values { power_w, frequency_mhz, state } = self.values;
+        let power = power_w.clamp(-Self::POWER_LIMIT, Self::POWER_LIMIT).cast_unsigned();
+        seal(key, Kind::Reading as u8 | self.head.interval as u8, |writer| {
+            self.head.write(writer).uint::<2>(frequency_mhz).uint::<1>(state.0).uint::<3>(power);
+        })
+    }
+
+    /// The header, not yet authenticated.
+    #[inline]
+    pub fn peek(frame: &[u8]) -> Result<ReadingHead, Rejected> {
+        Ok(ReadingHead::read(sized::<{ Self::LEN }>(Kind::Reading, frame)?))
+    }
+
+    #[inline]
+    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
+        let plain = open::<{ Self::LEN }>(key, Kind::Reading, frame)?;
+        let mut body = Reader(&plain[HEADER..]);
+        let (frequency_mhz, state) = (body.u16(), State(body.u8()));
+        let power_w = ((body.uint::<3>() as u32) << 8).cast_signed() >> 8;
+        Ok(Self { head: ReadingHead::read(frame), values: Values { power_w, frequency_mhz, state } })
+    }
+}
+
+/// Device to relay: the frequency of one reading, on a path that telemetry doesn't share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sentinel {
+    pub head: ReadingHead,
+    pub frequency_mhz: u16,
+}
+
+impl Sentinel {
+    pub const LEN: usize = HEADER + 2 + TAG;
+
+    /// Whether a seat's vote in `window` also goes to a relay. Each seat's turn comes once in `every` windows.
+    #[inline]
+    pub const fn is_due(seat: Seat, window: Window, every: u16) -> bool {
+        let scattered = (seat.index ^ (seat.feeder as u32) << 16).wrapping_mul(0x85EB_CA6B) >> 12;
+        every != 0 && (window.0 as u32).wrapping_add(scattered).is_multiple_of(every as u32)
+    }
+
+    pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
+        seal(key, Kind::Sentinel as u8 | self.head.interval as u8, |writer| {
+            self.head.write(writer).uint::<2>(self.frequency_mhz);
+        })
+    }
+
+    /// The header, not yet authenticated.
+    pub fn peek(frame: &[u8]) -> Result<ReadingHead, Rejected> {
+        Ok(ReadingHead::read(sized::<{ Self::LEN }>(Kind::Sentinel, frame)?))
+    }
+
+    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
+        let plain = open::<{ Self::LEN }>(key, Kind::Sentinel, frame)?;
+        Ok(Self { head: ReadingHead::read(frame), frequency_mhz: Reader(&plain[HEADER..]).u16() })
+    }
+}
+
+/// Why a reading will never be counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Refusal {
+    TooOld,
+    FutureDated,
+    Invalid,
+    NotEnrolled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Verdict {
+    /// Fsynced on two gateways.
+    Saved,
+    Refused(Refusal),
+    /// From this window on the device has another seat. It keeps the reading, and asks a relay.
+    Moved,
+}
+
+impl Verdict {
+    /// In the order of their codes.
+    const ALL: [Self; 6] = [
+        Self::Saved,
+        Self::Refused(Refusal::TooOld),
+        Self::Refused(Refusal::FutureDated),
+        Self::Refused(Refusal::Invalid),
+        Self::Refused(Refusal::NotEnrolled),
+        Self::Moved,
+    ];
+
+    #[inline]
+    const fn code(self) -> u8 {
+        match self {
+            Self::Saved => 0,
+            Self::Refused(refusal) => 1 + refusal as u8,
+            Self::Moved => 5,
+        }
+    }
+}
+
+/// Gateway to device: the verdict on some of its readings.
+///
+/// It is all header, so two acks with the same nonce are the same ack, whichever gateway sealed them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ack {
+    pub seat: Seat,
+    pub verdict: Verdict,
+    pub first: Window,
+    /// Bit `8 * w + s` stands for slot `s` of window `first + w`.
+    pub slots: u32,
+    /// How many old readings the device may send in each window, beside its live ones.
+    pub credit: u8,
+}
+
+impl Ack {
+    pub const LEN: usize = HEADER + TAG;
+    /// How many consecutive windows one ack can cover.
+    pub const WINDOWS: u64 = 4;
+
+    #[inline]
+    pub fn covers(&self, window: Window, slot: u8) -> bool {
+        let distance = window.0.wrapping_sub(self.first.0);
+        distance < Self::WINDOWS && self.slots >> (8 * distance as u8 + slot) & 1 != 0
+    }
+
+    #[inline]
+    pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
+        seal(key, Kind::Ack as u8 | self.verdict.code(), |writer| {
+            writer.seat(self.seat).uint::<5>(self.first.0).uint::<4>(self.slots).uint::<1>(self.credit);
+        })
+    }
+
+    #[inline]
+    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
+        open::<{ Self::LEN }>(key, Kind::Ack, frame)?;
+        let mut reader = Reader(frame);
+        let verdict = *Verdict::ALL.get(usize::from(reader.u8() & 15)).ok_or(Rejected::Malformed)?;
+        let (seat, first) = (reader.seat(), Window(reader.uint::<5>()));
+        Ok(Self { seat, verdict, first, slots: reader.u32(), credit: reader.u8() })
+    }
+}

@@ -1,0 +1,117 @@
+//! The round trip between a device and a relay. It subscribes the device to commands, bounds the relay's
+//! clock for it, and tells it the time and its place in the cluster.
+
+use core::net::SocketAddr;
+
+use crate::bytes::{ADDRESS, Reader};
+use crate::frame::{open, seal};
+use crate::{DeviceId, HEADER, Key, Kind, RegionId, Rejected, Seat, TAG};
+
+/// Device to relay. A relay answers only rising (boot, counter) pairs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub device: DeviceId,
+    pub boot: u32,
+    pub counter: u32,
+    /// It travels through a concentrator, which needs one copy of each command for all its devices.
+    pub bundled: bool,
+    /// The last round trip to a relay, or 0. Commands go out to the slowest links first.
+    pub round_trip_ms: u8,
+}
+
+impl Hello {
+    pub const LEN: usize = HEADER + TAG;
+
+    pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
+        seal(key, Kind::Hello as u8 | u8::from(self.bundled), |writer| {
+            writer.uint::<4>(self.device).uint::<4>(self.boot).uint::<4>(self.counter);
+            writer.uint::<1>(self.round_trip_ms);
+        })
+    }
+
+    /// The fields, not yet authenticated.
+    pub fn peek(frame: &[u8]) -> Result<Self, Rejected> {
+        let mut reader = Reader(crate::frame::sized::<{ Self::LEN }>(Kind::Hello, frame)?);
+        let bundled = reader.u8() & 1 != 0;
+        let (device, boot, counter) = (reader.u32(), reader.u32(), reader.u32());
+        Ok(Self { device, boot, counter, bundled, round_trip_ms: reader.u8() })
+    }
+
+    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
+        open::<{ Self::LEN }>(key, Kind::Hello, frame)?;
+        Self::peek(frame)
+    }
+}
+
+/// Where an enrolled device belongs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub seat: Seat,
+    pub region: RegionId,
+    /// See [`crate::Sentinel::is_due`].
+    pub sentinel_every: u16,
+    /// The version of the cluster map that the addresses come from.
+    pub version: u64,
+    /// The owner, then the gateway that takes over from it.
+    pub gateways: [SocketAddr; 2],
+    pub relays: [SocketAddr; 2],
+}
+
+/// Relay to device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Welcome {
+    pub device: DeviceId,
+    /// Echoed from the hello.
+    pub boot: u32,
+    /// Echoed from the hello.
+    pub counter: u32,
+    /// Random at each start of a relay. It names the clock of `relay_clock_us`.
+    pub relay_boot: u64,
+    /// The relay's monotonic clock, read after the hello arrived.
+    pub relay_clock_us: u64,
+    /// Microseconds of cluster time since 1970.
+    pub cluster_time_us: u64,
+    /// `None` if the device is not enrolled.
+    pub place: Option<Place>,
+}
+
+impl Welcome {
+    pub const LEN: usize = HEADER + 32 + 17 + 4 * ADDRESS + TAG;
+
+    /// The low 88 bits of `unique` must never repeat: count up from a random number drawn at boot.
+    pub fn seal(&self, key: &Key, unique: u128) -> [u8; Self::LEN] {
+        seal(key, Kind::Welcome as u8 | u8::from(self.place.is_some()), |writer| {
+            writer.uint::<4>(self.device).bytes(&unique.to_le_bytes()[..11]);
+            writer.uint::<4>(self.boot).uint::<4>(self.counter).uint::<8>(self.relay_boot);
+            writer.uint::<8>(self.relay_clock_us).uint::<8>(self.cluster_time_us);
+            if let Some(place) = &self.place {
+                writer.seat(place.seat).uint::<2>(place.region).uint::<2>(place.sentinel_every);
+                writer.uint::<8>(place.version);
+                for address in place.gateways.iter().chain(&place.relays) {
+                    writer.address(*address);
+                }
+            }
+        })
+    }
+
+    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
+        let plain = open::<{ Self::LEN }>(key, Kind::Welcome, frame)?;
+        let mut body = Reader(&plain[HEADER..]);
+        Ok(Self {
+            device: Reader(&frame[1..]).u32(),
+            boot: body.u32(),
+            counter: body.u32(),
+            relay_boot: body.uint::<8>(),
+            relay_clock_us: body.uint::<8>(),
+            cluster_time_us: body.uint::<8>(),
+            place: (frame[0] & 1 != 0).then(|| Place {
+                seat: body.seat(),
+                region: body.u16(),
+                sentinel_every: body.u16(),
+                version: body.uint::<8>(),
+                gateways: [body.address(), body.address()],
+                relays: [body.address(), body.address()],
+            }),
+        })
+    }
+}
