@@ -1,0 +1,59 @@
+//! The plan file, which tells one simulator process what to drive.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use nordlicht_wire::FeederId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// A scenario file. It gives the seed, the fleet and the grid; faults come as orders.
+    pub scenario: PathBuf,
+    /// Sampling never stops, and the scenario's grid repeats every `duration_s`.
+    pub endless: bool,
+    /// This process's number among the fleet's simulators. It names its files.
+    pub index: u16,
+    /// The feeders that this process drives.
+    pub feeders: Vec<FeederId>,
+    /// The most threads to use. Fewer are used if the feeders need fewer.
+    pub max_threads: usize,
+    /// Where devices reach the relays. If all are on loopback, so is the simulator.
+    pub relays: Vec<SocketAddr>,
+    pub keys: Keys,
+    /// The folder of the devices' flash, which outlives the process.
+    pub flash: PathBuf,
+    /// The record's folder. Without one, nothing is recorded.
+    pub record: Option<PathBuf>,
+}
+
+/// What a factory needs to provision devices. Each device gets only its own two keys and `command`.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Keys {
+    /// The gateways' master key.
+    pub telemetry: [u8; 32],
+    /// The relays' master key.
+    pub control: [u8; 32],
+    /// The controllers' public key.
+    pub command: [u8; 32],
+}
+
+impl Plan {
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read(path).with_context(|| format!("cannot read the plan {}", path.display()))?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is not a plan", path.display()))
+    }
+
+    /// Writes the plan for its owner alone, since it holds keys.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let json = serde_json::to_vec(self)?;
+        let file = std::fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
+        file.and_then(|mut file| file.write_all(&json))
+            .with_context(|| format!("cannot write the plan {}", path.display()))
+    }
+}
