@@ -7,6 +7,7 @@ pub mod node;
 pub mod roster;
 pub mod settings;
 pub mod time;
+pub mod token;
 pub mod totals;
 
 pub use map::{ClusterMap, NodeInfo, NodeState, Placement};

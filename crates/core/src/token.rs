@@ -1,0 +1,140 @@
+//! Bearer tokens. They are signed offline with a cluster's admin key, so servers hold only its public half.
+
+use std::fmt;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use ed25519_dalek::{Signature, Signer};
+use nordlicht_wire::{SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+/// Names the format, and is signed with the claims, so that no other signed message passes for a token.
+const PREFIX: &str = "nl1.";
+pub const MAX_NAME_BYTES: usize = 64;
+
+/// What a token allows. Each includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenRole {
+    /// Reads everything.
+    Viewer,
+    /// Also arms, disarms and changes the control law.
+    Operator,
+    /// Also enrols devices, adds and removes nodes, and revokes tokens.
+    Admin,
+}
+
+impl TokenRole {
+    pub const ALL: [Self; 3] = [Self::Viewer, Self::Operator, Self::Admin];
+
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Viewer => "viewer",
+            Self::Operator => "operator",
+            Self::Admin => "admin",
+        }
+    }
+}
+
+impl fmt::Display for TokenRole {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// Random. Revoking names it.
+    pub id: u64,
+    /// Who holds it, for the audit log.
+    pub name: String,
+    pub role: TokenRole,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TokenError {
+    #[error("a token's name takes 1 to {MAX_NAME_BYTES} bytes and no control characters")]
+    BadName,
+    #[error("this is not a token; make one with `nordlicht token`")]
+    Malformed,
+    #[error("the token was not signed with this cluster's admin key")]
+    Forged,
+    #[error("the token has been revoked")]
+    Revoked,
+    #[error("this takes the {needed} role, and the token has {held}")]
+    TooSmall { held: TokenRole, needed: TokenRole },
+}
+
+impl Token {
+    pub fn mint(&self, admin_key: &SigningKey) -> Result<String, TokenError> {
+        if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) || self.name.contains(char::is_control) {
+            return Err(TokenError::BadName);
+        }
+        let claims = postcard::to_stdvec(self).expect("claims always encode");
+        let signed = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(claims));
+        let signature = URL_SAFE_NO_PAD.encode(admin_key.sign(signed.as_bytes()).to_bytes());
+        Ok(format!("{signed}.{signature}"))
+    }
+
+    /// The claims of `text`, if the admin key signed them and `revoked` says no of their id.
+    pub fn verify(
+        text: &str,
+        admin_key: &VerifyingKey,
+        revoked: impl FnOnce(u64) -> bool,
+    ) -> Result<Self, TokenError> {
+        let decode = |part| URL_SAFE_NO_PAD.decode(part).map_err(|_| TokenError::Malformed);
+        let (signed, signature) = text.rsplit_once('.').ok_or(TokenError::Malformed)?;
+        let claims = decode(signed.strip_prefix(PREFIX).ok_or(TokenError::Malformed)?)?;
+        let signature = Signature::from_slice(&decode(signature)?).map_err(|_| TokenError::Malformed)?;
+        admin_key.verify_strict(signed.as_bytes(), &signature).map_err(|_| TokenError::Forged)?;
+        let token: Self = postcard::from_bytes(&claims).map_err(|_| TokenError::Malformed)?;
+        if revoked(token.id) { Err(TokenError::Revoked) } else { Ok(token) }
+    }
+
+    pub fn require(&self, needed: TokenRole) -> Result<(), TokenError> {
+        if self.role >= needed { Ok(()) } else { Err(TokenError::TooSmall { held: self.role, needed }) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn key(seed: u8) -> SigningKey {
+        SigningKey::from_bytes(&[seed; 32])
+    }
+
+    fn token(role: TokenRole) -> Token {
+        Token { id: 7, name: "Søren, night shift".into(), role }
+    }
+
+    #[test]
+    fn only_the_right_key_and_an_unrevoked_id_pass() {
+        let text = token(TokenRole::Operator).mint(&key(1)).unwrap();
+        assert_eq!(Token::verify(&text, &key(1).verifying_key(), |_| false), Ok(token(TokenRole::Operator)));
+        assert_eq!(Token::verify(&text, &key(2).verifying_key(), |_| false), Err(TokenError::Forged));
+        assert_eq!(Token::verify(&text, &key(1).verifying_key(), |id| id == 7), Err(TokenError::Revoked));
+    }
+
+    #[test]
+    fn a_viewers_signature_does_not_fit_an_admins_claims() {
+        let [viewer, admin] = [TokenRole::Viewer, TokenRole::Admin].map(|r| token(r).mint(&key(1)).unwrap());
+        let spliced = format!("{}.{}", admin.rsplit_once('.').unwrap().0, viewer.rsplit_once('.').unwrap().1);
+        assert_eq!(Token::verify(&spliced, &key(1).verifying_key(), |_| false), Err(TokenError::Forged));
+    }
+
+    #[test]
+    fn a_role_includes_the_smaller_ones() {
+        let allowed = TokenRole::ALL.map(|needed| token(TokenRole::Operator).require(needed).is_ok());
+        assert_eq!(allowed, [true, true, false]);
+    }
+
+    proptest! {
+        #[test]
+        fn garbage_is_refused(text in "(nl1\\.)?[ -~]{0,40}\\.?[A-Za-z0-9_-]{0,90}") {
+            prop_assert!(Token::verify(&text, &key(1).verifying_key(), |_| false).is_err());
+        }
+    }
+}
