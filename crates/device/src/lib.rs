@@ -1,1 +1,22 @@
-//! The logic of one device, for firmware and for the simulator.
+//! The logic of one device, for firmware and for the simulator. It owns no socket, clock or heap.
+//!
+//! Firmware calls [`Device::wake`] at [`Device::next_wake`], passes each datagram to [`Device::receive`],
+//! and drives its hardware from [`Device::order`]. It keeps one number in flash: a boot count, raised and
+//! saved before each [`Device::boot`].
+
+#![no_std]
+
+#[cfg(feature = "alloc")]
+extern crate alloc;
+
+mod backlog;
+mod device;
+mod host;
+mod orders;
+mod schedule;
+mod session;
+
+pub use backlog::{Backlog, Held};
+pub use device::{Device, Provision};
+pub use host::{DeviceTime, Event, Host, Path};
+pub use orders::{Ignored, Order};

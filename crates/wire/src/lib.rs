@@ -31,6 +31,8 @@ pub const MAX_DATAGRAM: usize = 1200;
 pub const WINDOW_MS: u64 = 200;
 /// How many windows late a reading may be: 10 minutes.
 pub const HORIZON_WINDOWS: u64 = 3000;
+/// A gateway saves no reading that is dated further ahead of its clock than this.
+pub const MAX_AHEAD_MS: u64 = 500;
 /// The longest time for which one command holds a setpoint.
 pub const MAX_HOLD_MS: u16 = 2000;
 /// Safety assumes that every monotonic clock runs within this of the right rate.

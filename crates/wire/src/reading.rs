@@ -235,7 +235,7 @@ pub struct Ack {
     pub first: Window,
     /// Bit `8 * w + s` stands for slot `s` of window `first + w`.
     pub slots: u32,
-    /// How many old readings the device may send in each window, beside its live ones.
+    /// How many old readings the device may send with each live one.
     pub credit: u8,
 }
 

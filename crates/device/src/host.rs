@@ -1,0 +1,58 @@
+//! What the device's logic needs from the firmware around it.
+
+use core::net::SocketAddr;
+
+use nordlicht_wire::{Command, Reading, Refusal, Rejected, Values};
+
+use crate::{Ignored, Order};
+
+/// Microseconds on one device's monotonic clock, which must count time spent asleep. Decides expiry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DeviceTime(pub u64);
+
+impl DeviceTime {
+    #[inline]
+    pub(crate) const fn plus_ms(self, ms: u64) -> Self {
+        Self(self.0 + ms * 1000)
+    }
+
+    #[inline]
+    pub(crate) const fn ms_since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0) / 1000
+    }
+}
+
+/// Where a frame goes.
+#[derive(Clone, Copy, Debug)]
+pub struct Path<'a> {
+    pub server: &'a SocketAddr,
+    /// Send it to the concentrator, behind `nordlicht_wire::wrap_envelope(server)`.
+    pub bundled: bool,
+}
+
+pub trait Host {
+    /// Takes a reading now. `None` skips this slot.
+    fn measure(&mut self) -> Option<Values>;
+
+    /// Sends one frame, from the socket on which the device hears everything.
+    fn send(&mut self, path: Path<'_>, frame: &[u8]);
+
+    /// Whether [`Command::verify`] passes under the fleet's command key.
+    fn is_signed(&mut self, command: &Command<'_>) -> bool;
+
+    #[inline]
+    fn note(&mut self, _event: Event) {}
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A reading has its sample time. Those taken before the device knew the time get it late.
+    Sampled(Reading),
+    Acked(Reading),
+    Refused(Reading, Refusal),
+    /// Unacked for 10 minutes, or pushed out of a full backlog.
+    Forgotten(Reading),
+    Applied(Order),
+    Ignored(Ignored),
+    Rejected(Rejected),
+}

@@ -1,0 +1,134 @@
+//! Which commands a device obeys, and for how long. `docs/safety.md` has the argument.
+
+use nordlicht_wire::{Anchor, Command, FeederId, Fence, MAX_DRIFT_PPM, MAX_HOLD_MS, RegionId};
+
+use crate::DeviceTime;
+
+/// Two clocks within the drift bound part by less than one part in this many.
+const DRIFT_PARTS: u64 = 1_000_000 / (2 * MAX_DRIFT_PPM) - 1;
+
+/// The command in force.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Order {
+    pub fence: Fence,
+    /// From this instant on the device is in its safe default.
+    pub hold_until: DeviceTime,
+    /// What the control law asked of the region, in thousandths.
+    pub region_activation: i16,
+    /// What this device is to give, in thousandths of its headroom, if its class is among `classes`.
+    pub activation: i16,
+    pub classes: u8,
+}
+
+/// Why a command was not applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ignored {
+    NotAddressed,
+    Superseded,
+    /// Its issuer's lease may have ended, or it may be older than this boot.
+    Expired,
+}
+
+/// What a round trip proved about one relay's clock.
+#[derive(Clone, Copy, Debug)]
+struct Bound {
+    relay_boot: u64,
+    /// The relay's clock read this at some instant after `asked`.
+    clock_us: u64,
+    asked: DeviceTime,
+    /// The first reading of this clock since the device booted. An older command may have been applied before.
+    first_us: u64,
+}
+
+impl Bound {
+    /// The relay's clock can't be past this.
+    #[inline]
+    fn latest_us(&self, now: DeviceTime) -> u64 {
+        let elapsed = now.0.saturating_sub(self.asked.0);
+        self.clock_us.saturating_add(elapsed + elapsed / DRIFT_PARTS + 1)
+    }
+
+    /// The greatest age that the command can have, if it may still be accepted.
+    #[inline]
+    fn age_us(&self, now: DeviceTime, anchor: &Anchor) -> Option<u64> {
+        let age = self.latest_us(now).saturating_sub(anchor.issued_us);
+        (anchor.issued_us >= self.first_us && age < u64::from(anchor.accept_us)).then_some(age)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Orders {
+    order: Order,
+    bounds: [Option<Bound>; 2],
+    group: Option<(RegionId, FeederId)>,
+    /// A digest of the relays that the last command named.
+    relays_named: u64,
+}
+
+impl Orders {
+    #[inline]
+    pub fn in_force(&self, now: DeviceTime) -> Option<&Order> {
+        (now < self.order.hold_until).then_some(&self.order)
+    }
+
+    /// Epochs compare only within a region, so a device that changes region starts as after a boot.
+    pub fn join(&mut self, group: Option<(RegionId, FeederId)>) {
+        if self.group.map(|(region, _)| region) != group.map(|(region, _)| region) {
+            *self = Self::default();
+        }
+        self.group = group;
+    }
+
+    pub fn learn(&mut self, relay: usize, relay_boot: u64, clock_us: u64, asked: DeviceTime) {
+        let mut bound = Bound { relay_boot, clock_us, asked, first_us: clock_us };
+        if let Some(known) = self.bounds.iter().flatten().find(|known| known.relay_boot == relay_boot) {
+            let tighter = known.asked <= asked && known.latest_us(asked) < clock_us;
+            bound = if tighter { *known } else { Bound { first_us: known.first_us, ..bound } };
+        }
+        self.bounds[relay] = Some(bound);
+    }
+
+    /// The cheap checks, which come before the signature's.
+    #[inline]
+    pub fn wants(&self, command: &Command<'_>) -> Result<FeederId, Ignored> {
+        match self.group {
+            Some((region, feeder)) if command.addresses(region, feeder) => {
+                if command.head.fence > self.order.fence { Ok(feeder) } else { Err(Ignored::Superseded) }
+            }
+            _ => Err(Ignored::NotAddressed),
+        }
+    }
+
+    /// Applies a signed command that [`Self::wants`] passed. Also says whether a relay of this device has
+    /// just died or restarted, going by the relays that the command names.
+    #[inline]
+    pub fn apply(
+        &mut self,
+        now: DeviceTime,
+        command: &Command<'_>,
+        feeder: FeederId,
+    ) -> (Result<Order, Ignored>, bool) {
+        let (mut age_us, mut named, mut known) = (u64::MAX, 0u64, 0);
+        for anchor in command.anchors() {
+            named = named.wrapping_add(anchor.relay_boot);
+            for bound in self.bounds.iter().flatten().filter(|bound| bound.relay_boot == anchor.relay_boot) {
+                known += 1;
+                age_us = age_us.min(bound.age_us(now, &anchor).unwrap_or(u64::MAX));
+            }
+        }
+        let relay_changed = core::mem::replace(&mut self.relays_named, named) != named && known < 2;
+        // The fence can't stop a deposed controller until its successor is heard. Expiry covers that gap.
+        let hold_us = u64::from(command.head.hold_ms.min(MAX_HOLD_MS)) * 1000;
+        let Some(left_us) = hold_us.checked_sub(age_us) else {
+            return (Err(Ignored::Expired), relay_changed);
+        };
+        self.order = Order {
+            fence: command.head.fence,
+            hold_until: DeviceTime(now.0 + left_us - left_us / DRIFT_PARTS),
+            region_activation: command.head.activation,
+            activation: command.order_for(feeder),
+            classes: command.head.classes,
+        };
+        (Ok(self.order), relay_changed)
+    }
+}

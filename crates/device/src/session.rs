@@ -1,0 +1,107 @@
+//! When a device greets its relays, and whether it goes through its concentrator.
+
+use nordlicht_wire::{Seat, WINDOW_MS, Window};
+
+use crate::DeviceTime;
+
+/// A healthy device greets its relays once in this many windows. Its bounds loosen by 2 ms a second.
+const REFRESH_WINDOWS: u64 = 150;
+/// Chores happen once a window, so this means "at the next one".
+const SOON_MS: u64 = WINDOW_MS / 2;
+const WITH_ONE_RELAY_MS: u64 = 5000;
+const BOTH: u8 = 0b11;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Attempt {
+    pub at: DeviceTime,
+    pub bundled: bool,
+}
+
+/// A round of greetings is a run of attempts, each one hello to each relay, until both have answered.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Session {
+    /// The newest attempt, then the one before.
+    sent: [Attempt; 2],
+    /// Counts attempts since boot. A hello's counter is twice this, plus the relay's index.
+    serial: u32,
+    /// Answers to attempts before this one don't count for the round.
+    round_from: u32,
+    attempts: u8,
+    answered: u8,
+    /// Rounds in a row that ended without the concentrator.
+    direct_rounds: u8,
+    pub round_trip_ms: u8,
+}
+
+impl Session {
+    #[inline]
+    pub fn last_sent(&self) -> DeviceTime {
+        self.sent[0].at
+    }
+
+    pub fn counter(&self, relay: usize) -> u32 {
+        self.serial << 1 | relay as u32
+    }
+
+    /// True now and then while neither of the device's own relays answers.
+    pub fn is_stranded(&self) -> bool {
+        self.answered == 0 && self.attempts % 8 == 6
+    }
+
+    /// Makes the next attempt the first of a new round.
+    pub fn restart(&mut self) {
+        (self.answered, self.attempts, self.round_from) = (0, 0, self.serial + 1);
+    }
+
+    /// Starts an attempt, and returns it with the time of the next. Going direct multiplies the servers'
+    /// packets by thirty, so a device tries it at once only if `concentrator_suspect`, and otherwise rarely.
+    pub fn attempt(
+        &mut self,
+        now: DeviceTime,
+        has_concentrator: bool,
+        concentrator_suspect: bool,
+    ) -> (Attempt, DeviceTime) {
+        if self.answered == BOTH || (self.answered != 0 && self.attempts >= 3) {
+            self.restart();
+        }
+        let direct = match self.attempts {
+            _ if self.answered != 0 => !self.sent[0].bundled,
+            1 | 2 => concentrator_suspect,
+            attempts => attempts % 8 == 7,
+        };
+        self.sent = [Attempt { at: now, bundled: has_concentrator && !direct }, self.sent[0]];
+        self.serial += 1;
+        self.attempts = self.attempts.checked_add(1).unwrap_or(8);
+        let wait_ms = match self.attempts {
+            3.. if self.answered != 0 => WITH_ONE_RELAY_MS,
+            4.. => SOON_MS + WINDOW_MS,
+            _ => SOON_MS,
+        };
+        (self.sent[0], now.plus_ms(wait_ms))
+    }
+
+    /// The relay and attempt that a welcome answers, unless it is too old to be of use.
+    pub fn answered_by(&self, counter: u32) -> Option<(usize, Attempt)> {
+        let back = self.serial.checked_sub(counter >> 1)?;
+        Some(((counter & 1) as usize, *self.sent.get(back as usize).filter(|_| counter >= 2)?))
+    }
+
+    /// Notes an answer, and says whether it completed the round.
+    pub fn complete(&mut self, counter: u32) -> bool {
+        let before = self.answered;
+        self.answered |= u8::from(counter >> 1 >= self.round_from) << (counter & 1);
+        before != BOTH && self.answered == BOTH
+    }
+
+    /// How long a device that had to go direct waits before it tries its concentrator again.
+    pub fn concentrator_retry_ms(&mut self, went_direct: bool) -> Option<u64> {
+        self.direct_rounds = if went_direct { (self.direct_rounds + 1).min(6) } else { 0 };
+        went_direct.then(|| 100 << self.direct_rounds)
+    }
+}
+
+/// The next routine round after `window`. A concentrator's devices share it, so that their hellos bundle.
+pub(crate) fn next_refresh(seat: Seat, window: Window) -> Window {
+    let turn = u64::from(seat.feeder) * 61 + u64::from(seat.index / 2000) * 7;
+    window.plus(REFRESH_WINDOWS - (window.0 + turn) % REFRESH_WINDOWS)
+}
