@@ -1,0 +1,296 @@
+//! A blocking client for the HTTP API, which fails over between a cluster's aggregators.
+
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use nordlicht_core::Roster;
+use nordlicht_wire::{DeviceId, FeederId, Window};
+use serde::de::DeserializeOwned;
+use ureq::Body;
+use ureq::http::Response;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use crate::reply::*;
+
+/// How long an aggregator may take over an answer from its memory, before the next one is asked.
+const QUICK: Duration = Duration::from_secs(1);
+/// The same for answers that need a disk, a gateway or the coordinators.
+const SLOW: Duration = Duration::from_secs(30);
+const MAX_REPLY_BYTES: u64 = 1 << 30;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The request itself is at fault, so no other aggregator was asked.
+    #[error("{}{}", problem.error, problem.lines.iter().map(|line| format!("\n  {line}")).collect::<String>())]
+    Refused { status: u16, problem: Problem },
+    /// Worth trying again later.
+    #[error("no aggregator could answer: {0}")]
+    Unavailable(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    Regions,
+    Feeders,
+}
+
+impl Scope {
+    fn name(self) -> &'static str {
+        ["regions", "feeders"][self as usize]
+    }
+}
+
+/// Clones share their connections, and the choice of which aggregator to ask first.
+#[derive(Clone)]
+pub struct Client {
+    agent: ureq::Agent,
+    urls: Arc<[String]>,
+    first: Arc<AtomicUsize>,
+    bearer: String,
+}
+
+impl Client {
+    /// `urls` have no path. `https` ones are trusted if `ca_pem` signed their certificate.
+    #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
+    pub fn new(urls: Vec<String>, token: &str, ca_pem: Option<&str>) -> anyhow::Result<Self> {
+        anyhow::ensure!(!urls.is_empty(), "the cluster has no aggregator");
+        let roots = ca_pem.map(|pem| Certificate::from_pem(pem.as_bytes())).transpose()?;
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .root_certs(RootCerts::from(roots));
+        let config = ureq::Agent::config_builder()
+            .tls_config(tls.build())
+            .proxy(None)
+            .max_redirects(0)
+            .max_idle_connections(64)
+            .max_idle_connections_per_host(32)
+            .http_status_as_error(false)
+            .timeout_connect(Some(QUICK));
+        let bearer = format!("Bearer {token}");
+        Ok(Self { agent: config.build().into(), urls: urls.into(), first: Arc::default(), bearer })
+    }
+
+    pub fn urls(&self) -> &[String] {
+        &self.urls
+    }
+
+    /// The aggregator that answered last.
+    pub fn url(&self) -> &str {
+        &self.urls[self.first.load(Relaxed)]
+    }
+
+    /// A client that asks only the aggregator at `urls()[index]`.
+    pub fn only(&self, index: usize) -> Self {
+        Self { urls: [self.urls[index].clone()].into(), first: Arc::default(), ..self.clone() }
+    }
+
+    pub fn status(&self) -> Result<Status, Error> {
+        let stale = |status: &Status| status.regions.iter().any(|region| region.window.stale);
+        let status = self.get_fresh("/v1/status", QUICK, stale)?;
+        Ok(Status { api: self.url().to_owned(), ..status })
+    }
+
+    pub fn regions(&self) -> Result<Vec<Region>, Error> {
+        let stale = |reply: &Regions| reply.regions.iter().any(|region| region.window.stale);
+        Ok(self.get_fresh("/v1/regions", QUICK, stale)?.regions)
+    }
+
+    /// The current window of every feeder.
+    pub fn feeders(&self) -> Result<Vec<Aggregate>, Error> {
+        let stale = |reply: &Feeders| reply.feeders.iter().any(|feeder| feeder.stale);
+        Ok(self.get_fresh("/v1/feeders", QUICK, stale)?.feeders)
+    }
+
+    pub fn nodes(&self) -> Result<Nodes, Error> {
+        self.get_fresh("/v1/nodes", QUICK, |_| false)
+    }
+
+    pub fn placement(&self) -> Result<Placements, Error> {
+        self.get_fresh("/v1/placement", QUICK, |_| false)
+    }
+
+    pub fn roster(&self) -> Result<Roster, Error> {
+        self.get("/v1/roster")
+    }
+
+    /// Every window in `range` that has ended, for `ids`, or for all if `ids` is empty.
+    pub fn windows(&self, scope: Scope, ids: &[u16], range: Range<Window>) -> Result<Vec<Aggregate>, Error> {
+        let mut all = Vec::new();
+        for page in self.window_pages(scope, ids, range, Step::Window) {
+            all.extend(page?.windows);
+        }
+        Ok(all)
+    }
+
+    /// The same page by page, at any step. It ends after an error.
+    pub fn window_pages(
+        &self,
+        scope: Scope,
+        ids: &[u16],
+        range: Range<Window>,
+        step: Step,
+    ) -> impl Iterator<Item = Result<WindowPage, Error>> + use<'_> {
+        let (ids, to) = (list(ids), range.end.start_ms());
+        let path = format!("/v1/{}/windows?ids={ids}&step={}&to={to}", scope.name(), step.name());
+        let stale = |page: &WindowPage| page.windows.iter().any(|window| window.stale);
+        let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
+        pages(range.start.start_ms(), fetch, |page| page.next)
+    }
+
+    pub fn command_pages(&self, range: Range<Window>) -> impl Iterator<Item = Result<CommandPage, Error>> {
+        let path = format!("/v1/commands?to={}", range.end.start_ms());
+        let stale = |page: &CommandPage| page.stale;
+        let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
+        pages(range.start.start_ms(), fetch, |page| page.next)
+    }
+
+    pub fn reading_pages(
+        &self,
+        device: DeviceId,
+        range: Range<Window>,
+    ) -> impl Iterator<Item = Result<ReadingPage, Error>> {
+        let path = format!("/v1/devices/{device}/readings?to={}", range.end.start_ms());
+        let fetch = move |from| self.get::<ReadingPage>(&format!("{path}&from={from}"));
+        pages(range.start.start_ms(), fetch, |page| page.next)
+    }
+
+    /// One gateway's stored blocks that touch `feeders` and `range`. They may reach beyond both.
+    /// [`FeederPlacement::read_from`] says which gateways to ask.
+    pub fn block_pages(
+        &self,
+        gateway: u16,
+        feeders: &[FeederId],
+        range: Range<Window>,
+    ) -> impl Iterator<Item = Result<BlockPage, Error>> + use<'_> {
+        let (ids, from, to) = (list(feeders), range.start.start_ms(), range.end.start_ms());
+        let path = format!("/v1/gateways/{gateway}/blocks?ids={ids}&from={from}&to={to}");
+        pages(0, move |cursor| self.get::<BlockPage>(&format!("{path}&cursor={cursor}")), |page| page.next)
+    }
+
+    /// One aggregator's live events, about five a second, for `duration`. It ends early after an error.
+    pub fn live(
+        &self,
+        scope: Scope,
+        duration: Duration,
+    ) -> Result<impl Iterator<Item = Result<LiveEvent, Error>> + use<>, Error> {
+        let response = self.ask(
+            |_| false,
+            |url| {
+                let request = self.agent.get(format!("{url}/v1/{}/live", scope.name()));
+                let request = request.header("authorization", &self.bearer).config();
+                checked(
+                    request
+                        .timeout_recv_response(Some(QUICK))
+                        .timeout_recv_body(Some(duration))
+                        .build()
+                        .call(),
+                )
+            },
+        )?;
+        let lines = BufReader::new(response.into_body().into_reader()).lines().map_while(Result::ok);
+        Ok(lines
+            .filter_map(|line| Some(serde_json::from_str(line.strip_prefix("data:")?).map_err(unavailable))))
+    }
+
+    /// Any `GET` of the API. `path` starts with a slash.
+    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.get_fresh(path, SLOW, |_| false)
+    }
+
+    /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice.
+    pub fn post<T: DeserializeOwned>(&self, path: &str, media_type: &str, body: &[u8]) -> Result<T, Error> {
+        let key = rand::random::<u64>().to_string();
+        self.ask(
+            |_| false,
+            |url| {
+                let request = self.agent.post(format!("{url}{path}")).header("authorization", &self.bearer);
+                let request = request.header("idempotency-key", &key).content_type(media_type);
+                let patience = if media_type == "text/csv" { 4 * SLOW } else { SLOW / 2 };
+                decode(checked(request.config().timeout_global(Some(patience)).build().send(body))?)
+            },
+        )
+    }
+
+    fn get_fresh<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        patience: Duration,
+        stale: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        self.ask(stale, |url| {
+            let request = self.agent.get(format!("{url}{path}")).header("authorization", &self.bearer);
+            let request = request.header("accept", format!("{POSTCARD}, application/json"));
+            decode(checked(request.config().timeout_global(Some(patience)).build().call())?)
+        })
+    }
+
+    /// The first answer that isn't stale, or else the first stale one.
+    fn ask<T>(
+        &self,
+        stale: impl Fn(&T) -> bool,
+        call: impl Fn(&str) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let first = self.first.load(Relaxed);
+        let (mut best, mut causes) = (None, Vec::new());
+        for index in (first..self.urls.len()).chain(0..first) {
+            match call(&self.urls[index]) {
+                Ok(reply) if stale(&reply) => best = best.or(Some((index, reply))),
+                Ok(reply) => {
+                    best = Some((index, reply));
+                    break;
+                }
+                Err(Error::Unavailable(cause)) => causes.push(format!("{}: {cause}", self.urls[index])),
+                Err(refused) => return Err(refused),
+            }
+        }
+        let (index, reply) = best.ok_or_else(|| Error::Unavailable(causes.join("; ")))?;
+        self.first.store(index, Relaxed);
+        Ok(reply)
+    }
+}
+
+fn pages<P>(
+    first: u64,
+    fetch: impl Fn(u64) -> Result<P, Error>,
+    next_of: impl Fn(&P) -> Option<u64>,
+) -> impl Iterator<Item = Result<P, Error>> {
+    let mut next = Some(first);
+    std::iter::from_fn(move || Some(fetch(next.take()?).inspect(|page| next = next_of(page))))
+}
+
+fn list(ids: &[u16]) -> String {
+    ids.iter().map(u16::to_string).collect::<Vec<_>>().join(",")
+}
+
+fn unavailable(cause: impl ToString) -> Error {
+    Error::Unavailable(cause.to_string())
+}
+
+fn checked(outcome: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>, Error> {
+    let response = outcome.map_err(unavailable)?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let problem =
+        decode(response).unwrap_or_else(|_| Problem { error: status.to_string(), lines: Vec::new() });
+    if status.is_client_error() {
+        Err(Error::Refused { status: status.as_u16(), problem })
+    } else {
+        Err(Error::Unavailable(problem.error))
+    }
+}
+
+fn decode<T: DeserializeOwned>(mut response: Response<Body>) -> Result<T, Error> {
+    let compact = response.body().mime_type() == Some(POSTCARD);
+    let bytes =
+        response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec().map_err(unavailable)?;
+    if compact {
+        postcard::from_bytes(&bytes).map_err(unavailable)
+    } else {
+        serde_json::from_slice(&bytes).map_err(unavailable)
+    }
+}

@@ -1,0 +1,288 @@
+//! What the HTTP API answers. Times are milliseconds of cluster time since 1970.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use nordlicht_core::{NodeId, NodeState, Role};
+use nordlicht_wire::Window;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The media type of the compact form of bulk replies: the same fields in the same order, in postcard.
+pub const POSTCARD: &str = "application/x-postcard";
+
+/// One window of one feeder or region.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Aggregate {
+    /// The feeder or region.
+    pub id: u16,
+    pub window_start: u64,
+    /// The first millisecond after the window.
+    pub window_end: u64,
+    /// `devices` over `enrolled`, rounded down to millionths. 0 if nobody is enrolled.
+    pub coverage: f64,
+    /// Coverage is below 90%.
+    pub partial: bool,
+    /// The aggregator was out of touch with a gateway, so more may have been saved than is counted here.
+    pub stale: bool,
+    /// No later revision will follow.
+    #[serde(rename = "final")]
+    pub is_final: bool,
+    /// The number of readings counted. Of two revisions of a window, the higher one stands.
+    pub revision: u64,
+    /// The mean of the readings; null if there are none.
+    pub frequency_hz: Option<f64>,
+    /// The sum over the devices that reported, positive when drawn from the grid.
+    pub power_w: f64,
+    /// Distinct devices with a reading. A coarser window adds up those of its 200 ms windows.
+    pub devices: u64,
+    /// Enrolled devices, added up in the same way.
+    pub enrolled: u64,
+    /// The exact sum of each reading's watts times the 25 ms steps that it covers.
+    pub watt_eighths: i64,
+    /// The exact sum of the readings' frequencies.
+    pub frequency_sum_mhz: u64,
+}
+
+impl Aggregate {
+    /// Its first 200 ms window.
+    pub fn window(&self) -> Window {
+        Window::of_ms(self.window_start)
+    }
+}
+
+/// The length of the windows that a query asks for.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    clap::ValueEnum,
+)]
+pub enum Step {
+    #[default]
+    #[serde(rename = "200ms")]
+    #[value(name = "200ms")]
+    Window,
+    #[serde(rename = "1s")]
+    #[value(name = "1s")]
+    Second,
+    #[serde(rename = "1min")]
+    #[value(name = "1min")]
+    Minute,
+}
+
+impl Step {
+    pub const ALL: [Self; 3] = [Self::Window, Self::Second, Self::Minute];
+
+    pub const fn name(self) -> &'static str {
+        ["200ms", "1s", "1min"][self as usize]
+    }
+
+    /// How many 200 ms windows it spans.
+    pub const fn windows(self) -> u64 {
+        [1, 5, 300][self as usize]
+    }
+}
+
+/// Aggregates in the order of time, then of id.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct WindowPage {
+    pub windows: Vec<Aggregate>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+/// A region's current window, and who controls it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Region {
+    #[serde(flatten)]
+    pub window: Aggregate,
+    /// The epoch of its newest command, or 0 before the first.
+    pub epoch: u64,
+    /// The controller that holds its lease; null if none has issued a command in the last second.
+    pub controller: Option<u16>,
+    /// What the newest command asks, from -1 to 1. Positive raises the frequency.
+    pub activation: Option<f64>,
+    /// False if it is disarmed or the emergency stop is set.
+    pub armed: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Regions {
+    pub regions: Vec<Region>,
+}
+
+/// The current window of every feeder asked for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Feeders {
+    pub feeders: Vec<Aggregate>,
+}
+
+/// One server-sent event.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct LiveEvent {
+    /// The end of the current window.
+    pub window_end: u64,
+    /// Windows that have become current since the last event, and new revisions of earlier ones.
+    pub windows: Vec<Aggregate>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    #[schema(value_type = String, example = "gateway")]
+    pub role: Role,
+    pub id: u16,
+    /// Its process on its own machine; null while it is silent.
+    pub pid: Option<u32>,
+    /// `up`, `down` or `draining`, as the coordinators have agreed.
+    #[schema(value_type = String)]
+    pub state: NodeState,
+    pub site: String,
+    #[schema(value_type = String)]
+    pub peer: SocketAddr,
+    #[schema(value_type = Option<String>)]
+    pub public: Option<SocketAddr>,
+    /// The age of its last report; null if this aggregator has had none.
+    pub heard_ms_ago: Option<u64>,
+    /// Whether it is the coordinators' Raft leader.
+    pub leader: bool,
+    /// The regions whose lease it holds.
+    pub regions: Vec<u16>,
+    /// How many feeders it owns, or carries commands for.
+    pub feeders: u32,
+    /// From its last report: totals since it started.
+    pub counters: BTreeMap<String, u64>,
+    pub gauges: BTreeMap<String, f64>,
+}
+
+impl Node {
+    pub fn node_id(&self) -> NodeId {
+        self.role.node(self.id)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Nodes {
+    /// The cluster time at which the aggregator made this reply.
+    pub time: u64,
+    pub nodes: Vec<Node>,
+}
+
+/// The nodes that serve one feeder, by their number.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FeederPlacement {
+    pub feeder: u16,
+    pub region: u16,
+    pub enrolled: u32,
+    pub limit_w: u64,
+    pub owner: u16,
+    pub copy: u16,
+    pub relays: [u16; 2],
+    /// Owner and copy are both running, and known to hold the same readings.
+    pub two_copies: bool,
+    /// The gateways whose blocks make up its readings. If there are several, a reading may be on more than one.
+    pub read_from: Vec<u16>,
+    pub offered_per_s: u32,
+    pub accepted_per_s: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Placements {
+    pub map_version: u64,
+    /// Indexed by feeder.
+    pub feeders: Vec<FeederPlacement>,
+}
+
+/// What `nordlicht status --json` prints.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The URL of the aggregator that answered.
+    pub api: String,
+    pub nodes: Vec<Node>,
+    pub regions: Vec<Region>,
+    /// Feeders whose readings are not known to be on two running gateways.
+    pub one_copy: Vec<u16>,
+    pub emergency_stop: bool,
+}
+
+/// One signed command.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Command {
+    pub time: u64,
+    pub region: u16,
+    pub controller: u16,
+    pub epoch: u64,
+    pub seq: u64,
+    /// From -1 to 1. Positive raises the frequency.
+    pub activation: f64,
+    /// Added to `activation`, to make up for limited feeders.
+    pub boost: f64,
+    /// Whether it told any class of device to act.
+    pub armed: bool,
+    /// The frequency that the controller saw.
+    pub frequency_hz: Option<f64>,
+    /// How many feeders it held within their load limits.
+    pub limited_feeders: u32,
+}
+
+/// Commands in the order of time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct CommandPage {
+    pub commands: Vec<Command>,
+    /// The aggregator wasn't listening for part of the range, and has not yet asked the others.
+    pub stale: bool,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Reading {
+    pub time: u64,
+    pub feeder: u16,
+    pub interval_ms: u8,
+    pub power_w: i32,
+    pub frequency_hz: f64,
+    /// `battery`, `heat_pump`, `charger` or `solar`.
+    pub class: String,
+    /// Whether the device was following a command.
+    pub following: bool,
+    /// In fifteenths.
+    pub charge: u8,
+    pub fault: bool,
+}
+
+/// One device's saved readings, in the order of time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReadingPage {
+    pub device: u32,
+    pub readings: Vec<Reading>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+/// Stored blocks of one gateway, as `nordlicht_store` encodes them. Always in postcard.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BlockPage {
+    pub blocks: Vec<Bytes>,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+/// The body of every reply with a status of 400 or more.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// The cause, and the remedy if there is one.
+    pub error: String,
+    /// One entry for each bad line of an uploaded file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lines: Vec<String>,
+}
