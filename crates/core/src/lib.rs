@@ -2,6 +2,7 @@
 
 pub mod disk;
 pub mod map;
+pub mod member;
 pub mod message;
 pub mod node;
 pub mod roster;

@@ -1,9 +1,13 @@
 //! Which device holds which seat, and when.
 
+mod page;
+
 use std::sync::OnceLock;
 
 use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
 use serde::{Deserialize, Serialize};
+
+pub use page::{Assembly, Page, PageCursor};
 
 /// Consecutive devices on consecutive seats, enrolled for the same windows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,9 +59,17 @@ impl Roll {
 pub struct Roster {
     pub version: u64,
     feeders: Vec<Roll>,
-    /// Built at first use: the runs that have no end, sorted by device, as (first device, count, first seat).
+    /// The runs that have no end, sorted by device. Built at first use, unless it came with the pages.
     #[serde(skip)]
-    by_device: OnceLock<Vec<(DeviceId, u32, Seat)>>,
+    by_device: OnceLock<Vec<OpenRun>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct OpenRun {
+    first_device: DeviceId,
+    count: u32,
+    feeder: FeederId,
+    first_seat: SeatId,
 }
 
 impl Roster {
@@ -98,18 +110,32 @@ impl Roster {
 
     /// The device's newest seat, unless it is revoked or was never enrolled.
     pub fn seat(&self, device: DeviceId) -> Option<Seat> {
-        let index = self.by_device.get_or_init(|| {
+        let index = self.by_device();
+        let run = index[..index.partition_point(|run| run.first_device <= device)].last()?;
+        let offset = device - run.first_device;
+        (offset < run.count).then(|| Seat { feeder: run.feeder, index: run.first_seat + offset })
+    }
+
+    /// Builds the index of devices now, so that no later call pays for it.
+    pub fn indexed(self) -> Self {
+        self.by_device();
+        self
+    }
+
+    fn by_device(&self) -> &[OpenRun] {
+        self.by_device.get_or_init(|| {
             let mut index = Vec::new();
             for (feeder, roll) in (0..=FeederId::MAX).zip(&self.feeders) {
                 let open = roll.runs.iter().filter(|run| run.until == Window::NEVER && run.count > 0);
-                index.extend(
-                    open.map(|run| (run.first_device, run.count, Seat { feeder, index: run.first_seat })),
-                );
+                index.extend(open.map(|&Run { first_device, count, first_seat, .. }| OpenRun {
+                    first_device,
+                    count,
+                    feeder,
+                    first_seat,
+                }));
             }
             index.sort_unstable();
             index
-        });
-        let (first, count, seat) = *index[..index.partition_point(|run| run.0 <= device)].last()?;
-        (device - first < count).then(|| Seat { index: seat.index + (device - first), ..seat })
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! What operators set while the cluster runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, RegionId};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ pub struct Settings {
     /// The load limit of a feeder without one of its own, for each enrolled device, in both directions.
     pub limit_w_per_device: u32,
     pub feeder_limits_w: BTreeMap<FeederId, u64>,
+    /// The ids of bearer tokens that no longer count.
+    pub revoked_tokens: BTreeSet<u64>,
 }
 
 impl Settings {
@@ -27,6 +29,7 @@ impl Settings {
             regions: vec![RegionSettings { armed: true, droop, manual: None }; regions.into()],
             limit_w_per_device: Self::DEFAULT_LIMIT_W_PER_DEVICE,
             feeder_limits_w: BTreeMap::new(),
+            revoked_tokens: BTreeSet::new(),
         }
     }
 

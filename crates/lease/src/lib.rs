@@ -1,1 +1,30 @@
-//! Majority leases and cluster time.
+//! Leases that a majority of coordinators grants to a controller. `docs/safety.md` has the argument.
+//!
+//! A coordinator's [`Grantor`] promises a region to one controller at a time, in memory only. A controller's
+//! [`Holder`] holds the region while a majority's promises stand.
+
+mod grantor;
+mod holder;
+mod tenure;
+
+use std::time::Duration;
+
+pub use grantor::{Grant, Grantor, Terms};
+pub use holder::{Holder, Lease};
+use nordlicht_wire::MAX_DRIFT_PPM;
+
+/// How long a promise stands, on the coordinator's clock. It sets the time that a takeover needs.
+pub const PROMISE: Duration = Duration::from_millis(400);
+/// How long the holder relies on it, from the request, on a clock that may be as slow as the other is fast.
+pub const TERM: Duration = PROMISE.saturating_sub(drift(PROMISE));
+/// Outlasts, on any clock, a promise that another clock is timing.
+pub const SIT_OUT: Duration = PROMISE.saturating_add(drift(PROMISE));
+/// How often a holder renews, and a standby looks.
+pub const RENEW: Duration = Duration::from_millis(50);
+/// A coordinator grants nothing to a request whose stamp is older.
+pub const STAMP_LIFE: Duration = Duration::from_millis(300);
+
+/// How far two clocks can part in `span`, rounded up generously.
+const fn drift(span: Duration) -> Duration {
+    Duration::from_micros(span.as_micros() as u64 * 3 * MAX_DRIFT_PPM / 1_000_000)
+}

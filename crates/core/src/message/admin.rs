@@ -1,6 +1,197 @@
 //! Aggregators and coordinators: operators' orders, enrolment and the audit log.
 
+use nordlicht_wire::{DeviceId, FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
+use crate::settings::Droop;
+use crate::token::TokenRole;
+use crate::{ClusterTime, NodeId, NodeInfo};
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum AdminMessage {}
+pub enum AdminMessage {
+    /// Aggregator to any coordinator, with the caller's bearer token. `id` is random. After a silence or
+    /// [`Refusal::Unavailable`], send the same again to another coordinator: it takes effect once.
+    Request {
+        id: u64,
+        token: String,
+        request: Request,
+    },
+    Reply {
+        id: u64,
+        reply: Result<Reply, Refusal>,
+    },
+    /// Every serving coordinator to every aggregator, five times a second and when a lease or the leader changes.
+    Overview(Overview),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Enters the audit log.
+    Order(Order),
+    /// Part `part` of an enrolment, counted from 0: at most [`MAX_ROWS_PER_PART`]. Wait for [`Reply::Staged`]
+    /// before the next. `upload` is random. Nothing changes before [`Order::Enrol`].
+    Stage { upload: u64, part: u32, rows: Vec<Row> },
+    /// At most `limit` entries, oldest first, whose `number` is above `after`. Numbers start at 1.
+    Audit { after: u64, limit: u32 },
+}
+
+impl Request {
+    /// The smallest role that may ask this.
+    pub fn needs(&self) -> TokenRole {
+        match self {
+            Self::Audit { .. } => TokenRole::Viewer,
+            Self::Stage { .. }
+            | Self::Order(
+                Order::RevokeToken { .. }
+                | Order::Enrol { .. }
+                | Order::AddNode { .. }
+                | Order::DrainNode { .. }
+                | Order::RemoveNode { .. },
+            ) => TokenRole::Admin,
+            Self::Order(_) => TokenRole::Operator,
+        }
+    }
+}
+
+pub const MAX_ROWS_PER_PART: usize = 50_000;
+pub const MAX_ROWS_PER_ENROLMENT: usize = 20_000_000;
+pub const MAX_AUDIT_PAGE: u32 = 1000;
+pub const MAX_MANUAL_S: u32 = 86_400;
+
+/// Where `region` is None, the order is for every region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Order {
+    Arm {
+        region: Option<RegionId>,
+        armed: bool,
+    },
+    EmergencyStop {
+        stop: bool,
+    },
+    /// `activation` is in thousandths. It lasts for 1 to [`MAX_MANUAL_S`] seconds.
+    Manual {
+        region: Option<RegionId>,
+        activation: i16,
+        for_s: u32,
+    },
+    ClearManual {
+        region: Option<RegionId>,
+    },
+    Droop {
+        region: Option<RegionId>,
+        droop: Droop,
+    },
+    /// None returns the feeder to the default limit.
+    FeederLimit {
+        feeder: FeederId,
+        limit_w: Option<u64>,
+    },
+    DefaultLimit {
+        w_per_device: u32,
+    },
+    RevokeToken {
+        id: u64,
+    },
+    /// Applies every row of parts 0 to `parts - 1`, or none.
+    Enrol {
+        upload: u64,
+        parts: u32,
+    },
+    /// The `state` of `info` is ignored. For a draining node at the same addresses, this ends the drain.
+    AddNode {
+        node: NodeId,
+        info: NodeInfo,
+    },
+    DrainNode {
+        node: NodeId,
+    },
+    /// Refused while the node still has work: drain it, and try again.
+    RemoveNode {
+        node: NodeId,
+    },
+}
+
+/// One device's change. `region` is needed only by the first row that names a new feeder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Row {
+    Enrol { device: DeviceId, feeder: FeederId, region: Option<RegionId> },
+    Move { device: DeviceId, feeder: FeederId, region: Option<RegionId> },
+    Revoke { device: DeviceId },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The order is in every map from this version on.
+    Done {
+        map_version: u64,
+    },
+    Staged,
+    /// The changes count from window `from`. `unchanged` rows asked for what was already so.
+    Enrolled {
+        from: Window,
+        enrolled: u32,
+        moved: u32,
+        revoked: u32,
+        unchanged: u32,
+    },
+    Audit {
+        entries: Vec<AuditEntry>,
+        more: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Unauthenticated(String),
+    #[error("{0}")]
+    Forbidden(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Invalid(String),
+    /// The order doesn't fit the cluster's present state.
+    #[error("{0}")]
+    Conflict(String),
+    /// `first` has up to 100 of them, each as its row, counted from 0 over all parts, and its fault.
+    #[error("{count} rows are bad, so nothing was changed")]
+    BadRows { count: u32, first: Vec<(u32, String)> },
+    #[error("this coordinator can't reach a majority of the others yet")]
+    Unavailable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditEntry {
+    pub number: u64,
+    pub at: ClusterTime,
+    /// The id of the caller's token, and the name in it.
+    pub token: u64,
+    pub who: String,
+    pub order: Order,
+}
+
+/// What one coordinator knows. Of several, believe the highest `term`, and each region's highest `epoch`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overview {
+    pub term: u64,
+    pub leader: Option<NodeId>,
+    /// The leases that stand now.
+    pub leases: Vec<HeldLease>,
+    /// The most recent times at which both holders of a feeder lost their disks, oldest first.
+    pub losses: Vec<Loss>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldLease {
+    pub region: RegionId,
+    pub epoch: u64,
+    pub holder: NodeId,
+}
+
+/// Acked readings of these feeders, from before `at`, may be gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub at: ClusterTime,
+    pub feeders: Vec<FeederId>,
+}

@@ -1,6 +1,104 @@
-//! Controllers and coordinators: epochs and leases.
+//! Controllers and coordinators: epochs and leases. `docs/safety.md` has the argument.
 
+use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum LeaseMessage {}
+use crate::Mono;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum LeaseMessage {
+    /// Controller to every coordinator, twenty times a second.
+    Request(Request),
+    Reply(Reply),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Request {
+    pub boot: u64,
+    /// The controller's clock before it sent this. A lease counts from here.
+    pub sent: Mono,
+    /// From this coordinator's latest reply. It lets the coordinator refuse a request that was delayed.
+    pub stamp: Option<Stamp>,
+    /// At most [`Request::MAX_ASKS`].
+    pub asks: Vec<(RegionId, Ask)>,
+}
+
+impl Request {
+    /// So that the reply fits one datagram.
+    pub const MAX_ASKS: usize = 32;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ask {
+    /// The sender holds nothing here, and every command that it issued has expired.
+    Watch,
+    /// The sender wants a new lease, with this epoch. Its earlier ones have ended.
+    Claim(u64),
+    /// The sender holds this epoch, and has done so without a gap.
+    Renew(u64),
+}
+
+/// A coordinator's clock, in one of its boots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    pub boot: u64,
+    pub clock: Mono,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reply {
+    /// `boot` and `sent` of the request.
+    pub boot: u64,
+    pub sent: Mono,
+    pub stamp: Stamp,
+    pub voters: Voters,
+    pub answers: Vec<Answer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Answer {
+    pub region: RegionId,
+    /// The claim or renewal was granted.
+    pub granted: bool,
+    /// After a grant, its epoch. Otherwise the epoch that a new claim must exceed.
+    pub epoch: u64,
+    /// How long a promise to somebody else still stands.
+    pub busy_us: u32,
+    /// The controller that last renewed here.
+    pub last_holder: Option<u16>,
+}
+
+/// The coordinators whose grants count, by index.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Voters {
+    /// Rises with every change.
+    pub version: u64,
+    pub current: Vec<u16>,
+    /// During a change of members, the set that will follow. Both majorities are then needed.
+    pub next: Option<Vec<u16>>,
+    /// No epoch granted by earlier sets of voters alone exceeds this.
+    pub floor: u64,
+}
+
+impl Voters {
+    pub const MAX: usize = 7;
+
+    /// Each member of either set. One that is in both comes twice.
+    pub fn members(&self) -> impl Iterator<Item = u16> + '_ {
+        self.sets().flatten().copied()
+    }
+
+    /// The highest value that a majority of each set reaches.
+    pub fn majority<T: Ord>(&self, value: impl Fn(u16) -> Option<T>) -> Option<T> {
+        let reached_by = |set: &Vec<u16>| {
+            let mut values: Vec<T> = set.iter().filter_map(|&voter| value(voter)).collect();
+            values.sort_by(|a, b| b.cmp(a));
+            values.into_iter().nth(set.len() / 2)
+        };
+        self.sets().map(reached_by).min().flatten()
+    }
+
+    fn sets(&self) -> impl Iterator<Item = &Vec<u16>> {
+        std::iter::once(&self.current).chain(&self.next)
+    }
+}

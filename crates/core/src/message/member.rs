@@ -1,22 +1,74 @@
 //! Every node and the coordinators: heartbeats, cluster time, the map and the roster.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
-use crate::NodeId;
+use crate::roster::{Page, PageCursor};
+use crate::{ClusterMap, ClusterTime, Mono, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MemberMessage {
+    /// Every node to every coordinator, ten times a second.
+    Heartbeat(Heartbeat),
+    Echo(Echo),
+    /// The sender is stopping in order.
+    Leave {
+        boot: u64,
+    },
+    /// Coordinator to every node: there is a new map.
+    Changed {
+        map_version: u64,
+    },
+    FetchMap,
+    Map(Arc<ClusterMap>),
+    FetchRoster {
+        version: u64,
+        cursor: PageCursor,
+    },
+    /// The page that was asked for, or the first page if the coordinator has a newer roster.
+    Roster(Page),
     Report(Report),
+    /// Among coordinators: one of Raft's calls or answers.
+    Raft(Bytes),
+    /// Among coordinators: anything else.
+    Peer(Bytes),
 }
 
 impl MemberMessage {
     pub fn lane(&self) -> Lane {
-        Lane::Bulk
+        match self {
+            Self::Map(_) | Self::Roster(_) | Self::Report(_) => Lane::Bulk,
+            // Votes and heartbeats must not queue behind a snapshot or an enrolment.
+            Self::Raft(bytes) | Self::Peer(bytes) if bytes.len() + 8 > Lane::URGENT_BYTES => Lane::Bulk,
+            _ => Lane::Urgent,
+        }
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub boot: u64,
+    pub sent: Mono,
+    /// The sender's cluster time, from which coordinators that all restarted take theirs.
+    pub time: Option<ClusterTime>,
+    /// The version of the map that it works by, or 0.
+    pub map_version: u64,
+}
+
+/// A coordinator's answer to a heartbeat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    /// `boot` and `sent` of the heartbeat.
+    pub boot: u64,
+    pub sent: Mono,
+    pub time: Option<ClusterTime>,
+    /// 0 until the coordinator has caught up.
+    pub map_version: u64,
 }
 
 /// What a node tells the coordinators and aggregators about itself, a few times a second.
@@ -35,6 +87,11 @@ pub struct GatewayReport {
     pub busy: f32,
     /// How long the last commit took, or the unfinished one has taken if that is longer.
     pub commit_ms: u32,
+    /// Where its log ended when it started, as a position that only grows while the disk keeps what it was
+    /// given, and is 0 on an empty disk. If that is below an earlier boot's `log_saved`, it has lost readings.
+    pub log_found: u64,
+    /// The position up to which its log is fsynced.
+    pub log_saved: u64,
     /// Its last write failed.
     pub disk_failed: bool,
     /// Gateways that have left its copies unanswered for half a second, and aggregators that it can't reach.

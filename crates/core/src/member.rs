@@ -1,0 +1,128 @@
+//! A node's side of belonging to the cluster: heartbeats, cluster time, the map and the roster.
+
+mod clock;
+mod fetch;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use clock::Clock;
+use fetch::Fetcher;
+
+use crate::message::member::{Heartbeat, MemberMessage, Report};
+use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
+
+pub const HEARTBEAT: Duration = Duration::from_millis(100);
+/// Until a node has the time and the map, it asks more often.
+const FIRST_HEARTBEATS: Duration = Duration::from_millis(40);
+pub const REPORT: Duration = Duration::from_millis(250);
+
+/// Every role but the coordinator embeds one. It keeps its last map and its time while coordinators are away.
+#[derive(Debug)]
+pub struct Member {
+    me: NodeId,
+    boot: u64,
+    coordinators: Vec<NodeId>,
+    clock: Clock,
+    fetcher: Fetcher,
+    next_heartbeat: Mono,
+    next_report: Mono,
+    left: bool,
+}
+
+impl Member {
+    pub fn new(me: NodeId, coordinators: Vec<NodeId>, boot: u64) -> Self {
+        Self {
+            me,
+            boot,
+            coordinators,
+            clock: Clock::default(),
+            fetcher: Fetcher::new(me.index.into()),
+            next_heartbeat: Mono(0),
+            next_report: Mono(0),
+            left: false,
+        }
+    }
+
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
+        if from.role != Role::Coordinator {
+            return;
+        }
+        match message {
+            MemberMessage::Echo(echo) if echo.boot == self.boot => {
+                if let Some(time) = echo.time {
+                    self.clock.sample(from.index, echo.sent, now, time);
+                    self.clock.steer(now, None);
+                }
+                self.fetcher.on_offer(now, from, echo.map_version);
+            }
+            MemberMessage::Changed { map_version } => self.fetcher.on_offer(now, from, map_version),
+            MemberMessage::Map(map) => {
+                self.fetcher.on_map(map);
+                if let Some(map) = self.fetcher.newest_map() {
+                    self.coordinators = map.with_role(Role::Coordinator).map(|(node, _)| node).collect();
+                }
+            }
+            MemberMessage::Roster(page) => self.fetcher.on_page(page),
+            _ => return,
+        }
+        self.fetcher.ask(now, out);
+    }
+
+    /// Call it at least every 20 ms.
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        if self.left || now < self.next_heartbeat {
+            return;
+        }
+        let (time, map_version) = (self.time(now), self.map().map_or(0, |map| map.version));
+        self.next_heartbeat =
+            now + if time.is_some() && map_version > 0 { HEARTBEAT } else { FIRST_HEARTBEATS };
+        let heartbeat = Heartbeat { boot: self.boot, sent: now, time, map_version };
+        self.tell_coordinators(&MemberMessage::Heartbeat(heartbeat), out);
+    }
+
+    /// Never retreats. None until a coordinator has given the time.
+    #[inline]
+    pub fn time(&self, now: Mono) -> Option<ClusterTime> {
+        self.clock.time(now)
+    }
+
+    /// The first map comes with the first roster, and the two always have the same feeders.
+    /// Otherwise either may change without the other: watch both versions.
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.fetcher.current.as_ref().map(|(map, _)| map)
+    }
+
+    pub fn roster(&self) -> Option<&Arc<Roster>> {
+        self.fetcher.current.as_ref().map(|(_, roster)| roster)
+    }
+
+    pub fn report_due(&self, now: Mono) -> bool {
+        !self.left && now >= self.next_report
+    }
+
+    /// Sends the report to the aggregators, and a gateway's part of it to the coordinators.
+    pub fn report(&mut self, now: Mono, report: Report, out: &mut Outbox) {
+        self.next_report = now + REPORT;
+        if report.gateway.is_some() {
+            let brief = Report { gateway: report.gateway.clone(), ..Report::default() };
+            self.tell_coordinators(&MemberMessage::Report(brief), out);
+        }
+        let aggregators = self.map().into_iter().flat_map(|map| map.with_role(Role::Aggregator));
+        for (aggregator, _) in aggregators.filter(|(node, _)| *node != self.me) {
+            out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));
+        }
+    }
+
+    /// Lets the coordinators hand on this node's work without waiting for its silence.
+    pub fn leave(&mut self, out: &mut Outbox) {
+        self.left = true;
+        self.tell_coordinators(&MemberMessage::Leave { boot: self.boot }, out);
+    }
+
+    fn tell_coordinators(&self, message: &MemberMessage, out: &mut Outbox) {
+        for &coordinator in &self.coordinators {
+            out.send(coordinator, Message::Member(message.clone()));
+        }
+    }
+}

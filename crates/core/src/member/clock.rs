@@ -1,0 +1,149 @@
+//! Cluster time on one node: its monotonic clock plus an offset, steered to the coordinators' median.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_wire::MAX_DRIFT_PPM;
+
+use crate::{ClusterTime, Mono};
+
+/// A coordinator that has been silent for longer has no say.
+const SOURCE_LIFE: Duration = Duration::from_millis(1000);
+/// The clock starts from a round trip this short, or after [`PATIENCE`] from the best that it has.
+const GOOD_ROUND_TRIP_US: i64 = 4000;
+const PATIENCE: Duration = Duration::from_millis(300);
+
+/// What round trips have shown about one coordinator's cluster time minus this node's monotonic clock.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
+    low: i64,
+    high: i64,
+    at: Mono,
+}
+
+impl Bounds {
+    /// Both clocks may have drifted since.
+    fn aged(self, now: Mono) -> Self {
+        let drift = (now.since(self.at).as_micros() as u64 * 2 * MAX_DRIFT_PPM).div_ceil(1_000_000) as i64;
+        Self { low: self.low.saturating_sub(drift), high: self.high.saturating_add(drift), at: now }
+    }
+}
+
+/// It moves only when round trips prove it wrong, so a slow or lopsided link can't pull it away.
+#[derive(Clone, Debug, Default)]
+pub struct Clock {
+    sources: BTreeMap<u16, Bounds>,
+    offset: Option<i64>,
+    /// The clock waits here after a step back.
+    floor: ClusterTime,
+    steered: Mono,
+    first_sample: Option<Mono>,
+}
+
+impl Clock {
+    pub fn time(&self, now: Mono) -> Option<ClusterTime> {
+        Some(ClusterTime(now.0.wrapping_add_signed(self.offset?)).max(self.floor))
+    }
+
+    /// Starts a clock that has no time yet.
+    pub fn start(&mut self, now: Mono, time: ClusterTime) {
+        self.offset.get_or_insert(offset(time, now));
+        self.steered = now;
+    }
+
+    /// Coordinator `source` read `time` at some moment between `sent` and `now`.
+    pub fn sample(&mut self, source: u16, sent: Mono, now: Mono, time: ClusterTime) {
+        let mut new = Bounds { low: offset(time, now), high: offset(time, sent.min(now)), at: now };
+        if let Some(old) = self.sources.get(&source).map(|old| old.aged(now))
+            && old.low <= new.high
+            && new.low <= old.high
+        {
+            (new.low, new.high) = (new.low.max(old.low), new.high.min(old.high));
+        }
+        self.sources.insert(source, new);
+        self.first_sample.get_or_insert(now);
+    }
+
+    /// Moves towards the median of the sources. A coordinator passes its own index, and counts as one of them.
+    pub fn steer(&mut self, now: Mono, own: Option<u16>) {
+        self.sources.retain(|_, bounds| now.since(bounds.at) < SOURCE_LIFE);
+        if let Some((own, offset)) = own.zip(self.offset) {
+            self.sources.insert(own, Bounds { low: offset, high: offset, at: now });
+        }
+        let Some((low, high)) = self.median(now) else { return };
+        if let Some(offset) = self.offset {
+            self.floor = self.time(now).unwrap_or(self.floor);
+            // Going back, the clock runs at half speed: windows must keep coming.
+            let furthest_back = offset.saturating_sub(now.since(self.steered).as_micros() as i64 / 2);
+            self.offset = Some(offset.min(high).max(low).max(furthest_back));
+        } else if high.saturating_sub(low) <= GOOD_ROUND_TRIP_US
+            || self.first_sample.is_some_and(|first| now.since(first) >= PATIENCE)
+        {
+            self.offset = Some(low.midpoint(high));
+        }
+        self.steered = now;
+    }
+
+    /// Of an even number the last is left out, so that all nodes break the tie alike.
+    fn median(&self, now: Mono) -> Option<(i64, i64)> {
+        let middle = self.sources.len().checked_sub(1)? / 2;
+        let aged = self.sources.values().take(2 * middle + 1).map(|bounds| bounds.aged(now));
+        let (mut lows, mut highs): (Vec<_>, Vec<_>) = aged.map(|bounds| (bounds.low, bounds.high)).unzip();
+        Some((*lows.select_nth_unstable(middle).1, *highs.select_nth_unstable(middle).1))
+    }
+}
+
+fn offset(time: ClusterTime, clock: Mono) -> i64 {
+    time.0.wrapping_sub(clock.0).cast_signed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: u64 = 1_800_000_000_000_000;
+
+    /// Runs for 20 s on a clock 1,000 ppm fast, and returns the largest error after `settle_us`.
+    fn worst_error_us(settle_us: u64, trip: impl Fn(u64, u16) -> (u64, u64, i64)) -> u64 {
+        let mono = |true_us: u64| Mono(77 + true_us + true_us / 1000);
+        let (mut clock, mut worst, mut last) = (Clock::default(), 0, ClusterTime(0));
+        for now in (1_000_000..21_000_000).step_by(100_000) {
+            for source in 0..3 {
+                let (up, down, error) = trip(now, source);
+                let time = ClusterTime((START + now - down).wrapping_add_signed(error));
+                clock.sample(source, mono(now - down - up), mono(now), time);
+            }
+            clock.steer(mono(now), None);
+            for later in [now, now + 99_000] {
+                let Some(time) = clock.time(mono(later)) else { continue };
+                assert!(time >= last, "cluster time retreated");
+                last = time;
+                if later > settle_us {
+                    worst = worst.max(time.0.abs_diff(START + later));
+                }
+            }
+        }
+        assert!(last.0 > 0);
+        worst
+    }
+
+    #[test]
+    fn one_wrong_coordinator_moves_nothing() {
+        assert!(
+            worst_error_us(0, |_, source| (200, 300, if source == 0 { 3_600_000_000 } else { 0 })) < 1000
+        );
+    }
+
+    #[test]
+    fn a_lopsided_delay_costs_only_drift() {
+        let slow = 5_000_000..7_000_000;
+        assert!(worst_error_us(0, |now, _| (if slow.contains(&now) { 300_000 } else { 200 }, 200, 0)) < 3000);
+    }
+
+    #[test]
+    fn a_clock_that_started_ahead_slows_down_without_retreating() {
+        assert!(
+            worst_error_us(3_000_000, |now, _| (200, 200, if now < 1_500_000 { 400_000 } else { 0 })) < 1000
+        );
+    }
+}

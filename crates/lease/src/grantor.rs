@@ -1,0 +1,166 @@
+//! The coordinator's side of a lease.
+
+use std::collections::BTreeMap;
+
+use nordlicht_core::message::admin::HeldLease;
+use nordlicht_core::message::lease::{Answer, Ask, Reply, Request, Stamp, Voters};
+use nordlicht_core::{Mono, NodeId, Role};
+use nordlicht_wire::RegionId;
+
+use crate::{PROMISE, SIT_OUT, STAMP_LIFE};
+
+/// What Raft has agreed, and this coordinator has learnt since it started.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Terms {
+    pub voters: Voters,
+    pub regions: RegionId,
+    /// No earlier boot of this coordinator granted an epoch above this.
+    pub floor: u64,
+    /// Epochs up to this are reserved, so that a later boot's floor covers them.
+    pub ceiling: u64,
+}
+
+/// This coordinator's first promise for an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Grant {
+    pub region: RegionId,
+    pub epoch: u64,
+    pub holder: NodeId,
+    pub holder_boot: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Promise {
+    /// The controller's index and boot.
+    to: (u16, u64),
+    epoch: u64,
+    until: Mono,
+    /// The holder's clock on the newest request that it was made for.
+    sent: Mono,
+    /// The holder has said that it relies on it no longer. A new claim may then cut it short, but the renewal
+    /// of an older lease may not.
+    released: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Region {
+    promise: Option<Promise>,
+    /// The highest epoch promised, whether or not its claim won.
+    highest: u64,
+    /// The highest epoch renewed, which therefore won, and its controller.
+    held: Option<(u64, u16)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Grantor {
+    boot: u64,
+    /// By then every promise of an earlier boot has ended.
+    silent_until: Mono,
+    regions: BTreeMap<RegionId, Region>,
+}
+
+impl Grantor {
+    pub fn new(now: Mono, boot: u64) -> Self {
+        Self { boot, silent_until: now + SIT_OUT, regions: BTreeMap::new() }
+    }
+
+    pub fn is_serving(&self, now: Mono) -> bool {
+        now >= self.silent_until
+    }
+
+    /// Answers a controller, and adds first promises to `grants`.
+    pub fn on_request(
+        &mut self,
+        now: Mono,
+        from: NodeId,
+        request: &Request,
+        terms: &Terms,
+        grants: &mut Vec<Grant>,
+    ) -> Option<Reply> {
+        if from.role != Role::Controller || !self.is_serving(now) {
+            return None;
+        }
+        let fresh =
+            request.stamp.is_some_and(|stamp| stamp.boot == self.boot && now.since(stamp.clock) < STAMP_LIFE);
+        let asks = request.asks.iter().take(Request::MAX_ASKS).filter(|(region, _)| *region < terms.regions);
+        let answer = |&(id, ask): &(RegionId, Ask)| {
+            let region = self.regions.entry(id).or_default();
+            let (to, before) = ((from.index, request.boot), region.promise);
+            region.release(to, request.sent, ask);
+            let granted = if fresh { region.promise(now, to, request.sent, ask, terms) } else { None };
+            if let Some(epoch) = granted
+                && before.is_none_or(|before| (before.to, before.epoch) != (to, epoch))
+            {
+                grants.push(Grant { region: id, epoch, holder: from, holder_boot: request.boot });
+            }
+            let other = region.promise.filter(|promise| !promise.released && promise.to != to);
+            Answer {
+                region: id,
+                granted: granted.is_some(),
+                epoch: granted.unwrap_or(region.highest.max(terms.floor)),
+                busy_us: other.map_or(0, |promise| promise.until.since(now).as_micros() as u32),
+                last_holder: region.held.map(|(_, holder)| holder),
+            }
+        };
+        let answers = asks.map(answer).collect();
+        let stamp = Stamp { boot: self.boot, clock: now };
+        Some(Reply { boot: request.boot, sent: request.sent, stamp, voters: terms.voters.clone(), answers })
+    }
+
+    /// The highest epoch promised for any region.
+    pub fn highest(&self) -> u64 {
+        self.regions.values().map(|region| region.highest).max().unwrap_or(0)
+    }
+
+    /// The promises that stand, and whose claims are known to have won.
+    pub fn leases(&self, now: Mono) -> impl Iterator<Item = HeldLease> + '_ {
+        self.regions.iter().filter_map(move |(&id, region)| {
+            let (promise, (epoch, holder)) = region.promise.zip(region.held)?;
+            let stands = promise.epoch == epoch && !promise.released && now < promise.until;
+            stands.then_some(HeldLease { region: id, epoch, holder: Role::Controller.node(holder) })
+        })
+    }
+}
+
+impl Region {
+    fn release(&mut self, by: (u16, u64), sent: Mono, ask: Ask) {
+        if let Some(promise) = self.promise.as_mut().filter(|promise| promise.to == by && sent > promise.sent)
+        {
+            promise.released |= match ask {
+                Ask::Watch => true,
+                Ask::Claim(epoch) => epoch > promise.epoch,
+                Ask::Renew(_) => false,
+            };
+        }
+    }
+
+    /// Returns the epoch, if it is granted.
+    fn promise(&mut self, now: Mono, to: (u16, u64), sent: Mono, ask: Ask, terms: &Terms) -> Option<u64> {
+        let (Ask::Claim(epoch) | Ask::Renew(epoch)) = ask else { return None };
+        let same = self.promise.filter(|promise| (promise.to, promise.epoch) == (to, epoch));
+        let standing = self.promise.filter(|promise| now < promise.until);
+        let allowed = match (ask, same) {
+            (_, Some(same)) => !same.released,
+            (Ask::Claim(_), None) => {
+                standing.is_none_or(|promise| promise.released)
+                    && epoch > self.highest.max(terms.floor)
+                    && epoch <= terms.ceiling
+            }
+            // A renewal may pass below a claim that lost: its sender's lease never lapsed, so none can have won.
+            _ => {
+                standing.is_none_or(|promise| promise.released && promise.epoch <= epoch)
+                    && self.held.is_none_or(|(held, _)| epoch >= held)
+            }
+        };
+        if !allowed {
+            return None;
+        }
+        let sent = same.map_or(sent, |same| same.sent.max(sent));
+        self.promise = Some(Promise { to, epoch, until: now + PROMISE, sent, released: false });
+        self.highest = self.highest.max(epoch);
+        if let Ask::Renew(_) = ask {
+            self.held = Some((epoch, to.0));
+        }
+        Some(epoch)
+    }
+}

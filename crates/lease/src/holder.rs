@@ -1,0 +1,129 @@
+//! The controller's side of a lease.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_wire::RegionId;
+
+use crate::RENEW;
+use crate::tenure::Tenure;
+
+/// How often a claim, or a renewal that is overdue, is repeated.
+const RETRY: Duration = Duration::from_millis(15);
+/// How long each standby gives the one before it in line.
+const TURN: Duration = Duration::from_millis(20);
+/// The same where no coordinator remembers a holder: controllers that start together become able a little apart,
+/// and a lease is never moved just to even the load, since that would leave a gap in control.
+const FIRST_TURN: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Lease {
+    pub epoch: u64,
+    /// No successor is granted before the holder's clock reads this.
+    pub until: Mono,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Holder {
+    me: NodeId,
+    boot: u64,
+    /// The newest that any coordinator has named.
+    voters: Voters,
+    /// Each coordinator's stamp, and when the request that it answered was sent.
+    stamps: BTreeMap<u16, (Mono, Stamp)>,
+    /// Indexed by region.
+    tenures: Vec<Tenure>,
+    last_sent: Option<Mono>,
+}
+
+impl Holder {
+    pub fn new(me: NodeId, boot: u64) -> Self {
+        Self {
+            me,
+            boot,
+            voters: Voters::default(),
+            stamps: BTreeMap::new(),
+            tenures: Vec::new(),
+            last_sent: None,
+        }
+    }
+
+    pub fn held(&self, region: RegionId, now: Mono) -> Option<Lease> {
+        self.tenures.get(usize::from(region))?.held(now)
+    }
+
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: LeaseMessage, _out: &mut Outbox) {
+        let LeaseMessage::Reply(reply) = message else { return };
+        if from.role != Role::Coordinator || reply.boot != self.boot {
+            return;
+        }
+        if reply.voters.version > self.voters.version {
+            self.voters = reply.voters;
+        }
+        if self.stamps.get(&from.index).is_none_or(|(sent, _)| *sent <= reply.sent) {
+            self.stamps.insert(from.index, (reply.sent, reply.stamp));
+        }
+        for answer in reply.answers {
+            if let Some(tenure) = self.tenures.get_mut(usize::from(answer.region)) {
+                tenure.on_answer(now, from.index, reply.sent, answer, &self.voters);
+            }
+        }
+    }
+
+    /// Call it at least every 10 ms: its lateness adds to a takeover.
+    ///
+    /// Where `able` is false, nothing is claimed or renewed. A draining controller claims last.
+    pub fn tick(&mut self, now: Mono, map: &ClusterMap, able: impl Fn(RegionId) -> bool, out: &mut Outbox) {
+        // Coordinators order one holder's requests by `sent`, so no two may share it.
+        if self.last_sent.is_some_and(|sent| now <= sent) {
+            return;
+        }
+        if self.tenures.len() < map.settings.regions.len() {
+            self.tenures.resize_with(map.settings.regions.len(), Tenure::default);
+        }
+        let mut interval = RENEW;
+        for (region, tenure) in (0..=RegionId::MAX).zip(&mut self.tenures) {
+            let wait = |last_holder| wait_in_line(self.me, map, region, last_holder);
+            if tenure.expire(now) || tenure.claim(now, able(region), &self.voters, wait) {
+                interval = Duration::ZERO;
+            } else if tenure.is_anxious(now) && able(region) {
+                interval = interval.min(RETRY);
+            }
+        }
+        if self.last_sent.is_none_or(|sent| now.since(sent) >= interval) {
+            self.send(now, map, able, out);
+        }
+    }
+
+    fn send(&mut self, now: Mono, map: &ClusterMap, able: impl Fn(RegionId) -> bool, out: &mut Outbox) {
+        self.last_sent = Some(now);
+        let tenures = (0..=RegionId::MAX).zip(&self.tenures);
+        let asks: Vec<_> =
+            tenures.filter_map(|(region, tenure)| Some((region, tenure.ask(now, able(region))?))).collect();
+        for (coordinator, _) in map.with_role(Role::Coordinator) {
+            let stamp = self.stamps.get(&coordinator.index).map(|(_, stamp)| *stamp);
+            for asks in asks.chunks(Request::MAX_ASKS) {
+                let request = Request { boot: self.boot, sent: now, stamp, asks: asks.to_vec() };
+                out.send(coordinator, Message::Lease(LeaseMessage::Request(request)));
+            }
+        }
+    }
+}
+
+/// Puts the controllers in a line that differs by region, which spreads the regions and avoids split votes.
+fn wait_in_line(me: NodeId, map: &ClusterMap, region: RegionId, last_holder: Option<u16>) -> Duration {
+    let controllers = map.with_role(Role::Controller);
+    let up =
+        controllers.filter(|(node, info)| info.state == NodeState::Up && Some(node.index) != last_holder);
+    let line: Vec<NodeId> = up.map(|(node, _)| node).collect();
+    // One controller's regions are congruent modulo the number of controllers.
+    let first = usize::from(region) / if last_holder.is_some() { line.len() + 1 } else { 1 };
+    let place = match line.iter().position(|node| *node == me) {
+        Some(position) => (position + line.len() - first % line.len()) % line.len(),
+        None => line.len(),
+    };
+    let head_start = if last_holder.is_none() && place > 0 { FIRST_TURN } else { Duration::ZERO };
+    head_start + TURN * place as u32
+}
