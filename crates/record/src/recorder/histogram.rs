@@ -1,0 +1,52 @@
+//! A histogram of waits, exact below 256 µs and within 1% above.
+
+use crate::Micros;
+use crate::devices::{Delay, Wait};
+
+const PRECISION_BITS: u32 = 7;
+
+pub struct Histogram(Vec<u64>);
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Self(vec![0; bar(Micros::MAX) + 1])
+    }
+}
+
+#[inline]
+fn bar(wait: Micros) -> usize {
+    let wait = wait.clamp(0, u32::MAX.into()) as u32;
+    let dropped = (wait | 1).ilog2().saturating_sub(PRECISION_BITS);
+    ((dropped << PRECISION_BITS) + (wait >> dropped)) as usize
+}
+
+fn upper_end(bar: usize) -> Micros {
+    let dropped = (bar >> PRECISION_BITS).saturating_sub(1);
+    (((bar - (dropped << PRECISION_BITS) + 1) << dropped) - 1) as Micros
+}
+
+impl Histogram {
+    #[inline]
+    pub fn add(&mut self, wait: Micros) {
+        self.0[bar(wait)] += 1;
+    }
+
+    pub fn rows(&self, wait: Wait) -> impl Iterator<Item = Delay> {
+        let used = self.0.iter().enumerate().filter(|(_, count)| **count > 0);
+        used.map(move |(bar, &count)| Delay { wait, up_to_us: upper_end(bar), count })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn rounds_up_by_less_than_a_hundredth(bits in 0..32u32, wait: u32) {
+            let wait = Micros::from(wait >> bits);
+            let rounded = upper_end(bar(wait));
+            assert!(wait <= rounded && rounded - wait <= wait / 100, "{wait} became {rounded}");
+        }
+    }
+}

@@ -1,0 +1,309 @@
+//! Watches one simulator thread's devices from outside the device library, and boils what they do down
+//! to a [`Part`]. It counts and times; what any of it means is left to the judge.
+//!
+//! `device` is always an index into [`Setup::devices`], and times are the host's monotonic microseconds.
+
+mod commands;
+mod histogram;
+mod readings;
+mod steps;
+
+use std::collections::VecDeque;
+use std::path::Path;
+
+use nordlicht_wire::{CommandHead, Reading, RegionId, Seat};
+
+use self::commands::{Commands, Obedience};
+use self::histogram::Histogram;
+use self::readings::{Clock, Readings};
+use self::steps::Steps;
+use crate::devices::{Event, Frequency, Happening, Heard, Offered, Wait};
+use crate::{Error, MILLISECOND, Micros, Outcome, Part, SECOND, is_traced};
+
+/// How long after a disturbance a device is owed commands again.
+const GRACE: Micros = 2 * SECOND;
+/// A longer gap between a region's samples ends a stretch of [`Heard`].
+const SILENCE: Micros = 250 * MILLISECOND;
+const OFFERED_STEP: Micros = 100 * MILLISECOND;
+
+pub struct Setup {
+    /// The part's folder name, unique in the drill.
+    pub name: String,
+    pub host: String,
+    pub seed: u64,
+    /// Feeder `f` is in region `f % regions`.
+    pub regions: RegionId,
+    /// From [`crate::trace_one_in`].
+    pub trace_one_in: u32,
+    /// True for exactly one recorder of a drill: it writes down the true frequency.
+    pub keeps_frequency: bool,
+    /// Each device's seat, and one draw of its link's downward delay in microseconds.
+    pub devices: Vec<(Seat, u32)>,
+}
+
+pub struct Sample {
+    pub scheduled_us: u64,
+    pub now_us: u64,
+    /// False if the meter is stuck or its frames are garbled.
+    pub honest: bool,
+    /// When its first sending will have crossed the device's link, or `None` if it is lost or held back.
+    pub arrives_us: Option<u64>,
+    pub true_power_w: i32,
+}
+
+pub struct Applied<'a> {
+    /// The real time, as given to the device.
+    pub now_us: u64,
+    /// When the command reached the simulator's socket.
+    pub received_us: u64,
+    pub head: &'a CommandHead,
+    /// The activation after boost and feeder limits.
+    pub order: i16,
+    /// Whether the device was still following a command just before this one.
+    pub was_following: bool,
+}
+
+struct Watch {
+    seat: Seat,
+    region: RegionId,
+    trip_us: u32,
+    traced: bool,
+    /// The disturbances that are on, or ended within [`GRACE`].
+    disturbances: u16,
+    /// The bits of the open steps that it has yet to answer.
+    pending: u32,
+    clock: Clock,
+    obedience: Obedience,
+}
+
+impl Watch {
+    fn owed(&self) -> bool {
+        self.disturbances == 0
+    }
+}
+
+pub struct Recorder {
+    part: Part,
+    keeps_frequency: bool,
+    zero: Micros,
+    watches: Vec<Watch>,
+    readings: Readings,
+    commands: Commands,
+    steps: Steps,
+    lag: Histogram,
+    /// When a device's disturbance stops counting, in order. It holds one entry for each that has ended.
+    graces: VecDeque<(Micros, u32)>,
+    /// By region.
+    heard: Vec<Option<Heard>>,
+    last_hz: Vec<f64>,
+}
+
+impl Recorder {
+    pub fn new(setup: Setup) -> Self {
+        let watch = |&(seat, trip_us): &(Seat, u32)| Watch {
+            seat,
+            region: seat.feeder % setup.regions,
+            trip_us,
+            traced: is_traced(setup.seed, setup.trace_one_in, seat),
+            disturbances: 0,
+            pending: 0,
+            clock: Clock::default(),
+            obedience: Obedience::default(),
+        };
+        let watches: Vec<_> = setup.devices.iter().map(watch).collect();
+        let mut part = Part { name: setup.name, ..Part::default() };
+        part.summary.host = setup.host;
+        part.summary.devices = watches.len() as u64;
+        part.summary.trace_one_in = setup.trace_one_in;
+        Self {
+            part,
+            keeps_frequency: setup.keeps_frequency,
+            zero: Micros::MAX,
+            readings: Readings::default(),
+            commands: Commands::new(setup.regions, &watches),
+            steps: Steps::new(setup.regions, &watches),
+            watches,
+            lag: Histogram::default(),
+            graces: VecDeque::new(),
+            heard: vec![None; setup.regions.into()],
+            last_hz: vec![f64::NAN; setup.regions.into()],
+        }
+    }
+
+    /// Names the scenario's time 0, before it comes. Record from the first sample on all the same.
+    pub fn begin(&mut self, zero_us: u64) {
+        self.zero = zero_us as Micros;
+        self.lag = Histogram::default();
+    }
+
+    /// Call it about every millisecond.
+    pub fn tick(&mut self, now_us: u64) {
+        let now = now_us as Micros;
+        self.commands.tick(now);
+        while let Some((_, device)) = self.graces.pop_front_if(|(due, _)| *due <= now) {
+            let watch = &mut self.watches[device as usize];
+            watch.disturbances -= 1;
+            if watch.owed() {
+                self.commands.count(watch, 1);
+                self.trace(device as usize, now, Happening::Owed);
+            }
+        }
+        self.steps.tick(now);
+    }
+
+    /// The true frequency of every region. Call it for each millisecond of the scenario, its end included.
+    pub fn frequency(&mut self, at_us: u64, hz_by_region: &[f64]) {
+        if !self.keeps_frequency {
+            return;
+        }
+        for ((region, last), hz) in (0..).zip(&mut self.last_hz).zip(hz_by_region) {
+            let hz = (hz * 1e6).round() / 1e6;
+            if std::mem::replace(last, hz) != hz {
+                self.part.frequency.push(Frequency { at_us: at_us as Micros, region, hz });
+            }
+        }
+    }
+
+    /// The true frequency steps. Call it when that is due, before any sample scheduled from then on.
+    pub fn step(&mut self, at_us: u64, region: RegionId, before_hz: f64, after_hz: f64) {
+        self.steps.open(at_us as Micros, region, before_hz, after_hz, &mut self.watches);
+    }
+
+    /// A device took a reading. Its state must say truly whether the device is following a command.
+    #[inline]
+    pub fn sampled(&mut self, device: usize, reading: &Reading, sample: Sample) {
+        let (scheduled, now) = (sample.scheduled_us as Micros, sample.now_us as Micros);
+        self.observe(device, now, reading.values.state.following());
+        let watch = &mut self.watches[device];
+        let counted = scheduled >= self.zero;
+        self.readings.sampled(watch, reading, scheduled, counted, sample.true_power_w);
+        if counted {
+            self.lag.add(now - scheduled);
+        }
+        if !sample.honest {
+            return;
+        }
+        let region = watch.region;
+        self.steps.sampled(region, scheduled, sample.arrives_us.map(|at| at as Micros));
+        if sample.arrives_us.is_some() {
+            match &mut self.heard[usize::from(region)] {
+                Some(heard) if scheduled - heard.until_us <= SILENCE => {
+                    heard.until_us = heard.until_us.max(scheduled);
+                }
+                heard => self.part.heard.extend(heard.replace(Heard {
+                    region,
+                    from_us: scheduled,
+                    until_us: scheduled,
+                })),
+            }
+        }
+    }
+
+    /// A reading left its device, or is still there at the end. Call it exactly once for each reading.
+    #[inline]
+    pub fn settled(&mut self, device: usize, now_us: u64, reading: &Reading, outcome: Outcome) {
+        self.readings.settled(&self.watches[device], now_us as Micros, reading, outcome);
+    }
+
+    #[inline]
+    pub fn applied(&mut self, device: usize, applied: Applied<'_>) {
+        let now = applied.now_us as Micros;
+        self.observe(device, now, applied.was_following);
+        let watch = &mut self.watches[device];
+        self.commands.applied(watch, &applied);
+        self.steps.applied(watch, now, applied.head.activation);
+        self.trace(device, now, Happening::Applied);
+    }
+
+    /// The device lost power, and with it its command. This does not replace [`Recorder::disturb`].
+    pub fn powered_off(&mut self, device: usize, now_us: u64) {
+        self.commands.release(&mut self.watches[device]);
+        self.trace(device, now_us as Micros, Happening::Off);
+    }
+
+    /// The scenario switches the device off, cuts, holds or readdresses its link, garbles its frames or
+    /// disables its concentrator. Disturbances nest.
+    pub fn disturb(&mut self, device: usize, now_us: u64) {
+        let watch = &mut self.watches[device];
+        let was_owed = watch.owed();
+        if was_owed {
+            self.commands.count(watch, -1);
+            self.steps.excuse(watch, now_us as Micros);
+        }
+        watch.disturbances += 1;
+        if was_owed {
+            self.trace(device, now_us as Micros, Happening::Excused);
+        }
+    }
+
+    /// One disturbance ends. The device is owed commands again 2 s after its last.
+    pub fn undisturb(&mut self, device: usize, now_us: u64) {
+        self.graces.push_back((now_us as Micros + GRACE, device as u32));
+    }
+
+    /// Frames of any kind, in so many datagrams, were really sent to the gateways' sockets.
+    #[inline]
+    pub fn offered(&mut self, now_us: u64, frames: u64, datagrams: u64) {
+        let since_zero = (now_us as Micros).saturating_sub(self.zero);
+        if since_zero < 0 {
+            return;
+        }
+        let from_us = self.zero + since_zero / OFFERED_STEP * OFFERED_STEP;
+        match self.part.offered.last_mut() {
+            Some(last) if last.from_us == from_us => {
+                last.frames += frames;
+                last.datagrams += datagrams;
+            }
+            _ => self.part.offered.push(Offered { from_us, frames, datagrams }),
+        }
+    }
+
+    /// The simulator did something this much later than it was due. Samples are counted without it.
+    #[inline]
+    pub fn lag(&mut self, late_us: u64) {
+        self.lag.add(late_us as Micros);
+    }
+
+    /// Writes the part under `record`, which is the drill's `DIR/record`.
+    pub fn finish(self, now_us: u64, record: &Path) -> Result<(), Error> {
+        self.into_part(now_us).write(record)
+    }
+
+    pub fn into_part(self, now_us: u64) -> Part {
+        let mut part = self.part;
+        part.summary.ended_us = now_us as Micros;
+        part.heard.extend(self.heard.into_iter().flatten());
+        part.delays.extend(self.lag.rows(Wait::Lag));
+        self.readings.finish(&mut part);
+        self.commands.finish(&mut part);
+        self.steps.finish(&mut part);
+        part
+    }
+
+    #[inline]
+    fn observe(&mut self, device: usize, now: Micros, following: bool) {
+        if self.commands.observe(&mut self.watches[device], now, following) {
+            self.trace(device, now, Happening::Reverted);
+        }
+    }
+
+    #[inline]
+    fn trace(&mut self, device: usize, at_us: Micros, event: Happening) {
+        let watch = &self.watches[device];
+        if !watch.traced {
+            return;
+        }
+        let concerns_command = matches!(event, Happening::Applied | Happening::Reverted);
+        let command = self.commands.last(watch).filter(|_| concerns_command);
+        self.part.events.push(Event {
+            at_us,
+            feeder: watch.seat.feeder,
+            seat: watch.seat.index,
+            event,
+            epoch: command.map(|command| command.epoch),
+            seq: command.map(|command| command.seq),
+            activation: command.map(|command| command.activation),
+            order: command.map(|_| watch.obedience.order),
+        });
+    }
+}

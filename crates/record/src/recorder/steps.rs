@@ -1,0 +1,167 @@
+//! Times every owed device's answer to each step of the true frequency.
+
+use std::collections::BTreeMap;
+
+use nordlicht_wire::{FeederId, RegionId};
+use rustc_hash::FxHashMap;
+
+use super::Watch;
+use crate::devices::{Answer, Response, Step, Trip};
+use crate::{MILLISECOND, Micros, Part, law};
+
+/// A step is watched until the region's next edge, and at least this long.
+const LEAST_WATCH: Micros = 500 * MILLISECOND;
+const FINE: Micros = 100;
+
+/// An edge whose answers are still being timed.
+struct Open {
+    step: usize,
+    /// Its bit in each device's `pending`.
+    bit: u32,
+    before: f64,
+    after: f64,
+    at: Micros,
+    /// Known once the region's next edge has come.
+    closes: Option<Micros>,
+}
+
+/// What one edge's devices did.
+#[derive(Default)]
+struct Answers {
+    owed: FxHashMap<FeederId, u64>,
+    /// By feeder, answer, and time since the step in units of [`FINE`].
+    given: FxHashMap<(FeederId, Answer, u32), u32>,
+    /// By time in units of [`FINE`].
+    trips: Vec<u64>,
+}
+
+pub struct Steps {
+    rows: Vec<Step>,
+    /// Indexed like `rows`.
+    answers: Vec<Answers>,
+    /// By region.
+    open: Vec<Vec<Open>>,
+    members: Vec<Vec<u32>>,
+}
+
+impl Steps {
+    pub fn new(regions: RegionId, watches: &[Watch]) -> Self {
+        let mut members = vec![Vec::new(); regions.into()];
+        (0..).zip(watches).for_each(|(device, watch)| members[usize::from(watch.region)].push(device));
+        Self {
+            rows: Vec::new(),
+            answers: Vec::new(),
+            open: (0..regions).map(|_| Vec::new()).collect(),
+            members,
+        }
+    }
+
+    pub fn open(
+        &mut self,
+        at: Micros,
+        region: RegionId,
+        before_hz: f64,
+        after_hz: f64,
+        watches: &mut [Watch],
+    ) {
+        let step = self.rows.len();
+        self.rows.push(Step { step: step as u32, region, at_us: at, before_hz, after_hz, ..Step::default() });
+        self.answers.push(Answers::default());
+        if !law::is_edge(before_hz, after_hz) {
+            return;
+        }
+        let open = &mut self.open[usize::from(region)];
+        if let Some(previous) = open.last_mut() {
+            previous.closes = Some(at.max(previous.at + LEAST_WATCH));
+        }
+        if open.len() == u32::BITS as usize {
+            open.remove(0);
+        }
+        let bit = 1 << open.iter().fold(0u32, |used, edge| used | edge.bit).trailing_ones();
+        let (before, after) = (law::activation(before_hz), law::activation(after_hz));
+        open.push(Open { step, bit, before, after, at, closes: None });
+
+        let answers = &mut self.answers[step];
+        for &device in &self.members[usize::from(region)] {
+            let watch = &mut watches[device as usize];
+            watch.pending &= !bit;
+            if watch.owed() {
+                watch.pending |= bit;
+                *answers.owed.entry(watch.seat.feeder).or_default() += 1;
+                let trip = watch.trip_us.div_ceil(FINE as u32) as usize;
+                answers.trips.resize(answers.trips.len().max(trip + 1), 0);
+                answers.trips[trip] += 1;
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Micros) {
+        for open in &mut self.open {
+            open.retain(|edge| edge.closes.is_none_or(|closes| now < closes));
+        }
+    }
+
+    #[inline]
+    pub fn sampled(&mut self, region: RegionId, scheduled: Micros, arrives: Option<Micros>) {
+        let earliest = |known: Option<Micros>, new: Micros| Some(known.map_or(new, |known| known.min(new)));
+        for edge in self.open[usize::from(region)].iter().filter(|edge| scheduled >= edge.at) {
+            let row = &mut self.rows[edge.step];
+            row.first_sample_us = earliest(row.first_sample_us, scheduled);
+            if let Some(arrives) = arrives {
+                row.first_arrival_us = earliest(row.first_arrival_us, arrives);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn applied(&mut self, watch: &mut Watch, now: Micros, activation: i16) {
+        if watch.pending != 0 {
+            self.answer(watch, now, Answer::Applied, |edge| {
+                law::makes_half(edge.before, edge.after, activation)
+            });
+        }
+    }
+
+    pub fn excuse(&mut self, watch: &mut Watch, now: Micros) {
+        self.answer(watch, now, Answer::Excused, |_| true);
+    }
+
+    fn answer(&mut self, watch: &mut Watch, now: Micros, answer: Answer, answers: impl Fn(&Open) -> bool) {
+        let mut pending = 0;
+        for edge in self.open[usize::from(watch.region)].iter().filter(|edge| watch.pending & edge.bit != 0) {
+            if now >= edge.at && answers(edge) {
+                let after = ((now - edge.at) as u64).div_ceil(FINE as u64) as u32;
+                *self.answers[edge.step].given.entry((watch.seat.feeder, answer, after)).or_default() += 1;
+            } else if answer == Answer::Excused {
+                *self.answers[edge.step].given.entry((watch.seat.feeder, answer, 0)).or_default() += 1;
+            } else {
+                pending |= edge.bit;
+            }
+        }
+        watch.pending = pending;
+    }
+
+    pub fn finish(self, part: &mut Part) {
+        for (step, Answers { mut owed, given, trips }) in (0..).zip(self.answers) {
+            let mut rows: BTreeMap<_, u64> = BTreeMap::new();
+            let mut add = |feeder, answer, after: Micros, devices| {
+                let coarse = (after + MILLISECOND - 1) / MILLISECOND * MILLISECOND;
+                *rows.entry((None, answer, after)).or_default() += devices;
+                *rows.entry((Some(feeder), answer, coarse)).or_default() += devices;
+            };
+            for ((feeder, answer, after), devices) in given {
+                add(feeder, answer, Micros::from(after) * FINE, devices.into());
+                owed.entry(feeder).and_modify(|owed| *owed -= u64::from(devices));
+            }
+            for (feeder, missed) in owed.into_iter().filter(|(_, missed)| *missed > 0) {
+                add(feeder, Answer::Missed, 0, missed);
+            }
+            let response =
+                |((feeder, answer, after_us), devices)| Response { step, feeder, answer, after_us, devices };
+            part.responses.extend(rows.into_iter().map(response));
+            let used = (0..).zip(trips).filter(|(_, devices)| *devices > 0);
+            part.trips.extend(used.map(|(trip, devices)| Trip { step, trip_us: trip * FINE, devices }));
+        }
+        part.steps = self.rows;
+    }
+}

@@ -1,0 +1,150 @@
+//! `run.json`: the drill as it was carried out.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use nordlicht_wire::RegionId;
+use serde::{Deserialize, Serialize};
+
+use crate::file::{read_json, write_json};
+use crate::{Error, Micros};
+
+/// The version of the record's format.
+pub const VERSION: u32 = 1;
+
+/// Its times, and those of what the API returned, are on the clock of `host`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub version: u32,
+    /// The scenario's file name.
+    pub name: String,
+    /// The scenario's text. The judge goes by `faults` instead.
+    pub scenario: String,
+    pub seed: u64,
+    pub duration_s: f64,
+    /// The host that ran the drill.
+    pub host: String,
+    pub hosts: BTreeMap<String, Host>,
+    pub cluster: Cluster,
+    pub regions: RegionId,
+    /// Indexed by feeder.
+    pub feeders: Vec<Feeder>,
+    /// The folders under `devices/`, one for each [`crate::Recorder`].
+    pub parts: Vec<String>,
+    /// One entry each time that a fault started, so a repeating fault has several.
+    pub faults: Vec<Fault>,
+    pub crashes: Vec<Crash>,
+    pub processes: Vec<Process>,
+    /// Retention may have deleted the windows before this one.
+    pub retained_from_window: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Host {
+    /// What this host's monotonic clock read at the scenario's time 0.
+    pub zero_us: Micros,
+    /// A bound on the error of this clock against the drill's, over the whole run.
+    pub error_us: Micros,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    pub gateways: u16,
+    pub aggregators: u16,
+    pub controllers: u16,
+    pub relays: u16,
+    pub coordinators: u16,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Feeder {
+    pub region: RegionId,
+    /// Enrolled for the whole drill, on seats 0 to `devices - 1`.
+    pub devices: u32,
+    pub limit_w: u64,
+    /// The relays that its devices knew at time 0.
+    pub relays: [u16; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    #[default]
+    Both,
+    Out,
+    In,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// The scenario's `do`, such as `kill` or `offline`.
+    #[serde(rename = "do")]
+    pub action: String,
+    /// Just before the drill began to carry it out.
+    pub at_us: Micros,
+    /// When it had been undone: for `kill` and `stop`, when the new process was started. `None` if never.
+    pub until_us: Option<Micros>,
+    /// The nodes that it struck, such as `gateway:2`. Empty for a fault of devices or concentrators.
+    pub nodes: Vec<String>,
+    /// How many devices it struck.
+    pub devices: u64,
+    /// For `cut`: roles, nodes such as `relay:1`, and `devices`. Empty means everything.
+    pub from: Vec<String>,
+    pub direction: Direction,
+    pub delay_ms: Option<f64>,
+    /// For `kill`: `intact`, `empty`, `old`, `torn` or `corrupt`.
+    pub disk: Option<String>,
+    /// Why it could not be carried out.
+    pub failed: Option<String>,
+}
+
+/// An exit that the scenario did not order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crash {
+    pub node: String,
+    pub at_us: Micros,
+    pub cause: String,
+}
+
+/// What one server process used, by the kernel's account. A restarted node has several.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Process {
+    pub node: String,
+    /// User and kernel time, from time 0 until the backlog had drained.
+    pub cpu_s: f64,
+    pub peak_rss_mb: f64,
+}
+
+impl Run {
+    const FILE: &str = "run.json";
+
+    pub fn write(&self, record: &Path) -> Result<(), Error> {
+        write_json(&record.join(Self::FILE), self)
+    }
+
+    /// Reads it with its times as written.
+    pub fn read(record: &Path) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let path = record.join(Self::FILE);
+        let Versioned { version } = read_json(&path)?;
+        if version != VERSION {
+            return Err(Error::new(&path, format!("format version {version}; this build reads {VERSION}")));
+        }
+        read_json(&path)
+    }
+
+    pub fn duration_us(&self) -> Micros {
+        (self.duration_s * 1e6).round() as Micros
+    }
+
+    pub(crate) fn shift(&mut self, by: Micros) {
+        for fault in &mut self.faults {
+            fault.at_us = fault.at_us.saturating_add(by);
+            fault.until_us = fault.until_us.map(|time| time.saturating_add(by));
+        }
+        self.crashes.iter_mut().for_each(|crash| crash.at_us = crash.at_us.saturating_add(by));
+    }
+}

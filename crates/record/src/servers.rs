@@ -1,0 +1,104 @@
+//! The tables at the top of a record: lease grants, what the API returned, and what storage held.
+
+use nordlicht_wire::{FeederId, RegionId, SeatId};
+use serde::{Deserialize, Serialize};
+
+use crate::file::table;
+use crate::{Micros, Tally};
+
+/// One coordinator granted a lease. Renewals may be left out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Whose clock `at_us` is on.
+    pub host: String,
+    pub at_us: Micros,
+    pub coordinator: u16,
+    pub region: RegionId,
+    pub epoch: u64,
+    pub controller: u16,
+    /// Tells one run of the controller's process from another.
+    pub boot: u64,
+}
+table!(Grant, "grants", at_us);
+
+/// An aggregate as the API returned it. A reply that repeats the last one for its window may be left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Published {
+    /// When the drill received it.
+    pub at_us: Micros,
+    /// Asked for after the backlog had drained. The last such row of a window must be complete.
+    pub afterwards: bool,
+    pub aggregator: u16,
+    pub region: RegionId,
+    /// `None` for the whole region.
+    pub feeder: Option<FeederId>,
+    pub window: u64,
+    pub readings: u64,
+    pub devices: u64,
+    pub enrolled: u64,
+    pub coverage: f64,
+    pub partial: bool,
+    pub power_w: Option<f64>,
+    pub frequency_hz: Option<f64>,
+}
+table!(Published, "published", at_us);
+
+/// The union of what the gateways held of one feeder and window after the run.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stored {
+    pub feeder: FeederId,
+    pub window: u64,
+    pub readings: i64,
+    pub watt_eighths: i64,
+    pub frequency_sum_mhz: i64,
+    pub checksum: u64,
+    pub devices: u64,
+    /// Readings that only one gateway held.
+    pub single: u64,
+    /// Rows that repeat a reading within one gateway's log.
+    pub repeats: u64,
+    /// Rows whose values differ from another row of the same reading.
+    pub conflicts: u64,
+    /// The gateways that held any of it, separated by spaces.
+    pub gateways: String,
+    /// The latest time at which one of its readings was first fsynced on a second gateway.
+    pub synced_us: Option<Micros>,
+}
+table!(Stored, "stored"; synced_us);
+
+impl Stored {
+    pub fn tally(&self) -> Tally {
+        let Self { readings, watt_eighths, frequency_sum_mhz, checksum, .. } = *self;
+        Tally { readings, watt_eighths, frequency_sum_mhz, checksum }
+    }
+}
+
+/// One gateway's copy of a reading that the devices' side lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copy {
+    pub feeder: FeederId,
+    pub window: u64,
+    pub seat: SeatId,
+    pub slot: u8,
+    pub interval_ms: u8,
+    pub power_w: i32,
+    pub frequency_mhz: u16,
+    pub state: u8,
+    pub gateway: u16,
+    /// When the fsync that covered it returned, on the drill's clock. `None` if none did.
+    pub synced_us: Option<Micros>,
+}
+table!(Copy, "copies"; synced_us);
+
+/// One gateway's data folder after the run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Disk {
+    pub gateway: u16,
+    pub bytes: u64,
+    pub rows: u64,
+    /// Stretches that failed their checksum.
+    pub damaged: u64,
+    /// Whether its fsyncs were witnessed. If not, no `synced_us` says anything about it.
+    pub witnessed: bool,
+}
+table!(Disk, "disks");
