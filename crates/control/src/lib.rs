@@ -1,3 +1,6 @@
 //! The command path, from frequency digests through controller, relay and concentrator.
 
 pub mod cli;
+pub mod concentrator;
+pub mod live;
+pub mod votes;

@@ -1,14 +1,94 @@
 //! The control loop: digests and loads on the way up, commands on the way down.
 
+use bytes::Bytes;
+use nordlicht_wire::{FeederId, Fence, Limit, RegionId};
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use crate::{ClusterTime, Mono};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ControlMessage {}
+pub enum ControlMessage {
+    /// Gateway or relay to controllers.
+    Digest(Digest),
+    /// Gateway to aggregators, and aggregator to controllers.
+    Loads(Vec<Load>),
+    /// Controller to relay: "what does your clock say?"
+    Probe { boot: u64, sent: Mono },
+    /// Relay to controller. It echoes the probe, which shows that the link works in both directions.
+    Clock { probe_boot: u64, probe_sent: Mono, relay_boot: u64, clock: Mono },
+    /// Controller to relay. A changed order goes out before a renewal.
+    Command { signed: Bytes, changed: bool },
+    /// Controller to controllers: how many of each region's devices it could command now.
+    Reach(Vec<u32>),
+    /// Controller to aggregators.
+    Issued(Issued),
+}
 
 impl ControlMessage {
     pub fn lane(&self) -> Lane {
-        Lane::Urgent
+        match self {
+            Self::Issued(_) | Self::Reach(_) => Lane::Bulk,
+            _ => Lane::Urgent,
+        }
     }
+}
+
+/// The frequency votes that reached one node since its last digest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    /// Rises with each of a sender's digests, so that a repeated one is not counted twice.
+    pub time: ClusterTime,
+    pub regions: Vec<(RegionId, Vec<Vote>)>,
+}
+
+/// One meter's frequency. Both fields are small differences, which encode in a byte or two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    /// From the sample to the digest's `time`. A device's clock may be ahead.
+    pub age_ms: i16,
+    /// Above 50 Hz.
+    pub deviation_mhz: i16,
+}
+
+/// A feeder's load over the last 200 ms, from readings that need not be saved yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    pub feeder: FeederId,
+    /// The devices heard.
+    pub devices: u32,
+    /// The batteries among them.
+    pub batteries: u32,
+    /// What they draw together.
+    pub power_w: i64,
+}
+
+/// A command that a controller has signed and sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    pub region: RegionId,
+    pub first_feeder: FeederId,
+    pub last_feeder: FeederId,
+    pub fence: Fence,
+    pub time: ClusterTime,
+    /// The controller's estimate.
+    pub frequency_mhz: u16,
+    pub activation: i16,
+    pub boost: i16,
+    /// The classes that act. None do in a disarmed region.
+    pub classes: u8,
+    pub limits: Vec<Limit>,
+    pub basis: Basis,
+    /// False for a renewal of the same activation.
+    pub changed: bool,
+}
+
+/// Where a command's activation comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    Droop,
+    Manual,
+    Disarmed,
+    EmergencyStop,
 }

@@ -1,0 +1,110 @@
+//! A gateway's view of the last few milliseconds: frequency votes and feeder loads.
+
+use std::time::Duration;
+
+use nordlicht_core::message::control::Load;
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_wire::{Class, FeederId, Reading, RegionId, WINDOW_MS};
+
+use crate::votes::{Digester, gateway_share, region_sizes};
+
+const DIGEST_INTERVAL: Duration = Duration::from_millis(4);
+/// Half a window. Each load covers two of these, and so every device once.
+const LOAD_INTERVAL: Duration = Duration::from_millis(WINDOW_MS / 2);
+
+/// Sums of readings, each weighted by the eighths of a window that it covers.
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    watt_eighths: i64,
+    eighths: u32,
+    battery_eighths: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Feeder {
+    sums: Sums,
+    /// A vote is passed on if its hash is at most this.
+    sample_below: u32,
+    region: RegionId,
+}
+
+pub struct LiveView {
+    feeders: Vec<Feeder>,
+    /// Each feeder's sums of the half window before this one.
+    earlier: Vec<Sums>,
+    digester: Digester,
+    aggregators: Vec<NodeId>,
+    loads_due: Mono,
+}
+
+impl LiveView {
+    pub fn new(_me: NodeId) -> Self {
+        Self {
+            feeders: Vec::new(),
+            earlier: Vec::new(),
+            digester: Digester::new(DIGEST_INTERVAL),
+            aggregators: Vec::new(),
+            loads_due: Mono(0),
+        }
+    }
+
+    /// Call it whenever the map or the roster changes.
+    pub fn configure(&mut self, map: &ClusterMap, roster: &Roster) {
+        let sizes = region_sizes(roster);
+        self.digester.configure(map, sizes.len());
+        self.aggregators = map.with_role(Role::Aggregator).map(|(id, _)| id).collect();
+        self.feeders.resize(roster.feeders().len(), Feeder::default());
+        self.earlier.resize(roster.feeders().len(), Sums::default());
+        for (feeder, roll) in self.feeders.iter_mut().zip(roster.feeders()) {
+            feeder.region = roll.region;
+            feeder.sample_below =
+                (gateway_share(sizes[usize::from(roll.region)]) * f64::from(u32::MAX)) as u32;
+        }
+    }
+
+    /// Takes a reading that is new, authenticated, valid and under 400 ms old.
+    #[inline]
+    pub fn observe(&mut self, now: ClusterTime, reading: &Reading) {
+        let Reading { head, values } = reading;
+        let Some(feeder) = self.feeders.get_mut(usize::from(head.seat.feeder)) else { return };
+        let eighths = u32::from(head.interval.eighths());
+        feeder.sums.watt_eighths += i64::from(values.power_w) * i64::from(eighths);
+        feeder.sums.eighths += eighths;
+        feeder.sums.battery_eighths += eighths * u32::from(values.state.class() == Class::Battery);
+
+        // The sample changes with each window, so no set of meters has more than its share of the say.
+        let name = (u64::from(head.seat.index) << 40 | u64::from(head.seat.feeder) << 24) ^ head.window().0;
+        let hash = (name ^ name >> 29).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+        if (hash >> 32) as u32 <= feeder.sample_below {
+            self.digester.vote(now, feeder.region, head, values.frequency_mhz);
+        }
+    }
+
+    /// Call it about every millisecond.
+    pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        self.digester.tick(now, time, out);
+        if now < self.loads_due {
+            return;
+        }
+        self.loads_due = now + LOAD_INTERVAL;
+        let mut loads = Vec::new();
+        for (feeder, (state, earlier)) in
+            (0..=FeederId::MAX).zip(self.feeders.iter_mut().zip(&mut self.earlier))
+        {
+            let latest = std::mem::take(&mut state.sums);
+            let earlier = std::mem::replace(earlier, latest);
+            let devices = (latest.eighths + earlier.eighths + 4) / 8;
+            if devices > 0 {
+                let batteries = (latest.battery_eighths + earlier.battery_eighths + 4) / 8;
+                let power_w = (latest.watt_eighths + earlier.watt_eighths) / 8;
+                loads.push(Load { feeder, devices, batteries, power_w });
+            }
+        }
+        super::send_loads(&loads, self.aggregators.iter().copied(), out);
+    }
+
+    /// Votes lost because too many waited for one digest.
+    pub fn dropped_votes(&self) -> u64 {
+        self.digester.dropped
+    }
+}

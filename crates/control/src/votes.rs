@@ -1,0 +1,124 @@
+//! Which meters vote on a region's frequency, and how their votes are packed into digests.
+
+use std::time::Duration;
+
+use nordlicht_core::message::control::{ControlMessage, Digest, Vote};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_wire::{ReadingHead, RegionId, WINDOW_MS, Window, phase_ms};
+
+pub const NOMINAL_MHZ: i32 = 50_000;
+/// A vote that took longer than this to arrive says nothing about the present.
+pub const MAX_AGE_MS: u64 = 150;
+/// How far ahead a device's clock may be.
+pub const MAX_LEAD_MS: u64 = 50;
+
+/// A region's votes in each window that pass through gateways. More would cost CPU and gain nothing.
+const GATEWAY_VOTES: u32 = 20_000;
+/// A region's votes in each window that pass through relays, each in a datagram of its own.
+const SENTINEL_VOTES: u32 = 2_000;
+/// The most that a vote and a region's header take when encoded.
+const ENTRY_BYTES: usize = 5;
+/// Votes and headers in one digest, so that it fits the urgent lane.
+const DIGEST_ENTRIES: usize = (nordlicht_core::Lane::URGENT_BYTES - 20) / ENTRY_BYTES;
+/// The most votes that wait for one region's next digest. Any more are dropped and counted.
+const MAX_WAITING: usize = 4096;
+
+/// The share of a region's votes that gateways pass on.
+pub fn gateway_share(enrolled: u32) -> f64 {
+    (f64::from(GATEWAY_VOTES) / f64::from(enrolled.max(1))).min(1.0)
+}
+
+/// Each device of a region is a sentinel once in this many windows.
+pub fn sentinel_every(enrolled: u32) -> u16 {
+    ((enrolled + SENTINEL_VOTES / 2) / SENTINEL_VOTES).clamp(1, u16::MAX.into()) as u16
+}
+
+/// The devices of each region whose enrolment has no end.
+pub fn region_sizes(roster: &Roster) -> Vec<u32> {
+    let regions = roster.feeders().iter().map(|roll| usize::from(roll.region) + 1).max().unwrap_or(0);
+    let mut sizes = vec![0; regions];
+    for roll in roster.feeders() {
+        sizes[usize::from(roll.region)] += roll.enrolled(Window::NEVER.minus(1));
+    }
+    sizes
+}
+
+/// Collects votes, and sends them to every controller at a fixed interval.
+pub struct Digester {
+    interval: Duration,
+    controllers: Vec<NodeId>,
+    /// For each region: (sample time, deviation).
+    waiting: Vec<Vec<(u64, i16)>>,
+    due: Mono,
+    last_time: ClusterTime,
+    pub dropped: u64,
+}
+
+impl Digester {
+    pub fn new(interval: Duration) -> Self {
+        let (due, last_time) = Default::default();
+        Self { interval, controllers: Vec::new(), waiting: Vec::new(), due, last_time, dropped: 0 }
+    }
+
+    pub fn configure(&mut self, map: &ClusterMap, regions: usize) {
+        self.controllers = map.with_role(Role::Controller).map(|(id, _)| id).collect();
+        self.waiting.resize_with(regions, Vec::new);
+    }
+
+    /// Takes a reading's vote, if it has one and is fresh. The caller sees to it that it is not a repeat.
+    #[inline]
+    pub fn vote(&mut self, now: ClusterTime, region: RegionId, head: &ReadingHead, frequency_mhz: u16) {
+        // The seat's phase stands in for the stated time, so that meters can't crowd into one millisecond.
+        let time_ms = head.time_ms / WINDOW_MS * WINDOW_MS + u64::from(phase_ms(head.seat));
+        if !head.votes() || time_ms + MAX_AGE_MS < now.ms() || time_ms > now.ms() + MAX_LEAD_MS {
+            return;
+        }
+        match self.waiting.get_mut(usize::from(region)) {
+            Some(votes) if votes.len() < MAX_WAITING => {
+                votes.push((time_ms, (i32::from(frequency_mhz) - NOMINAL_MHZ) as i16));
+            }
+            _ => self.dropped += 1,
+        }
+    }
+
+    pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        if now < self.due || self.waiting.iter().all(Vec::is_empty) {
+            return;
+        }
+        // Ticks come about every millisecond, so a little slack keeps the interval from growing by one.
+        self.due = now + self.interval.saturating_sub(Duration::from_micros(400));
+        let mut next_digest = || {
+            self.last_time = time.max(ClusterTime(self.last_time.0 + 1));
+            (Digest { time: self.last_time, regions: Vec::new() }, DIGEST_ENTRIES)
+        };
+        let mut send = |digest: Digest| {
+            for &controller in &self.controllers {
+                out.send(controller, Message::Control(ControlMessage::Digest(digest.clone())));
+            }
+        };
+        let (mut digest, mut room) = next_digest();
+        for (region, waiting) in (0..=RegionId::MAX).zip(&mut self.waiting) {
+            waiting.retain(|(time_ms, _)| time_ms.abs_diff(time.ms()) <= MAX_AGE_MS);
+            let mut rest = &waiting[..];
+            while !rest.is_empty() {
+                if room < 2 {
+                    send(digest);
+                    (digest, room) = next_digest();
+                }
+                let votes;
+                (votes, rest) = rest.split_at(rest.len().min(room - 1));
+                room -= votes.len() + 1;
+                let base_ms = digest.time.ms();
+                let votes = votes.iter().map(|&(time_ms, deviation_mhz)| Vote {
+                    age_ms: base_ms.wrapping_sub(time_ms) as i16,
+                    deviation_mhz,
+                });
+                digest.regions.push((region, votes.collect()));
+            }
+            waiting.clear();
+        }
+        if !digest.regions.is_empty() {
+            send(digest);
+        }
+    }
+}
