@@ -1,1 +1,93 @@
-//! Drill scenarios, and the grid and fleet that they describe.
+//! Drill scenarios, and the grid and fleet that they describe. `docs/drills.md` is the reference.
+//!
+//! Times are seconds from the moment when the fleet is steady. A [`Scenario`] is self-contained, recordings
+//! included, so the drill passes it to simulators and into the record as JSON.
+
+mod devices;
+mod fault;
+mod fleet;
+mod grid;
+mod island;
+mod parse;
+mod seeded;
+mod selector;
+mod trace;
+
+use std::path::Path;
+
+use nordlicht_core::{NodeId, Role};
+use serde::{Deserialize, Serialize};
+
+pub use devices::{DeviceChoice, DeviceSet};
+pub use fault::{Action, DeviceEffect, Direction, DiskAtRestart, Fault, NodeEffect, Occurrence, Peer};
+pub use fleet::{Access, Concentrator, Feeder, Fleet, Link, Links};
+pub use grid::{Grid, GridEntry, Law, NOMINAL_HZ, Shape, Step};
+pub use island::Island;
+pub use parse::Error;
+pub use seeded::Draws;
+pub use selector::Selector;
+pub use trace::Trace;
+
+/// How long the backlog may drain after sampling has stopped.
+pub const MAX_DRAIN_S: f64 = 30.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scenario {
+    pub seed: u64,
+    pub duration_s: f64,
+    pub cluster: Cluster,
+    pub fleet: Fleet,
+    pub grid: Grid,
+    /// In file order.
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let text = std::fs::read_to_string(path)
+            .map_err(|error| Error { file: path.to_owned(), line: None, cause: error.to_string() })?;
+        Self::parse(&text, path)
+    }
+
+    /// `path` names the file in errors, and recordings are found beside it.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, Error> {
+        parse::scenario(text, path)
+    }
+
+    /// Every occurrence of every fault, by start time, then in file order.
+    pub fn occurrences(&self) -> Vec<Occurrence> {
+        let mut all: Vec<_> = self.faults.iter().flat_map(|fault| fault.occurrences(self.duration_s)).collect();
+        all.sort_by(|a, b| a.at.total_cmp(&b.at));
+        all
+    }
+}
+
+/// Process counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cluster {
+    pub gateways: u16,
+    pub aggregators: u16,
+    pub controllers: u16,
+    pub relays: u16,
+    pub coordinators: u16,
+}
+
+impl Cluster {
+    pub fn count(&self, role: Role) -> u16 {
+        match role {
+            Role::Gateway => self.gateways,
+            Role::Aggregator => self.aggregators,
+            Role::Controller => self.controllers,
+            Role::Relay => self.relays,
+            Role::Coordinator => self.coordinators,
+        }
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.count(role)).map(move |index| role.node(index))
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        Role::ALL.into_iter().flat_map(|role| self.with_role(role))
+    }
+}

@@ -1,0 +1,96 @@
+//! The `[fleet]` table.
+
+use super::table::{Result, Table};
+use crate::fleet::share_out;
+use crate::{Feeder, Fleet, Links};
+
+const MAX_DEVICES: u32 = 100_000_000;
+/// A seat's number has 24 bits.
+const MAX_FEEDER_DEVICES: u32 = 1 << 24;
+
+pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
+    table.allow(&[
+        "devices",
+        "feeders",
+        "regions",
+        "sizes",
+        "mix",
+        "access",
+        "links",
+        "duplicate",
+        "reorder",
+    ])?;
+    let devices = table.need_within("devices", 1..=MAX_DEVICES)?;
+    let feeder_count = table.need_within("feeders", 1..=u16::MAX)?;
+    let regions = table.need_within("regions", 1..=u16::MAX)?;
+    let cause = format!("{regions} regions need at least as many feeders, and there are {feeder_count}");
+    table.ensure(regions <= feeder_count, "regions", cause)?;
+    Ok(Fleet {
+        seed,
+        devices,
+        regions,
+        feeders: feeders(table, devices, feeder_count)?,
+        mix: table.table("mix")?.map_or(Ok(Fleet::DEFAULT_MIX), |table| mix(&table))?,
+        access: table.get("access")?.unwrap_or_default(),
+        duplicate: table.within("duplicate", 0.0..=1.0)?.unwrap_or(0.0),
+        reorder: table.within("reorder", 0.0..=1.0)?.unwrap_or(0.0),
+    })
+}
+
+fn feeders(table: &Table, devices: u32, count: u16) -> Result<Vec<Feeder>> {
+    let usual: Links = table.get("links")?.unwrap_or_default();
+    let mut listed: Vec<Option<(Option<u32>, Links)>> = vec![None; count.into()];
+    for entry in table.tables("sizes")? {
+        entry.allow(&["feeders", "devices", "links"])?;
+        let size = entry.within("devices", 1..=MAX_FEEDER_DEVICES)?;
+        entry.ensure(size.is_some() || entry.has("links"), "devices", "a `sizes` entry needs `devices`")?;
+        let links = entry.get("links")?.unwrap_or(usual);
+        for feeder in entry.need("feeders", |entry, key| entry.ids(key, count))? {
+            let earlier = listed[usize::from(feeder)].replace((size, links));
+            entry.ensure(earlier.is_none(), "feeders", format!("feeder {feeder} is in `sizes` twice"))?;
+        }
+    }
+
+    let wanted: Vec<_> = listed.into_iter().map(|entry| entry.unwrap_or((None, usual))).collect();
+    let fixed: u64 = wanted.iter().filter_map(|entry| entry.0).map(u64::from).sum();
+    let others = wanted.iter().filter(|entry| entry.0.is_none()).count();
+    let least = fixed + others as u64;
+    let cause =
+        format!("`devices` is {devices}, but these feeders need at least {least}, as none may be empty");
+    table.ensure(least <= devices.into(), "devices", cause)?;
+    let cause = format!("`devices` is {devices}, but `sizes` fixes every feeder and adds up to {fixed}");
+    table.ensure(others > 0 || fixed == devices.into(), "devices", cause)?;
+
+    let mut shares = share_out(devices - fixed as u32, others).into_iter();
+    let mut feeders = Vec::new();
+    let mut first_device = 0;
+    for (size, links) in wanted {
+        let devices =
+            size.or_else(|| shares.next()).expect("there is a share for each feeder without a size");
+        if devices > MAX_FEEDER_DEVICES {
+            return Err(
+                table.error("feeders", format!("a feeder holds at most {MAX_FEEDER_DEVICES} devices"))
+            );
+        }
+        feeders.push(Feeder { first_device, devices, links });
+        first_device += devices;
+    }
+    Ok(feeders)
+}
+
+fn mix(table: &Table) -> Result<[f64; 4]> {
+    let keys = ["battery", "heat_pump", "charger", "solar"];
+    table.allow(&keys)?;
+    let mut shares = [0.0; 4];
+    for (share, key) in shares.iter_mut().zip(keys) {
+        *share = table.within(key, 0.0..=1.0)?.unwrap_or(0.0);
+    }
+    // Thirds written as 0.33 are close enough.
+    let sum: f64 = shares.iter().sum();
+    table.ensure(
+        (sum - 1.0).abs() < 0.015,
+        "mix",
+        format!("the shares of `mix` add up to {sum:.3}, not 1"),
+    )?;
+    Ok(shares.map(|share| share / sum))
+}

@@ -1,0 +1,68 @@
+//! The `[[grid]]` entries.
+
+use super::table::{Result, Table};
+use super::{MAX_SECONDS, times};
+use crate::{Fleet, Grid, GridEntry, Shape, Trace};
+
+/// Each kind of entry, and the keys that go with it.
+const KINDS: [&[&str]; 3] = [&["hz", "ramp_s"], &["swing"], &["island", "extra_delay_ms"]];
+const COMMON: [&str; 3] = ["at", "until", "regions"];
+
+pub(super) fn grid(tables: &[Table], fleet: &Fleet, duration_s: f64) -> Result<Grid> {
+    let mut entries =
+        tables.iter().map(|table| entry(table, fleet, duration_s)).collect::<Result<Vec<_>>>()?;
+    entries.sort_by(|a, b| a.at.total_cmp(&b.at));
+    Ok(Grid { regions: fleet.regions, entries })
+}
+
+fn entry(table: &Table, fleet: &Fleet, duration_s: f64) -> Result<GridEntry> {
+    table.allow(&[&COMMON[..], &KINDS.concat()].concat())?;
+    let present: Vec<_> = KINDS.into_iter().filter(|keys| table.has(keys[0])).collect();
+    let [keys] = present[..] else {
+        let key = present.last().map_or("", |keys| keys[0]);
+        return Err(
+            table.error(key, "a [[grid]] entry needs exactly one of `hz`, `swing`, `file` and `island`")
+        );
+    };
+    Table { name: format!("a [[grid]] entry with `{}`", keys[0]), ..*table }
+        .allow(&[&COMMON[..], keys].concat())?;
+
+    let (at, until) = times(table, duration_s)?;
+    let regions = table.ids("regions", fleet.regions)?.unwrap_or_else(|| (0..fleet.regions).collect());
+    let shape = match keys[0] {
+        "hz" => step_or_ramp(table)?,
+        "swing" => swing(&table.need("swing", Table::table)?)?,
+        _ => island(table)?,
+    };
+    Ok(GridEntry { at, until, regions, shape })
+}
+
+fn step_or_ramp(table: &Table) -> Result<Shape> {
+    let hz = table.need_within("hz", 41.0..=59.0)?;
+    Ok(match table.within("ramp_s", 0.0..=MAX_SECONDS)? {
+        Some(ramp_s) if ramp_s > 0.0 => Shape::Ramp { hz, ramp_s },
+        _ => Shape::Step { hz },
+    })
+}
+
+fn swing(table: &Table) -> Result<Shape> {
+    table.allow(&["hz", "period_s"])?;
+    Ok(Shape::Swing {
+        hz: table.need_within("hz", -9.0..=9.0)?,
+        period_s: table.need_within("period_s", 0.01..=MAX_SECONDS)?,
+    })
+}
+
+fn island(entry: &Table) -> Result<Shape> {
+    let table = entry.need("island", Table::table)?;
+    table.allow(&["loss_mw", "extra_delay_ms"])?;
+    // The delay may stand inside the table or beside it.
+    let holder = if entry.has("extra_delay_ms") { entry } else { &table };
+    let twice = entry.has("extra_delay_ms") && table.has("extra_delay_ms");
+    entry.ensure(!twice, "extra_delay_ms", "`extra_delay_ms` is given twice")?;
+    Ok(Shape::Island {
+        loss_mw: table.need_within("loss_mw", -20_000.0..=20_000.0)?,
+        extra_delay_ms: holder.within("extra_delay_ms", 0.0..=10_000.0)?.unwrap_or(0.0),
+        trace: Trace::default(),
+    })
+}

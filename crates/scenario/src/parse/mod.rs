@@ -1,0 +1,74 @@
+//! From a scenario's text to a checked [`Scenario`].
+
+mod fault;
+mod fleet;
+mod grid;
+mod table;
+
+use std::path::{Path, PathBuf};
+
+use toml::de::DeTable;
+
+use crate::{Cluster, Scenario};
+use table::{Result, Source, Table};
+
+/// One day.
+const MAX_SECONDS: f64 = 86_400.0;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}{}: {cause}", file.display(), line.map_or(String::new(), |line| format!(":{line}")))]
+pub struct Error {
+    pub file: PathBuf,
+    pub line: Option<usize>,
+    pub cause: String,
+}
+
+pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
+    let source = Source { path, text };
+    let document = DeTable::parse(text)
+        .map_err(|error| source.error(error.span().map_or(0, |span| span.start), error.message()))?;
+    let top = Table { source, name: "a scenario".into(), offset: 0, entries: document.get_ref() };
+    top.allow(&["seed", "duration_s", "cluster", "fleet", "grid", "fault"])?;
+    let seed = top.need("seed", Table::get)?;
+    let duration_s = top.need_within("duration_s", 0.2..=MAX_SECONDS)?;
+    let cluster = cluster(&top.need("cluster", Table::table)?)?;
+    let fleet = fleet::fleet(&top.need("fleet", Table::table)?, seed)?;
+    let grid = grid::grid(&top.tables("grid")?, &fleet, duration_s)?;
+    let mut scenario = Scenario { seed, duration_s, cluster, fleet, grid, faults: Vec::new() };
+    for table in top.tables("fault")? {
+        scenario.faults.push(fault::fault(table, &scenario)?);
+    }
+    Ok(scenario)
+}
+
+fn cluster(table: &Table) -> Result<Cluster> {
+    table.allow(&["gateways", "aggregators", "controllers", "relays", "coordinators"])?;
+    let cluster = Cluster {
+        gateways: table.need_within("gateways", 1..=1000)?,
+        aggregators: table.need_within("aggregators", 1..=100)?,
+        controllers: table.need_within("controllers", 1..=100)?,
+        relays: table.need_within("relays", 1..=100)?,
+        coordinators: table.need_within("coordinators", 1..=9)?,
+    };
+    table.ensure(
+        cluster.gateways >= 2,
+        "gateways",
+        "`gateways` must be 2 or more: a reading is acked once two have saved it",
+    )?;
+    Ok(cluster)
+}
+
+/// The `at` and `until` of a grid entry or a fault.
+fn times(table: &Table, duration_s: f64) -> Result<(f64, Option<f64>)> {
+    let at = table.need_within("at", 0.0..=MAX_SECONDS)?;
+    table.ensure(
+        at <= duration_s,
+        "at",
+        format!("`at` is {at}, after the drill's end at `duration_s` = {duration_s}"),
+    )?;
+    let until = table.within("until", 0.0..=MAX_SECONDS)?;
+    if let Some(until) = until {
+        table.ensure(until > at, "until", format!("`until` is {until}, but must come after `at` = {at}"))?;
+    }
+    Ok((at, until))
+}

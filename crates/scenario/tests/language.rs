@@ -1,0 +1,118 @@
+//! The scenario language, from text to fleet, frequency and faults.
+
+use std::path::Path;
+
+use nordlicht_scenario::{Action, DeviceSet, Link, Scenario};
+use nordlicht_wire::Class;
+
+const BASE: &str = "seed = 1\nduration_s = 20\n[cluster]\ngateways = 3\naggregators = 2\ncontrollers = 2\n\
+                    relays = 2\ncoordinators = 3\n[fleet]\ndevices = 50_000\nfeeders = 30\nregions = 3\n";
+
+fn parse(rest: &str) -> Scenario {
+    Scenario::parse(&format!("{BASE}{rest}"), Path::new("x.toml")).unwrap()
+}
+
+#[test]
+fn every_shipped_drill_loads_and_survives_json() {
+    let drills = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../drills");
+    let mut loaded = 0;
+    for path in [drills.join("field"), drills].iter().flat_map(std::fs::read_dir).flatten() {
+        let path = path.unwrap().path();
+        if path.extension().is_some_and(|extension| extension == "toml") {
+            let scenario = Scenario::load(&path).unwrap();
+            assert_eq!(scenario.fleet.sizes().iter().sum::<u32>(), scenario.fleet.devices);
+            let copy: Scenario = serde_json::from_str(&serde_json::to_string(&scenario).unwrap()).unwrap();
+            assert_eq!(copy, scenario);
+            loaded += 1;
+        }
+    }
+    assert!(loaded >= 9);
+}
+
+#[test]
+fn errors_name_line_and_cause() {
+    let cases = [
+        ("colour = 1", 13, "unknown key `colour`"),
+        ("access = 'radio'", 13, "unknown variant `radio`"),
+        ("mix = { battery = 0.5 }", 13, "add up to 0.500"),
+        ("sizes = [{ feeders = [30], devices = 5 }]", 13, "numbered 0 to 29"),
+        ("sizes = [{ feeders = [0], devices = 50_000 }]", 10, "at least 50029"),
+        ("[[grid]]\nat = 1\nhz = nan", 15, "must be from"),
+        ("[[grid]]\nat = 2\nuntil = 1\nhz = 49", 15, "must come after"),
+        ("[[grid]]\nat = 1", 13, "exactly one of"),
+        ("[[grid]]\nat = 1\nswing = { hz = 1, period_s = 1 }\nramp_s = 1", 16, "unknown key `ramp_s`"),
+        ("[[fault]]\nat = 1\ndo = 'melt'", 15, "unknown fault"),
+        ("[[fault]]\nat = 1\ndo = 'kill'", 13, "needs `node`"),
+        ("[[fault]]\nat = 21\ndo = 'kill'\nnode = 'all'", 14, "after the drill's end"),
+        ("[[fault]]\nat = 1\ndo = 'pause'\nnode = 'all'\ndisk = 'old'", 17, "unknown key `disk`"),
+        ("[[fault]]\nat = 1\ndo = 'kill'\nnode = 'gateway:3'", 16, "numbered 0 to 2"),
+        ("[[fault]]\nat = 1\ndo = 'cut'\nnode = 'all'\nfrom = ['moon']", 17, "names no node"),
+        ("[[fault]]\nat = 1\ndo = 'hold'\ndevices = { count = 50_001 }", 16, "only 50000"),
+        ("[[fault]]\nat = 1\ndo = 'hold'\ndevices = {}\nevery_s = 1", 17, "needs `for_s`"),
+        ("[[fault]]\nat = 1\ndo = 'rate'\ndevices = {}\ninterval_ms = 30", 17, "100, 50 or 25"),
+        ("[[fault]\n", 13, ""),
+    ];
+    for (rest, line, cause) in cases {
+        let error = Scenario::parse(&format!("{BASE}{rest}"), Path::new("x.toml")).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("x.toml:{line}: ")) && error.contains(cause), "{rest}: {error}");
+    }
+}
+
+#[test]
+fn the_fleet_follows_its_weights_and_shares() {
+    let fleet = parse("sizes = [{ feeders = [1], devices = 4_001, links = 'ideal' }]").fleet;
+    let sizes = fleet.sizes();
+    assert_eq!(sizes[1], 4_001);
+    assert!((f64::from(sizes[0]) / f64::from(sizes[29]) - (48.0f64 / 20.0).sqrt()).abs() < 0.002);
+    let share =
+        |test: &dyn Fn(u32) -> bool| (10_000..50_000).filter(|&id| test(id)).count() as f64 / 40_000.0;
+    assert!((share(&|id| fleet.class(id) == Class::Solar) - 0.35).abs() < 0.01);
+    assert!((share(&|id| fleet.link(id) == Link::Mobile) - 0.10).abs() < 0.01);
+    assert!(
+        fleet.devices_on(1).all(|id| fleet.link(id) == Link::Ideal && fleet.device(fleet.seat(id)) == id)
+    );
+    let concentrators = fleet.concentrators();
+    assert_eq!(concentrators.iter().filter(|concentrator| concentrator.feeder == 1).count(), 3);
+    assert!(concentrators.iter().flat_map(|concentrator| concentrator.devices.clone()).eq(0..50_000));
+}
+
+#[test]
+fn frequency_steps_ramps_and_swings() {
+    let grid = parse(
+        "[[grid]]\nat = 1\nuntil = 4\nhz = 49.8\n\
+         [[grid]]\nat = 3\nuntil = 6\nhz = 49.6\nramp_s = 2\nregions = [1]\n\
+         [[grid]]\nat = 10\nuntil = 12\nswing = { hz = -0.3, period_s = 2 }\nregions = [2]",
+    )
+    .grid;
+    let expected =
+        [(0, 0.9, 50.0), (0, 1.0, 49.8), (0, 4.0, 50.0), (1, 4.0, 49.7), (1, 5.5, 49.6), (2, 10.5, 49.7)];
+    for (region, t, hz) in expected {
+        assert!((grid.hz(region, t) - hz).abs() < 1e-9, "{region} at {t}");
+    }
+    let steps: Vec<_> = grid.steps(20.0).iter().map(|step| (step.at, step.region)).collect();
+    assert_eq!(steps, [(1.0, 0), (1.0, 1), (1.0, 2), (4.0, 0), (4.0, 2), (6.0, 1)]);
+    assert_eq!(grid.extremes(20.0), (49.6, 50.3));
+}
+
+#[test]
+fn faults_repeat_and_draw_their_own_devices() {
+    let fault = "[[fault]]\nat = 1\nuntil = 5.2\nevery_s = 2\nfor_s = 0.5\ndo = 'off'\n\
+                 devices = { regions = [1], count = 500 }\n";
+    let scenario = parse(&fault.repeat(2));
+    let turns: Vec<_> =
+        scenario.occurrences().iter().map(|turn| (turn.fault, turn.at, turn.until.unwrap())).collect();
+    assert_eq!(
+        turns,
+        [(0, 1.0, 1.5), (1, 1.0, 1.5), (0, 3.0, 3.5), (1, 3.0, 3.5), (0, 5.0, 5.2), (1, 5.0, 5.2)]
+    );
+
+    let (fleet, Action::Devices { devices, .. }) = (&scenario.fleet, &scenario.faults[0].action) else {
+        panic!()
+    };
+    let picked = devices.pick(fleet, 0, None);
+    assert_eq!(picked.len(), 500);
+    assert!(picked.iter().all(|id| fleet.region(fleet.seat(id).feeder) == 1 && picked.contains(id)));
+    assert_ne!(picked, devices.pick(fleet, 1, None));
+    let attached: DeviceSet = [fleet.devices_on(3), fleet.devices_on(4)].into_iter().collect();
+    assert!(devices.pick(fleet, 0, Some(&attached)).iter().all(|id| fleet.seat(id).feeder == 4));
+}
