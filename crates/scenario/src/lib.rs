@@ -9,6 +9,7 @@ mod fleet;
 mod grid;
 mod island;
 mod parse;
+mod recording;
 mod seeded;
 mod selector;
 mod trace;
@@ -44,8 +45,11 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let text = std::fs::read_to_string(path)
-            .map_err(|error| Error { file: path.to_owned(), line: None, cause: error.to_string() })?;
+        let text = std::fs::read_to_string(path).map_err(|error| Error {
+            file: path.to_owned(),
+            line: None,
+            cause: error.to_string(),
+        })?;
         Self::parse(&text, path)
     }
 
@@ -56,7 +60,8 @@ impl Scenario {
 
     /// Every occurrence of every fault, by start time, then in file order.
     pub fn occurrences(&self) -> Vec<Occurrence> {
-        let mut all: Vec<_> = self.faults.iter().flat_map(|fault| fault.occurrences(self.duration_s)).collect();
+        let mut all: Vec<_> =
+            self.faults.iter().flat_map(|fault| fault.occurrences(self.duration_s)).collect();
         all.sort_by(|a, b| a.at.total_cmp(&b.at));
         all
     }

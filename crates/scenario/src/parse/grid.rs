@@ -2,10 +2,11 @@
 
 use super::table::{Result, Table};
 use super::{MAX_SECONDS, times};
-use crate::{Fleet, Grid, GridEntry, Shape, Trace};
+use crate::{Fleet, Grid, GridEntry, Shape, Trace, recording};
 
 /// Each kind of entry, and the keys that go with it.
-const KINDS: [&[&str]; 3] = [&["hz", "ramp_s"], &["swing"], &["island", "extra_delay_ms"]];
+const KINDS: [&[&str]; 4] =
+    [&["hz", "ramp_s"], &["swing"], &["file", "column", "from_s", "speed"], &["island", "extra_delay_ms"]];
 const COMMON: [&str; 3] = ["at", "until", "regions"];
 
 pub(super) fn grid(tables: &[Table], fleet: &Fleet, duration_s: f64) -> Result<Grid> {
@@ -32,6 +33,7 @@ fn entry(table: &Table, fleet: &Fleet, duration_s: f64) -> Result<GridEntry> {
     let shape = match keys[0] {
         "hz" => step_or_ramp(table)?,
         "swing" => swing(&table.need("swing", Table::table)?)?,
+        "file" => file(table, at, until.unwrap_or(duration_s))?,
         _ => island(table)?,
     };
     Ok(GridEntry { at, until, regions, shape })
@@ -51,6 +53,33 @@ fn swing(table: &Table) -> Result<Shape> {
         hz: table.need_within("hz", -9.0..=9.0)?,
         period_s: table.need_within("period_s", 0.01..=MAX_SECONDS)?,
     })
+}
+
+/// The part of the recording that plays from `at` to `end`, in scenario time.
+fn file(table: &Table, at: f64, end: f64) -> Result<Shape> {
+    let path = table.source.path.with_file_name("").join(table.need::<String>("file", Table::get)?);
+    let column: Option<String> = table.get("column")?;
+    let from_s = table.within("from_s", 0.0..=1e9)?.unwrap_or(0.0);
+    let speed = table.within("speed", 1e-3..=1e6)?.unwrap_or(1.0);
+
+    let bytes =
+        std::fs::read(&path).map_err(|error| table.error("file", format!("{}: {error}", path.display())))?;
+    let Trace(rows) = recording::read(&bytes, column.as_deref()).map_err(|error| {
+        let line = error.line.map_or(String::new(), |line| format!(":{line}"));
+        table.error("file", format!("{}{line}: {}", path.display(), error.cause))
+    })?;
+    let length_s = rows.last().map_or(0.0, |last| last.0);
+    table.ensure(
+        from_s <= length_s,
+        "from_s",
+        format!("`from_s` is {from_s}, but the recording lasts {length_s} s"),
+    )?;
+
+    let first = rows.partition_point(|row| row.0 <= from_s).saturating_sub(1);
+    let last = rows.partition_point(|row| row.0 < from_s + (end - at) * speed).clamp(first, rows.len() - 1);
+    Ok(Shape::Recording(Trace(
+        rows[first..=last].iter().map(|&(t, hz)| (at + (t - from_s) / speed, hz)).collect(),
+    )))
 }
 
 fn island(entry: &Table) -> Result<Shape> {
