@@ -1,6 +1,10 @@
 //! One folder on a disk. Every role stores through this, so drills and simulations can make it fail.
 
+mod memory;
+
 use std::io;
+
+pub use memory::{MemoryDisk, Snapshot};
 
 /// A flat folder. A file's creation, renaming or removal survives a power cut only after [`Disk::sync_folder`].
 pub trait Disk: Send + Sync {

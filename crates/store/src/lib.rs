@@ -1,1 +1,12 @@
-//! Columnar, checksummed segments of readings.
+//! Columnar, checksummed segments of readings. `docs/storage.md` has the formats.
+//!
+//! An [`Encoder`] turns [`Row`]s into a [`Block`], which travels and is stored unchanged. A [`Store`] is one
+//! gateway's log of blocks, and a [`Reader`] queries it from other threads.
+
+mod block;
+mod log;
+mod row;
+
+pub use block::{Block, Damage, Encoder, Plane};
+pub use log::{Location, Page, Reader, Retention, Store, Summary, locate_blocks};
+pub use row::{Row, Span, fingerprint};

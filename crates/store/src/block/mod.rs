@@ -1,0 +1,140 @@
+//! A block: some readings of one feeder and one span, in columns, with a checksum.
+
+mod column;
+mod decode;
+mod encode;
+mod history;
+mod plane;
+pub(crate) mod varint;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use nordlicht_wire::{FeederId, Window};
+
+pub use encode::Encoder;
+pub use plane::Plane;
+use varint::Input;
+
+use crate::Span;
+
+/// Starts every block, so that the next one can be found after damage.
+const MAGIC: [u8; 3] = [0xD7, b'N', b'B'];
+const VERSION: u8 = 1;
+const CHECKSUM: Range<usize> = 4..8;
+const LENGTH: Range<usize> = 8..12;
+
+/// Why bytes are not a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damage {
+    #[error("not a block of readings")]
+    NotABlock,
+    #[error("a block of format {0}, and this release reads only format {VERSION}")]
+    Version(u8),
+    #[error("a block's length is not the one in its header")]
+    Length,
+    #[error("a block fails its checksum")]
+    Checksum,
+    #[error("a block's contents contradict each other")]
+    Malformed,
+}
+
+/// Bytes whose checksum and planes are known to be good. Cloning shares them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Block {
+    bytes: Bytes,
+    feeder: FeederId,
+    span: Span,
+    readings: u32,
+    /// Where the planes are. The columns follow them.
+    planes: Range<usize>,
+}
+
+impl Block {
+    /// How many bytes [`Block::stated_len`] needs.
+    pub const PREFIX: usize = LENGTH.end;
+
+    /// The length of the block that `bytes` start with, not yet checked. It separates blocks laid end to end.
+    pub fn stated_len(bytes: &[u8]) -> Result<usize, Damage> {
+        let mut input = Input(bytes.get(..Self::PREFIX).ok_or(Damage::NotABlock)?);
+        if input.array()? != MAGIC {
+            return Err(Damage::NotABlock);
+        }
+        match (input.byte()?, input.array::<4>()?, u32::from_le_bytes(input.array()?) as usize) {
+            (VERSION, _, len) if len > Self::PREFIX => Ok(len),
+            (VERSION, ..) => Err(Damage::Length),
+            (version, ..) => Err(Damage::Version(version)),
+        }
+    }
+
+    pub fn parse(bytes: Bytes) -> Result<Self, Damage> {
+        if Self::stated_len(&bytes)? != bytes.len() {
+            return Err(Damage::Length);
+        }
+        if bytes[CHECKSUM] != crc32c::crc32c(&bytes[CHECKSUM.end..]).to_le_bytes() {
+            return Err(Damage::Checksum);
+        }
+        let mut input = Input(&bytes[Self::PREFIX..]);
+        let (feeder, span) = (input.varint()?, Span(input.varint()?));
+        let count: u16 = input.varint()?;
+        let start = bytes.len() - input.0.len();
+        let (mut readings, mut previous) = (0u32, None);
+        for _ in 0..count {
+            let plane = Plane::read(&mut input, span)?;
+            let place = Some((plane.window, plane.slot));
+            if place <= previous || !span.windows().contains(&plane.window) || !plane.is_sound() {
+                return Err(Damage::Malformed);
+            }
+            readings = readings.checked_add(plane.totals.readings).ok_or(Damage::Malformed)?;
+            previous = place;
+        }
+        let planes = start..bytes.len() - input.0.len();
+        Ok(Self { bytes, feeder, span, readings, planes })
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn feeder(&self) -> FeederId {
+        self.feeder
+    }
+
+    pub fn span(&self) -> Span {
+        self.span
+    }
+
+    pub fn readings(&self) -> u32 {
+        self.readings
+    }
+
+    /// In the order of (window, slot).
+    pub fn planes(&self) -> impl Iterator<Item = Plane<'_>> {
+        let mut input = Input(&self.bytes[self.planes.clone()]);
+        std::iter::from_fn(move || Plane::read(&mut input, self.span).ok())
+    }
+
+    /// From its first window to its last.
+    pub fn windows(&self) -> Range<Window> {
+        let mut windows = self.planes().map(|plane| plane.window);
+        windows.next().map_or_else(Range::default, |first| first..windows.last().unwrap_or(first).plus(1))
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        self.planes().fold(0, |sum, plane| sum.wrapping_add(plane.fingerprint))
+    }
+}
+
+/// A block's values, each column in the order of (window, slot, seat).
+#[derive(Default)]
+struct Columns {
+    /// The interval, and above it the bits in which the offset differs from the scheduled one.
+    timing: Vec<i32>,
+    frequency: Vec<i32>,
+    /// For each seat's first reading.
+    power: Vec<i32>,
+    state: Vec<i32>,
+    /// For its later ones.
+    power_change: Vec<i32>,
+    state_change: Vec<i32>,
+}

@@ -1,0 +1,215 @@
+//! What the writer and the readers share: the list of segments, and a bounded cache of their indexes.
+//! Its lock is never held over a disk operation.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use nordlicht_core::disk::Disk;
+
+use super::index::{self, Entry};
+use super::names::Name;
+use super::segment::Source;
+use super::{SegmentId, overlap};
+use crate::{Block, Span};
+
+/// 32 MiB: the whole horizon of a gateway that writes 10 MB a second.
+const CACHED_ENTRIES: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Segment {
+    /// Sorted ranges that cover its blocks. Until its index has been read, just the bounds.
+    pub spans: Vec<Range<Span>>,
+    pub bytes: u64,
+    /// Its index file, if one may exist.
+    pub index_name: Option<Name>,
+    entries: Option<Arc<Vec<Entry>>>,
+    /// Rises when its entries change, so that a slow reader can't bring back old ones.
+    revision: u64,
+}
+
+impl Segment {
+    pub fn indexed(name: Name, spans: Range<Span>, bytes: u64) -> Self {
+        let spans = Some(spans).into_iter().filter(|spans| !spans.is_empty()).collect();
+        Self { spans, bytes, index_name: Some(name), ..Self::default() }
+    }
+
+    pub fn bounds(&self) -> Option<Range<Span>> {
+        Some(self.spans.first()?.start..self.spans.last()?.end)
+    }
+
+    fn cover(&mut self, entries: &[Entry]) {
+        for span in entries.iter().map(|entry| entry.span) {
+            let at = self.spans.partition_point(|range| range.end <= span);
+            if self.spans.get(at).is_none_or(|range| span < range.start) {
+                self.spans.insert(at, span..span.next());
+                self.spans.dedup_by(|next, range| {
+                    let joins = range.end == next.start;
+                    if joins {
+                        range.end = next.end;
+                    }
+                    joins
+                });
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Catalog {
+    pub segments: BTreeMap<SegmentId, Segment>,
+    /// Segments whose entries are newer than their index file. These stay in memory.
+    pub unsaved: BTreeSet<SegmentId>,
+    pub damaged: u64,
+    /// The others that are in memory, with their counts of entries, the least recently used first.
+    cached: VecDeque<(SegmentId, usize)>,
+}
+
+impl Catalog {
+    /// Makes blocks at the end of a segment visible, and returns how many it has.
+    pub fn extend(&mut self, id: SegmentId, entries: &[Entry], bytes: u64) -> usize {
+        self.unsaved.insert(id);
+        let segment = self.segments.entry(id).or_default();
+        segment.cover(entries);
+        segment.bytes = bytes;
+        let all = Arc::make_mut(segment.entries.get_or_insert_default());
+        all.extend_from_slice(entries);
+        all.len()
+    }
+
+    pub fn remove(&mut self, id: SegmentId) -> Option<Segment> {
+        self.unsaved.remove(&id);
+        self.cached.retain(|cached| cached.0 != id);
+        self.segments.remove(&id)
+    }
+
+    /// The segments from `first` on that may hold any of `spans`.
+    pub fn holding(&self, spans: &Range<Span>, first: SegmentId) -> Vec<SegmentId> {
+        let holds = |segment: &Segment| segment.spans.iter().any(|held| overlap(held, spans));
+        self.segments.range(first..).filter(|(_, segment)| holds(segment)).map(|(id, _)| *id).collect()
+    }
+
+    fn touch(&mut self, id: SegmentId, count: usize) {
+        self.cached.retain(|cached| cached.0 != id);
+        // The constant keeps the list short when segments are small.
+        self.cached.push_back((id, count + 4096));
+        let mut total: usize = self.cached.iter().map(|cached| cached.1).sum();
+        while total > CACHED_ENTRIES && self.cached.len() > 1 {
+            let Some((old, count)) = self.cached.pop_front() else { break };
+            total -= count;
+            if let Some(segment) = self.segments.get_mut(&old).filter(|_| !self.unsaved.contains(&old)) {
+                segment.entries = None;
+            }
+        }
+    }
+}
+
+pub struct Shared {
+    pub disk: Arc<dyn Disk>,
+    catalog: Mutex<Catalog>,
+}
+
+impl Shared {
+    pub fn new(disk: Arc<dyn Disk>, catalog: Catalog) -> Self {
+        Self { disk, catalog: Mutex::new(catalog) }
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Catalog> {
+        self.catalog.lock().expect("no thread panics with the catalog locked")
+    }
+
+    /// A segment's index: from memory, from its file, or rebuilt. Empty if the segment has been deleted.
+    pub fn entries(&self, id: SegmentId) -> io::Result<Arc<Vec<Entry>>> {
+        loop {
+            let (name, revision) = {
+                let mut catalog = self.lock();
+                let Some(segment) = catalog.segments.get(&id) else { return Ok(Arc::default()) };
+                if let Some(entries) = segment.entries.clone() {
+                    catalog.touch(id, entries.len());
+                    return Ok(entries);
+                }
+                (segment.index_name.clone(), segment.revision)
+            };
+            let (entries, rebuilt) = self.load(id, name)?;
+            let mut catalog = self.lock();
+            let Some(segment) = catalog.segments.get_mut(&id) else { continue };
+            if segment.entries.is_none() && segment.revision == revision {
+                segment.spans.clear();
+                segment.cover(&entries);
+                segment.entries = Some(Arc::new(entries));
+                if let Some(stretches) = rebuilt {
+                    segment.revision += 1;
+                    catalog.unsaved.insert(id);
+                    catalog.damaged += stretches;
+                }
+            }
+        }
+    }
+
+    /// If the index had to be rebuilt, also the count of damaged stretches.
+    fn load(&self, id: SegmentId, name: Option<Name>) -> io::Result<(Vec<Entry>, Option<u64>)> {
+        if let Some(name) = name {
+            let source = Source::open(&*self.disk, &name)?;
+            if let Ok(entries) = index::decode(id, &source.read(0, source.size)?) {
+                return Ok((entries, None));
+            }
+            tracing::warn!(file = %name, "rebuilding a damaged index");
+        }
+        let (entries, stretches) = Source::open(&*self.disk, &Name::Segment(id))?.walk()?;
+        if stretches > 0 {
+            tracing::warn!(file = %Name::Segment(id), stretches, "skipped torn or damaged bytes");
+        }
+        Ok((entries, Some(stretches)))
+    }
+
+    /// Passes on the blocks of `wanted`. Those that are damaged leave the index instead.
+    pub fn read(&self, id: SegmentId, wanted: &[Entry], found: impl FnMut(Block)) -> io::Result<()> {
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        let damaged = Source::open(&*self.disk, &Name::Segment(id))?.blocks(wanted, found)?;
+        if damaged.is_empty() { Ok(()) } else { self.forget(id, &damaged) }
+    }
+
+    fn forget(&self, id: SegmentId, offsets: &[u32]) -> io::Result<()> {
+        let blocks = loop {
+            self.entries(id)?;
+            let mut catalog = self.lock();
+            let Some(segment) = catalog.segments.get_mut(&id) else { return Ok(()) };
+            let Some(entries) = segment.entries.as_mut().map(Arc::make_mut) else { continue };
+            let before = entries.len();
+            entries.retain(|entry| offsets.binary_search(&entry.offset).is_err());
+            let blocks = (before - entries.len()) as u64;
+            segment.revision += 1;
+            catalog.unsaved.insert(id);
+            catalog.damaged += blocks;
+            break blocks;
+        };
+        tracing::warn!(file = %Name::Segment(id), blocks, "dropped damaged blocks");
+        Ok(())
+    }
+
+    /// Writes the index of a segment that takes no more blocks. Only the writer calls this.
+    pub fn save_index(&self, id: SegmentId) -> io::Result<()> {
+        let (name, entries, revision) = {
+            let mut catalog = self.lock();
+            let Some(segment) = catalog.segments.get_mut(&id) else { return Ok(()) };
+            let Some(entries) = segment.entries.clone() else { return Ok(()) };
+            let name = Name::Index(id, segment.bounds().unwrap_or_default(), segment.bytes);
+            (segment.index_name.get_or_insert(name).to_string(), entries, segment.revision)
+        };
+        // In place: a torn index fails its checksum and is rebuilt.
+        let (file, bytes) = (self.disk.create(&name)?, index::encode(id, &entries));
+        file.write_all_at(&bytes, 0)?;
+        file.set_size(bytes.len() as u64)?;
+        file.sync()?;
+        self.disk.sync_folder()?;
+        let mut catalog = self.lock();
+        if catalog.segments.get(&id).is_some_and(|segment| segment.revision == revision) {
+            catalog.unsaved.remove(&id);
+            catalog.touch(id, entries.len());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! The log's file names. They say enough for a restart not to open any old file.
+
+use std::ops::Range;
+use std::{fmt, io};
+
+use nordlicht_core::disk::Disk;
+use nordlicht_wire::Window;
+
+use super::SegmentId;
+use crate::Span;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Name {
+    Segment(SegmentId),
+    /// With bounds on the segment's spans, and its size.
+    Index(SegmentId, Range<Span>, u64),
+    /// What is left of the segment that retention deleted last, with the first window that it has spared.
+    Deleted(SegmentId, Window),
+}
+
+impl Name {
+    /// The log's files, in the order of segments. The folder may hold others too.
+    pub fn list(disk: &dyn Disk) -> io::Result<Vec<Self>> {
+        let mut files = disk.list()?;
+        files.sort_unstable();
+        Ok(files.iter().filter_map(|file| Self::parse(file)).collect())
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let (numbers, extension) = text.strip_prefix("readings-")?.split_once('.')?;
+        let numbers: Vec<u64> =
+            numbers.split('-').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+        let id = SegmentId::try_from(numbers[0]).ok()?;
+        let name = match (extension, &numbers[1..]) {
+            ("seg", []) => Self::Segment(id),
+            ("idx", &[start, end, bytes]) => Self::Index(id, Span(start)..Span(end), bytes),
+            ("deleted", &[window]) => Self::Deleted(id, Window(window)),
+            _ => return None,
+        };
+        (name.to_string() == text).then_some(name)
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Segment(id) => write!(f, "readings-{id:010}.seg"),
+            Self::Index(id, spans, bytes) => {
+                write!(f, "readings-{id:010}-{}-{}-{bytes}.idx", spans.start.0, spans.end.0)
+            }
+            Self::Deleted(id, window) => write!(f, "readings-{id:010}-{}.deleted", window.0),
+        }
+    }
+}

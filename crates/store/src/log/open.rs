@@ -1,0 +1,83 @@
+//! Finding out what a folder holds after a restart. It writes nothing, so it works on a full disk.
+
+use std::io;
+use std::sync::Arc;
+
+use nordlicht_core::disk::Disk;
+use nordlicht_wire::Window;
+
+use super::SegmentId;
+use super::catalog::{Catalog, Segment, Shared};
+use super::names::Name;
+use super::segment::Source;
+
+/// Power cuts and dying disks damage the newest data first, and it is the data that acks still depend on.
+const VERIFIED_AT_OPEN: u64 = 256 << 20;
+
+pub struct Recovered {
+    pub shared: Shared,
+    pub next_id: SegmentId,
+    pub oldest: Window,
+    /// Files that a deletion left behind, the newest `Deleted` last.
+    pub leftovers: Vec<Name>,
+    /// Segments that could not be synced.
+    pub doubtful: Vec<SegmentId>,
+}
+
+pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
+    let names = Name::list(&*disk)?;
+    let mut catalog = Catalog::default();
+    for name in &names {
+        if let Name::Segment(id) = name {
+            catalog.segments.insert(*id, Segment::default());
+        }
+    }
+    let (mut last_id, mut leftovers) = (0, Vec::new());
+    for name in names {
+        let (Name::Segment(id) | Name::Index(id, ..) | Name::Deleted(id, _)) = name;
+        last_id = last_id.max(id);
+        match (&name, catalog.segments.get_mut(&id)) {
+            (Name::Segment(_), _) => {}
+            (Name::Index(_, spans, bytes), Some(segment)) => {
+                *segment = Segment::indexed(name.clone(), spans.clone(), *bytes);
+            }
+            _ => leftovers.push(name),
+        }
+    }
+    let spared = |name: &Name| if let Name::Deleted(id, window) = name { Some((*window, *id)) } else { None };
+    leftovers.sort_by_key(spared);
+    let oldest = leftovers.last().and_then(spared).unwrap_or_default().0;
+
+    let shared = Shared::new(disk, catalog);
+    let doubtful = verify_newest(&shared)?;
+    Ok(Recovered { shared, next_id: last_id.saturating_add(1), oldest, leftovers, doubtful })
+}
+
+/// Checks the newest blocks, and all in segments that have no index. Returns those that it could not sync.
+fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
+    let newest_first: Vec<_> = (shared.lock().segments.iter().rev())
+        .map(|(id, segment)| (*id, segment.index_name.is_some().then_some(segment.bytes)))
+        .collect();
+    let (mut verified, mut doubtful) = (0, Vec::new());
+    for (id, indexed_bytes) in newest_first {
+        match indexed_bytes {
+            Some(_) if verified >= VERIFIED_AT_OPEN => {}
+            Some(bytes) => {
+                shared.read(id, &shared.entries(id)?, drop)?;
+                // Each file costs a seek, however small it is.
+                verified += bytes.max(1 << 20);
+            }
+            None => {
+                // If only the process died, its last writes can be read but may not be on the disk.
+                let source = Source::open(&*shared.disk, &Name::Segment(id))?;
+                if source.sync().and_then(|()| shared.disk.sync_folder()).is_err() {
+                    doubtful.push(id);
+                }
+                shared.entries(id)?;
+                shared.lock().extend(id, &[], source.size);
+                verified += source.size;
+            }
+        }
+    }
+    Ok(doubtful)
+}

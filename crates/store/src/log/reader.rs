@@ -1,0 +1,119 @@
+//! Queries over committed blocks, from any thread.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_wire::{FeederId, Window};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::catalog::Shared;
+use super::index::Entry;
+use super::{SegmentId, overlap};
+use crate::{Block, Span};
+
+#[derive(Clone)]
+pub struct Reader(pub(super) Arc<Shared>);
+
+#[derive(Clone, Debug, Default)]
+pub struct Page {
+    pub blocks: Vec<Block>,
+    /// The cursor of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+/// What a log holds of one feeder in one span. Two logs with equal summaries hold the same readings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Summary {
+    pub feeder: FeederId,
+    pub span: Span,
+    pub readings: u64,
+    pub fingerprint: u64,
+}
+
+impl Reader {
+    /// One page of the blocks of `feeders` (all, if empty) that touch `windows`, in the order of the log.
+    ///
+    /// The first `cursor` is 0. A page stays within `max_bytes` unless its one block is larger. Blocks are
+    /// whole, so they may hold readings of other windows too.
+    pub fn scan(
+        &self,
+        feeders: &[FeederId],
+        windows: Range<Window>,
+        cursor: u64,
+        max_bytes: usize,
+    ) -> io::Result<Page> {
+        let feeders = Feeders::new(feeders);
+        let spans = Span::of(windows.start)..Span::of(windows.end.minus(1)).next();
+        let (mut page, mut bytes) = (Page::default(), 0);
+        let segments = self.0.lock().holding(&spans, (cursor >> 32) as SegmentId);
+        for id in segments {
+            let position = |entry: &Entry| u64::from(id) << 32 | u64::from(entry.offset);
+            let entries = self.0.entries(id)?;
+            let mut wanted = Vec::new();
+            for entry in &entries[entries.partition_point(|entry| position(entry) < cursor)..] {
+                if feeders.contains(entry.feeder) && overlap(&entry.windows(), &windows) {
+                    if bytes > 0 && bytes + entry.len as usize > max_bytes {
+                        page.next = Some(position(entry));
+                        break;
+                    }
+                    bytes += entry.len as usize;
+                    wanted.push(*entry);
+                }
+            }
+            // While a reader holds the open segment's entries, a commit has to copy them.
+            drop(entries);
+            self.0.read(id, &wanted, |block| page.blocks.push(block))?;
+            if page.next.is_some() {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    /// Sorted by (feeder, span), with none for a span without readings. No `feeders` means all. It reads no block.
+    pub fn summarize(&self, feeders: &[FeederId], spans: Range<Span>) -> io::Result<Vec<Summary>> {
+        let feeders = Feeders::new(feeders);
+        let mut sums = FxHashMap::<_, (u64, u64)>::default();
+        let segments = self.0.lock().holding(&spans, 0);
+        for id in segments {
+            for entry in self.0.entries(id)?.iter() {
+                if feeders.contains(entry.feeder) && spans.contains(&entry.span) {
+                    let sum = sums.entry((entry.feeder, entry.span)).or_default();
+                    *sum = (sum.0 + u64::from(entry.readings), sum.1.wrapping_add(entry.fingerprint));
+                }
+            }
+        }
+        let mut summaries: Vec<_> = (sums.into_iter())
+            .map(|((feeder, span), (readings, fingerprint))| Summary { feeder, span, readings, fingerprint })
+            .collect();
+        summaries.sort_unstable();
+        Ok(summaries)
+    }
+
+    /// Bounds on the spans that the log holds, or `None` if it is empty.
+    pub fn spans(&self) -> Option<Range<Span>> {
+        let catalog = self.0.lock();
+        let bounds = catalog.segments.values().filter_map(|segment| segment.bounds());
+        bounds.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end))
+    }
+}
+
+/// Indexed by feeder. Empty stands for all.
+struct Feeders(Vec<bool>);
+
+impl Feeders {
+    fn new(feeders: &[FeederId]) -> Self {
+        let mut chosen = vec![false; feeders.iter().max().map_or(0, |&last| usize::from(last) + 1)];
+        for &feeder in feeders {
+            chosen[usize::from(feeder)] = true;
+        }
+        Self(chosen)
+    }
+
+    #[inline]
+    fn contains(&self, feeder: FeederId) -> bool {
+        self.0.get(usize::from(feeder)).copied().unwrap_or(self.0.is_empty())
+    }
+}

@@ -1,0 +1,123 @@
+//! Reading a segment's file, which is nothing but blocks laid end to end, through any damage.
+
+use std::io;
+
+use bytes::Bytes;
+use nordlicht_core::disk::{Disk, DiskFile};
+
+use super::index::Entry;
+use super::names::Name;
+use crate::Block;
+
+/// The most that is read at once, unless one block is larger.
+const CHUNK: u64 = 1 << 20;
+const SECTOR: usize = 4096;
+const EIO: i32 = 5;
+
+/// A file whose missing and unreadable parts come back short or as zeros, for checksums to find.
+pub struct Source {
+    file: Option<Box<dyn DiskFile>>,
+    pub size: u64,
+}
+
+impl Source {
+    pub fn open(disk: &dyn Disk, name: &Name) -> io::Result<Self> {
+        match disk.open(&name.to_string()) {
+            Ok(file) => Ok(Self { size: file.size()?, file: Some(file) }),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self { file: None, size: 0 }),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub fn read(&self, offset: u64, len: u64) -> io::Result<Bytes> {
+        let mut buffer = vec![0; len.min(self.size.saturating_sub(offset)) as usize];
+        if !self.fill(&mut buffer, offset)? {
+            // One bad sector must not cost the blocks around it.
+            let (head, rest) = {
+                let head = (offset.next_multiple_of(SECTOR as u64) - offset).min(buffer.len() as u64);
+                buffer.split_at_mut(head as usize)
+            };
+            let mut offset = offset;
+            for sector in std::iter::once(head).chain(rest.chunks_mut(SECTOR)) {
+                if !self.fill(sector, offset)? {
+                    sector.fill(0);
+                }
+                offset += sector.len() as u64;
+            }
+        }
+        Ok(buffer.into())
+    }
+
+    /// False if the bytes are gone. Other errors may pass, so they are no reason to give up a block.
+    fn fill(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
+        let Some(file) = self.file.as_ref().filter(|_| !buffer.is_empty()) else { return Ok(true) };
+        match file.read_exact_at(buffer, offset) {
+            Ok(()) => Ok(true),
+            Err(error) if error.raw_os_error() == Some(EIO) => Ok(false),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Passes on the intact blocks of `entries`, and returns the offsets of the others.
+    pub fn blocks(&self, mut entries: &[Entry], mut found: impl FnMut(Block)) -> io::Result<Vec<u32>> {
+        let mut damaged = Vec::new();
+        while let Some(first) = entries.first() {
+            let start = u64::from(first.offset);
+            let joins =
+                |pair: &&[Entry]| pair[0].end() == pair[1].offset.into() && pair[1].end() - start <= CHUNK;
+            let (run, rest) = entries.split_at(1 + entries.windows(2).take_while(joins).count());
+            let mut bytes = self.read(start, run[run.len() - 1].end() - start)?;
+            for entry in run {
+                match Block::parse(bytes.split_to(bytes.len().min(entry.len as usize))) {
+                    Ok(block) if Entry::new(&block, entry.offset) == *entry => found(block),
+                    _ => damaged.push(entry.offset),
+                }
+            }
+            entries = rest;
+        }
+        Ok(damaged)
+    }
+
+    /// Finds every intact block without an index, and counts the damaged stretches between them.
+    pub fn walk(&self) -> io::Result<(Vec<Entry>, u64)> {
+        let (mut entries, mut stretches, mut in_damage) = (Vec::new(), 0, false);
+        let (mut offset, mut ahead) = (0, Bytes::new());
+        while offset < self.size.min(u32::MAX.into()) {
+            if ahead.len() < Block::PREFIX {
+                ahead = self.read(offset, CHUNK)?;
+            }
+            let block = match Block::stated_len(&ahead) {
+                Ok(len) if len <= ahead.len() => Block::parse(ahead.slice(..len)).ok(),
+                Ok(len) if len as u64 <= self.size - offset => {
+                    ahead = self.read(offset, CHUNK.max(len as u64))?;
+                    Block::parse(ahead.slice(..len)).ok()
+                }
+                _ => None,
+            };
+            // A damaged block's length can't be trusted, so the next may start at any byte.
+            let step = block.as_ref().map_or(1, |block| block.bytes().len());
+            stretches += u64::from(block.is_none() && !in_damage);
+            in_damage = block.is_none();
+            entries.extend(
+                block.filter(|block| block.readings() > 0).map(|block| Entry::new(&block, offset as u32)),
+            );
+            bytes::Buf::advance(&mut ahead, step);
+            offset += step as u64;
+        }
+        Ok((entries, stretches))
+    }
+
+    /// Writes the file over itself and syncs it, for when a failed sync has left its fate unknown.
+    pub fn rewrite(&self) -> io::Result<()> {
+        let Some(file) = &self.file else { return Ok(()) };
+        for offset in (0..self.size).step_by(CHUNK as usize) {
+            file.write_all_at(&self.read(offset, CHUNK)?, offset)?;
+        }
+        file.sync()
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.as_ref().map_or(Ok(()), |file| file.sync())
+    }
+}

@@ -1,0 +1,197 @@
+//! The log's one writer.
+
+use std::io;
+use std::sync::Arc;
+
+use nordlicht_core::disk::{Disk, DiskFile};
+use nordlicht_wire::Window;
+
+use super::catalog::Shared;
+use super::index::Entry;
+use super::names::Name;
+use super::open::{Recovered, recover};
+use super::retention::Pruner;
+use super::segment::Source;
+use super::{Reader, Retention, SegmentId, unite};
+use crate::Block;
+
+/// Bounds an index when blocks are small.
+const SEGMENT_BLOCKS: usize = 1 << 15;
+const SCRUBBED_PER_CALL: u64 = 4 << 20;
+
+/// A log that holds each reading at most once.
+pub struct Store {
+    shared: Arc<Shared>,
+    buffer: Vec<Block>,
+    buffered_bytes: usize,
+    /// The segment that takes new blocks. Each run starts its own, so nothing is written near a torn end.
+    open: Option<OpenSegment>,
+    next_id: SegmentId,
+    doubtful: Vec<SegmentId>,
+    pruner: Pruner,
+    /// The segment and offset at which scrubbing goes on. It works from the newest segment back.
+    scrubbed: (SegmentId, u32),
+}
+
+struct OpenSegment {
+    id: SegmentId,
+    file: Box<dyn DiskFile>,
+    committed: u64,
+    since: Option<Window>,
+}
+
+impl Store {
+    pub fn open(disk: Arc<dyn Disk>, retention: Retention) -> io::Result<Self> {
+        let Recovered { shared, next_id, oldest, leftovers, doubtful } = recover(disk)?;
+        Ok(Self {
+            shared: Arc::new(shared),
+            buffer: Vec::new(),
+            buffered_bytes: 0,
+            open: None,
+            next_id,
+            doubtful,
+            pruner: Pruner::new(retention, oldest, leftovers),
+            scrubbed: (SegmentId::MAX, 0),
+        })
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader(self.shared.clone())
+    }
+
+    /// Buffers a block none of whose readings is stored or buffered. The caller bounds [`Store::buffered`].
+    pub fn append(&mut self, block: Block) {
+        if block.readings() > 0 {
+            self.buffered_bytes += block.bytes().len();
+            self.buffer.push(block);
+        }
+    }
+
+    /// Buffers those readings of `blocks` that are neither stored intact nor buffered; on an error, none.
+    pub fn unite(&mut self, blocks: &[Block]) -> io::Result<()> {
+        for block in unite::missing(&self.reader(), &self.buffer, blocks)? {
+            self.append(block);
+        }
+        Ok(())
+    }
+
+    /// Makes the buffer durable and visible. After an error it is kept, for a later call to write again.
+    pub fn commit(&mut self) -> io::Result<()> {
+        self.settle()?;
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        // An index file that still listed a damaged block would, after a crash, count it beside its repair.
+        self.save_indexes(|has_file| has_file)?;
+        let open = match &mut self.open {
+            Some(open) => open,
+            None => {
+                let file = self.shared.disk.create(&Name::Segment(self.next_id).to_string())?;
+                self.shared.disk.sync_folder()?;
+                self.next_id += 1;
+                self.open.insert(OpenSegment { id: self.next_id - 1, file, committed: 0, since: None })
+            }
+        };
+        let (mut bytes, mut entries) = (Vec::with_capacity(self.buffered_bytes), Vec::new());
+        for block in &self.buffer {
+            let offset = u32::try_from(open.committed + bytes.len() as u64)
+                .map_err(|_| io::Error::other("one commit is limited to 3 GiB"))?;
+            entries.push(Entry::new(block, offset));
+            bytes.extend_from_slice(block.bytes());
+        }
+        if let Err(error) = open.file.write_all_at(&bytes, open.committed).and_then(|()| open.file.sync()) {
+            // After a failed sync the kernel may keep bytes that it will never write. A restart must not find
+            // them. If this fails too, the next commit still writes the same blocks over them.
+            let _ = open.file.set_size(open.committed);
+            return Err(error);
+        }
+        open.committed += bytes.len() as u64;
+        let blocks = self.shared.lock().extend(open.id, &entries, open.committed);
+        if open.committed >= self.pruner.retention.segment_bytes() || blocks >= SEGMENT_BLOCKS {
+            self.open = None;
+        }
+        self.buffer.clear();
+        self.buffered_bytes = 0;
+        Ok(())
+    }
+
+    /// Call it each second. It applies retention, writes indexes, and checks the next 4 MiB of blocks.
+    pub fn maintain(&mut self, now: Window) -> io::Result<()> {
+        // A commit that failed must be repeated in the same place, so only an idle segment is closed.
+        if let Some(open) = &mut self.open
+            && now >= open.since.get_or_insert(now).plus(self.pruner.retention.segment_windows())
+            && self.buffer.is_empty()
+        {
+            self.open = None;
+        }
+        // None of these may keep the others from running: a full disk needs retention most.
+        let pruned = self.pruner.prune(&self.shared, self.open_id(), now);
+        let scrubbed = self.scrub();
+        let saved = self.settle().and_then(|()| self.save_indexes(|_| true));
+        pruned.and(scrubbed).and(saved)
+    }
+
+    /// How many damaged blocks have been found since opening. Where there is no index, a stretch counts as one.
+    pub fn damaged(&self) -> u64 {
+        self.shared.lock().damaged
+    }
+
+    /// Retention has deleted no reading of this window or a later one.
+    pub fn oldest(&self) -> Window {
+        self.pruner.oldest
+    }
+
+    /// The size of all segments. Their indexes add about 18 bytes a block.
+    pub fn bytes(&self) -> u64 {
+        self.shared.lock().segments.values().map(|segment| segment.bytes).sum()
+    }
+
+    /// The bytes that wait for a commit.
+    pub fn buffered(&self) -> usize {
+        self.buffered_bytes
+    }
+
+    fn open_id(&self) -> Option<SegmentId> {
+        self.open.as_ref().map(|open| open.id)
+    }
+
+    /// Makes durable what opening found but could not sync.
+    fn settle(&mut self) -> io::Result<()> {
+        while let Some(&id) = self.doubtful.last() {
+            Source::open(&*self.shared.disk, &Name::Segment(id))?.rewrite()?;
+            self.shared.disk.sync_folder()?;
+            self.doubtful.pop();
+        }
+        Ok(())
+    }
+
+    fn save_indexes(&self, chosen: impl Fn(bool) -> bool) -> io::Result<()> {
+        let due: Vec<_> = {
+            let catalog = self.shared.lock();
+            let closed = catalog.unsaved.iter().copied().filter(|&id| Some(id) != self.open_id());
+            closed.filter(|id| chosen(catalog.segments[id].index_name.is_some())).collect()
+        };
+        due.into_iter().try_for_each(|id| self.shared.save_index(id))
+    }
+
+    fn scrub(&mut self) -> io::Result<()> {
+        let (at, offset) = self.scrubbed;
+        let id = {
+            let segments = &self.shared.lock().segments;
+            let Some((&id, _)) = segments.range(..=at).next_back().or(segments.last_key_value()) else {
+                return Ok(());
+            };
+            id
+        };
+        let from = if id == at { offset } else { 0 };
+        // Move on first, so that a segment that keeps failing doesn't stop the rest from being checked.
+        self.scrubbed = (id.wrapping_sub(1), 0);
+        let entries = self.shared.entries(id)?;
+        let rest = &entries[entries.partition_point(|entry| entry.offset < from)..];
+        let count = rest.partition_point(|entry| u64::from(entry.offset - from) < SCRUBBED_PER_CALL);
+        if let Some(next) = rest.get(count) {
+            self.scrubbed = (id, next.offset);
+        }
+        self.shared.read(id, &rest[..count], drop)
+    }
+}
