@@ -63,11 +63,7 @@ fn frequency_column(sheet: &Sheet, name: Option<&str>) -> Result<usize> {
             _ => Err(header.error(format!("several columns are named {name:?}"))),
         };
     }
-    let holds_hertz = |column| {
-        let values: Vec<_> = sheet.samples().filter_map(|row| number(row.cell(column))).collect();
-        2 * values.iter().filter(|value| sheet::HERTZ.contains(value)).count() > values.len()
-    };
-    let found: Vec<_> = (0..sheet.width()).filter(|&column| holds_hertz(column)).collect();
+    let found = sheet.columns(|cell| hertz(cell).is_some());
     match found[..] {
         [column] => Ok(column),
         [] => Err(unreadable(sheet::NO_HERTZ)),

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::{Result, Unreadable, unreadable};
 
-pub(super) const HERTZ: RangeInclusive<f64> = 41.0..=59.0;
+const HERTZ: RangeInclusive<f64> = 41.0..=59.0;
 pub(super) const NO_HERTZ: &str = "no column holds frequencies between 41 and 59 Hz";
 /// How many rows decide the separator and what each column holds.
 const SAMPLE_ROWS: usize = 2_000;
@@ -72,6 +72,12 @@ impl Sheet {
 
     pub fn width(&self) -> usize {
         self.samples().map(Row::width).max().unwrap_or(0)
+    }
+
+    /// The columns in which most cells pass the test.
+    pub fn columns(&self, test: impl Fn(&str) -> bool) -> Vec<usize> {
+        let passing = |column| self.samples().filter(|row| test(row.cell(column))).count();
+        (0..self.width()).filter(|&column| 2 * passing(column) > self.samples().count()).collect()
     }
 
     pub fn title(&self, column: usize) -> &str {

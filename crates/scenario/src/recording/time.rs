@@ -63,10 +63,7 @@ pub(super) fn rows(sheet: &Sheet, frequency: usize) -> Result<Vec<(f64, &Row)>> 
 impl Source {
     fn find(sheet: &Sheet, frequency: usize) -> Result<Self> {
         let columns = |holds: &dyn Fn(&str) -> bool| -> Vec<usize> {
-            let mostly = |&column: &usize| {
-                2 * sheet.samples().filter(|row| holds(row.cell(column))).count() > sheet.samples().count()
-            };
-            (0..sheet.width()).filter(|&column| column != frequency).filter(mostly).collect()
+            sheet.columns(holds).into_iter().filter(|&column| column != frequency).collect()
         };
         let stamps = columns(&|cell| cell.contains(':') && date_and_clock(cell).is_some());
         let dates = columns(&|cell| !cell.contains(':') && Date::parse(cell).is_some());
