@@ -1,6 +1,47 @@
 //! Gateways among themselves: the second copy of each reading.
 
+use bytes::Bytes;
+use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum CopyMessage {}
+pub enum CopyMessage {
+    /// Owner to copy: save these, and compare.
+    Copy { boot: u64, id: u64, parcels: Vec<Parcel> },
+    /// Everything in that `Copy` is fsynced. `differing` has the copy's marks where they are not the owner's.
+    Copied { boot: u64, id: u64, differing: Vec<(FeederId, Mark)> },
+    /// "This is what my disk holds; fetch what you lack."
+    Offer { id: u64, spans: Vec<SpanMark> },
+    /// Whether the receiver of that offer has nothing left to fetch.
+    Taken { id: u64, all: bool },
+    /// The sender has found damage on its disk, and wants an offer of everything.
+    Damaged,
+}
+
+/// One feeder's part of a `Copy`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    pub feeder: FeederId,
+    pub blocks: Vec<Bytes>,
+    /// What the owner holds of some windows, these blocks included, in the order of windows.
+    pub marks: Vec<Mark>,
+    /// If set, the owner holds nothing from this window on but what `marks` lists.
+    pub complete_from: Option<Window>,
+}
+
+/// Stands for the set of readings that a gateway holds of one feeder's window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub window: Window,
+    pub readings: u32,
+    pub fingerprint: u64,
+}
+
+/// The same for a span of windows on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SpanMark {
+    pub feeder: FeederId,
+    pub span: u64,
+    pub readings: u64,
+    pub fingerprint: u64,
+}

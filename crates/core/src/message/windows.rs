@@ -9,9 +9,11 @@ use crate::Totals;
 pub enum WindowsMessage {
     /// Gateway to every aggregator, at least five times a second even when it has nothing to say.
     /// A gap in `seq`, or a new `boot`, means that some were lost.
-    Publish { boot: u64, seq: u64, windows: Vec<FeederWindow> },
+    /// `refilled` is the id of the last refill that is complete with this message, or 0.
+    Publish { boot: u64, seq: u64, refilled: u64, windows: Vec<FeederWindow> },
     /// Aggregator to gateway: publish everything since `from` again, as far back as the horizon.
-    Refill { from: Window },
+    /// Repeating an id changes nothing, and a new id replaces the refill in progress.
+    Refill { id: u64, from: Window },
     /// Aggregator to gateway, a few times a second: the newest `Publish` that it has.
     Seen { boot: u64, seq: u64 },
 }
