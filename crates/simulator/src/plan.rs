@@ -6,18 +6,21 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use nordlicht_scenario::Scenario;
 use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
-    /// A scenario file. It gives the seed, the fleet and the grid; faults come as orders.
-    pub scenario: PathBuf,
+    /// It gives the seed, the fleet and the grid; faults come as orders.
+    pub scenario: Scenario,
     /// Sampling never stops, and the scenario's grid repeats every `duration_s`.
     pub endless: bool,
     /// This process's number among the fleet's simulators. It names its files.
     pub index: u16,
+    /// Its machine's name in the record.
+    pub host: String,
     /// The feeders that this process drives.
     pub feeders: Vec<FeederId>,
     /// The most threads to use. Fewer are used if the feeders need fewer.

@@ -2,7 +2,10 @@
 //!
 //! Times are microseconds of the simulator's machine's CLOCK_MONOTONIC. The end of stdin ends the process.
 
-use nordlicht_wire::{FeederId, RegionId};
+use std::net::SocketAddr;
+
+use nordlicht_scenario::{DeviceEffect, DeviceSet, Direction};
+use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,75 +27,34 @@ pub enum Order {
     Finish,
 }
 
+/// Every simulator may be sent the same fault. Each acts on its own part of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    pub effect: Effect,
-    /// The feeders of the whole fleet that the fault picks from. Send every simulator the same list.
-    pub feeders: Vec<FeederId>,
-    /// How many of those feeders' devices it picks; all, if `None`.
-    pub count: Option<u32>,
-    /// Names the draw: the same number picks the same devices, so a repeating fault keeps its own.
-    pub draw: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Effect {
-    Off {
-        spread_s: f64,
+pub enum Fault {
+    Devices {
+        devices: DeviceSet,
+        effect: DeviceEffect,
     },
-    Offline {
-        direction: Direction,
+    /// `concentrators` are indices into [`nordlicht_scenario::Fleet::concentrators`].
+    Concentrators {
+        concentrators: Vec<usize>,
+        effect: ConcentratorFault,
     },
-    DropAcks,
-    Hold,
-    ReplayCommands,
-    Rate {
-        interval_ms: u32,
-    },
-    Flood {
-        factor: f64,
-    },
-    Overload {
-        factor: f64,
-    },
-    Stuck {
-        hz: f64,
-    },
-    Garble,
-    /// A device has no wall clock, so a step changes nothing.
-    Clock {
-        drift_ppm: f64,
-    },
-    Readdress,
-    /// Acts on every concentrator of the feeders, and ignores `count`.
-    Concentrator(ConcentratorFault),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum ConcentratorFault {
     /// `kill` or `stop`: it comes back knowing nothing.
     Down,
     Pause,
-    /// Loses its traffic with the chosen peers, or delays it.
+    /// Loses or delays its traffic with the servers at these public addresses, and maybe with its devices.
     Cut {
-        gateways: bool,
-        relays: bool,
+        servers: Vec<SocketAddr>,
         devices: bool,
         direction: Direction,
-        delay_ms: Option<u32>,
+        delay_ms: Option<f64>,
     },
-}
-
-/// As seen by the device or concentrator under the fault.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Direction {
-    Both,
-    Out,
-    In,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,7 +64,7 @@ pub enum Event {
     Steady,
     /// Five times a second, from the process's start.
     Live(Live),
-    /// `devices` counts those of this process that the fault picked.
+    /// `devices` counts those of this process that the fault strikes.
     Begun {
         id: u32,
         at_us: u64,
@@ -112,16 +74,18 @@ pub enum Event {
         id: u32,
         at_us: u64,
     },
-    /// What the island's batteries give to the grid beyond their own schedule, and could give at most.
+    /// What the island's batteries give to the grid beyond their own schedule, and how many there are.
     Power {
         at_us: u64,
         response_w: f64,
-        headroom_w: f64,
+        batteries: u64,
     },
     /// Once, after sampling has stopped: no powered, reachable device holds an unacked reading.
     Drained,
-    /// The record is complete.
-    Finished,
+    /// The record is complete. `parts` names the folders that this process wrote.
+    Finished {
+        parts: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
