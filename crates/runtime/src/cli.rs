@@ -1,12 +1,153 @@
 //! This crate's subcommands.
 
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::{Result, anyhow};
+use nordlicht_wire::DeviceId;
+
+use crate::files::Source;
+use crate::{ClusterDir, ClusterSpec, ConcentratorConfig, NodeConfig, RotationStep, provision};
+
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Make every node's config and keys from a cluster file. Run it again to add nodes.
+    Init {
+        cluster_file: PathBuf,
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Work with config files.
+    #[command(subcommand)]
+    Config(Config),
+    /// Replace keys of a cluster. Nodes take them up when they restart.
+    Rotate {
+        keys: Rotated,
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Print what a factory flashes into devices, one line of JSON for each.
+    DeviceKeys {
+        #[arg(long)]
+        dir: PathBuf,
+        /// Device ids, or inclusive ranges such as 100-199.
+        #[arg(required = true, value_name = "ID", value_parser = id_range)]
+        ids: Vec<(DeviceId, DeviceId)>,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum Config {
+    /// Check cluster files, and the configs of nodes (with their secrets) or concentrators.
+    Check {
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Rotated {
+    /// The certificates and keys between nodes. It takes three runs, with a rolling restart after each.
+    Links,
+    /// The key that signs API tokens. Every token ends.
+    Tokens,
+    /// The API's certificates and their authority.
+    Api,
+}
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
-        match self {}
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Init { cluster_file, dir } => {
+                let cluster = provision(&ClusterSpec::load(&cluster_file)?, &dir)?;
+                for node in &cluster.spec.nodes {
+                    println!("{:<16}{}", node.id.to_string(), cluster.config_path(node.id).display());
+                }
+                for ConcentratorConfig { name, .. } in &cluster.spec.concentrators {
+                    println!("{:<16}{}", "concentrator", cluster.concentrator_path(name).display());
+                }
+                println!("Back up {}, and keep it off the nodes.", cluster.path.join("admin").display());
+            }
+            Self::Config(Config::Check { files }) => {
+                for file in files {
+                    println!("{}: {}", file.display(), check(&file)?);
+                }
+            }
+            Self::Rotate { keys, dir } => println!("{}", rotate(keys, &dir)?),
+            Self::DeviceKeys { dir, ids } => print_device_keys(&ClusterDir::open(&dir)?, &ids)?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn check(file: &Path) -> Result<String> {
+    let keys: toml::Table = Source::read(file)?.parse()?;
+    let has_any = |names: [&str; 2]| names.iter().any(|name| keys.contains_key(*name));
+    Ok(if has_any(["id", "secrets_file"]) {
+        let config = NodeConfig::load(file)?;
+        let link = &config.secrets.link;
+        let accepted: Vec<_> = link.accepts.iter().map(|keys| keys.generation).collect();
+        let drill = if config.drill.is_some() { "; set up for drills" } else { "" };
+        format!("valid for {}; speaks link keys {}, accepts {accepted:?}{drill}", config.id, link.speaks)
+    } else if has_any(["name", "servers"]) {
+        format!("valid for concentrator {}", ConcentratorConfig::load(file)?.name)
+    } else {
+        format!("a valid cluster of {} nodes", ClusterSpec::load(file)?.nodes.len())
+    })
+}
+
+fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
+    let (done, nodes, then) = match keys {
+        Rotated::Links => {
+            let again = "When all have restarted, and not before, run this command again.";
+            match ClusterDir::rotate_links(dir)? {
+                RotationStep::Accept => ("Step 1 of 3: nodes accept the new keys too.", "node", again),
+                RotationStep::Speak => ("Step 2 of 3: nodes speak with the new keys.", "node", again),
+                RotationStep::Retire => {
+                    ("Step 3 of 3: nodes refuse the old keys.", "node", "That ends the rotation.")
+                }
+            }
+        }
+        Rotated::Tokens => {
+            ClusterDir::rotate_tokens(dir)?;
+            ("There is a new token key.", "aggregator and coordinator", "Then hand out new tokens.")
+        }
+        Rotated::Api => {
+            ClusterDir::rotate_api(dir)?;
+            ("There is a new API authority.", "aggregator", "Clients need the new api-ca.pem.")
+        }
+    };
+    Ok(format!("{done}\nCopy secrets.toml to each {nodes} and restart it, one at a time.\n{then}"))
+}
+
+fn print_device_keys(cluster: &ClusterDir, ids: &[(DeviceId, DeviceId)]) -> Result<()> {
+    let (telemetry, control) = (cluster.telemetry_key(), cluster.control_key());
+    let (command, relays) = (hex::encode(cluster.command_public_key()), cluster.relay_addresses());
+    let mut out = BufWriter::new(std::io::stdout().lock());
+    let mut print = || {
+        for id in ids.iter().flat_map(|&(first, last)| first..=last) {
+            let line = serde_json::json!({
+                "id": id,
+                "telemetry_key": hex::encode(telemetry.device_key(id).0),
+                "control_key": hex::encode(control.device_key(id).0),
+                "command_public_key": command,
+                "relays": relays,
+            });
+            writeln!(out, "{line}")?;
+        }
+        out.flush()
+    };
+    match print() {
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn id_range(text: &str) -> Result<(DeviceId, DeviceId)> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.parse(), last.parse()) {
+        (Ok(first), Ok(last)) if first <= last => Ok((first, last)),
+        _ => Err(anyhow!("write a number up to {}, or a rising range such as 100-199", DeviceId::MAX)),
     }
 }

@@ -1,3 +1,43 @@
 //! Sockets, clocks, disks and configuration under every role.
+//!
+//! A driver loads a [`NodeConfig`], starts a [`Node`], and then alternates between [`Node::wait`],
+//! [`Node::try_recv`] and [`Handle::flush`].
 
 pub mod cli;
+mod clock;
+mod config;
+mod counters;
+mod disk;
+mod drill;
+mod files;
+mod link;
+mod node;
+mod provision;
+mod udp;
+mod wake;
+
+pub use clock::true_monotonic_us;
+pub use config::{
+    ApiTls, ClusterSpec, ConcentratorConfig, Counts, DrillConfig, Fleet, Initial, NodeConfig, NodeSpec,
+    Retention, Secrets, free_port,
+};
+pub use disk::RealDisk;
+pub use drill::{Cut, Direction, DrillControl, Faults, Party};
+pub use link::MAX_MESSAGE_BYTES;
+pub use node::{Handle, Node};
+pub use provision::{ClusterDir, RotationStep, provision};
+pub use udp::{DeviceSocket, RecvBatch, SendBatch};
+pub use wake::{Waker, wait_readable};
+
+/// Bytes from the operating system's generator.
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    ring::rand::SecureRandom::fill(&ring::rand::SystemRandom::new(), &mut bytes)
+        .expect("getrandom cannot fail once the kernel has booted");
+    bytes
+}
+
+/// No holder of a lock in this crate leaves its data half changed, so poisoning says nothing.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

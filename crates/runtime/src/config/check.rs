@@ -1,0 +1,185 @@
+//! The rules of a cluster file that its types can't express.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use nordlicht_core::Role;
+use nordlicht_core::settings::Droop;
+use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use toml::Spanned;
+
+use super::{ClusterSpec, Fleet, NodeSpec, Retention};
+use crate::files::Source;
+
+/// A seat's index has three bytes on the wire.
+const MAX_FEEDER_SIZE: u32 = 1 << 24;
+
+pub struct Problem {
+    table: Table,
+    pub cause: String,
+}
+
+#[derive(Clone, Copy)]
+pub enum Table {
+    Top,
+    Fleet,
+    Droop,
+    Retention,
+    Node(usize),
+    Concentrator(usize),
+}
+
+impl Table {
+    pub fn blame(self, outcome: Result<(), String>) -> Result<(), Problem> {
+        outcome.map_err(|cause| Problem { table: self, cause })
+    }
+}
+
+impl Problem {
+    /// Names the file, and the line on which the faulty table starts.
+    pub fn locate(self, source: &Source) -> anyhow::Error {
+        #[derive(Default, Deserialize)]
+        #[serde(default)]
+        struct Tables {
+            fleet: Option<Spanned<IgnoredAny>>,
+            droop: Option<Spanned<IgnoredAny>>,
+            retention: Option<Spanned<IgnoredAny>>,
+            node: Vec<Spanned<IgnoredAny>>,
+            concentrator: Vec<Spanned<IgnoredAny>>,
+        }
+        let tables: Tables = source.parse().unwrap_or_default();
+        let table = match self.table {
+            Table::Top => None,
+            Table::Fleet => tables.fleet.as_ref(),
+            Table::Droop => tables.droop.as_ref(),
+            Table::Retention => tables.retention.as_ref(),
+            Table::Node(index) => tables.node.get(index),
+            Table::Concentrator(index) => tables.concentrator.get(index),
+        };
+        source.error(table.map(Spanned::span), self.cause)
+    }
+}
+
+pub fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(cause()) }
+}
+
+impl ClusterSpec {
+    pub(crate) fn check(&self) -> Result<(), Problem> {
+        Table::Fleet.blame(self.fleet.check())?;
+        Table::Droop.blame(check_droop(self.droop))?;
+        Table::Retention.blame(self.retention.check())?;
+        let (mut ids, mut owners) = (BTreeSet::new(), BTreeMap::new());
+        for (index, node) in self.nodes.iter().enumerate() {
+            let (id, here) = (node.id, Table::Node(index));
+            here.blame(node.check())?;
+            here.blame(require(ids.insert(id), || format!("{id} is listed twice")))?;
+            for address in [Some(node.peer), node.public].into_iter().flatten() {
+                if let Some(other) = owners.insert(address, id) {
+                    return here.blame(Err(format!("{id} uses {address}, which {other} has already")));
+                }
+            }
+            here.blame(require(node.peer.is_ipv4() == self.nodes[0].peer.is_ipv4(), || {
+                format!("{id} can't reach {}: `peer` must be all IPv4 or all IPv6", self.nodes[0].id)
+            }))?;
+        }
+        for role in Role::ALL {
+            let (count, name) = (self.with_role(role).count(), role.name());
+            Table::Top.blame(require(count > 0, || format!("the cluster has no {name}")))?;
+            Table::Top.blame(require(role != Role::Gateway || count > 1, || {
+                "a reading is acked only once two gateways have it; add a second gateway".to_owned()
+            }))?;
+        }
+        Table::Top.blame(require(self.data_root.as_ref().is_none_or(|root| root.is_absolute()), || {
+            "`data_root` must be an absolute path".to_owned()
+        }))?;
+        let mut names = BTreeSet::new();
+        for (index, concentrator) in self.concentrators.iter().enumerate() {
+            let (name, here) = (&concentrator.name, Table::Concentrator(index));
+            here.blame(concentrator.check())?;
+            here.blame(require(names.insert(name), || format!("concentrator {name} is listed twice")))?;
+            for feeder in &concentrator.feeders {
+                here.blame(require(*feeder < self.fleet.feeders, || {
+                    format!("there is no feeder {feeder}; the last is {}", self.fleet.feeders - 1)
+                }))?;
+            }
+            for node in self.with_role(Role::Gateway).chain(self.with_role(Role::Relay)) {
+                here.blame(require(node.public.is_some_and(|to| concentrator.may_forward_to(to)), || {
+                    format!("`servers` of concentrator {name} leaves out the `public` address of {}", node.id)
+                }))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl NodeSpec {
+    pub(super) fn check(&self) -> Result<(), String> {
+        let id = self.id;
+        let reachable = |address: SocketAddr| {
+            require(!address.ip().is_unspecified() && address.port() != 0, || {
+                format!("others can't reach {id} at {address}; give a real address and port")
+            })
+        };
+        reachable(self.peer)?;
+        match (id.role, self.public) {
+            (Role::Controller | Role::Coordinator, public) => {
+                require(public.or(self.listen).is_none(), || {
+                    format!("{id} has no clients; remove `public` and `listen`")
+                })
+            }
+            (_, Some(public)) => reachable(public),
+            (_, None) => Err(format!("{id} needs `public`, the address at which its clients reach it")),
+        }
+    }
+}
+
+impl Fleet {
+    pub(super) fn check(&self) -> Result<(), String> {
+        let (regions, feeders) = (self.regions, self.feeders);
+        require((1..=feeders).contains(&regions), || {
+            format!("`regions` ({regions}) must be from 1 to `feeders` ({feeders})")
+        })?;
+        require(self.devices.is_none() || self.sizes.is_none(), || {
+            "give `devices` or `sizes`, not both".into()
+        })?;
+        let sizes = self.feeder_sizes();
+        require(sizes.len() == usize::from(feeders), || {
+            format!("`sizes` has {} entries for {feeders} feeders", sizes.len())
+        })?;
+        require(sizes.iter().all(|&size| size <= MAX_FEEDER_SIZE), || {
+            format!("a feeder has at most {MAX_FEEDER_SIZE} devices")
+        })?;
+        require(sizes.iter().try_fold(0u32, |sum, &size| sum.checked_add(size)).is_some(), || {
+            format!("a fleet has at most {} devices", u32::MAX)
+        })?;
+        require(self.limit_w_per_device != Some(0), || "`limit_w_per_device` must be above 0".into())
+    }
+}
+
+impl Retention {
+    pub(super) fn check(&self) -> Result<(), String> {
+        let horizon_s = HORIZON_WINDOWS * WINDOW_MS / 1000;
+        let limits = [
+            ("readings_age_s", self.readings_age_s),
+            ("readings_bytes", self.readings_bytes),
+            ("windows_age_s", self.windows_age_s),
+            ("seconds_age_s", self.seconds_age_s),
+            ("minutes_age_s", self.minutes_age_s),
+        ];
+        limits.into_iter().try_for_each(|(key, limit)| {
+            let least = if key.ends_with("_s") { horizon_s } else { 1 };
+            require(limit.is_none_or(|limit| limit >= least), || {
+                format!("`{key}` must be at least {least}, since readings may come {horizon_s} s late")
+            })
+        })
+    }
+}
+
+fn check_droop(Droop { deadband_mhz, full_mhz }: Droop) -> Result<(), String> {
+    require(full_mhz > deadband_mhz, || {
+        format!("`full_mhz` ({full_mhz}) must exceed `deadband_mhz` ({deadband_mhz})")
+    })
+}

@@ -1,0 +1,130 @@
+//! The cluster file: the one description from which every node's config is made.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Roster, Settings};
+use nordlicht_wire::RegionId;
+use serde::{Deserialize, Serialize};
+
+use super::ConcentratorConfig;
+use crate::files::{Source, node_id};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterSpec {
+    /// Each node keeps its data in a folder under this one. Without it, beside its config.
+    pub data_root: Option<PathBuf>,
+    /// DNS names under which clients reach the API, besides the aggregators' addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub api_names: Vec<String>,
+    /// Gives every node a `[drill]` table.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drill: bool,
+    pub fleet: Fleet,
+    #[serde(default)]
+    pub droop: Droop,
+    #[serde(default)]
+    pub retention: Retention,
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeSpec>,
+    #[serde(default, rename = "concentrator", skip_serializing_if = "Vec::is_empty")]
+    pub concentrators: Vec<ConcentratorConfig>,
+}
+
+impl ClusterSpec {
+    pub fn load(path: &Path) -> Result<Self> {
+        let source = Source::read(path)?;
+        let spec: Self = source.parse()?;
+        spec.check().map_err(|problem| problem.locate(&source))?;
+        Ok(spec)
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&NodeSpec> {
+        self.nodes.iter().find(|node| node.id == id)
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &NodeSpec> {
+        self.nodes.iter().filter(move |node| node.id.role == role)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSpec {
+    #[serde(with = "node_id")]
+    pub id: NodeId,
+    /// Where other nodes reach it, by both UDP and TCP.
+    pub peer: SocketAddr,
+    /// Where clients reach it: devices for a gateway or relay, HTTP for an aggregator.
+    pub public: Option<SocketAddr>,
+    /// What it binds in place of `public`, when that address is a NAT's.
+    pub listen: Option<SocketAddr>,
+    /// Its failure domain. Without one, its host's address is.
+    pub site: Option<String>,
+}
+
+impl NodeSpec {
+    pub fn site(&self) -> String {
+        self.site.clone().unwrap_or_else(|| self.peer.ip().to_string())
+    }
+
+    pub fn info(&self) -> NodeInfo {
+        NodeInfo { peer: self.peer, public: self.public, site: self.site(), state: NodeState::Up }
+    }
+}
+
+/// The grid's shape and the devices enrolled at the first start. Feeder `f` is in region `f % regions`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fleet {
+    pub regions: RegionId,
+    pub feeders: u16,
+    /// Devices numbered from 0, spread evenly over the feeders.
+    pub devices: Option<u32>,
+    /// In place of `devices`: how many each feeder has.
+    pub sizes: Option<Vec<u32>>,
+    /// A feeder's load limit for each enrolled device.
+    pub limit_w_per_device: Option<u32>,
+}
+
+impl Fleet {
+    pub fn numbered(sizes: Vec<u32>, regions: RegionId) -> Self {
+        let feeders = u16::try_from(sizes.len()).unwrap_or(u16::MAX);
+        Self { regions, feeders, devices: None, sizes: Some(sizes), limit_w_per_device: None }
+    }
+
+    /// The number of devices on each feeder.
+    pub fn feeder_sizes(&self) -> Vec<u32> {
+        let (devices, feeders) = (self.devices.unwrap_or(0), u32::from(self.feeders));
+        let even = |feeder| devices / feeders + u32::from(feeder < devices % feeders);
+        self.sizes.clone().unwrap_or_else(|| (0..feeders).map(even).collect())
+    }
+
+    pub fn roster(&self) -> Roster {
+        Roster::numbered(&self.feeder_sizes(), self.regions)
+    }
+
+    pub fn settings(&self, droop: Droop) -> Settings {
+        let mut settings = Settings::new(self.regions, droop);
+        settings.limit_w_per_device = self.limit_w_per_device.unwrap_or(settings.limit_w_per_device);
+        settings
+    }
+}
+
+/// What a node may delete. Nothing is deleted for a limit that is not set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retention {
+    pub readings_age_s: Option<u64>,
+    /// For each gateway.
+    pub readings_bytes: Option<u64>,
+    /// For the 200 ms windows.
+    pub windows_age_s: Option<u64>,
+    /// For the windows of one second.
+    pub seconds_age_s: Option<u64>,
+    /// For the windows of one minute.
+    pub minutes_age_s: Option<u64>,
+}

@@ -1,0 +1,15 @@
+//! The cluster file, and the files of one node or concentrator that are made from it.
+
+mod check;
+mod cluster;
+mod concentrator;
+mod loopback;
+mod node;
+mod secrets;
+
+pub use cluster::{ClusterSpec, Fleet, NodeSpec, Retention};
+pub use concentrator::ConcentratorConfig;
+pub use loopback::{Counts, free_port};
+pub use node::{Coordinator, DrillConfig, Initial, NodeConfig};
+pub(crate) use secrets::read_private;
+pub use secrets::{ApiTls, ElderKey, Key32, LinkGeneration, LinkSecrets, Secrets};

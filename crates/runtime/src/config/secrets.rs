@@ -1,0 +1,153 @@
+//! One node's secrets: only those of its role.
+
+use std::fmt;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use nordlicht_core::{NodeId, Role};
+use nordlicht_wire::{MasterKey, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{Source, node_id};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Key32(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Key32 {
+    pub fn random() -> Self {
+        Self(crate::random())
+    }
+
+    pub fn derive(&self, label: fmt::Arguments) -> Self {
+        Self(blake3::keyed_hash(&self.0, label.to_string().as_bytes()).into())
+    }
+
+    /// The key that the owner of this link secret shares with a node that is no older.
+    pub fn pair_with(&self, younger: NodeId) -> Self {
+        self.derive(format_args!("pair {younger}"))
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Secrets {
+    pub(crate) telemetry_key: Option<Key32>,
+    pub(crate) control_key: Option<Key32>,
+    pub(crate) signing_key: Option<Key32>,
+    pub(crate) command_public_key: Option<Key32>,
+    pub(crate) token_public_key: Option<Key32>,
+    pub(crate) api_tls: Option<ApiTls>,
+    pub(crate) link: LinkSecrets,
+}
+
+/// In PEM.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ApiTls {
+    pub certificate: String,
+    pub key: String,
+}
+
+/// A node speaks with one generation of keys. During a rotation it accepts two.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkSecrets {
+    pub speaks: u16,
+    pub certificate: String,
+    pub key: String,
+    pub accepts: Vec<LinkGeneration>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LinkGeneration {
+    pub generation: u16,
+    /// The certificate that signs the nodes' certificates.
+    pub authority: String,
+    /// Gives the keys shared with nodes that were provisioned later, so that adding one changes no other.
+    pub secret: Key32,
+    /// The keys shared with nodes that were provisioned earlier.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub elders: Vec<ElderKey>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ElderKey {
+    #[serde(with = "node_id")]
+    pub id: NodeId,
+    pub key: Key32,
+}
+
+impl LinkGeneration {
+    /// A key that only this node and `peer` have.
+    pub fn pair_key(&self, peer: NodeId) -> Key32 {
+        let elder = self.elders.iter().find(|elder| elder.id == peer);
+        elder.map_or_else(|| self.secret.pair_with(peer), |elder| elder.key)
+    }
+}
+
+impl Secrets {
+    pub(crate) fn load(path: &Path, id: NodeId) -> Result<Self> {
+        let secrets: Self = read_private(path)?.parse()?;
+        secrets.check(id).with_context(|| format!("{} is not for {id}", path.display()))?;
+        Ok(secrets)
+    }
+
+    pub fn telemetry_key(&self) -> Result<MasterKey> {
+        Ok(MasterKey(self.telemetry_key.context("`telemetry_key` is missing")?.0))
+    }
+
+    pub fn control_key(&self) -> Result<MasterKey> {
+        Ok(MasterKey(self.control_key.context("`control_key` is missing")?.0))
+    }
+
+    pub fn signing_key(&self) -> Result<SigningKey> {
+        Ok(SigningKey::from_bytes(&self.signing_key.context("`signing_key` is missing")?.0))
+    }
+
+    pub fn command_public_key(&self) -> Result<VerifyingKey> {
+        public_key("command_public_key", self.command_public_key)
+    }
+
+    pub fn token_public_key(&self) -> Result<VerifyingKey> {
+        public_key("token_public_key", self.token_public_key)
+    }
+
+    pub fn api_tls(&self) -> Result<&ApiTls> {
+        self.api_tls.as_ref().context("`api_tls` is missing")
+    }
+
+    fn check(&self, id: NodeId) -> Result<()> {
+        crate::link::Tls::new(id, &self.link)?;
+        match id.role {
+            Role::Gateway => self.telemetry_key().map(drop),
+            Role::Relay => self.control_key().and(self.command_public_key()).map(drop),
+            Role::Controller => self.signing_key().map(drop),
+            Role::Aggregator => self.api_tls().and(self.token_public_key()).map(drop),
+            Role::Coordinator => self.token_public_key().map(drop),
+        }
+    }
+}
+
+impl fmt::Debug for Secrets {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Secrets").finish_non_exhaustive()
+    }
+}
+
+fn public_key(name: &str, key: Option<Key32>) -> Result<VerifyingKey> {
+    let key = key.with_context(|| format!("`{name}` is missing"))?;
+    VerifyingKey::from_bytes(&key.0).ok().with_context(|| format!("`{name}` is not an Ed25519 key"))
+}
+
+/// Refuses a file of keys that other users can read.
+pub(crate) fn read_private(path: &Path) -> Result<Source<'_>> {
+    let source = Source::read(path)?;
+    let metadata = path.metadata()?;
+    // systemd's credentials belong to root and reach the service by an ACL, which shows as group access.
+    let others = if metadata.uid() == 0 && metadata.gid() == 0 { 0o007 } else { 0o077 };
+    ensure!(metadata.mode() & others == 0, "other users can read {0}; run chmod 600 {0}", path.display());
+    Ok(source)
+}

@@ -1,0 +1,103 @@
+//! A real folder.
+
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use nordlicht_core::disk::{Disk, DiskFile};
+
+use crate::files::folder_of;
+
+pub struct RealDisk {
+    path: PathBuf,
+    /// Locked, so that no second process uses the folder. The lock ends with the process.
+    folder: File,
+}
+
+impl RealDisk {
+    /// Creates the folder if it is missing.
+    pub fn open(path: &Path) -> Result<Self> {
+        let open = || {
+            let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            for created in missing {
+                File::open(folder_of(created))?.sync_all()?;
+            }
+            File::open(path)
+        };
+        let folder = open().with_context(|| format!("cannot open the data folder {}", path.display()))?;
+        match folder.try_lock() {
+            Ok(()) => Ok(Self { path: path.to_owned(), folder }),
+            Err(TryLockError::WouldBlock) => bail!("another process is using {}", path.display()),
+            Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
+        }
+    }
+
+    fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn DiskFile>> {
+        let path = self.path.join(name);
+        let file = OpenOptions::new().read(true).write(true).create(create).truncate(false).open(&path);
+        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        Ok(Box::new(RealFile(file.map_err(named)?)))
+    }
+}
+
+impl Disk for RealDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            // A folder that is a file system of its own has lost+found.
+            if !entry.file_type()?.is_dir() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.file(name, true)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.file(name, false)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_folder(&self) -> io::Result<()> {
+        self.folder.sync_all()
+    }
+}
+
+struct RealFile(File);
+
+impl DiskFile for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        self.0.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}

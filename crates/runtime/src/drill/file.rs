@@ -1,0 +1,117 @@
+//! A file whose writes reach the kernel only when it is synced.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use nordlicht_core::disk::DiskFile;
+
+use super::Drill;
+use crate::lock;
+
+/// Shared by all handles of one file.
+pub struct Contents {
+    real: Box<dyn DiskFile>,
+    unsynced: Mutex<Unsynced>,
+}
+
+struct Unsynced {
+    real_size: u64,
+    size: u64,
+    changes: Vec<Change>,
+}
+
+enum Change {
+    Write { offset: u64, bytes: Vec<u8> },
+    Resize(u64),
+}
+
+impl Contents {
+    pub fn new(real: Box<dyn DiskFile>) -> io::Result<Self> {
+        let size = real.size()?;
+        Ok(Self { real, unsynced: Mutex::new(Unsynced { real_size: size, size, changes: Vec::new() }) })
+    }
+
+    pub fn is_synced(&self) -> bool {
+        lock(&self.unsynced).changes.is_empty()
+    }
+}
+
+pub struct VolatileFile {
+    pub contents: Arc<Contents>,
+    pub drill: Arc<Drill>,
+}
+
+impl DiskFile for VolatileFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(lock(&self.contents.unsynced).size)
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], start: u64) -> io::Result<()> {
+        let unsynced = lock(&self.contents.unsynced);
+        let len = buffer.len() as u64;
+        if len > unsynced.size.saturating_sub(start) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let index = |position: u64| position.saturating_sub(start).min(len) as usize;
+        let (saved, beyond) = buffer.split_at_mut(index(unsynced.real_size));
+        self.contents.real.read_exact_at(saved, start)?;
+        beyond.fill(0);
+        for change in &unsynced.changes {
+            match change {
+                Change::Resize(size) => buffer[index(*size)..].fill(0),
+                Change::Write { offset, bytes } => {
+                    let overlap = &mut buffer[index(*offset)..index(offset + bytes.len() as u64)];
+                    if !overlap.is_empty() {
+                        overlap.copy_from_slice(
+                            &bytes[start.saturating_sub(*offset) as usize..][..overlap.len()],
+                        );
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn write_all_at(&self, new: &[u8], start: u64) -> io::Result<()> {
+        if new.is_empty() {
+            return Ok(());
+        }
+        self.drill.demand_space()?;
+        let mut unsynced = lock(&self.contents.unsynced);
+        unsynced.size = unsynced.size.max(start + new.len() as u64);
+        match unsynced.changes.last_mut() {
+            Some(Change::Write { offset, bytes }) if *offset + bytes.len() as u64 == start => {
+                bytes.extend_from_slice(new);
+            }
+            _ => unsynced.changes.push(Change::Write { offset: start, bytes: new.to_vec() }),
+        }
+        Ok(())
+    }
+
+    fn set_size(&self, size: u64) -> io::Result<()> {
+        let mut unsynced = lock(&self.contents.unsynced);
+        if size > unsynced.size {
+            self.drill.demand_space()?;
+        }
+        unsynced.size = size;
+        unsynced.changes.push(Change::Resize(size));
+        Ok(())
+    }
+
+    /// It ends in a real `fdatasync`, so that a drill's figures include the disk.
+    fn sync(&self) -> io::Result<()> {
+        self.drill.delay_sync();
+        let Contents { real, unsynced } = &*self.contents;
+        let mut unsynced = lock(unsynced);
+        let applied = std::mem::take(&mut unsynced.changes).into_iter().try_for_each(|change| match change {
+            Change::Write { offset, bytes } => real.write_all_at(&bytes, offset),
+            Change::Resize(size) => real.set_size(size),
+        });
+        if applied.is_err() {
+            unsynced.size = real.size()?;
+        }
+        unsynced.real_size = unsynced.size;
+        drop(unsynced);
+        applied.and_then(|()| real.sync())
+    }
+}

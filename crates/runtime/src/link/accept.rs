@@ -1,0 +1,95 @@
+//! The receiving half of the bulk lane.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::NodeId;
+use tokio::io::AsyncReadExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::server::TlsStream;
+
+use super::dial::HANDSHAKE_WITHIN;
+use super::{Links, MAX_MESSAGE_BYTES};
+
+/// With this many under way, a new caller ends the oldest. So idle strangers can't keep nodes out.
+const MAX_HANDSHAKES: usize = 256;
+/// Once this much from one peer waits in the inbox, its stream is not read. One larger message fits alone.
+const INBOX_BYTES: usize = 16 << 20;
+const OVERHEAD: usize = 256;
+/// A larger buffer is freed after its message.
+const KEEP_BUFFER_BYTES: usize = 1 << 20;
+
+pub async fn serve(links: Arc<Links>, listener: TcpListener) {
+    let (mut handshakes, mut oldest_first) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
+    let mut readers: BTreeMap<NodeId, (Arc<Semaphore>, Option<AbortHandle>)> = BTreeMap::new();
+    loop {
+        tokio::select! {
+            accepted = listener.accept() => match accepted {
+                Ok((tcp, _)) => {
+                    oldest_first.retain(|handshake| !handshake.is_finished());
+                    if oldest_first.len() >= MAX_HANDSHAKES && let Some(oldest) = oldest_first.pop_front() {
+                        oldest.abort();
+                    }
+                    oldest_first.push_back(handshakes.spawn(answer(links.clone(), tcp)));
+                }
+                // Out of file descriptors, most likely.
+                Err(_) => sleep(Duration::from_millis(20)).await,
+            },
+            Some(answered) = handshakes.join_next() => match answered {
+                Ok(Ok((stream, peer, address))) => {
+                    links.learn(peer, address);
+                    let (room, reader) =
+                        readers.entry(peer).or_insert_with(|| (Arc::new(Semaphore::new(INBOX_BYTES)), None));
+                    // Ending the peer's older connection keeps its messages in order.
+                    let new = tokio::spawn(read(links.clone(), peer, stream, room.clone())).abort_handle();
+                    reader.replace(new).inspect(AbortHandle::abort);
+                }
+                failed => {
+                    links.counters.handshakes_failed.add(1);
+                    if let Ok(Err(error)) = failed && links.counters.handshakes_failed.get().is_power_of_two() {
+                        tracing::warn!("refused a caller: {error}");
+                    }
+                }
+            },
+        }
+    }
+}
+
+async fn answer(links: Arc<Links>, tcp: TcpStream) -> io::Result<(TlsStream<TcpStream>, NodeId, SocketAddr)> {
+    timeout(HANDSHAKE_WITHIN, links.tls.answer(tcp)).await?
+}
+
+async fn read(
+    links: Arc<Links>,
+    peer: NodeId,
+    mut stream: TlsStream<TcpStream>,
+    room: Arc<Semaphore>,
+) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    loop {
+        let len = stream.read_u32_le().await? as usize;
+        if len > MAX_MESSAGE_BYTES {
+            links.counters.dropped_too_large.add(1);
+            return Ok(());
+        }
+        let place = room.clone().acquire_many_owned((len + OVERHEAD).min(INBOX_BYTES) as u32).await;
+        if buffer.len() < len {
+            buffer = vec![0; len];
+        }
+        stream.read_exact(&mut buffer[..len]).await?;
+        links.counters.bulk_received.add(1);
+        if let Some(message) = links.admit(peer, &buffer[..len]) {
+            links.inbox.push(peer, message, place.ok());
+            links.waker.wake();
+        }
+        if buffer.len() > KEEP_BUFFER_BYTES {
+            buffer = Vec::new();
+        }
+    }
+}

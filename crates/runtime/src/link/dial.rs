@@ -1,0 +1,196 @@
+//! The sending half of the bulk lane: a queue and a connection for each peer.
+//!
+//! A connection carries messages one way, each behind its length in four bytes.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use nordlicht_core::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::client::TlsStream;
+
+use super::Links;
+use crate::lock;
+
+/// A queue that holds this much refuses new messages.
+const QUEUE_BYTES: usize = 64 << 20;
+/// What a message costs beyond its bytes.
+const OVERHEAD: usize = 64;
+/// Messages that a stream takes between two flushes, unless one alone is larger.
+const WRITE_BYTES: usize = 64 << 10;
+/// How long a message waits for a peer that can't be reached.
+const KEEP_UNSENT: Duration = Duration::from_secs(1);
+const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// Shorter than the kernel's second before it repeats a SYN, so a healed partition is noticed sooner.
+const CONNECT_WITHIN: Duration = Duration::from_millis(500);
+pub const HANDSHAKE_WITHIN: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Queue {
+    waiting: Mutex<Waiting>,
+    filled: Notify,
+}
+
+#[derive(Default)]
+struct Waiting {
+    messages: VecDeque<(Instant, Vec<u8>)>,
+    bytes: usize,
+    /// Messages have been taken, and are not yet with the kernel.
+    writing: bool,
+    unreachable: bool,
+}
+
+impl Waiting {
+    fn pop_if(&mut self, wanted: impl FnOnce(Instant, usize) -> bool) -> Option<Vec<u8>> {
+        let (_, message) = self.messages.pop_front_if(|(since, message)| wanted(*since, message.len()))?;
+        self.bytes -= message.len() + OVERHEAD;
+        Some(message)
+    }
+}
+
+impl Queue {
+    pub fn start(links: Arc<Links>, peer: NodeId) -> Arc<Self> {
+        let queue = Arc::<Self>::default();
+        links.runtime.clone().spawn(queue.clone().run(links, peer));
+        queue
+    }
+
+    /// False if the queue is full.
+    pub fn push(&self, message: Vec<u8>) -> bool {
+        let mut waiting = lock(&self.waiting);
+        if waiting.bytes >= QUEUE_BYTES {
+            return false;
+        }
+        waiting.bytes += message.len() + OVERHEAD;
+        waiting.messages.push_back((Instant::now(), message));
+        drop(waiting);
+        self.filled.notify_one();
+        true
+    }
+
+    /// Waiting any longer would send nothing more.
+    pub fn is_settled(&self) -> bool {
+        let waiting = lock(&self.waiting);
+        waiting.unreachable || (waiting.messages.is_empty() && !waiting.writing)
+    }
+
+    async fn run(self: Arc<Self>, links: Arc<Links>, peer: NodeId) {
+        loop {
+            self.not_empty().await;
+            let Some(address) = links.address_of(peer) else { return };
+            let dialled = Instant::now();
+            let error = match connect(&links, peer, address).await {
+                Ok(stream) => {
+                    links.counters.connects.add(1);
+                    if std::mem::take(&mut lock(&self.waiting).unreachable) {
+                        tracing::info!(%peer, "reached again");
+                    }
+                    self.pump(&links, peer, address, stream).await
+                }
+                Err(error) => error,
+            };
+            self.note_failure(&links, peer, &error);
+            sleep(REDIAL_AFTER.saturating_sub(dialled.elapsed())).await;
+        }
+    }
+
+    fn note_failure(&self, links: &Links, peer: NodeId, error: &io::Error) {
+        let mut waiting = lock(&self.waiting);
+        while waiting.pop_if(|since, _| since.elapsed() > KEEP_UNSENT).is_some() {
+            links.counters.dropped_unreachable.add(1);
+        }
+        let known = std::mem::replace(&mut waiting.unreachable, true);
+        drop(waiting);
+        if !known {
+            tracing::warn!(%peer, "cannot reach it: {error}");
+        }
+    }
+
+    async fn not_empty(&self) {
+        while lock(&self.waiting).messages.is_empty() {
+            self.filled.notified().await;
+        }
+    }
+
+    /// Writes until the connection fails, and gives the cause.
+    async fn pump(
+        &self,
+        links: &Links,
+        peer: NodeId,
+        address: SocketAddr,
+        mut stream: TlsStream<TcpStream>,
+    ) -> io::Error {
+        let mut buffer = Vec::new();
+        loop {
+            tokio::select! {
+                // The peer sends nothing, so a read ends only with the connection.
+                biased;
+                read = stream.read_u8() => return match read {
+                    Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => error,
+                    _ => io::Error::other("it closed the connection"),
+                },
+                () = self.not_empty() => {}
+            }
+            if links.address_of(peer) != Some(address) {
+                return io::Error::other("its address changed");
+            }
+            let messages = self.take();
+            let written = write(&mut stream, &messages, &mut buffer).await;
+            lock(&self.waiting).writing = false;
+            if let Err(error) = written {
+                links.counters.dropped_unreachable.add(messages.len());
+                return error;
+            }
+            links.counters.bulk_sent.add(messages.len());
+            links.counters.bulk_sent_bytes.add(messages.iter().map(Vec::len).sum());
+        }
+    }
+
+    fn take(&self) -> Vec<Vec<u8>> {
+        let mut waiting = lock(&self.waiting);
+        waiting.writing = true;
+        let (mut messages, mut bytes) = (Vec::new(), 0);
+        while let Some(message) = waiting.pop_if(|_, _| bytes < WRITE_BYTES) {
+            bytes += message.len();
+            messages.push(message);
+        }
+        messages
+    }
+}
+
+async fn connect(links: &Links, peer: NodeId, address: SocketAddr) -> io::Result<TlsStream<TcpStream>> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // The peer answers to the source address, so it must be the one on which this node listens.
+    nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
+    socket.bind(SocketAddr::new(links.address.ip(), 0))?;
+    let tcp = timeout(CONNECT_WITHIN, socket.connect(address)).await??;
+    let stream = timeout(HANDSHAKE_WITHIN, links.tls.call(tcp, peer, links.address.port())).await;
+    stream.unwrap_or_else(|late| Err(late.into())).inspect_err(|_| links.counters.handshakes_failed.add(1))
+}
+
+/// Small messages share one TLS record and one system call. A large one is not copied.
+async fn write(
+    stream: &mut TlsStream<TcpStream>,
+    messages: &[Vec<u8>],
+    buffer: &mut Vec<u8>,
+) -> io::Result<()> {
+    buffer.clear();
+    for message in messages {
+        let (head, tail) = message.split_at(message.len().min(WRITE_BYTES - 4));
+        buffer.extend_from_slice(&(message.len() as u32).to_le_bytes());
+        buffer.extend_from_slice(head);
+        if !tail.is_empty() {
+            stream.write_all(buffer).await?;
+            stream.write_all(tail).await?;
+            buffer.clear();
+        }
+    }
+    stream.write_all(buffer).await?;
+    stream.flush().await
+}

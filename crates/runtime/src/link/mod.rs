@@ -1,0 +1,268 @@
+//! The links between nodes: an urgent lane of sealed datagrams and a bulk lane of TLS streams, on one port.
+//!
+//! Urgent messages never leave the caller's thread. One more thread runs every stream.
+
+mod accept;
+mod dial;
+mod inbox;
+mod receiver;
+mod thread;
+mod tls;
+mod urgent;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{ClusterMap, Lane, Message, NodeId};
+
+pub use receiver::Receiver;
+pub use thread::LinkThread;
+pub use tls::Tls;
+
+use self::dial::Queue;
+use self::inbox::Inbox;
+use self::urgent::Sealer;
+use crate::counters::{add_to, counters};
+use crate::drill::{Drill, Fate};
+use crate::{DeviceSocket, Direction, NodeConfig, SendBatch, Waker, lock};
+
+/// The largest bulk message, encoded.
+pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
+
+counters!(Counters {
+    bulk_sent,
+    bulk_sent_bytes,
+    bulk_received,
+    connects,
+    /// Connections in either direction whose handshake failed.
+    handshakes_failed,
+    dropped_no_address,
+    dropped_too_large,
+    dropped_queue_full,
+    /// It waited too long for a connection, or was being written when that broke.
+    dropped_unreachable,
+    /// A datagram that no node of this cluster sealed for this one.
+    dropped_forged,
+    dropped_replayed,
+    /// Authentic, but no message that this version knows.
+    dropped_undecodable,
+    dropped_by_drill,
+});
+
+pub struct Links {
+    me: NodeId,
+    address: SocketAddr,
+    tls: Tls,
+    socket: DeviceSocket,
+    sealer: Mutex<Sealer>,
+    peers: Mutex<BTreeMap<NodeId, Peer>>,
+    map_version: AtomicU64,
+    inbox: Inbox,
+    pub waker: Waker,
+    stopping: AtomicBool,
+    runtime: tokio::runtime::Handle,
+    drill: Option<Arc<Drill>>,
+    counters: Counters,
+}
+
+struct Peer {
+    address: SocketAddr,
+    /// The address comes from the config or the map, so the peer's own traffic doesn't change it.
+    listed: bool,
+    /// Made by the first bulk message.
+    queue: Option<Arc<Queue>>,
+}
+
+impl Links {
+    pub fn start(config: &NodeConfig, drill: Option<Arc<Drill>>) -> Result<(Arc<Self>, LinkThread)> {
+        let (me, address) = (config.id, config.peer);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let cannot_listen = || format!("{me} cannot listen on {address}");
+        let listed = config.coordinators.iter().map(|node| (node.id, node.peer)).chain([(me, address)]);
+        let links = Arc::new(Self {
+            me,
+            address,
+            tls: Tls::new(me, &config.secrets.link)?,
+            socket: DeviceSocket::bind(address).with_context(cannot_listen)?.impatient(),
+            sealer: Mutex::new(Sealer::new(me, config.secrets.link.clone())),
+            peers: Mutex::new(
+                listed.map(|(id, address)| (id, Peer { address, listed: true, queue: None })).collect(),
+            ),
+            map_version: AtomicU64::new(u64::MAX),
+            inbox: Inbox::default(),
+            waker: Waker::new()?,
+            stopping: AtomicBool::new(false),
+            runtime: runtime.handle().clone(),
+            drill,
+            counters: Counters::default(),
+        });
+        let thread = LinkThread::start(runtime, links.clone()).with_context(cannot_listen)?;
+        Ok((links, thread))
+    }
+
+    pub fn stopping(&self) -> bool {
+        self.stopping.load(Ordering::Relaxed)
+    }
+
+    pub fn stop(&self) {
+        self.stopping.store(true, Ordering::Relaxed);
+        self.waker.wake();
+    }
+
+    pub fn set_peers(&self, map: &ClusterMap) {
+        if self.map_version.swap(map.version, Ordering::Relaxed) == map.version {
+            return;
+        }
+        let mut peers = lock(&self.peers);
+        for (id, peer) in peers.iter_mut() {
+            peer.listed = *id == self.me;
+        }
+        for (&id, info) in map.nodes.iter().filter(|(id, _)| **id != self.me) {
+            let peer = peers.entry(id).or_insert(Peer { address: info.peer, listed: true, queue: None });
+            (peer.address, peer.listed) = (info.peer, true);
+        }
+    }
+
+    pub fn add_counters(&self, report: &mut Report) {
+        self.counters.add_to(report, "link");
+        self.socket.add_counters_as("link", report);
+        if let Some(drill) = &self.drill {
+            add_to(report, "link", "dropped_by_drill", drill.delayed.overflows.get());
+        }
+    }
+
+    pub fn send<'a>(self: &Arc<Self>, messages: impl IntoIterator<Item = (NodeId, &'a Message)>) {
+        let (mut datagrams, mut bulk) = (SendBatch::default(), Vec::new());
+        for (to, message) in messages {
+            match (self.fate(to, Direction::Out), message.lane()) {
+                (Fate::Lose, _) => {}
+                (Fate::Pass, Lane::Bulk) => bulk.push((to, message)),
+                (Fate::Pass, Lane::Urgent) => self.seal(to, &encode(message), &mut datagrams),
+                (Fate::Delay(delay), lane) => self.send_later(delay, to, lane, encode(message)),
+            }
+        }
+        // Urgent messages don't wait while large ones are encoded.
+        if !datagrams.is_empty() {
+            self.socket.send(&mut datagrams);
+        }
+        // Encoding comes first, so that the link thread wakes once for all of them.
+        let encoded: Vec<_> = bulk.into_iter().map(|(to, message)| (to, encode(message))).collect();
+        for (to, bytes) in encoded {
+            self.enqueue(to, bytes);
+        }
+    }
+
+    fn send_later(self: &Arc<Self>, delay: std::time::Duration, to: NodeId, lane: Lane, encoded: Vec<u8>) {
+        self.later(delay, encoded.len(), move |links| match lane {
+            Lane::Bulk => links.enqueue(to, encoded),
+            Lane::Urgent => {
+                let mut datagrams = SendBatch::default();
+                links.seal(to, &encoded, &mut datagrams);
+                links.socket.send(&mut datagrams);
+            }
+        });
+    }
+
+    fn seal(&self, to: NodeId, encoded: &[u8], datagrams: &mut SendBatch) {
+        if !self.fits(to, encoded, Lane::URGENT_BYTES) {
+            return;
+        }
+        match self.address_of(to) {
+            Some(address) => datagrams.push(address, lock(&self.sealer).seal(to, encoded)),
+            None => self.counters.dropped_no_address.add(1),
+        }
+    }
+
+    fn enqueue(self: &Arc<Self>, to: NodeId, encoded: Vec<u8>) {
+        if !self.fits(to, &encoded, MAX_MESSAGE_BYTES) {
+            return;
+        }
+        let start = || Queue::start(self.clone(), to);
+        let queue = lock(&self.peers).get_mut(&to).map(|peer| peer.queue.get_or_insert_with(start).clone());
+        match queue {
+            Some(queue) if queue.push(encoded) => {}
+            Some(_) => self.counters.dropped_queue_full.add(1),
+            None => self.counters.dropped_no_address.add(1),
+        }
+    }
+
+    fn fits(&self, to: NodeId, encoded: &[u8], limit: usize) -> bool {
+        if encoded.len() > limit {
+            self.counters.dropped_too_large.add(1);
+            if self.counters.dropped_too_large.get().is_power_of_two() {
+                tracing::error!(%to, bytes = encoded.len(), limit, "a message is too large for its lane");
+            }
+        }
+        encoded.len() <= limit
+    }
+
+    fn address_of(&self, id: NodeId) -> Option<SocketAddr> {
+        lock(&self.peers).get(&id).map(|peer| peer.address)
+    }
+
+    /// Notes where an authenticated peer spoke from, so that it can be answered before the map lists it.
+    fn learn(&self, id: NodeId, address: SocketAddr) {
+        let mut peers = lock(&self.peers);
+        let peer = peers.entry(id).or_insert(Peer { address, listed: false, queue: None });
+        if !peer.listed {
+            peer.address = address;
+        }
+    }
+
+    /// Decodes an authenticated message. `None` if it is malformed, or a drill lost or delayed it.
+    fn admit(self: &Arc<Self>, from: NodeId, encoded: &[u8]) -> Option<Message> {
+        let Ok(message) = postcard::from_bytes(encoded) else {
+            self.counters.dropped_undecodable.add(1);
+            return None;
+        };
+        match self.fate(from, Direction::In) {
+            Fate::Pass => return Some(message),
+            Fate::Lose => {}
+            Fate::Delay(delay) => self.later(delay, encoded.len(), move |links| {
+                links.inbox.push(from, message, None);
+                links.waker.wake();
+            }),
+        }
+        None
+    }
+
+    fn fate(&self, peer: NodeId, direction: Direction) -> Fate {
+        let drill = self.drill.as_ref().filter(|_| peer != self.me);
+        let fate = drill.map_or(Fate::Pass, |drill| drill.fate(Some(peer), direction));
+        if fate == Fate::Lose {
+            self.counters.dropped_by_drill.add(1);
+        }
+        fate
+    }
+
+    fn later(
+        self: &Arc<Self>,
+        delay: std::time::Duration,
+        bytes: usize,
+        then: impl FnOnce(Arc<Self>) + Send + 'static,
+    ) {
+        let links = Arc::downgrade(self);
+        if let Some(drill) = &self.drill {
+            drill.delayed.hold(delay, bytes, move || links.upgrade().map_or((), then));
+        }
+    }
+}
+
+fn encode(message: &Message) -> Vec<u8> {
+    postcard::to_io(message, Vec::with_capacity(256)).expect("every message has a postcard encoding")
+}
+
+/// A node's id in a datagram's header or a stream's greeting.
+fn id_bytes(id: NodeId) -> [u8; 3] {
+    let [low, high] = id.index.to_le_bytes();
+    [id.role as u8, low, high]
+}
+
+fn id_from_bytes([role, low, high]: [u8; 3]) -> Option<NodeId> {
+    let role = nordlicht_core::Role::ALL.into_iter().find(|known| *known as u8 == role)?;
+    Some(role.node(u16::from_le_bytes([low, high])))
+}

@@ -1,0 +1,63 @@
+//! The driver's end of both lanes.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::{Message, NodeId};
+
+use super::Links;
+use super::urgent::{Opener, Refused};
+use crate::{RecvBatch, lock};
+
+const SLOTS: usize = 32;
+
+pub struct Receiver {
+    links: Arc<Links>,
+    opener: Opener,
+    batch: RecvBatch,
+    /// Opened from the last batch.
+    urgent: VecDeque<(NodeId, Message)>,
+    /// The socket has been read to its end since `try_recv` last gave nothing or a bulk message.
+    drained: bool,
+}
+
+impl Receiver {
+    pub fn new(links: Arc<Links>) -> Self {
+        let opener = lock(&links.sealer).opener();
+        Self { links, opener, batch: RecvBatch::new(SLOTS), urgent: VecDeque::new(), drained: false }
+    }
+
+    pub fn try_recv(&mut self) -> Option<(NodeId, Message)> {
+        if self.urgent.is_empty() && !self.drained {
+            self.read_socket();
+        }
+        self.urgent.pop_front().or_else(|| {
+            self.drained = false;
+            self.links.inbox.pop()
+        })
+    }
+
+    pub fn wait(&self, timeout: Duration, sockets: &[BorrowedFd]) {
+        if self.urgent.is_empty() && self.links.inbox.is_empty() {
+            self.links.waker.wait_on(timeout, sockets.iter().copied().chain([self.links.socket.as_fd()]));
+        }
+    }
+
+    fn read_socket(&mut self) {
+        let links = &self.links;
+        links.socket.recv(&mut self.batch);
+        self.drained = !self.batch.is_full();
+        for (source, datagram) in self.batch.iter() {
+            match self.opener.open(datagram) {
+                Ok((from, encoded)) => {
+                    links.learn(from, source);
+                    self.urgent.extend(links.admit(from, encoded).map(|message| (from, message)));
+                }
+                Err(Refused::Forged) => links.counters.dropped_forged.add(1),
+                Err(Refused::Replayed) => links.counters.dropped_replayed.add(1),
+            }
+        }
+    }
+}

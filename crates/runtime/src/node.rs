@@ -1,0 +1,165 @@
+//! What a role's driver holds: its clocks, its disk and its links.
+
+use std::ops::Deref;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nordlicht_core::disk::Disk;
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox};
+use serde::Serialize;
+
+use crate::clock::{boot_time_us, wall_us};
+use crate::drill::{Drill, VolatileDisk};
+use crate::link::{LinkThread, Links, Receiver};
+use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, random};
+
+/// The receiving side belongs to one thread. Everything else is on [`Handle`], to which it derefs.
+///
+/// Dropping it gives queued messages a moment to leave.
+pub struct Node {
+    handle: Handle,
+    receiver: Receiver,
+    _thread: LinkThread,
+}
+
+/// The part of a [`Node`] that any thread may use.
+#[derive(Clone)]
+pub struct Handle {
+    pub id: NodeId,
+    /// Random at each start.
+    pub boot: u64,
+    links: Arc<Links>,
+    disk: Arc<dyn Disk>,
+    drill: Option<Arc<Drill>>,
+    clients: Option<std::net::SocketAddr>,
+}
+
+impl Node {
+    /// Locks the data folder, binds the peer port, and from then on takes SIGTERM and SIGINT as a stop.
+    pub fn start(config: &NodeConfig) -> Result<Self> {
+        start_logging();
+        let id = config.id;
+        let real = RealDisk::open(&config.data)?;
+        let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
+        let disk: Arc<dyn Disk> = match &drill {
+            Some(drill) => Arc::new(VolatileDisk::new(real, drill.clone())?),
+            None => Arc::new(real),
+        };
+        let (links, thread) = Links::start(config, drill.clone())?;
+        tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
+        let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
+        let receiver = Receiver::new(links.clone());
+        Ok(Self { handle: Handle { id, boot, links, disk, drill, clients }, receiver, _thread: thread })
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle.clone()
+    }
+
+    /// The next message, urgent ones first. Peers with bulk messages take turns.
+    pub fn try_recv(&mut self) -> Option<(NodeId, Message)> {
+        self.receiver.try_recv()
+    }
+
+    /// Sleeps until there is a message, a readable socket, a wake or a stop, or until the timeout.
+    pub fn wait(&self, timeout: Duration, sockets: &[BorrowedFd]) {
+        self.receiver.wait(timeout, sockets);
+    }
+}
+
+impl Deref for Node {
+    type Target = Handle;
+
+    fn deref(&self) -> &Handle {
+        &self.handle
+    }
+}
+
+impl Handle {
+    pub fn now(&self) -> Mono {
+        Mono(self.drill.as_ref().map_or_else(boot_time_us, |drill| drill.monotonic_us()))
+    }
+
+    /// Microseconds since 1970 by this machine's clock, which may step.
+    pub fn wall(&self) -> u64 {
+        wall_us().saturating_add_signed(self.drill.as_ref().map_or(0, |drill| drill.faults().wall_step_us))
+    }
+
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
+    /// Binds the node's public address.
+    pub fn device_socket(&self) -> Result<DeviceSocket> {
+        let address = self.clients.with_context(|| format!("{} has no `public` address", self.id))?;
+        let socket = DeviceSocket::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        Ok(socket.under_drill(self.drill.clone()))
+    }
+
+    /// Never blocks. What can't be sent is dropped and counted.
+    pub fn send(&self, to: NodeId, message: &Message) {
+        self.links.send([(to, message)]);
+    }
+
+    /// Sends and empties the outbox. All its urgent messages leave in one system call.
+    pub fn flush(&self, outbox: &mut Outbox) {
+        self.links.send(outbox.0.iter().map(|(to, message)| (*to, message)));
+        outbox.0.clear();
+    }
+
+    /// Costs nothing when the map's version is the one last given.
+    pub fn set_peers(&self, map: &ClusterMap) {
+        self.links.set_peers(map);
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.links.waker.clone()
+    }
+
+    /// Ends the node's current or next [`Node::wait`].
+    pub fn wake(&self) {
+        self.links.waker.wake();
+    }
+
+    pub fn stopping(&self) -> bool {
+        self.links.stopping()
+    }
+
+    /// Has the effect of SIGTERM on this node alone.
+    pub fn stop(&self) {
+        self.links.stop();
+    }
+
+    /// In a drill, adds a line to the node's record: the fields of `event`, `t_us` and `node`.
+    pub fn witness(&self, event: &impl Serialize) {
+        if let Some(drill) = &self.drill {
+            drill.witness(event);
+        }
+    }
+
+    /// Adds the links' counters.
+    pub fn add_counters(&self, report: &mut Report) {
+        self.links.add_counters(report);
+    }
+}
+
+/// To stderr, at the level in `NORDLICHT_LOG` (`info`, or such as `debug,openraft=warn`).
+fn start_logging() {
+    use tracing_subscriber::filter::Targets;
+    use tracing_subscriber::prelude::*;
+
+    let wanted = std::env::var("NORDLICHT_LOG").unwrap_or_else(|_| "info,openraft=error".to_owned());
+    let parsed = wanted.parse::<Targets>();
+    let targets =
+        parsed.as_ref().map_or_else(|_| Targets::new().with_default(tracing::Level::INFO), Clone::clone);
+    // A full disk under stderr must not end the node, as reporting the failed write to stderr would.
+    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+    // It fails when the process has a subscriber already.
+    let _ = tracing_subscriber::registry().with(lines.with_filter(targets)).try_init();
+    if let Err(error) = parsed {
+        tracing::warn!("NORDLICHT_LOG is ignored: {error}");
+    }
+}

@@ -1,0 +1,82 @@
+//! X.509 certificates for the links and the API.
+//!
+//! None expires, so no step of a wall clock can part the cluster. They end by rotation.
+
+use anyhow::{Context, Result};
+use nordlicht_core::NodeId;
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose,
+};
+
+use crate::ApiTls;
+use crate::config::Key32;
+
+const API_AUTHORITY: &str = "Nordlicht API authority";
+
+/// The name in a node's certificate. It is never looked up.
+pub fn dns_name(id: NodeId) -> String {
+    format!("{}-{}.nordlicht.internal", id.role.name(), id.index)
+}
+
+/// Everything follows from the root, so provisioning twice writes the same bytes.
+pub struct LinkAuthority<'a> {
+    root: &'a Key32,
+    issuer: CertifiedIssuer<'static, KeyPair>,
+}
+
+impl<'a> LinkAuthority<'a> {
+    pub fn new(generation: u16, root: &'a Key32) -> Result<Self> {
+        let params = authority(&format!("Nordlicht link authority {generation}"));
+        let key = ed25519(root.derive(format_args!("authority")))?;
+        Ok(Self { root, issuer: CertifiedIssuer::self_signed(params, key)? })
+    }
+
+    pub fn pem(&self) -> String {
+        self.issuer.pem()
+    }
+
+    /// A node's certificate and its key, in PEM.
+    pub fn certify(&self, id: NodeId) -> Result<(String, String)> {
+        let key = ed25519(self.root.derive(format_args!("certificate {id}")))?;
+        let mut params = server(&id.to_string(), vec![dns_name(id)])?;
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        Ok((params.signed_by(&key, &self.issuer)?.pem(), key.serialize_pem()))
+    }
+}
+
+/// P-256, because browsers refuse Ed25519 certificates.
+pub fn api_authority() -> Result<ApiTls> {
+    let key = KeyPair::generate()?;
+    Ok(ApiTls { certificate: authority(API_AUTHORITY).self_signed(&key)?.pem(), key: key.serialize_pem() })
+}
+
+pub fn api_certificate(signer: &ApiTls, names: Vec<String>) -> Result<ApiTls> {
+    let issuer = Issuer::new(authority(API_AUTHORITY), KeyPair::from_pem(&signer.key)?);
+    let key = KeyPair::generate()?;
+    let params = server("Nordlicht API", names).context("`api_names` must be DNS names in ASCII")?;
+    Ok(ApiTls { certificate: params.signed_by(&key, &issuer)?.pem(), key: key.serialize_pem() })
+}
+
+fn authority(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn server(name: &str, names: Vec<String>) -> Result<CertificateParams> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    Ok(params)
+}
+
+fn ed25519(seed: Key32) -> Result<KeyPair> {
+    /// What precedes the seed in an Ed25519 key in PKCS #8.
+    const PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+    Ok(KeyPair::try_from([PREFIX, &seed.0].concat())?)
+}

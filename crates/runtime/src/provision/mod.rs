@@ -1,0 +1,237 @@
+//! A cluster's folder, as `nordlicht init` makes it.
+//!
+//! ```text
+//! cluster.toml            the cluster file in force
+//! api-ca.pem              what API clients trust
+//! admin/keys.toml         every root key; stays on the operator's machine
+//! nodes/gateway-0/        node.toml and secrets.toml; data/ unless `data_root` is set
+//! concentrators/NAME.toml
+//! ```
+
+mod certificates;
+mod keys;
+
+use std::fs::{self, DirBuilder, File};
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use nordlicht_core::{NodeId, Role};
+use nordlicht_wire::{MasterKey, SigningKey, VerifyingKey};
+
+pub(crate) use certificates::dns_name;
+pub use keys::RotationStep;
+
+use self::keys::RootKeys;
+use crate::config::{Coordinator, read_private};
+use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
+use crate::{ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets};
+
+const CLUSTER: &str = "cluster.toml";
+const KEYS: &str = "admin/keys.toml";
+const INITIAL: &str = "admin/initial.toml";
+const MADE: &str = "Made by `nordlicht init`, which overwrites it.";
+
+/// Writes every node's config and secrets under `dir`. Keys that exist are kept.
+pub fn provision(spec: &ClusterSpec, dir: &Path) -> Result<ClusterDir> {
+    spec.check().map_err(|problem| anyhow!(problem.cause))?;
+    private_folder(&dir.join("admin"))?;
+    let _only_writer = lock_admin(dir)?;
+    let keys = if dir.join(KEYS).exists() {
+        read_private(&dir.join(KEYS))?.parse()?
+    } else {
+        ensure!(
+            !dir.join("nodes").exists(),
+            "{} is missing; restore it, since new keys would lock out every device",
+            dir.join(KEYS).display()
+        );
+        RootKeys::generate()?
+    };
+    let mut cluster = ClusterDir { path: std::path::absolute(dir)?, spec: spec.clone(), keys };
+    cluster.write()?;
+    Ok(cluster)
+}
+
+pub struct ClusterDir {
+    pub path: PathBuf,
+    pub spec: ClusterSpec,
+    keys: RootKeys,
+}
+
+impl ClusterDir {
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(CLUSTER).exists() && dir.join(KEYS).exists()
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        ensure!(
+            Self::exists(dir),
+            "{} holds no cluster; make one with `nordlicht init` or `up`",
+            dir.display()
+        );
+        let spec = ClusterSpec::load(&dir.join(CLUSTER))?;
+        Ok(Self { path: std::path::absolute(dir)?, spec, keys: read_private(&dir.join(KEYS))?.parse()? })
+    }
+
+    /// Takes the next of the three steps that replace every certificate and link key.
+    pub fn rotate_links(dir: &Path) -> Result<RotationStep> {
+        Self::change_keys(dir, RootKeys::rotate_links)
+    }
+
+    /// Replaces the key that signs tokens, which ends every token.
+    pub fn rotate_tokens(dir: &Path) -> Result<()> {
+        Self::change_keys(dir, |keys| {
+            keys.token = crate::config::Key32::random();
+            Ok(())
+        })
+    }
+
+    /// Replaces the API's authority and certificates.
+    pub fn rotate_api(dir: &Path) -> Result<()> {
+        Self::change_keys(dir, RootKeys::rotate_api)
+    }
+
+    /// The folder with a node's config and secrets.
+    pub fn node_path(&self, id: NodeId) -> PathBuf {
+        self.path.join("nodes").join(folder_name(id))
+    }
+
+    pub fn config_path(&self, id: NodeId) -> PathBuf {
+        self.node_path(id).join("node.toml")
+    }
+
+    pub fn data_path(&self, id: NodeId) -> PathBuf {
+        self.node_path(id).join(self.data_setting(id))
+    }
+
+    pub fn concentrator_path(&self, name: &str) -> PathBuf {
+        self.path.join("concentrators").join(format!("{name}.toml"))
+    }
+
+    /// A node obeys it only if the cluster file has `drill = true`.
+    pub fn drill_control(&self, id: NodeId) -> DrillControl {
+        DrillControl::new(self.node_path(id).join("drill"))
+    }
+
+    /// One for each aggregator. Only loopback is served without TLS.
+    pub fn api_urls(&self) -> Vec<String> {
+        let url = |node: &NodeSpec| {
+            let plain = node.listen.or(node.public)?.ip().is_loopback();
+            Some(format!("{}://{}", if plain { "http" } else { "https" }, node.public?))
+        };
+        self.spec.with_role(Role::Aggregator).filter_map(url).collect()
+    }
+
+    pub fn api_ca_pem(&self) -> &str {
+        &self.keys.api_authority.certificate
+    }
+
+    pub fn relay_addresses(&self) -> Vec<SocketAddr> {
+        self.spec.with_role(Role::Relay).filter_map(|relay| relay.public).collect()
+    }
+
+    pub fn telemetry_key(&self) -> MasterKey {
+        MasterKey(self.keys.telemetry.0)
+    }
+
+    pub fn control_key(&self) -> MasterKey {
+        MasterKey(self.keys.control.0)
+    }
+
+    pub fn command_public_key(&self) -> VerifyingKey {
+        SigningKey::from_bytes(&self.keys.command.0).verifying_key()
+    }
+
+    pub fn token_signing_key(&self) -> SigningKey {
+        SigningKey::from_bytes(&self.keys.token.0)
+    }
+
+    fn change_keys<T>(dir: &Path, change: impl FnOnce(&mut RootKeys) -> Result<T>) -> Result<T> {
+        Self::open(dir)?;
+        let _only_writer = lock_admin(dir)?;
+        let mut cluster = Self::open(dir)?;
+        let outcome = change(&mut cluster.keys)?;
+        cluster.write()?;
+        Ok(outcome)
+    }
+
+    /// The root keys go first, so that nothing made from them exists without them.
+    fn write(&mut self) -> Result<()> {
+        let initial = self.initial()?;
+        self.keys.admit(&self.spec)?;
+        write_toml(&self.path.join(KEYS), "The cluster's root keys. Back them up.", &self.keys, OWNER_ONLY)?;
+        replace(&self.path.join("api-ca.pem"), self.api_ca_pem(), PUBLIC)?;
+        for node in &self.spec.nodes {
+            let (config, folder) = (self.node_config(node, &initial), self.node_path(node.id));
+            private_folder(&folder)?;
+            write_toml(&folder.join(&config.secrets_file), MADE, &self.keys.secrets(node.id)?, OWNER_ONLY)?;
+            write_toml(&self.config_path(node.id), MADE, &config, PUBLIC)?;
+        }
+        for concentrator in &self.spec.concentrators {
+            fs::create_dir_all(self.path.join("concentrators"))?;
+            write_toml(&self.concentrator_path(&concentrator.name), MADE, concentrator, PUBLIC)?;
+        }
+        // The operator may keep the cluster file here, with comments.
+        let path = self.path.join(CLUSTER);
+        if ClusterSpec::load(&path).is_ok_and(|kept| kept == self.spec) {
+            return Ok(());
+        }
+        write_toml(&path, "The cluster file that `nordlicht init` last ran on.", &self.spec, PUBLIC)
+    }
+
+    /// Fixed by the first run: a coordinator added later must not found a cluster of its own.
+    fn initial(&self) -> Result<Initial> {
+        let (path, spec) = (self.path.join(INITIAL), &self.spec);
+        if !path.exists() {
+            let first =
+                Initial { fleet: spec.fleet.clone(), droop: spec.droop, founders: spec.nodes.clone() };
+            write_toml(&path, "The state in which the cluster began.", &first, PUBLIC)?;
+        }
+        let initial: Initial = crate::files::Source::read(&path)?.parse()?;
+        ensure!(
+            (&initial.fleet, initial.droop) == (&spec.fleet, spec.droop),
+            "[fleet] or [droop] differs from {}; they only describe a cluster's first start, so change a \
+             running one through its API, or use a new folder",
+            path.display()
+        );
+        Ok(initial)
+    }
+
+    fn node_config(&self, node: &NodeSpec, initial: &Initial) -> NodeConfig {
+        let coordinators = self.spec.with_role(Role::Coordinator);
+        NodeConfig {
+            id: node.id,
+            data: self.data_setting(node.id),
+            secrets_file: "secrets.toml".into(),
+            peer: node.peer,
+            public: node.public,
+            listen: node.listen,
+            site: node.site(),
+            retention: self.spec.retention,
+            drill: self.spec.drill.then(|| DrillConfig { dir: "drill".into() }),
+            coordinators: coordinators.map(|node| Coordinator { id: node.id, peer: node.peer }).collect(),
+            initial: (node.id.role == Role::Coordinator).then(|| initial.clone()),
+            secrets: Secrets::default(),
+        }
+    }
+
+    fn data_setting(&self, id: NodeId) -> PathBuf {
+        self.spec.data_root.as_ref().map_or_else(|| "data".into(), |root| root.join(folder_name(id)))
+    }
+}
+
+fn folder_name(id: NodeId) -> String {
+    format!("{}-{}", id.role.name(), id.index)
+}
+
+fn private_folder(path: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.with_context(|| format!("cannot create {}", path.display()))
+}
+
+fn lock_admin(dir: &Path) -> Result<File> {
+    let folder = File::open(dir.join("admin"))?;
+    folder.lock()?;
+    Ok(folder)
+}
