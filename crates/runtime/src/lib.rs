@@ -11,6 +11,7 @@ mod disk;
 mod drill;
 mod files;
 mod link;
+mod memory;
 mod node;
 mod provision;
 mod udp;
@@ -24,6 +25,7 @@ pub use config::{
 pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};
 pub use link::MAX_MESSAGE_BYTES;
+pub use memory::{advise_huge_pages, prefetch};
 pub use node::{Handle, Node};
 pub use provision::{ClusterDir, RotationStep, provision};
 pub use udp::{DeviceSocket, RecvBatch, SendBatch};

@@ -140,9 +140,10 @@ impl Handle {
         }
     }
 
-    /// Adds the links' counters.
+    /// Adds the links' counters, and the gauge `pid`.
     pub fn add_counters(&self, report: &mut Report) {
         self.links.add_counters(report);
+        report.gauges.insert("pid".to_owned(), std::process::id().into());
     }
 }
 

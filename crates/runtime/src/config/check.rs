@@ -165,6 +165,7 @@ impl Retention {
         let limits = [
             ("readings_age_s", self.readings_age_s),
             ("readings_bytes", self.readings_bytes),
+            ("history_bytes", self.history_bytes),
             ("windows_age_s", self.windows_age_s),
             ("seconds_age_s", self.seconds_age_s),
             ("minutes_age_s", self.minutes_age_s),

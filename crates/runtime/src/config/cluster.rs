@@ -121,6 +121,8 @@ pub struct Retention {
     pub readings_age_s: Option<u64>,
     /// For each gateway.
     pub readings_bytes: Option<u64>,
+    /// For each aggregator's windows of all lengths.
+    pub history_bytes: Option<u64>,
     /// For the 200 ms windows.
     pub windows_age_s: Option<u64>,
     /// For the windows of one second.

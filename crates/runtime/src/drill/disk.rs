@@ -69,7 +69,7 @@ impl VolatileDisk {
         let entry = folder.files.get_mut(name).ok_or_else(|| not_found(name))?;
         let contents = match &entry.contents {
             Some(contents) => contents,
-            None => entry.contents.insert(Arc::new(Contents::new(self.real.open(&entry.real_name)?)?)),
+            None => entry.contents.insert(Arc::new(Contents::new(name, self.real.open(&entry.real_name)?)?)),
         };
         Ok(Box::new(VolatileFile { contents: contents.clone(), drill: self.drill.clone() }))
     }
@@ -91,6 +91,9 @@ impl Disk for VolatileDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut folder = lock(&self.folder);
         let entry = folder.files.remove(from).ok_or_else(|| not_found(from))?;
+        if let Some(contents) = &entry.contents {
+            to.clone_into(&mut lock(&contents.name));
+        }
         folder.files.insert(to.to_owned(), entry);
         folder.unsynced.push_back(Change::Rename { from: from.to_owned(), to: to.to_owned() });
         Ok(())

@@ -4,12 +4,14 @@ use std::io;
 use std::sync::{Arc, Mutex};
 
 use nordlicht_core::disk::DiskFile;
+use serde_json::json;
 
 use super::Drill;
 use crate::lock;
 
 /// Shared by all handles of one file.
 pub struct Contents {
+    pub name: Mutex<String>,
     real: Box<dyn DiskFile>,
     unsynced: Mutex<Unsynced>,
 }
@@ -26,9 +28,13 @@ enum Change {
 }
 
 impl Contents {
-    pub fn new(real: Box<dyn DiskFile>) -> io::Result<Self> {
+    pub fn new(name: &str, real: Box<dyn DiskFile>) -> io::Result<Self> {
         let size = real.size()?;
-        Ok(Self { real, unsynced: Mutex::new(Unsynced { real_size: size, size, changes: Vec::new() }) })
+        Ok(Self {
+            name: Mutex::new(name.to_owned()),
+            real,
+            unsynced: Mutex::new(Unsynced { real_size: size, size, changes: Vec::new() }),
+        })
     }
 
     pub fn is_synced(&self) -> bool {
@@ -98,11 +104,17 @@ impl DiskFile for VolatileFile {
         Ok(())
     }
 
-    /// It ends in a real `fdatasync`, so that a drill's figures include the disk.
+    /// It ends in a real `fdatasync`, so that a drill's figures include the disk. Then it witnesses the
+    /// span of bytes that it saved.
     fn sync(&self) -> io::Result<()> {
         self.drill.delay_sync();
-        let Contents { real, unsynced } = &*self.contents;
+        let Contents { name, real, unsynced } = &*self.contents;
         let mut unsynced = lock(unsynced);
+        let written = unsynced.changes.iter().filter_map(|change| match change {
+            Change::Write { offset, bytes } => Some((*offset, offset + bytes.len() as u64)),
+            Change::Resize(_) => None,
+        });
+        let span = written.reduce(|span, next| (span.0.min(next.0), span.1.max(next.1)));
         let applied = std::mem::take(&mut unsynced.changes).into_iter().try_for_each(|change| match change {
             Change::Write { offset, bytes } => real.write_all_at(&bytes, offset),
             Change::Resize(size) => real.set_size(size),
@@ -112,6 +124,10 @@ impl DiskFile for VolatileFile {
         }
         unsynced.real_size = unsynced.size;
         drop(unsynced);
-        applied.and_then(|()| real.sync())
+        applied.and_then(|()| real.sync())?;
+        if let Some((from, to)) = span {
+            self.drill.witness(&json!({ "event": "synced", "file": *lock(name), "from": from, "to": to }));
+        }
+        Ok(())
     }
 }

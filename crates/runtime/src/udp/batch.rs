@@ -1,12 +1,12 @@
 //! Reusable buffers for many datagrams.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use nordlicht_wire::MAX_DATAGRAM;
 
-use super::sys::{self, Run};
+use super::sys::{self, Arrival, Run};
 
 /// Room for the largest datagram, or the largest run that the kernel coalesces. The extra keeps the slots
 /// from starting in the same cache sets.
@@ -18,7 +18,8 @@ const MAX_RUN_BYTES: usize = 65_000;
 pub struct RecvBatch {
     /// The kernel backs only the pages that datagrams have touched.
     bytes: Vec<u8>,
-    pub(crate) datagrams: Vec<(SocketAddr, Range<usize>)>,
+    /// Each datagram's source, local address and place in `bytes`.
+    datagrams: Vec<(SocketAddr, Ipv4Addr, Range<usize>)>,
     full: bool,
 }
 
@@ -43,12 +44,17 @@ impl RecvBatch {
 
     /// Each datagram with its source, in the order of arrival.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (SocketAddr, &[u8])> + Clone {
-        self.datagrams.iter().map(|(from, range)| (*from, &self.bytes[range.clone()]))
+        self.iter_with_local_ip().map(|(from, _, datagram)| (from, datagram))
+    }
+
+    /// See [`super::DeviceSocket::with_local_ips`].
+    pub fn iter_with_local_ip(&self) -> impl ExactSizeIterator<Item = (SocketAddr, Ipv4Addr, &[u8])> + Clone {
+        self.datagrams.iter().map(|(from, local, range)| (*from, *local, &self.bytes[range.clone()]))
     }
 
     /// Keeps the datagrams for which `keep` gives a source, and a count of bytes to cut off the front.
     pub(crate) fn rewrite(&mut self, mut keep: impl FnMut(SocketAddr, &[u8]) -> Option<(SocketAddr, usize)>) {
-        self.datagrams.retain_mut(|(from, range)| {
+        self.datagrams.retain_mut(|(from, _, range)| {
             let Some((source, skip)) = keep(*from, &self.bytes[range.clone()]) else { return false };
             (*from, range.start) = (source, range.start + skip);
             true
@@ -61,12 +67,13 @@ impl RecvBatch {
         for (call, slots) in self.bytes.chunks_mut(sys::PER_CALL * SLOT).enumerate() {
             let wanted = slots.len() / SLOT;
             let mut start = call * sys::PER_CALL * SLOT;
-            let filled = sys::receive(socket, slots.chunks_mut(SLOT), |from, len, segment| {
-                let end = start + len;
-                let starts = (start..end).step_by(segment.unwrap_or(len).max(1));
-                self.datagrams.extend(starts.map(|at| (from, at..end.min(at + segment.unwrap_or(len)))));
-                start += SLOT;
-            });
+            let filled =
+                sys::receive(socket, slots.chunks_mut(SLOT), |Arrival { from, local, len, segment }| {
+                    let end = start + len;
+                    let starts = (start..end).step_by(segment.max(1));
+                    self.datagrams.extend(starts.map(|at| (from, local, at..end.min(at + segment))));
+                    start += SLOT;
+                });
             if filled < wanted {
                 self.full = false;
                 break;
@@ -80,8 +87,8 @@ impl RecvBatch {
 #[derive(Default)]
 pub struct SendBatch {
     bytes: Vec<u8>,
-    /// Each datagram's destination and length.
-    datagrams: Vec<(SocketAddr, usize)>,
+    /// Each datagram's source, destination and length.
+    datagrams: Vec<(Ipv4Addr, SocketAddr, usize)>,
 }
 
 impl SendBatch {
@@ -95,18 +102,33 @@ impl SendBatch {
 
     #[inline]
     pub fn push(&mut self, to: SocketAddr, datagram: &[u8]) {
+        self.push_from(Ipv4Addr::UNSPECIFIED, to, datagram);
+    }
+
+    /// From one of this machine's addresses, for a socket on `0.0.0.0`.
+    #[inline]
+    pub fn push_from(&mut self, source: Ipv4Addr, to: SocketAddr, datagram: &[u8]) {
         self.bytes.extend_from_slice(datagram);
-        self.datagrams.push((to, datagram.len()));
+        self.datagrams.push((source, to, datagram.len()));
     }
 
     /// Adds a frame to the last datagram if that is for `to` and stays within [`MAX_DATAGRAM`].
     /// Otherwise the frame starts a new one.
     #[inline]
     pub fn bundle(&mut self, to: SocketAddr, frame: &[u8]) {
+        self.bundle_from(Ipv4Addr::UNSPECIFIED, to, frame);
+    }
+
+    #[inline]
+    pub fn bundle_from(&mut self, source: Ipv4Addr, to: SocketAddr, frame: &[u8]) {
         self.bytes.extend_from_slice(frame);
         match self.datagrams.last_mut() {
-            Some((last, len)) if *last == to && *len + frame.len() <= MAX_DATAGRAM => *len += frame.len(),
-            _ => self.datagrams.push((to, frame.len())),
+            Some((from, last, len))
+                if (*from, *last) == (source, to) && *len + frame.len() <= MAX_DATAGRAM =>
+            {
+                *len += frame.len()
+            }
+            _ => self.datagrams.push((source, to, frame.len())),
         }
     }
 
@@ -118,11 +140,11 @@ impl SendBatch {
     pub(super) fn runs(&self) -> Vec<Run<'_>> {
         let mut runs: Vec<Run> = Vec::with_capacity(self.datagrams.len());
         let (mut end, mut count) = (0, 0);
-        for &(to, len) in &self.datagrams {
+        for &(source, to, len) in &self.datagrams {
             end += len;
             match runs.last_mut() {
                 Some(run)
-                    if run.to == to
+                    if (run.source, run.to) == (source, to)
                         && (1..=run.segment).contains(&len)
                         && run.bytes.len() == count * run.segment
                         && count < MAX_SEGMENTS
@@ -132,7 +154,7 @@ impl SendBatch {
                     count += 1;
                 }
                 _ => {
-                    runs.push(Run::single(to, &self.bytes[end - len..end]));
+                    runs.push(Run { source, to, bytes: &self.bytes[end - len..end], segment: len });
                     count = 1;
                 }
             }

@@ -69,6 +69,19 @@ impl DeviceSocket {
         Ok(Self { shared: Arc::new(shared), drill: None, patience: PATIENCE })
     }
 
+    /// Makes [`RecvBatch::iter_with_local_ip`] tell the address that each IPv4 datagram was sent to. So one
+    /// socket on `0.0.0.0` can stand for many hosts in 127.0.0.0/8.
+    pub fn with_local_ips(self) -> io::Result<Self> {
+        setsockopt(&self.shared.socket, sockopt::Ipv4PacketInfo, &true)?;
+        Ok(self)
+    }
+
+    /// Keeps a socket on `0.0.0.0` from sending or receiving on any interface but loopback.
+    pub fn loopback_only(self) -> io::Result<Self> {
+        self.shared.socket.bind_device(Some(b"lo"))?;
+        Ok(self)
+    }
+
     pub(crate) fn under_drill(self, drill: Option<Arc<Drill>>) -> Self {
         Self { drill, ..self }
     }
@@ -131,8 +144,9 @@ impl DeviceSocket {
     }
 
     fn send_runs(&self, runs: &[Run]) -> usize {
-        if self.drill.as_ref().is_some_and(|drill| drill.cut_sent(self, runs.iter().flat_map(Run::datagrams)))
-        {
+        if self.drill.as_ref().is_some_and(|drill| {
+            drill.cut_sent(self, runs.iter().flat_map(Run::split).map(|run| (run.to, run.bytes)))
+        }) {
             return runs.iter().map(Run::count).sum();
         }
         if self.shared.segments.load(Ordering::Relaxed) {
@@ -143,8 +157,7 @@ impl DeviceSocket {
     }
 
     fn transmit_singly(&self, runs: &[Run]) -> usize {
-        let datagrams = runs.iter().flat_map(Run::datagrams);
-        self.transmit(&datagrams.map(|(to, datagram)| Run::single(to, datagram)).collect::<Vec<_>>())
+        self.transmit(&runs.iter().flat_map(Run::split).collect::<Vec<_>>())
     }
 
     /// `sendmmsg` stops at the first run that fails, and tells why only when that run comes first.

@@ -1,4 +1,4 @@
-//! The system calls under [`super::DeviceSocket`]. This is the project's only unsafe code.
+//! The system calls under [`super::DeviceSocket`].
 //!
 //! nix's `sendmmsg` gives every message the same control data, and so the same segment size.
 
@@ -18,6 +18,8 @@ pub const PER_CALL: usize = 64;
 /// Datagrams to one address, end to end. All but the last are `segment` bytes long.
 #[derive(Clone, Copy)]
 pub struct Run<'a> {
+    /// Unspecified leaves the choice to the kernel.
+    pub source: Ipv4Addr,
     pub to: SocketAddr,
     pub bytes: &'a [u8],
     pub segment: usize,
@@ -25,16 +27,17 @@ pub struct Run<'a> {
 
 impl<'a> Run<'a> {
     pub fn single(to: SocketAddr, bytes: &'a [u8]) -> Self {
-        Self { to, bytes, segment: bytes.len() }
+        Self { source: Ipv4Addr::UNSPECIFIED, to, bytes, segment: bytes.len() }
     }
 
     pub fn count(&self) -> usize {
         if self.bytes.len() == self.segment { 1 } else { self.bytes.len().div_ceil(self.segment) }
     }
 
-    pub fn datagrams(&self) -> impl Iterator<Item = (SocketAddr, &'a [u8])> + use<'a> {
-        let to = self.to;
-        self.bytes.chunks(self.segment.max(1)).map(move |datagram| (to, datagram))
+    /// A run for each datagram.
+    pub fn split(&self) -> impl Iterator<Item = Run<'a>> + use<'a> {
+        let run = *self;
+        self.bytes.chunks(self.segment.max(1)).map(move |bytes| Run { bytes, segment: bytes.len(), ..run })
     }
 }
 
@@ -45,57 +48,67 @@ union Address {
     v6: libc::sockaddr_in6,
 }
 
-/// One control message. The header's size is a multiple of its alignment, so the data follows directly.
-#[repr(C)]
-struct Control<T> {
-    header: libc::cmsghdr,
-    data: T,
-}
-
 /// What one message's header points to.
-struct Parts<T> {
+struct Parts {
     address: Address,
     buffer: libc::iovec,
-    control: Control<T>,
+    /// Room for a segment size and a local address, aligned as a `cmsghdr` is.
+    control: [u64; 7],
 }
 
-/// Zeroes `place` and points its parts at `buffer`. Returns them with a header that has no control data.
-fn prepare<T>(
-    place: &mut MaybeUninit<Parts<T>>,
+/// Zeroes `place`, and returns a header that points at it and at the buffer.
+fn prepare(
+    place: &mut MaybeUninit<Parts>,
     buffer: *mut u8,
     len: usize,
-) -> (&mut Parts<T>, libc::mmsghdr) {
+    to: Option<SocketAddr>,
+) -> libc::mmsghdr {
     *place = MaybeUninit::zeroed();
-    // SAFETY: these are C structs and integers (`T` is one), for which zeroes are valid.
+    // SAFETY: these are C structs and integers, for which zeroes are valid.
     let (parts, mut header) = unsafe { (place.assume_init_mut(), std::mem::zeroed::<libc::mmsghdr>()) };
     parts.buffer = libc::iovec { iov_base: buffer.cast(), iov_len: len };
+    if let Some(to) = to {
+        write_address(&mut parts.address, to);
+    }
+    header.msg_hdr.msg_name = (&raw mut parts.address).cast();
     header.msg_hdr.msg_namelen = size_of::<Address>() as _;
+    header.msg_hdr.msg_iov = &raw mut parts.buffer;
     header.msg_hdr.msg_iovlen = 1;
-    (parts, header)
+    header.msg_hdr.msg_control = (&raw mut parts.control).cast();
+    header.msg_hdr.msg_controllen = if to.is_some() { 0 } else { size_of_val(&parts.control) as _ };
+    header
 }
 
-fn point<T>(header: &mut libc::mmsghdr, parts: &mut Parts<T>, with_control: bool) {
-    header.msg_hdr.msg_name = (&raw mut parts.address).cast();
-    header.msg_hdr.msg_iov = &raw mut parts.buffer;
-    if with_control {
-        header.msg_hdr.msg_control = (&raw mut parts.control).cast();
-        header.msg_hdr.msg_controllen = size_of::<Control<T>>() as _;
+/// # Safety
+/// The header must come from [`prepare`] for sending, and its parts must be alive and have room left.
+unsafe fn add_control<T>(header: &mut libc::msghdr, level: libc::c_int, kind: libc::c_int, data: T) {
+    // SAFETY: the used length is a multiple of the alignment, and the caller vouches for the room.
+    unsafe {
+        let control = header.msg_control.byte_add(header.msg_controllen as _).cast::<libc::cmsghdr>();
+        (*control).cmsg_len = libc::CMSG_LEN(size_of::<T>() as _) as _;
+        ((*control).cmsg_level, (*control).cmsg_type) = (level, kind);
+        libc::CMSG_DATA(control).cast::<T>().write_unaligned(data);
+        header.msg_controllen =
+            (header.msg_controllen as libc::c_uint + libc::CMSG_SPACE(size_of::<T>() as _)) as _;
     }
 }
 
 /// Sends a prefix of the runs, and returns its length.
 pub fn send(socket: BorrowedFd, runs: &[Run]) -> io::Result<usize> {
-    let mut all_parts = [const { MaybeUninit::<Parts<u16>>::uninit() }; PER_CALL];
+    let mut all_parts = [const { MaybeUninit::<Parts>::uninit() }; PER_CALL];
     let mut headers = [MaybeUninit::<libc::mmsghdr>::uninit(); PER_CALL];
     for ((run, place), slot) in runs.iter().zip(&mut all_parts).zip(&mut headers) {
-        let (parts, mut header) = prepare(place, run.bytes.as_ptr().cast_mut(), run.bytes.len());
-        write_address(&mut parts.address, run.to);
-        parts.control.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
-        parts.control.header.cmsg_level = libc::SOL_UDP;
-        parts.control.header.cmsg_type = libc::UDP_SEGMENT;
-        parts.control.data = run.segment as u16;
-        point(&mut header, parts, run.bytes.len() > run.segment);
-        slot.write(header);
+        let header = slot.write(prepare(place, run.bytes.as_ptr().cast_mut(), run.bytes.len(), Some(run.to)));
+        if run.bytes.len() > run.segment {
+            // SAFETY: the header is fresh, and this takes 24 of its 56 bytes.
+            unsafe { add_control(&mut header.msg_hdr, libc::SOL_UDP, libc::UDP_SEGMENT, run.segment as u16) };
+        }
+        if !run.source.is_unspecified() {
+            let source = libc::in_addr { s_addr: u32::from_ne_bytes(run.source.octets()) };
+            let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: source, ipi_addr: source };
+            // SAFETY: this takes the other 32.
+            unsafe { add_control(&mut header.msg_hdr, libc::SOL_IP, libc::IP_PKTINFO, info) };
+        }
     }
     let count = runs.len().min(PER_CALL);
     // SAFETY: the first `count` headers are written, and point into `all_parts` and the runs, which outlive
@@ -104,20 +117,27 @@ pub fn send(socket: BorrowedFd, runs: &[Run]) -> io::Result<usize> {
     usize::try_from(sent).map_err(|_| io::Error::last_os_error())
 }
 
-/// Fills a prefix of the slots, and returns its length. For each it calls `arrived` with the source, the
-/// length, and the segment size if the slot holds several datagrams.
+/// What the kernel put into one slot.
+pub struct Arrival {
+    pub from: SocketAddr,
+    /// Unspecified unless the socket asked for it.
+    pub local: Ipv4Addr,
+    pub len: usize,
+    /// The length of all its datagrams but the last.
+    pub segment: usize,
+}
+
+/// Fills a prefix of the slots, calls `arrived` for each, and returns how many there are.
 pub fn receive<'a>(
     socket: BorrowedFd,
     slots: impl Iterator<Item = &'a mut [u8]>,
-    mut arrived: impl FnMut(SocketAddr, usize, Option<usize>),
+    mut arrived: impl FnMut(Arrival),
 ) -> usize {
-    let mut all_parts = [const { MaybeUninit::<Parts<libc::c_int>>::uninit() }; PER_CALL];
+    let mut all_parts = [const { MaybeUninit::<Parts>::uninit() }; PER_CALL];
     let mut headers = [MaybeUninit::<libc::mmsghdr>::uninit(); PER_CALL];
     let mut count = 0;
     for ((place, slot), buffer) in all_parts.iter_mut().zip(&mut headers).zip(slots) {
-        let (parts, mut header) = prepare(place, buffer.as_mut_ptr(), buffer.len());
-        point(&mut header, parts, true);
-        slot.write(header);
+        slot.write(prepare(place, buffer.as_mut_ptr(), buffer.len(), None));
         count += 1;
     }
     // SAFETY: the first `count` headers are written, and point into `all_parts` and the slots, which are
@@ -126,14 +146,39 @@ pub fn receive<'a>(
         unsafe { libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr().cast(), count, 0, ptr::null_mut()) };
     // An unconnected socket fails only when it is empty, or on a signal.
     let filled = usize::try_from(filled).unwrap_or(0);
-    for (header, parts) in headers.iter().zip(&all_parts).take(filled) {
-        // SAFETY: `filled` is at most `count`, so both were written above.
-        let (header, parts) = unsafe { (header.assume_init_ref(), parts.assume_init_ref()) };
-        let Control { header: control, data } = &parts.control;
-        let coalesced = (control.cmsg_level, control.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
-        arrived(read_address(&parts.address), header.msg_len as usize, coalesced.then_some(*data as usize));
+    for header in &headers[..filled] {
+        // SAFETY: `filled` is at most `count`, so the header was written above and then by the kernel.
+        arrived(unsafe { arrival(header.assume_init_ref()) });
     }
     filled
+}
+
+/// # Safety
+/// The header must come from [`prepare`] and have been filled by the kernel, and its parts must be alive.
+unsafe fn arrival(header: &libc::mmsghdr) -> Arrival {
+    let (len, header) = (header.msg_len as usize, &header.msg_hdr);
+    // SAFETY: the `CMSG` functions stay within what the kernel wrote. The socket asks for no more than these
+    // two, which fit whole, and each has the type that its level and kind say.
+    unsafe {
+        let from = read_address(&*header.msg_name.cast());
+        let mut arrival = Arrival { from, local: Ipv4Addr::UNSPECIFIED, len, segment: len };
+        let mut control = libc::CMSG_FIRSTHDR(header);
+        while !control.is_null() {
+            let data = libc::CMSG_DATA(control);
+            match ((*control).cmsg_level, (*control).cmsg_type) {
+                (libc::SOL_UDP, libc::UDP_GRO) => {
+                    arrival.segment = data.cast::<libc::c_int>().read_unaligned() as usize
+                }
+                (libc::SOL_IP, libc::IP_PKTINFO) => {
+                    arrival.local =
+                        data.cast::<libc::in_pktinfo>().read_unaligned().ipi_addr.s_addr.to_ne_bytes().into();
+                }
+                _ => {}
+            }
+            control = libc::CMSG_NXTHDR(header, control);
+        }
+        arrival
+    }
 }
 
 pub fn drops(socket: BorrowedFd) -> u64 {

@@ -1,0 +1,35 @@
+//! Hints for tables that are larger than the processor's caches. Neither changes what a program computes.
+
+#![allow(unsafe_code)]
+
+use nix::libc;
+
+const HUGE_PAGE: usize = 2 << 20;
+
+/// Starts loading the cache line in which `value` begins.
+#[inline(always)]
+pub fn prefetch<T>(value: &T) {
+    let address = std::ptr::from_ref(value).cast::<i8>();
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction, and it never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(target_arch = "aarch64")]
+    // SAFETY: every arm64 processor has the instruction, and it never faults.
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
+/// Asks for huge pages under a table. It works at once on memory not yet written, such as a new vector's
+/// `spare_capacity_mut()`. The kernel converts other memory later, if at all.
+pub fn advise_huge_pages<T>(table: &[T]) {
+    let start = table.as_ptr().cast::<libc::c_void>();
+    let skipped = start.addr().next_multiple_of(HUGE_PAGE) - start.addr();
+    let len = size_of_val(table).saturating_sub(skipped) / HUGE_PAGE * HUGE_PAGE;
+    if len > 0 {
+        // SAFETY: the range lies within the table, and this advice keeps its contents.
+        unsafe { libc::madvise(start.byte_add(skipped).cast_mut(), len, libc::MADV_HUGEPAGE) };
+    }
+}
