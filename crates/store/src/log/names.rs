@@ -14,7 +14,7 @@ pub enum Name {
     Segment(SegmentId),
     /// With bounds on the segment's spans, and its size.
     Index(SegmentId, Range<Span>, u64),
-    /// What is left of the segment that retention deleted last, with the first window that it has spared.
+    /// Retention's mark: the highest segment that it has deleted, and the first window that it has spared.
     Deleted(SegmentId, Window),
 }
 

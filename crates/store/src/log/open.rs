@@ -1,4 +1,4 @@
-//! Finding out what a folder holds after a restart. It writes nothing, so it works on a full disk.
+//! Finding out what a folder holds after a restart. It needs no space, so it works on a full disk.
 
 use std::io;
 use std::sync::Arc;
@@ -16,11 +16,12 @@ const VERIFIED_AT_OPEN: u64 = 256 << 20;
 
 pub struct Recovered {
     pub shared: Shared,
-    pub next_id: SegmentId,
+    /// The newest segment that there has been, and the end of its last intact block.
+    pub end: (SegmentId, u32),
     pub oldest: Window,
     /// Files that a deletion left behind, the newest `Deleted` last.
     pub leftovers: Vec<Name>,
-    /// Segments that could not be synced.
+    /// Segments that could not be settled for lack of space. No commit succeeds until they are.
     pub doubtful: Vec<SegmentId>,
 }
 
@@ -50,10 +51,18 @@ pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
 
     let shared = Shared::new(disk, catalog);
     let doubtful = verify_newest(&shared)?;
-    Ok(Recovered { shared, next_id: last_id.saturating_add(1), oldest, leftovers, doubtful })
+    let deleted = leftovers.iter().any(|name| matches!(name, Name::Deleted(id, _) if *id == last_id));
+    let intact = shared.entries(last_id)?.last().map_or(0, |entry| entry.end() as u32);
+    Ok(Recovered {
+        shared,
+        end: (last_id, if deleted { u32::MAX } else { intact }),
+        oldest,
+        leftovers,
+        doubtful,
+    })
 }
 
-/// Checks the newest blocks, and all in segments that have no index. Returns those that it could not sync.
+/// Checks the newest blocks, and all in segments that have no index. Returns the doubtful segments.
 fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
     let newest_first: Vec<_> = (shared.lock().segments.iter().rev())
         .map(|(id, segment)| (*id, segment.index_name.is_some().then_some(segment.bytes)))
@@ -70,8 +79,10 @@ fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
             None => {
                 // If only the process died, its last writes can be read but may not be on the disk.
                 let source = Source::open(&*shared.disk, &Name::Segment(id))?;
-                if source.sync().and_then(|()| shared.disk.sync_folder()).is_err() {
-                    doubtful.push(id);
+                match shared.disk.sync_folder().and(source.settle()) {
+                    Ok(()) => {}
+                    Err(error) if is_full(&error) => doubtful.push(id),
+                    Err(error) => return Err(error),
                 }
                 shared.entries(id)?;
                 shared.lock().extend(id, &[], source.size);
@@ -80,4 +91,8 @@ fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
         }
     }
     Ok(doubtful)
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

@@ -81,9 +81,12 @@ impl Pruner {
             let Some((id, end)) = victim else { break };
             // One rename both deletes the segment and records that it is gone, and needs no free space.
             let oldest = self.oldest.max(end);
-            let deleted = Name::Deleted(id, oldest);
+            let highest =
+                if let Some(Name::Deleted(last, _)) = self.leftovers.last() { id.max(*last) } else { id };
+            let deleted = Name::Deleted(highest, oldest);
             unless_missing(shared.disk.rename(&Name::Segment(id).to_string(), &deleted.to_string()))?;
             self.leftovers.extend(shared.lock().remove(id).and_then(|segment| segment.index_name));
+            self.leftovers.retain(|name| *name != deleted);
             self.leftovers.push(deleted);
             (self.oldest, self.tidy) = (oldest, false);
         }

@@ -11,6 +11,8 @@ use crate::Block;
 
 /// The most that is read at once, unless one block is larger.
 const CHUNK: u64 = 1 << 20;
+/// The most that is written between two syncs.
+pub const MAX_UNSYNCED: usize = 16 << 20;
 const SECTOR: usize = 4096;
 const EIO: i32 = 5;
 
@@ -108,16 +110,13 @@ impl Source {
         Ok((entries, stretches))
     }
 
-    /// Writes the file over itself and syncs it, for when a failed sync has left its fate unknown.
-    pub fn rewrite(&self) -> io::Result<()> {
+    /// Makes the file's end durable, whatever became of the last process's last sync.
+    ///
+    /// A sync alone won't do: after one has failed, Linux may serve the bytes from memory and never write them.
+    pub fn settle(&self) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
-        for offset in (0..self.size).step_by(CHUNK as usize) {
-            file.write_all_at(&self.read(offset, CHUNK)?, offset)?;
-        }
-        file.sync()
-    }
-
-    pub fn sync(&self) -> io::Result<()> {
-        self.file.as_ref().map_or(Ok(()), |file| file.sync())
+        let start = self.size.saturating_sub(MAX_UNSYNCED as u64);
+        let written = file.write_all_at(&self.read(start, MAX_UNSYNCED as u64)?, start);
+        file.sync().and(written)
     }
 }

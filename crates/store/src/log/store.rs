@@ -11,7 +11,7 @@ use super::index::Entry;
 use super::names::Name;
 use super::open::{Recovered, recover};
 use super::retention::Pruner;
-use super::segment::Source;
+use super::segment::{MAX_UNSYNCED, Source};
 use super::{Reader, Retention, SegmentId, unite};
 use crate::Block;
 
@@ -26,7 +26,8 @@ pub struct Store {
     buffered_bytes: usize,
     /// The segment that takes new blocks. Each run starts its own, so nothing is written near a torn end.
     open: Option<OpenSegment>,
-    next_id: SegmentId,
+    /// The newest segment, and how much of it is committed.
+    end: (SegmentId, u32),
     doubtful: Vec<SegmentId>,
     pruner: Pruner,
     /// The segment and offset at which scrubbing goes on. It works from the newest segment back.
@@ -41,14 +42,15 @@ struct OpenSegment {
 }
 
 impl Store {
+    /// It works on a full disk and on damaged files. It fails if the disk can't read or sync; try again later.
     pub fn open(disk: Arc<dyn Disk>, retention: Retention) -> io::Result<Self> {
-        let Recovered { shared, next_id, oldest, leftovers, doubtful } = recover(disk)?;
+        let Recovered { shared, end, oldest, leftovers, doubtful } = recover(disk)?;
         Ok(Self {
             shared: Arc::new(shared),
             buffer: Vec::new(),
             buffered_bytes: 0,
             open: None,
-            next_id,
+            end,
             doubtful,
             pruner: Pruner::new(retention, oldest, leftovers),
             scrubbed: (SegmentId::MAX, 0),
@@ -75,7 +77,8 @@ impl Store {
         Ok(())
     }
 
-    /// Makes the buffer durable and visible. After an error it is kept, for a later call to write again.
+    /// Makes the buffer durable and visible, with one sync for each 16 MiB.
+    /// After an error it is kept, for a later call to write again.
     pub fn commit(&mut self) -> io::Result<()> {
         self.settle()?;
         if self.buffer.is_empty() {
@@ -86,26 +89,28 @@ impl Store {
         let open = match &mut self.open {
             Some(open) => open,
             None => {
-                let file = self.shared.disk.create(&Name::Segment(self.next_id).to_string())?;
+                let id =
+                    self.end.0.checked_add(1).ok_or_else(|| io::Error::other("no segment number is left"))?;
+                let file = self.shared.disk.create(&Name::Segment(id).to_string())?;
                 self.shared.disk.sync_folder()?;
-                self.next_id += 1;
-                self.open.insert(OpenSegment { id: self.next_id - 1, file, committed: 0, since: None })
+                self.end = (id, 0);
+                self.open.insert(OpenSegment { id, file, committed: 0, since: None })
             }
         };
+        let end = u32::try_from(open.committed + self.buffered_bytes as u64)
+            .map_err(|_| io::Error::other("one commit is limited to 3 GiB"))?;
         let (mut bytes, mut entries) = (Vec::with_capacity(self.buffered_bytes), Vec::new());
         for block in &self.buffer {
-            let offset = u32::try_from(open.committed + bytes.len() as u64)
-                .map_err(|_| io::Error::other("one commit is limited to 3 GiB"))?;
-            entries.push(Entry::new(block, offset));
+            entries.push(Entry::new(block, open.committed as u32 + bytes.len() as u32));
             bytes.extend_from_slice(block.bytes());
         }
-        if let Err(error) = open.file.write_all_at(&bytes, open.committed).and_then(|()| open.file.sync()) {
-            // After a failed sync the kernel may keep bytes that it will never write. A restart must not find
-            // them. If this fails too, the next commit still writes the same blocks over them.
-            let _ = open.file.set_size(open.committed);
-            return Err(error);
+        // After a failure the buffer only grows, so the next attempt covers whatever this one leaves.
+        for (slice, offset) in bytes.chunks(MAX_UNSYNCED).zip((open.committed..).step_by(MAX_UNSYNCED)) {
+            open.file.write_all_at(slice, offset)?;
+            open.file.sync()?;
         }
-        open.committed += bytes.len() as u64;
+        open.committed = end.into();
+        self.end.1 = end;
         let blocks = self.shared.lock().extend(open.id, &entries, open.committed);
         if open.committed >= self.pruner.retention.segment_bytes() || blocks >= SEGMENT_BLOCKS {
             self.open = None;
@@ -146,6 +151,11 @@ impl Store {
         self.shared.lock().segments.values().map(|segment| segment.bytes).sum()
     }
 
+    /// 0 on an empty disk, and higher after each commit. A restart lowers it only if the log has lost its end.
+    pub fn position(&self) -> u64 {
+        u64::from(self.end.0) << 32 | u64::from(self.end.1)
+    }
+
     /// The bytes that wait for a commit.
     pub fn buffered(&self) -> usize {
         self.buffered_bytes
@@ -158,7 +168,7 @@ impl Store {
     /// Makes durable what opening found but could not sync.
     fn settle(&mut self) -> io::Result<()> {
         while let Some(&id) = self.doubtful.last() {
-            Source::open(&*self.shared.disk, &Name::Segment(id))?.rewrite()?;
+            Source::open(&*self.shared.disk, &Name::Segment(id))?.settle()?;
             self.shared.disk.sync_folder()?;
             self.doubtful.pop();
         }

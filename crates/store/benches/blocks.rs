@@ -1,0 +1,134 @@
+//! The size and cost of blocks, on traffic of several shapes: `cargo bench -p nordlicht-store`.
+
+use std::hint::black_box;
+use std::sync::Arc;
+use std::time::Instant;
+
+use nordlicht_core::disk::MemoryDisk;
+use nordlicht_store::{Block, Encoder, Retention, Row, Span, Store};
+use nordlicht_wire::{Class, Interval, Seat, State, Values, Window, phase_ms};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const FEEDER: u16 = 700;
+const BLOCK_MS: u64 = 400;
+
+struct Shape {
+    name: &'static str,
+    seats: u32,
+    interval: Interval,
+    /// The share of readings that arrive at all.
+    share: f64,
+    block_ms: u64,
+    /// Frequency steps each second, batteries follow it, and one meter in 50 is stuck.
+    stormy: bool,
+}
+
+const CALM: Shape = Shape {
+    name: "1,700 seats",
+    seats: 1700,
+    interval: Interval::Ms200,
+    share: 1.0,
+    block_ms: BLOCK_MS,
+    stormy: false,
+};
+const SHAPES: [Shape; 9] = [
+    CALM,
+    Shape { name: "1,700 seats, stormy", stormy: true, ..CALM },
+    Shape { name: "1,700 seats, 200 ms blocks", block_ms: 200, ..CALM },
+    Shape { name: "1,700 seats, 800 ms blocks", block_ms: 800, ..CALM },
+    Shape { name: "8,000 seats at 25 ms", seats: 8000, interval: Interval::Ms25, ..CALM },
+    Shape { name: "100,000 seats", seats: 100_000, ..CALM },
+    Shape { name: "200 seats", seats: 200, ..CALM },
+    Shape { name: "20 seats", seats: 20, ..CALM },
+    Shape { name: "stragglers", share: 0.0005, block_ms: 10_000, ..CALM },
+];
+
+fn noise(rng: &mut StdRng, sigma: f64) -> f64 {
+    let radius = (-2.0 * (1.0 - rng.random::<f64>()).ln()).sqrt();
+    sigma * radius * (std::f64::consts::TAU * rng.random::<f64>()).cos()
+}
+
+/// The rows of consecutive blocks, each in the order of arrival.
+fn traffic(shape: &Shape) -> Vec<Vec<Row>> {
+    let mut rng = StdRng::seed_from_u64(1);
+    let windows = (2_000_000 / u64::from(shape.seats) / u64::from(8 / shape.interval.eighths())).min(5000);
+    let mut arrivals = Vec::new();
+    for seat in 0..shape.seats {
+        let (class, mut charge) = (Class::ALL[rng.random_range(0..4)], rng.random_range(0..16));
+        let (mut power, delay_ms) = (rng.random_range(-11_000.0..11_000.0), rng.random_range(4..40));
+        let stuck = shape.stormy && rng.random_ratio(1, 50);
+        for window in (0..windows).map(|window| Window(9_000_000_000 + window)) {
+            for slot in 0..8 / shape.interval.eighths() {
+                let offset_ms =
+                    shape.interval.offset_ms(phase_ms(Seat { feeder: FEEDER, index: seat }), slot);
+                let time_ms = window.start_ms() + u64::from(offset_ms);
+                let low = shape.stormy && (time_ms + 70) / 1000 % 2 == 0;
+                let following = low && class == Class::Battery;
+                power += noise(&mut rng, 10.0);
+                if rng.random_ratio(1, 2000) {
+                    (power, charge) = (rng.random_range(-11_000.0..11_000.0), rng.random_range(0..16));
+                }
+                let frequency = if low { 49_750.0 } else { 50_000.0 } + noise(&mut rng, 5.0);
+                let values = Values {
+                    power_w: (power + noise(&mut rng, 20.0)) as i32 - 3000 * i32::from(following),
+                    frequency_mhz: if stuck { 49_000 } else { frequency as u16 },
+                    state: State::new(class, following, charge),
+                };
+                if rng.random_bool(shape.share) {
+                    arrivals.push((
+                        time_ms + delay_ms,
+                        Row { window, seat, offset_ms, interval: shape.interval, values },
+                    ));
+                }
+            }
+        }
+    }
+    let block_of = |(at, row): &(u64, Row)| (Span::of(row.window), (at + 90) / shape.block_ms);
+    arrivals.sort_by_key(|arrival| (block_of(arrival), arrival.0));
+    let blocks = arrivals.chunk_by(|a, b| block_of(a) == block_of(b));
+    blocks.map(|block| block.iter().map(|arrival| arrival.1).collect()).collect()
+}
+
+/// The best of nine passes, in nanoseconds a row.
+fn time(rows: usize, mut pass: impl FnMut()) -> f64 {
+    let timed = |_| {
+        let start = Instant::now();
+        pass();
+        start.elapsed().as_nanos() as f64 / rows as f64
+    };
+    (0..9).map(timed).fold(f64::INFINITY, f64::min)
+}
+
+fn stored_bytes(blocks: &[Block]) -> u64 {
+    let disk = MemoryDisk::new();
+    let open = || Store::open(Arc::new(disk.clone()), Retention::FOREVER).unwrap();
+    let mut store = open();
+    blocks.iter().for_each(|block| store.append(block.clone()));
+    store.commit().unwrap();
+    // The restart closes the segment, so that its index is counted too.
+    open().maintain(Window(0)).unwrap();
+    disk.files().iter().map(|file| file.1).sum()
+}
+
+fn main() {
+    println!("| Traffic | Bytes a reading | Encode, ns | Check, ns | Decode, ns |\n|---|---|---|---|---|");
+    for shape in &SHAPES {
+        let (traffic, mut encoder, mut decoded) = (traffic(shape), Encoder::default(), Vec::new());
+        let rows = traffic.iter().map(Vec::len).sum();
+        let blocks: Vec<_> = traffic.iter().map(|rows| encoder.encode(FEEDER, rows)).collect();
+        let encode =
+            time(rows, || traffic.iter().for_each(|rows| drop(black_box(encoder.encode(FEEDER, rows)))));
+        let check = time(rows, || {
+            blocks.iter().for_each(|block| drop(black_box(Block::parse(block.bytes().clone()))))
+        });
+        let decode = time(rows, || {
+            for block in &blocks {
+                decoded.clear();
+                block.rows(black_box(&mut decoded)).unwrap();
+            }
+        });
+        let bytes = stored_bytes(&blocks) as f64 / rows as f64;
+        println!("| {} | {bytes:.2} | {encode:.1} | {check:.1} | {decode:.1} |", shape.name);
+    }
+}
