@@ -2,5 +2,8 @@
 
 pub mod cli;
 pub mod concentrator;
+pub mod controller;
+pub mod estimator;
 pub mod live;
+pub mod relay;
 pub mod votes;

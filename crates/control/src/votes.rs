@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nordlicht_core::message::control::{ControlMessage, Digest, Vote};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{ReadingHead, RegionId, WINDOW_MS, Window, phase_ms};
+use nordlicht_wire::{ReadingHead, RegionId, Window, phase_ms};
 
 pub const NOMINAL_MHZ: i32 = 50_000;
 /// A vote that took longer than this to arrive says nothing about the present.
@@ -43,6 +43,18 @@ pub fn region_sizes(roster: &Roster) -> Vec<u32> {
     sizes
 }
 
+/// The seat's phase stands in for the stated time, so that meters can't crowd into one millisecond.
+#[inline]
+fn sample_ms(head: &ReadingHead) -> u64 {
+    head.window().start_ms() + u64::from(phase_ms(head.seat))
+}
+
+/// Whether a reading is its window's vote, and recent enough to count.
+#[inline]
+pub fn is_fresh(now: ClusterTime, head: &ReadingHead) -> bool {
+    head.votes() && (now.ms().saturating_sub(MAX_AGE_MS)..=now.ms() + MAX_LEAD_MS).contains(&sample_ms(head))
+}
+
 /// Collects votes, and sends them to every controller at a fixed interval.
 pub struct Digester {
     interval: Duration,
@@ -68,14 +80,12 @@ impl Digester {
     /// Takes a reading's vote, if it has one and is fresh. The caller sees to it that it is not a repeat.
     #[inline]
     pub fn vote(&mut self, now: ClusterTime, region: RegionId, head: &ReadingHead, frequency_mhz: u16) {
-        // The seat's phase stands in for the stated time, so that meters can't crowd into one millisecond.
-        let time_ms = head.time_ms / WINDOW_MS * WINDOW_MS + u64::from(phase_ms(head.seat));
-        if !head.votes() || time_ms + MAX_AGE_MS < now.ms() || time_ms > now.ms() + MAX_LEAD_MS {
+        if !is_fresh(now, head) {
             return;
         }
         match self.waiting.get_mut(usize::from(region)) {
             Some(votes) if votes.len() < MAX_WAITING => {
-                votes.push((time_ms, (i32::from(frequency_mhz) - NOMINAL_MHZ) as i16));
+                votes.push((sample_ms(head), (i32::from(frequency_mhz) - NOMINAL_MHZ) as i16));
             }
             _ => self.dropped += 1,
         }

@@ -1,0 +1,215 @@
+//! The controller. It estimates every region's frequency, and commands those whose lease it holds.
+
+pub(crate) mod driver;
+pub mod limits;
+mod pace;
+mod region;
+mod relays;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_core::member::Member;
+use nordlicht_core::message::control::{ControlMessage, Digest};
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_lease::Holder;
+use nordlicht_wire::{RegionId, SigningKey};
+
+use self::region::{Context, Region};
+use self::relays::{Contact, Relays};
+use crate::estimator::Path;
+use crate::votes::{MAX_LEAD_MS, region_sizes};
+
+/// How often limits and reach are brought up to date.
+const SURVEY: Duration = Duration::from_millis(10);
+const GOSSIP: Duration = Duration::from_millis(50);
+/// News of a rival, or from the coordinators, counts for this long.
+const RECENT: Duration = Duration::from_millis(150);
+
+pub struct Controller {
+    me: NodeId,
+    member: Member,
+    holder: Holder,
+    key: SigningKey,
+    /// The versions of the map and the roster that `regions` go by.
+    configured: Option<(u64, u64)>,
+    regions: Vec<Region>,
+    /// For each region: whether this controller should hold it.
+    able: Vec<bool>,
+    relays: Relays,
+    /// The time of each sender's last digest.
+    digests: BTreeMap<NodeId, ClusterTime>,
+    /// How many devices of each region the other controllers can command promptly.
+    rivals: BTreeMap<NodeId, (Mono, Vec<u32>)>,
+    last_lease_message: Mono,
+    survey_due: Mono,
+    gossip_due: Mono,
+}
+
+impl Controller {
+    pub fn new(me: NodeId, coordinators: Vec<NodeId>, boot: u64, key: SigningKey) -> Self {
+        Self {
+            me,
+            member: Member::new(me, coordinators, boot),
+            holder: Holder::new(me, boot),
+            key,
+            configured: None,
+            regions: Vec::new(),
+            able: Vec::new(),
+            relays: Relays::new(boot),
+            digests: BTreeMap::new(),
+            rivals: BTreeMap::new(),
+            last_lease_message: Mono(0),
+            survey_due: Mono(0),
+            gossip_due: Mono(0),
+        }
+    }
+
+    pub fn member(&mut self) -> &mut Member {
+        &mut self.member
+    }
+
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
+        match (from.role, message) {
+            (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
+            (Role::Coordinator, Message::Lease(message)) => {
+                self.last_lease_message = now;
+                self.holder.on_message(now, from, message, out);
+            }
+            (Role::Gateway, Message::Control(ControlMessage::Digest(digest))) => {
+                self.on_digest(now, from, Path::Gateways, &digest);
+            }
+            (Role::Relay, Message::Control(ControlMessage::Digest(digest))) => {
+                self.on_digest(now, from, Path::Relays, &digest);
+            }
+            (Role::Relay, Message::Control(message)) => self.relays.on_message(now, from.index, &message),
+            (Role::Aggregator, Message::Control(ControlMessage::Loads(loads))) => {
+                for load in &loads {
+                    let roll = self.member.roster().and_then(|roster| roster.roll(load.feeder));
+                    if let Some(region) = roll.and_then(|roll| self.regions.get_mut(usize::from(roll.region)))
+                    {
+                        region.limiter.on_load(now, load);
+                    }
+                }
+            }
+            (Role::Controller, Message::Control(ControlMessage::Reach(reach))) => {
+                self.rivals.insert(from, (now, reach));
+            }
+            _ => {}
+        }
+    }
+
+    /// Call it after each batch of messages, and at least every 5 ms.
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        self.member.tick(now, out);
+        self.configure();
+        let (Some(map), Some(time)) = (self.member.map().cloned(), self.member.time(now)) else { return };
+        let survey = now >= self.survey_due;
+        let context = Context { now, time, map: &map, relays: &self.relays, key: &self.key };
+        for (id, region) in (0..=RegionId::MAX).zip(&mut self.regions) {
+            let lease = self.holder.held(id, now);
+            if survey || lease.is_some() {
+                region.estimator.update(time);
+            }
+            if survey {
+                region.follow(&context, lease.is_some());
+            }
+            if let Some(lease) = lease {
+                region.command(&context, lease, out);
+            }
+        }
+        if survey {
+            self.survey_due = now + SURVEY;
+            self.survey(now, time, &map, out);
+        }
+        self.relays.probe(now, &map, out);
+        self.holder.tick(now, &map, |region| self.able.get(usize::from(region)) == Some(&true), out);
+    }
+
+    /// Whether it commands any region, and so needs each digest at once.
+    pub fn holds_any(&self, now: Mono) -> bool {
+        (0..self.regions.len()).any(|region| self.holder.held(region as RegionId, now).is_some())
+    }
+
+    pub fn report(&self, now: Mono) -> Report {
+        let mut report = Report::default();
+        let sum = |count: fn(&Region) -> u64| self.regions.iter().map(count).sum();
+        report.counters.extend([
+            ("commands_changed".into(), sum(|region| region.changes)),
+            ("commands_renewed".into(), sum(|region| region.renewals)),
+            ("votes_dropped".into(), sum(|region| region.estimator.dropped_votes())),
+        ]);
+        let held =
+            (0..self.regions.len()).filter(|&region| self.holder.held(region as RegionId, now).is_some());
+        let dissent = self.regions.iter().map(|region| region.estimator.dissent());
+        report.gauges.extend([
+            ("regions_held".into(), held.count() as f64),
+            ("regions_unable".into(), self.able.iter().filter(|able| !**able).count() as f64),
+            ("meter_dissent".into(), dissent.fold(0.0, f64::max)),
+        ]);
+        report
+    }
+
+    fn on_digest(&mut self, now: Mono, from: NodeId, path: Path, digest: &Digest) {
+        let Some(time) = self.member.time(now) else { return };
+        let last = self.digests.entry(from).or_default();
+        if digest.time <= *last || digest.time.ms() > time.ms() + MAX_LEAD_MS {
+            return;
+        }
+        *last = digest.time;
+        for (region, votes) in &digest.regions {
+            if let Some(region) = self.regions.get_mut(usize::from(*region)) {
+                region.estimator.on_votes(time, path, digest.time, votes);
+            }
+        }
+    }
+
+    fn configure(&mut self) {
+        let (Some(map), Some(roster)) = (self.member.map(), self.member.roster()) else { return };
+        if self.configured.replace((map.version, roster.version)) == Some((map.version, roster.version)) {
+            return;
+        }
+        for (id, enrolled) in (0..=RegionId::MAX).zip(region_sizes(roster)) {
+            if self.regions.len() == usize::from(id) {
+                self.regions.push(Region::new(id));
+            }
+            let region = &mut self.regions[usize::from(id)];
+            region.estimator.set_enrolled(enrolled);
+            region.limiter.configure(id, roster, &map.settings);
+        }
+    }
+
+    /// Decides which regions this controller should hold: those that it sees and reaches, unless another
+    /// reaches more of the region promptly.
+    fn survey(&mut self, now: Mono, time: ClusterTime, map: &ClusterMap, out: &mut Outbox) {
+        let last_relay = map.with_role(Role::Relay).last().map_or(0, |(relay, _)| relay.index);
+        let contacts: Vec<Contact> = (0..=last_relay).map(|relay| self.relays.contact(now, relay)).collect();
+        let contact = |relay: u16| contacts.get(usize::from(relay)).copied().unwrap_or(Contact::None);
+        let rivals = || self.rivals.values().filter(|(heard, _)| now.since(*heard) < RECENT);
+        let mut prompt_reach = Vec::new();
+        self.able.clear();
+        for (index, region) in self.regions.iter().enumerate() {
+            let (mut reached, mut prompt) = (false, 0);
+            for (feeder, enrolled) in region.limiter.feeders() {
+                let best = map
+                    .placement(feeder)
+                    .map(|placed| contact(placed.relays[0]).max(contact(placed.relays[1])));
+                reached |= best > Some(Contact::None);
+                prompt += if best == Some(Contact::Prompt) { enrolled } else { 0 };
+            }
+            let sighted = region.estimator.is_sighted(time);
+            let outdone = rivals().any(|(_, reach)| reach.get(index) > Some(&prompt));
+            self.able.push(sighted && reached && !outdone);
+            prompt_reach.push(if sighted { prompt } else { 0 });
+        }
+        // A controller that could not take a lease must not make another give it up.
+        let is_up = map.nodes.get(&self.me).is_some_and(|info| info.state == NodeState::Up);
+        if now >= self.gossip_due && is_up && now.since(self.last_lease_message) < RECENT {
+            self.gossip_due = now + GOSSIP;
+            for (rival, _) in map.with_role(Role::Controller).filter(|(node, _)| *node != self.me) {
+                out.send(rival, Message::Control(ControlMessage::Reach(prompt_reach.clone())));
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! When a region gets a command. Each one costs a delivery to every device, so few are sent.
+
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_lease::Lease;
+
+/// Devices look for another relay after 900 ms without a command, so they can miss two in a row.
+const RENEWAL: Duration = Duration::from_millis(270);
+/// The same while a feeder is limited: its order follows its load six times a second.
+const LIMITED_RENEWAL: Duration = Duration::from_millis(150);
+/// Between changes, while the frequency keeps moving.
+const CHANGE_GAP: Duration = Duration::from_millis(40);
+/// Between changes of at most [`SMALL_CHANGE`], which is 4 mHz under the default law.
+const SMALL_CHANGE_GAP: Duration = Duration::from_millis(150);
+const SMALL_CHANGE: u16 = 22;
+/// A command with less of the lease ahead of it expires before it reaches slow devices.
+const AMPLE_LEASE: Duration = Duration::from_millis(250);
+
+/// What the law or an operator asks. `None` is disarmed.
+pub type Wanted = Option<i16>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    Change,
+    Renewal,
+}
+
+struct Sent {
+    at: Mono,
+    epoch: u64,
+    wanted: Wanted,
+    limited: bool,
+    short_lived: bool,
+}
+
+#[derive(Default)]
+pub struct Pace {
+    last: Option<Sent>,
+    /// When the activation last changed, and by how much in all since it last stood still.
+    changed: (Mono, u16),
+}
+
+impl Pace {
+    /// `binds` says whether a limit would bind now.
+    pub fn due(&self, now: Mono, lease: Lease, wanted: Wanted, binds: bool) -> Option<Reason> {
+        let Some(last) = self.last.as_ref().filter(|last| last.epoch == lease.epoch) else {
+            return Some(Reason::Change);
+        };
+        let (changed_at, changed_by) = self.changed;
+        let change = match (last.wanted, wanted) {
+            (Some(before), Some(after)) => before.abs_diff(after),
+            (None, None) => 0,
+            _ => return Some(Reason::Change),
+        };
+        let gap = if change <= SMALL_CHANGE { SMALL_CHANGE_GAP } else { CHANGE_GAP };
+        // A step may show in stages. The rest of it goes at once, if the first stages were the lesser half.
+        let overtakes = change >= changed_by.max(SMALL_CHANGE / 2);
+        if change > 0 && (now.since(changed_at) >= gap || overtakes) {
+            return Some(Reason::Change);
+        }
+        if last.short_lived && lease.until.since(now) >= AMPLE_LEASE {
+            return Some(Reason::Change);
+        }
+        (now.since(last.at) >= if binds || last.limited { LIMITED_RENEWAL } else { RENEWAL })
+            .then_some(Reason::Renewal)
+    }
+
+    pub fn on_sent(&mut self, now: Mono, lease: Lease, wanted: Wanted, limited: bool, reason: Reason) {
+        let before = self.last.as_ref().and_then(|last| last.wanted).unwrap_or(0);
+        let change = before.abs_diff(wanted.unwrap_or(0));
+        if reason == Reason::Change && change > 0 {
+            let earlier = if now.since(self.changed.0) < CHANGE_GAP { self.changed.1 } else { 0 };
+            self.changed = (now, earlier.saturating_add(change));
+        }
+        let short_lived = lease.until.since(now) < AMPLE_LEASE;
+        self.last = Some(Sent { at: now, epoch: lease.epoch, wanted, limited, short_lived });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The milliseconds at which commands go out, in two seconds of this activation.
+    fn commands(activation: impl Fn(u64) -> i16) -> Vec<u64> {
+        let mut pace = Pace::default();
+        let sends = |&ms: &u64| {
+            let (now, wanted) = (Mono(1_000_000 + ms * 1000), Some(activation(ms)));
+            let lease = Lease { epoch: 1, until: now + Duration::from_millis(380) };
+            pace.due(now, lease, wanted, false)
+                .map(|reason| pace.on_sent(now, lease, wanted, false, reason))
+                .is_some()
+        };
+        (0..2000).filter(sends).collect()
+    }
+
+    #[test]
+    fn a_step_goes_at_once_even_just_after_a_renewal_or_its_own_first_stage() {
+        let sent = commands(|ms| [(274, 700), (272, 30), (0, 0)].iter().find(|step| ms >= step.0).unwrap().1);
+        assert_eq!(sent[..5], [0, 270, 272, 274, 544]);
+    }
+
+    #[test]
+    fn a_wobbling_or_swinging_estimate_makes_few_commands() {
+        assert!(commands(|ms| 500 + (ms % 2) as i16 * 10).len() <= 15);
+        let swing = commands(|ms| (1000.0 * (ms as f64 * std::f64::consts::TAU / 1000.0).sin()) as i16);
+        assert!((35..=60).contains(&swing.len()), "{}", swing.len());
+    }
+}

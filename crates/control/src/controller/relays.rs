@@ -1,0 +1,133 @@
+//! What a controller knows of the relays: which ones answer, and what their clocks say.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::{ClusterMap, Message, Mono, Outbox, Role};
+use nordlicht_wire::{Anchor, MAX_DRIFT_PPM};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+/// Three probes lost in a row. It adds to a lease's 400 ms in a takeover.
+const SILENCE: Duration = Duration::from_millis(70);
+/// A command that travels longer has expired at most devices.
+const USABLE_ROUND_TRIP: Duration = Duration::from_millis(250);
+/// A longer one puts the loop's deadline at risk, so a controller with a shorter one should take over.
+const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// After this, commands no longer name the relay, which tells its devices to look for another.
+const FORGET: Duration = Duration::from_millis(1000);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Contact {
+    None,
+    Slow,
+    Prompt,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    relay_boot: u64,
+    clock: Mono,
+    asked: Mono,
+    heard: Mono,
+}
+
+/// The least that another clock advances while ours advances by `span`.
+fn at_least_us(span: Duration) -> u64 {
+    let us = span.as_micros() as u64;
+    us - (us * 2 * MAX_DRIFT_PPM).div_ceil(1_000_000)
+}
+
+pub struct Relays {
+    boot: u64,
+    answers: BTreeMap<u16, Answer>,
+    probe_due: Mono,
+}
+
+impl Relays {
+    pub fn new(boot: u64) -> Self {
+        Self { boot, answers: BTreeMap::new(), probe_due: Mono(0) }
+    }
+
+    pub fn probe(&mut self, now: Mono, map: &ClusterMap, out: &mut Outbox) {
+        if now >= self.probe_due {
+            self.probe_due = now + PROBE_INTERVAL;
+            for (relay, _) in map.with_role(Role::Relay) {
+                out.send(relay, Message::Control(ControlMessage::Probe { boot: self.boot, sent: now }));
+            }
+        }
+    }
+
+    pub fn on_message(&mut self, now: Mono, relay: u16, message: &ControlMessage) {
+        let &ControlMessage::Clock { probe_boot, probe_sent: asked, relay_boot, clock } = message else {
+            return;
+        };
+        if probe_boot == self.boot && self.answers.get(&relay).is_none_or(|known| known.asked < asked) {
+            self.answers.insert(relay, Answer { relay_boot, clock, asked, heard: now });
+        }
+    }
+
+    pub fn contact(&self, now: Mono, relay: u16) -> Contact {
+        let answer = self.answers.get(&relay).filter(|answer| now.since(answer.heard) < SILENCE);
+        match answer.map(|answer| answer.heard.since(answer.asked)) {
+            Some(round_trip) if round_trip < PROMPT_ROUND_TRIP => Contact::Prompt,
+            Some(round_trip) if round_trip < USABLE_ROUND_TRIP => Contact::Slow,
+            _ => Contact::None,
+        }
+    }
+
+    /// The relays that commands name.
+    pub fn known(&self, now: Mono) -> impl Iterator<Item = u16> {
+        self.answers
+            .iter()
+            .filter(move |(_, answer)| now.since(answer.heard) < FORGET)
+            .map(|(relay, _)| *relay)
+    }
+
+    /// The span from `now` to the lease's end, on the relay's clock. The relay read its clock before we heard
+    /// of it, so both ends can only be early.
+    pub fn anchor(&self, now: Mono, relay: u16, lease_until: Mono) -> Option<Anchor> {
+        let answer = self.answers.get(&relay)?;
+        Some(Anchor {
+            relay_boot: answer.relay_boot,
+            issued_us: answer.clock.0.saturating_add(at_least_us(now.since(answer.heard))),
+            accept_us: at_least_us(lease_until.since(now)).min(u32::MAX.into()) as u32,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_anchor_ends_before_the_lease_on_the_slowest_relay_clock() {
+        let mut relays = Relays::new(7);
+        // The relay's clock read 5,000,000 at our 1,000, the very moment that we heard it, and runs slow.
+        let clock = Mono(5_000_000);
+        let answer = ControlMessage::Clock { probe_boot: 7, probe_sent: Mono(0), relay_boot: 9, clock };
+        relays.on_message(Mono(1000), 0, &answer);
+        let relay_clock = |ours: u64| 5_000_000.0 + (ours - 1000) as f64 * 0.999 / 1.001;
+        let anchor = relays.anchor(Mono(900_000), 0, Mono(1_300_000)).unwrap();
+        assert!(anchor.issued_us as f64 <= relay_clock(900_000));
+        assert!((anchor.issued_us + u64::from(anchor.accept_us)) as f64 <= relay_clock(1_300_000));
+        assert!(anchor.accept_us > 399_000);
+    }
+
+    #[test]
+    fn an_answer_to_an_earlier_boot_or_a_repeat_shows_nothing() {
+        let mut relays = Relays::new(7);
+        let answer = |probe_boot| ControlMessage::Clock {
+            probe_boot,
+            probe_sent: Mono(0),
+            relay_boot: 9,
+            clock: Mono(1),
+        };
+        relays.on_message(Mono(1000), 0, &answer(6));
+        assert_eq!(relays.contact(Mono(1000), 0), Contact::None);
+        relays.on_message(Mono(1000), 0, &answer(7));
+        assert_eq!(relays.contact(Mono(1000), 0), Contact::Prompt);
+        relays.on_message(Mono(90_000), 0, &answer(7));
+        assert_eq!(relays.contact(Mono(90_000), 0), Contact::None);
+    }
+}

@@ -1,0 +1,179 @@
+//! A region's frequency, from votes of which a large minority may be wrong. `docs/control.md` explains it.
+//!
+//! The estimate stands until some span of fresh sample time shows a clear majority of meters on one side of
+//! it. Gateways and relays are two paths for such votes. Either may move the estimate, and only forwards in
+//! sample time, so the fresher one leads and the staler one can't pull it back.
+
+mod evidence;
+mod tally;
+mod turnout;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::control::Vote;
+use nordlicht_wire::WINDOW_MS;
+
+use self::evidence::{QUICK, STRICT, Sample};
+use self::tally::{Count, Tally};
+use self::turnout::Turnout;
+use crate::votes::{MAX_LEAD_MS, NOMINAL_MHZ, gateway_share, sentinel_every};
+
+/// No older sample has a say, and no command rests on one.
+const OLDEST_MS: u64 = 270;
+/// Five times a meter's noise. Meters further apart disagree.
+const JUMP_MHZ: u16 = 25;
+/// The longest span tried at every update. Longer ones are tried at each review.
+const SHORT_SPAN_MS: u64 = 24;
+const REVIEW_MS: u64 = 8;
+/// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
+const SILENCE_MS: u64 = 60;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Path {
+    Gateways,
+    Relays,
+}
+
+pub struct Estimator {
+    /// Indexed by [`Path`].
+    paths: [Tally; 2],
+    turnout: Turnout,
+    enrolled: u32,
+    /// Above 50 Hz.
+    estimate: i16,
+    /// The start of the span that last moved the estimate. Earlier votes are history.
+    since_ms: u64,
+    last_vote_ms: u64,
+    newest_sample_ms: u64,
+    reviewed_ms: u64,
+    /// The newest sample time at which enough meters were heard.
+    known_ms: u64,
+    enough: bool,
+    scratch: Vec<i16>,
+}
+
+impl Estimator {
+    pub fn new(enrolled: u32) -> Self {
+        let mut estimator = Self {
+            paths: [Tally::new(), Tally::new()],
+            turnout: Turnout::new(),
+            enrolled,
+            estimate: 0,
+            since_ms: 0,
+            last_vote_ms: 0,
+            newest_sample_ms: 0,
+            reviewed_ms: 0,
+            known_ms: 0,
+            enough: false,
+            scratch: Vec::new(),
+        };
+        estimator.set_enrolled(enrolled);
+        estimator
+    }
+
+    pub fn set_enrolled(&mut self, enrolled: u32) {
+        self.enrolled = enrolled;
+        self.paths[Path::Gateways as usize].configure(enrolled, gateway_share(enrolled));
+        self.paths[Path::Relays as usize].configure(enrolled, 1.0 / f64::from(sentinel_every(enrolled)));
+    }
+
+    /// Takes the votes of a digest that was made at `made`.
+    pub fn on_votes(&mut self, now: ClusterTime, path: Path, made: ClusterTime, votes: &[Vote]) {
+        for vote in votes {
+            let time_ms = made.ms().saturating_add_signed(-i64::from(vote.age_ms));
+            if !self.paths[path as usize].add(now.0, time_ms, vote.deviation_mhz, self.estimate) {
+                continue;
+            }
+            if now.ms() > self.last_vote_ms + OLDEST_MS {
+                self.turnout.on_return(now.ms());
+                self.move_to(now, 0, now.ms().saturating_sub(OLDEST_MS));
+            }
+            (self.last_vote_ms, self.newest_sample_ms) = (now.ms(), self.newest_sample_ms.max(time_ms));
+        }
+    }
+
+    /// Call it after new votes, and at least every 10 ms.
+    pub fn update(&mut self, now: ClusterTime) {
+        let review = now.ms() >= self.reviewed_ms + REVIEW_MS;
+        let longest_ms = if review { WINDOW_MS } else { SHORT_SPAN_MS };
+        for path in [Path::Relays as usize, Path::Gateways as usize] {
+            for last_ms in [self.paths[path].ripe_ms(now.0), self.paths[path].settled_ms(now.0)] {
+                if let Some((estimate, since_ms)) = self.scan(now, path, last_ms, longest_ms) {
+                    self.move_to(now, estimate, since_ms);
+                }
+            }
+        }
+        if review {
+            let known =
+                self.turnout.review(now.0, &self.paths, self.enrolled, self.estimate, &mut self.scratch);
+            (self.reviewed_ms, self.enough) = (now.ms(), known.is_some());
+            self.known_ms = known.map_or(self.known_ms, |known_ms| known_ms.min(self.newest_sample_ms));
+        }
+    }
+
+    /// `None` without enough fresh votes.
+    pub fn frequency_mhz(&self, now: ClusterTime) -> Option<u16> {
+        let frequency = (NOMINAL_MHZ + i32::from(self.estimate)).min(u16::MAX.into()) as u16;
+        (now.ms() < self.known_ms + OLDEST_MS).then_some(frequency)
+    }
+
+    /// Whether votes are flowing now. It fails well before [`Self::frequency_mhz`], to start a takeover early.
+    pub fn is_sighted(&self, now: ClusterTime) -> bool {
+        let usual_gap_ms = 1.0 / (self.paths[Path::Gateways as usize].rate * self.turnout.alive);
+        let silence_ms = ((10.0 * usual_gap_ms) as u64).clamp(SILENCE_MS, OLDEST_MS);
+        self.enough && now.ms() < self.last_vote_ms + silence_ms
+    }
+
+    /// The share of meters that lately disagreed with the rest.
+    pub fn dissent(&self) -> f64 {
+        self.turnout.dissent
+    }
+
+    pub fn dropped_votes(&self) -> u64 {
+        self.paths.iter().map(|path| path.dropped).sum()
+    }
+
+    /// Finds the shortest span up to `last_ms` that moves the estimate, and returns where to, and its start.
+    fn scan(&mut self, now: ClusterTime, path: usize, last_ms: u64, longest_ms: u64) -> Option<(i16, u64)> {
+        let path = &self.paths[path];
+        let oldest_ms = self.since_ms.max(now.ms().saturating_sub(OLDEST_MS));
+        let mut count = Count::default();
+        for (length_ms, first_ms) in (1..=longest_ms).zip((oldest_ms..=last_ms).rev()) {
+            count += path.count(first_ms);
+            let movers = count.above.max(count.below);
+            if 2 * movers <= count.all {
+                continue;
+            }
+            let expected = path.rate * self.turnout.alive * length_ms as f64;
+            let dissent = self.turnout.dissent;
+            let sample = Sample { heard: count.all, expected, length_ms, share: path.share, dissent };
+            let strict = sample.needed(STRICT);
+            let needed =
+                if movers >= strict || self.turnout.contested() { strict } else { sample.needed(QUICK) };
+            if movers < needed {
+                continue;
+            }
+            path.gather(first_ms, last_ms, &mut self.scratch);
+            let (votes, needed) = (&self.scratch, needed as usize);
+            // The furthest value that the needed votes all reach.
+            let proven = if movers == count.above { votes[votes.len() - needed] } else { votes[needed - 1] };
+            let distance = proven.abs_diff(self.estimate);
+            if movers >= strict || distance >= JUMP_MHZ {
+                // The median is more exact, but may be a bad meter's. So it may only add a little.
+                let reach = (1 + distance / 2).min(10) as i16;
+                let median = votes[votes.len() / 2];
+                return Some((
+                    median.clamp(proven.saturating_sub(reach), proven.saturating_add(reach)),
+                    first_ms,
+                ));
+            }
+        }
+        None
+    }
+
+    fn move_to(&mut self, now: ClusterTime, estimate: i16, since_ms: u64) {
+        (self.estimate, self.since_ms) = (estimate, since_ms);
+        for path in &mut self.paths {
+            path.recount(since_ms, now.ms() + MAX_LEAD_MS, estimate);
+        }
+    }
+}

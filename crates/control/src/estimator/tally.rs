@@ -1,0 +1,145 @@
+//! The votes that came by one path, in buckets of one millisecond of sample time.
+
+use nordlicht_wire::WINDOW_MS;
+
+use crate::votes::{MAX_AGE_MS, MAX_LEAD_MS};
+
+const RING: usize = 512;
+const _: () = assert!(MAX_LEAD_MS + super::OLDEST_MS < RING as u64);
+/// Ten times what a bucket should get. Votes beyond it are dropped and counted.
+const MAX_VOTES: usize = 1024;
+/// A vote this close to the estimate agrees with it. Without it, noise would flip the last digit.
+const TOLERANCE_MHZ: i16 = 1;
+
+#[derive(Clone, Copy, Default)]
+pub struct Count {
+    pub all: u32,
+    pub above: u32,
+    pub below: u32,
+}
+
+impl Count {
+    #[inline]
+    fn add(&mut self, vote: i16, estimate: i16) {
+        self.all += 1;
+        self.above += u32::from(vote > estimate.saturating_add(TOLERANCE_MHZ));
+        self.below += u32::from(vote < estimate.saturating_sub(TOLERANCE_MHZ));
+    }
+}
+
+impl std::ops::AddAssign for Count {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        self.all += other.all;
+        self.above += other.above;
+        self.below += other.below;
+    }
+}
+
+/// Follows one quantile of the votes' ages on arrival, by a small step for each vote.
+#[derive(Clone, Copy)]
+struct Delay {
+    share: f32,
+    ms: f32,
+}
+
+pub struct Tally {
+    /// Each bucket's sample time and count. The votes themselves are apart, since few scans need them.
+    counts: Vec<(u64, Count)>,
+    votes: Vec<Vec<i16>>,
+    /// The share of the region's votes that take this path.
+    pub share: f64,
+    /// Votes in each bucket when every enrolled device is heard.
+    pub rate: f64,
+    delays: [Delay; 2],
+    pub dropped: u64,
+}
+
+impl Tally {
+    pub fn new() -> Self {
+        Self {
+            counts: vec![Default::default(); RING],
+            votes: vec![Vec::new(); RING],
+            share: 1.0,
+            rate: 0.0,
+            delays: [Delay { share: 0.48, ms: 8.0 }, Delay { share: 0.88, ms: 20.0 }],
+            dropped: 0,
+        }
+    }
+
+    pub fn configure(&mut self, enrolled: u32, share: f64) {
+        (self.share, self.rate) = (share, f64::from(enrolled) * share / WINDOW_MS as f64);
+    }
+
+    /// Says whether the vote was fresh enough to count.
+    #[inline]
+    pub fn add(&mut self, now_us: u64, time_ms: u64, vote: i16, estimate: i16) -> bool {
+        let age_ms = now_us.wrapping_sub(time_ms.wrapping_mul(1000)).cast_signed() as f32 / 1000.0;
+        if !(-(MAX_LEAD_MS as f32)..=MAX_AGE_MS as f32).contains(&age_ms) {
+            return false;
+        }
+        let index = time_ms as usize % RING;
+        let ((held_ms, count), votes) = (&mut self.counts[index], &mut self.votes[index]);
+        if *held_ms != time_ms {
+            (*held_ms, *count) = (time_ms, Count::default());
+            votes.clear();
+        }
+        if votes.len() == MAX_VOTES {
+            self.dropped += 1;
+            return false;
+        }
+        votes.push(vote);
+        count.add(vote, estimate);
+        let step_ms = (0.5 / self.rate as f32).min(0.1);
+        for delay in &mut self.delays {
+            delay.ms += step_ms * (delay.share - f32::from(u8::from(age_ms <= delay.ms)));
+        }
+        true
+    }
+
+    /// The newest bucket that usually has about half its votes. In newer ones, a minority on fast links is alone.
+    pub fn ripe_ms(&self, now_us: u64) -> u64 {
+        Self::bucket_at(now_us, self.delays[0].ms)
+    }
+
+    /// The newest bucket that usually has nearly all its votes.
+    pub fn settled_ms(&self, now_us: u64) -> u64 {
+        Self::bucket_at(now_us, self.delays[1].ms)
+    }
+
+    fn bucket_at(now_us: u64, age_ms: f32) -> u64 {
+        now_us.saturating_add_signed((-age_ms * 1000.0) as i64) / 1000
+    }
+
+    #[inline]
+    pub fn count(&self, time_ms: u64) -> Count {
+        let (held_ms, count) = self.counts[time_ms as usize % RING];
+        if held_ms == time_ms { count } else { Count::default() }
+    }
+
+    /// How many votes the `length_ms` buckets up to `last_ms` hold.
+    pub fn heard(&self, last_ms: u64, length_ms: u64) -> u32 {
+        ((last_ms + 1).saturating_sub(length_ms)..=last_ms).map(|time_ms| self.count(time_ms).all).sum()
+    }
+
+    /// Replaces `sorted` with the votes of these buckets.
+    pub fn gather(&self, first_ms: u64, last_ms: u64, sorted: &mut Vec<i16>) {
+        sorted.clear();
+        for time_ms in (first_ms..=last_ms).filter(|&time_ms| self.count(time_ms).all > 0) {
+            sorted.extend(&self.votes[time_ms as usize % RING]);
+        }
+        sorted.sort_unstable();
+    }
+
+    /// Counts these buckets again, against a new estimate.
+    pub fn recount(&mut self, first_ms: u64, last_ms: u64, estimate: i16) {
+        for time_ms in first_ms..=last_ms {
+            let index = time_ms as usize % RING;
+            let (held_ms, count) = &mut self.counts[index];
+            if *held_ms == time_ms {
+                *count = Count::default();
+                self.votes[index].iter().for_each(|&vote| count.add(vote, estimate));
+            }
+        }
+    }
+}

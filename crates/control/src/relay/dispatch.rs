@@ -1,0 +1,161 @@
+//! The commands that a relay is fanning out, and which copies go next.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nordlicht_core::Mono;
+use nordlicht_core::message::member::Report;
+use nordlicht_wire::{Command, CommandHead, RegionId};
+
+use super::subscriptions::Delivery;
+
+/// About 0.1 ms of sending: the longest that a changed order waits for a busy thread.
+const BATCH: usize = 32;
+/// If some listeners have waited this long, a new command goes on where the old one stopped, ahead of all else.
+/// Otherwise commands that come faster than they can be sent would never reach the end of the list.
+const STARVED: Duration = Duration::from_millis(300);
+/// Unfinished commands. Beyond it the oldest is dropped and counted.
+const MAX_JOBS: usize = 256;
+
+struct Job {
+    head: CommandHead,
+    signed: Bytes,
+    changed: bool,
+    /// On this relay's clock. From then on no device would accept it.
+    expires: Mono,
+    deliveries: Arc<[Delivery]>,
+    next: usize,
+    left: usize,
+    /// Since when some listener has waited for this command, or for those that it replaced.
+    owed_since: Mono,
+}
+
+impl Job {
+    fn covers(&self, other: &CommandHead) -> bool {
+        let CommandHead { region, first_feeder, last_feeder, .. } = self.head;
+        region == other.region && first_feeder <= other.first_feeder && other.last_feeder <= last_feeder
+    }
+}
+
+/// Some copies of one command.
+pub struct Batch {
+    pub signed: Bytes,
+    head: CommandHead,
+    deliveries: Arc<[Delivery]>,
+    range: Range<usize>,
+}
+
+impl Batch {
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        let feeders = self.head.first_feeder..=self.head.last_feeder;
+        let deliveries = self.deliveries[self.range.clone()].iter();
+        deliveries.filter(move |delivery| feeders.contains(&delivery.feeder)).map(|delivery| delivery.address)
+    }
+}
+
+#[derive(Default)]
+struct Region {
+    deliveries: Arc<[Delivery]>,
+    epoch: u64,
+}
+
+#[derive(Default)]
+pub struct Dispatch {
+    boot: u64,
+    regions: Vec<Region>,
+    jobs: Vec<Job>,
+    finished: u64,
+    replaced: u64,
+    dropped: u64,
+}
+
+impl Dispatch {
+    pub fn new(boot: u64) -> Self {
+        Self { boot, ..Self::default() }
+    }
+
+    /// Commands under way keep to the list with which they started.
+    pub fn set_deliveries(&mut self, region: RegionId, deliveries: Arc<[Delivery]>) {
+        if self.regions.len() <= usize::from(region) {
+            self.regions.resize_with(usize::from(region) + 1, Region::default);
+        }
+        self.regions[usize::from(region)].deliveries = deliveries;
+    }
+
+    /// Takes a controller's command. It replaces older ones for the same feeders.
+    pub fn push(&mut self, now: Mono, signed: Bytes, changed: bool) {
+        let Some(mut job) = self.admit(now, signed, changed) else {
+            self.dropped += 1;
+            return;
+        };
+        while let Some(index) = self.jobs.iter().position(|old| job.covers(&old.head)) {
+            let old = self.jobs.remove(index);
+            self.replaced += 1;
+            job.owed_since = job.owed_since.min(old.owed_since);
+            if !changed || now.since(old.owed_since) >= STARVED {
+                job.changed |= old.changed;
+                job.next = old.next % job.deliveries.len();
+                // Each listener has had its turn once the old command's rest is sent, and at worst waits a round.
+                job.owed_since = if old.left < old.deliveries.len() / 2 { now } else { job.owed_since };
+            }
+        }
+        if self.jobs.len() == MAX_JOBS {
+            self.jobs.remove(0);
+            self.dropped += 1;
+        }
+        self.jobs.push(job);
+    }
+
+    /// Changed orders go before renewals, and slow links before fast ones, across all regions.
+    pub fn next_batch(&mut self, now: Mono) -> Option<Batch> {
+        let before = self.jobs.len();
+        self.jobs.retain(|job| now < job.expires);
+        self.dropped += (before - self.jobs.len()) as u64;
+        let rank =
+            |job: &Job| (now.since(job.owed_since) >= STARVED, job.changed, job.deliveries[job.next].urgency);
+        let (index, job) = self.jobs.iter_mut().enumerate().rev().max_by_key(|(_, job)| rank(job))?;
+        let range = job.next..job.deliveries.len().min(job.next + BATCH.min(job.left));
+        (job.next, job.left) = (range.end % job.deliveries.len(), job.left - range.len());
+        let batch = Batch {
+            signed: job.signed.clone(),
+            head: job.head,
+            deliveries: Arc::clone(&job.deliveries),
+            range,
+        };
+        if job.left == 0 {
+            self.jobs.remove(index);
+            self.finished += 1;
+        }
+        Some(batch)
+    }
+
+    /// Copies still to be sent.
+    pub fn backlog(&self) -> usize {
+        self.jobs.iter().map(|job| job.left).sum()
+    }
+
+    pub fn add_counters(&self, report: &mut Report) {
+        report.counters.extend([
+            ("relay_commands_sent".into(), self.finished),
+            ("relay_commands_replaced".into(), self.replaced),
+            ("relay_commands_dropped".into(), self.dropped),
+        ]);
+    }
+
+    /// `None` for a command that is malformed, stale or for nobody. Devices check the signature.
+    fn admit(&mut self, now: Mono, signed: Bytes, changed: bool) -> Option<Job> {
+        let command = Command::parse(&signed).ok()?;
+        let head = command.head;
+        let anchor = command.anchors().find(|anchor| anchor.relay_boot == self.boot)?;
+        let expires = Mono(anchor.issued_us.saturating_add(anchor.accept_us.into()));
+        let region = self.regions.get_mut(usize::from(head.region))?;
+        region.epoch = region.epoch.max(head.fence.epoch);
+        let superseded = self.jobs.iter().any(|job| job.covers(&head) && job.head.fence >= head.fence);
+        let (deliveries, left) = (Arc::clone(&region.deliveries), region.deliveries.len());
+        let is_live = head.fence.epoch == region.epoch && !superseded && now < expires && left > 0;
+        is_live.then_some(Job { head, signed, changed, expires, deliveries, next: 0, left, owed_since: now })
+    }
+}

@@ -1,0 +1,271 @@
+//! Everything that comes up to a relay from devices: hellos and sentinels.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster};
+use nordlicht_wire::{
+    FeederId, Hello, Kind, MasterKey, Place, RegionId, Rejected, Seat, Sentinel, Values, Welcome, frames,
+};
+
+use super::subscriptions::{Delivery, Greeting, Subscriptions};
+use crate::votes::{Digester, is_fresh, region_sizes, sentinel_every};
+
+const DIGEST_INTERVAL: Duration = Duration::from_millis(1);
+/// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
+const RELIST: Duration = Duration::from_secs(1);
+/// Devices learn of a new `sentinel_every` with their next greeting. Until then the old one counts too.
+const CHANGEOVER: Duration = Duration::from_secs(35);
+/// Hellos of devices that are not enrolled leave no state, so they can be replayed. This bounds the answers.
+const REFUSALS_PER_S: u32 = 10_000;
+
+#[derive(Default)]
+struct Feeder {
+    region: RegionId,
+    /// Which of the feeder's two relays this is.
+    rank: Option<u8>,
+    /// For even and odd seats: whether their sentinels come here.
+    takes_sentinels: [bool; 2],
+    /// Gateways, then relays.
+    addresses: Option<([SocketAddr; 2], [SocketAddr; 2])>,
+    subscriptions: Subscriptions,
+}
+
+#[derive(Default)]
+struct Region {
+    feeders: Vec<FeederId>,
+    sentinel_every: u16,
+    /// The `sentinel_every` before that, and until when it counts.
+    earlier: (u16, Mono),
+    listed_at: Mono,
+    listed: usize,
+    changed: bool,
+}
+
+#[derive(Default)]
+struct Counters {
+    hellos: u64,
+    sentinels: u64,
+    malformed: u64,
+    forged: u64,
+    replayed: u64,
+    not_enrolled: u64,
+    stray_sentinels: u64,
+}
+
+pub struct Reception {
+    me: NodeId,
+    boot: u64,
+    key: MasterKey,
+    roster: Arc<Roster>,
+    map_version: Option<u64>,
+    feeders: Vec<Feeder>,
+    regions: Vec<Region>,
+    digester: Digester,
+    /// The next welcome's nonce.
+    unique: u128,
+    /// The current second, and the refusals sent in it.
+    refusals: (u64, u32),
+    counters: Counters,
+}
+
+impl Reception {
+    pub fn new(me: NodeId, boot: u64, key: MasterKey) -> Self {
+        Self {
+            me,
+            boot,
+            key,
+            roster: Arc::default(),
+            map_version: None,
+            feeders: Vec::new(),
+            regions: Vec::new(),
+            digester: Digester::new(DIGEST_INTERVAL),
+            unique: u128::from(boot) << 24,
+            refusals: (0, 0),
+            counters: Counters::default(),
+        }
+    }
+
+    /// Cheap if neither has changed. Until the first call, every frame is ignored.
+    pub fn configure(&mut self, now: Mono, map: &ClusterMap, roster: &Arc<Roster>) {
+        if self.map_version.replace(map.version) == Some(map.version) && self.roster.version == roster.version
+        {
+            return;
+        }
+        self.roster = Arc::clone(roster);
+        let sizes = region_sizes(roster);
+        self.digester.configure(map, sizes.len());
+        self.regions.resize_with(sizes.len(), Region::default);
+        for (region, every) in self.regions.iter_mut().zip(sizes.into_iter().map(sentinel_every)) {
+            if region.sentinel_every != every {
+                (region.earlier, region.sentinel_every) = ((region.sentinel_every, now + CHANGEOVER), every);
+            }
+            region.feeders.clear();
+            region.changed = true;
+        }
+        self.feeders.resize_with(roster.feeders().len(), Feeder::default);
+        for (id, (feeder, roll)) in (0..=FeederId::MAX).zip(self.feeders.iter_mut().zip(roster.feeders())) {
+            let mine = map
+                .placement(id)
+                .map_or([false; 2], |placed| placed.relays.map(|relay| relay == self.me.index));
+            (feeder.region, feeder.takes_sentinels) = (roll.region, mine);
+            feeder.rank = (0..2).find(|&rank| mine[usize::from(rank)]);
+            feeder.addresses = map.gateway_addresses(id).zip(map.relay_addresses(id));
+            self.regions[usize::from(roll.region)].feeders.push(id);
+        }
+    }
+
+    /// `now` must be read after the datagram arrived. `reply` gets each frame that goes back to `from`.
+    pub fn on_datagram(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        from: SocketAddr,
+        datagram: &[u8],
+        mut reply: impl FnMut(&[u8]),
+    ) {
+        let Some(version) = self.map_version else { return };
+        for frame in frames(datagram) {
+            let outcome = frame.and_then(|(kind, frame)| match kind {
+                Kind::Hello => self.on_hello(now, time, version, from, frame, &mut reply),
+                Kind::Sentinel => self.on_sentinel(now, time, frame),
+                _ => Err(Rejected::Malformed),
+            });
+            match outcome {
+                Ok(()) => {}
+                Err(Rejected::Malformed) => self.counters.malformed += 1,
+                Err(Rejected::Forged) => self.counters.forged += 1,
+            }
+        }
+    }
+
+    /// Sends the digest that is due. Call it about every millisecond while datagrams arrive.
+    pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        self.digester.tick(now, time, out);
+    }
+
+    /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].
+    pub fn relist(&mut self, now: Mono) -> Option<(RegionId, Arc<[Delivery]>)> {
+        let (id, region) = (0..=RegionId::MAX).zip(&mut self.regions).find(|(_, region)| {
+            // Listing holds up sentinels, so a long list is made less often.
+            let pause = Duration::from_millis(10) + Duration::from_micros(2) * region.listed as u32;
+            now.since(region.listed_at) >= if region.changed { pause } else { RELIST + pause }
+        })?;
+        let mut deliveries = Vec::with_capacity(region.listed);
+        for &id in &region.feeders {
+            let feeder = &mut self.feeders[usize::from(id)];
+            feeder.subscriptions.deliveries(now, id, feeder.rank, &mut deliveries);
+        }
+        deliveries.sort_by_key(|delivery| std::cmp::Reverse(delivery.urgency));
+        (region.listed_at, region.listed, region.changed) = (now, deliveries.len(), false);
+        Some((id, deliveries.into()))
+    }
+
+    pub fn add_counters(&self, report: &mut Report) {
+        let Counters { hellos, sentinels, malformed, forged, replayed, not_enrolled, stray_sentinels } =
+            self.counters;
+        let counters = [
+            ("relay_hellos", hellos),
+            ("relay_sentinels", sentinels),
+            ("relay_refused_malformed", malformed),
+            ("relay_refused_forged", forged),
+            ("relay_refused_replayed", replayed),
+            ("relay_refused_not_enrolled", not_enrolled),
+            ("relay_refused_stray_sentinels", stray_sentinels),
+            ("votes_dropped", self.digester.dropped),
+        ];
+        report.counters.extend(counters.map(|(name, count)| (name.into(), count)));
+        let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
+        report.gauges.insert("relay_listeners".into(), listeners as f64);
+    }
+
+    fn on_hello(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        version: u64,
+        from: SocketAddr,
+        frame: &[u8],
+        reply: &mut impl FnMut(&[u8]),
+    ) -> Result<(), Rejected> {
+        let key = self.key.device_key(Hello::peek(frame)?.device);
+        let hello = Hello::open(frame, &key)?;
+        let place = if let Some(seat) = self.roster.seat(hello.device) {
+            let feeder = &mut self.feeders[usize::from(seat.feeder)];
+            let region = &mut self.regions[usize::from(feeder.region)];
+            // A feeder that has no gateways yet gets no answer: "not enrolled" would be wrong.
+            let Some((gateways, relays)) = feeder.addresses else { return Ok(()) };
+            let greeting = feeder.subscriptions.on_hello(now, seat.index, &hello, from);
+            if greeting == Greeting::Replayed {
+                self.counters.replayed += 1;
+                return Ok(());
+            }
+            region.changed |= greeting == Greeting::Subscribed;
+            self.counters.hellos += 1;
+            Some(Place {
+                seat,
+                region: feeder.region,
+                sentinel_every: region.sentinel_every,
+                version,
+                gateways,
+                relays,
+            })
+        } else {
+            self.counters.not_enrolled += 1;
+            let second = now.0 / 1_000_000;
+            self.refusals =
+                (second, if self.refusals.0 == second { self.refusals.1.saturating_add(1) } else { 1 });
+            if self.refusals.1 > REFUSALS_PER_S {
+                return Ok(());
+            }
+            None
+        };
+        let Hello { device, boot, counter, .. } = hello;
+        let welcome = Welcome {
+            device,
+            boot,
+            counter,
+            relay_boot: self.boot,
+            relay_clock_us: now.0,
+            cluster_time_us: time.0,
+            place,
+        };
+        self.unique += 1;
+        reply(&welcome.seal(&key, self.unique));
+        Ok(())
+    }
+
+    fn on_sentinel(&mut self, now: Mono, time: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
+        let head = Sentinel::peek(frame)?;
+        let (Seat { feeder, index }, window) = (head.seat, head.window());
+        let run = self.roster.roll(feeder).and_then(|roll| roll.run(index)).filter(|run| run.covers(window));
+        let Some(run) = run else {
+            self.counters.not_enrolled += 1;
+            return Ok(());
+        };
+        let feeder = &mut self.feeders[usize::from(feeder)];
+        let Region { sentinel_every, earlier: (earlier, until), .. } =
+            self.regions[usize::from(feeder.region)];
+        // A meter that voted out of turn, or through both relays, would count for more than the others.
+        let is_due = Sentinel::is_due(head.seat, window, sentinel_every)
+            || (now < until && Sentinel::is_due(head.seat, window, earlier));
+        if !is_due || !feeder.takes_sentinels[index as usize & 1] || !is_fresh(time, &head) {
+            self.counters.stray_sentinels += 1;
+            return Ok(());
+        }
+        let key = self.key.device_key(run.first_device + (index - run.first_seat));
+        let Sentinel { frequency_mhz, .. } = Sentinel::open(frame, &key)?;
+        if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
+            return Err(Rejected::Malformed);
+        }
+        if feeder.subscriptions.first_vote(index, window) {
+            self.counters.sentinels += 1;
+            self.digester.vote(time, feeder.region, &head, frequency_mhz);
+        } else {
+            self.counters.replayed += 1;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,156 @@
+//! Where each device of a feeder listens, and the order in which a region's listeners get a command.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_wire::{FeederId, Hello, SeatId, Window};
+use rustc_hash::FxHashMap;
+
+/// A device greets every 30 s, so it can miss two greetings.
+const LIFETIME: Duration = Duration::from_secs(100);
+/// For a feeder that is not this relay's. The device moves on, unless it has a newer map than the relay.
+const GUEST_LIFETIME: Duration = Duration::from_secs(3);
+/// A link of unknown speed, or a concentrator, which has links of every speed behind it.
+const SLOWEST: u8 = 100;
+/// Of a feeder's two relays, one sends to a listener as if its round trip were this much shorter. So they
+/// start on different devices, yet each reaches all slow links before it turns to the fast ones.
+const SECOND_COPY_MS: u8 = 24;
+
+#[derive(Clone, Copy, Default)]
+struct Seat {
+    /// The (boot, counter) of its last hello.
+    greeted: (u32, u32),
+    /// One more than its index in `listeners`, or 0.
+    listener: u32,
+    /// The low bits of the window of its last sentinel.
+    voted: u32,
+}
+
+/// A direct device, or a concentrator.
+struct Listener {
+    address: SocketAddr,
+    /// Free for reuse at 0, so there are never more listeners than seats.
+    seats: u32,
+    round_trip_ms: u8,
+    heard: Mono,
+}
+
+/// One copy of a command.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    pub address: SocketAddr,
+    pub feeder: FeederId,
+    /// The higher, the sooner.
+    pub urgency: u8,
+}
+
+#[derive(Default)]
+pub struct Subscriptions {
+    seats: Vec<Seat>,
+    listeners: Vec<Listener>,
+    by_address: FxHashMap<SocketAddr, u32>,
+    free: Vec<u32>,
+    /// The last moment at which the feeder was this relay's.
+    served_at: Option<Mono>,
+}
+
+/// What a hello did.
+#[derive(PartialEq, Eq)]
+pub enum Greeting {
+    Replayed,
+    Refreshed,
+    /// The listeners changed.
+    Subscribed,
+}
+
+impl Subscriptions {
+    /// Takes an authenticated hello of an enrolled seat. It can move only that seat.
+    pub fn on_hello(&mut self, now: Mono, index: SeatId, hello: &Hello, from: SocketAddr) -> Greeting {
+        let seat = *self.seat(index);
+        if (hello.boot, hello.counter) <= seat.greeted {
+            return Greeting::Replayed;
+        }
+        let before = seat.listener.checked_sub(1);
+        let mut news = false;
+        let slot =
+            before.filter(|&slot| self.listeners[slot as usize].address == from).unwrap_or_else(|| {
+                news = before.is_some_and(|slot| self.leave(slot));
+                let slot = self.join(now, from);
+                news |= self.listeners[slot as usize].seats == 1;
+                slot
+            });
+        let listener = &mut self.listeners[slot as usize];
+        news |= now.since(listener.heard) >= LIFETIME || (listener.seats == 1 && listener.round_trip_ms == 0);
+        (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
+        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1, ..seat };
+        if news { Greeting::Subscribed } else { Greeting::Refreshed }
+    }
+
+    /// Notes an authenticated sentinel of an enrolled seat, and says whether it is its first in that window.
+    pub fn first_vote(&mut self, index: SeatId, window: Window) -> bool {
+        let seat = self.seat(index);
+        let is_new = seat.voted.wrapping_sub(window.0 as u32) > 2;
+        if is_new {
+            seat.voted = window.0 as u32;
+        }
+        is_new
+    }
+
+    /// Appends the live listeners. `rank` says which of the feeder's two relays this is, if either.
+    pub fn deliveries(&mut self, now: Mono, feeder: FeederId, rank: Option<u8>, all: &mut Vec<Delivery>) {
+        self.served_at = rank.map(|_| now).or(self.served_at);
+        for listener in self.listeners.iter().filter(|listener| listener.seats > 0) {
+            let is_guest = self.served_at.is_none_or(|served_at| served_at < listener.heard);
+            if now.since(listener.heard) >= if is_guest { GUEST_LIFETIME } else { LIFETIME } {
+                continue;
+            }
+            let is_known = listener.seats == 1 && listener.round_trip_ms > 0;
+            let round_trip_ms = if is_known { listener.round_trip_ms.min(SLOWEST) } else { SLOWEST };
+            let goes_first = rank == Some(half(listener.address));
+            let urgency = round_trip_ms + if goes_first { SECOND_COPY_MS } else { 0 };
+            all.push(Delivery { address: listener.address, feeder, urgency });
+        }
+    }
+
+    fn seat(&mut self, index: SeatId) -> &mut Seat {
+        if self.seats.len() <= index as usize {
+            self.seats.resize(index as usize + 1, Seat::default());
+        }
+        &mut self.seats[index as usize]
+    }
+
+    /// Says whether that was the listener's last seat.
+    fn leave(&mut self, slot: u32) -> bool {
+        let listener = &mut self.listeners[slot as usize];
+        listener.seats -= 1;
+        if listener.seats == 0 {
+            self.by_address.remove(&listener.address);
+            self.free.push(slot);
+        }
+        listener.seats == 0
+    }
+
+    fn join(&mut self, now: Mono, address: SocketAddr) -> u32 {
+        let slot = *self.by_address.entry(address).or_insert_with(|| {
+            let listener = Listener { address, seats: 0, round_trip_ms: 0, heard: now };
+            let slot = self.free.pop().unwrap_or(self.listeners.len() as u32);
+            match self.listeners.get_mut(slot as usize) {
+                Some(freed) => *freed = listener,
+                None => self.listeners.push(listener),
+            }
+            slot
+        });
+        self.listeners[slot as usize].seats += 1;
+        slot
+    }
+}
+
+/// Splits listeners in two halves, the same way on both relays.
+fn half(address: SocketAddr) -> u8 {
+    let host = match address {
+        SocketAddr::V4(address) => address.ip().to_bits().count_ones(),
+        SocketAddr::V6(address) => address.ip().to_bits().count_ones(),
+    };
+    ((host + address.port().count_ones()) & 1) as u8
+}
