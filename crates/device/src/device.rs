@@ -368,14 +368,14 @@ impl<B: Backlog> Device<B> {
         } else {
             self.attach(now, attempt.at, welcome.cluster_time_us, place.seat, host);
         }
-        self.session.round_trip_ms = round_trip_ms.min(255) as u8;
+        self.session.round_trip_ms = round_trip_ms.clamp(1, 255) as u8;
         (self.bundled, self.sentinel_every) = (attempt.bundled, place.sentinel_every);
         self.settle(now, welcome.counter, place);
     }
 
     /// Takes the addresses of a welcome, and plans the next greeting.
     fn settle(&mut self, now: DeviceTime, counter: u32, place: &Place) {
-        if place.version >= self.route_version && self.relays != place.relays {
+        if place.version >= self.route_version && (self.relays != place.relays || !self.session.introduced) {
             self.relays = place.relays;
             self.session.restart();
             self.greet_at = now;

@@ -30,7 +30,10 @@ pub(crate) struct Session {
     answered: u8,
     /// Rounds in a row that ended without the concentrator.
     direct_rounds: u8,
+    /// 0 until it has been measured.
     pub round_trip_ms: u8,
+    /// A hello has told the relays the round trip.
+    pub introduced: bool,
 }
 
 impl Session {
@@ -71,6 +74,7 @@ impl Session {
         };
         self.sent = [Attempt { at: now, bundled: has_concentrator && !direct }, self.sent[0]];
         self.serial += 1;
+        self.introduced = self.round_trip_ms > 0;
         self.attempts = self.attempts.checked_add(1).unwrap_or(8);
         let wait_ms = match self.attempts {
             3.. if self.answered != 0 => WITH_ONE_RELAY_MS,

@@ -1,3 +1,27 @@
 //! The gateway role, which checks, saves, copies and acknowledges readings.
+//!
+//! A reading passes through `intake` (checked), `ledger` (counted once), `flights` (fsynced here and on the
+//! copy), and then leaves as a receipt to its device and a total from `publisher`. `mender` and `offers`
+//! restore a missing copy.
 
 pub mod cli;
+mod counters;
+mod credit;
+mod driver;
+mod flights;
+mod gateway;
+mod intake;
+mod ledger;
+mod log;
+mod mender;
+mod offers;
+mod owned;
+mod publisher;
+mod receipts;
+pub mod storage;
+mod strays;
+mod unshared;
+
+pub use gateway::Gateway;
+pub use ledger::Ledgers;
+pub use receipts::Replies;

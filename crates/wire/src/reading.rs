@@ -136,10 +136,19 @@ impl Reading {
         })
     }
 
+    /// The readings at the start of a bundle that name the same feeder.
+    #[inline]
+    pub fn run(bundle: &[u8]) -> &[[u8; Self::LEN]] {
+        let frames = bundle.as_chunks::<{ Self::LEN }>().0;
+        let belongs =
+            |frame: &&[u8; Self::LEN]| frame[0] & 0xF0 == Kind::Reading as u8 && frame[1..3] == bundle[1..3];
+        &frames[..frames.iter().take_while(belongs).count()]
+    }
+
     /// The header, not yet authenticated.
     #[inline]
-    pub fn peek(frame: &[u8]) -> Result<ReadingHead, Rejected> {
-        Ok(ReadingHead::read(sized::<{ Self::LEN }>(Kind::Reading, frame)?))
+    pub fn head_of(frame: &[u8; Self::LEN]) -> ReadingHead {
+        ReadingHead::read(frame)
     }
 
     #[inline]

@@ -22,6 +22,8 @@ pub enum CopyMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parcel {
     pub feeder: FeederId,
+    /// The placement epoch by which the sender owns the feeder.
+    pub epoch: u64,
     pub blocks: Vec<Bytes>,
     /// What the owner holds of some windows, these blocks included, in the order of windows.
     pub marks: Vec<Mark>,

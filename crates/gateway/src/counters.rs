@@ -1,0 +1,49 @@
+//! What became of every frame.
+
+use nordlicht_core::message::member::Report;
+
+macro_rules! counters {
+    ($($(#[$doc:meta])* $name:ident),* $(,)?) => {
+        #[derive(Clone, Debug, Default)]
+        pub struct Counters {
+            $($(#[$doc])* pub $name: u64),*
+        }
+
+        impl Counters {
+            pub fn add_to(&self, report: &mut Report) {
+                $(report.counters.insert(concat!("gateway_", stringify!($name)).to_owned(), self.$name);)*
+            }
+        }
+    };
+}
+
+counters! {
+    readings_accepted,
+    readings_acked,
+    duplicates_accepted,
+    routes_sent,
+    refused_too_old,
+    refused_future_dated,
+    refused_invalid,
+    refused_not_enrolled,
+    refused_moved,
+    rejected_malformed,
+    rejected_forged,
+    /// No device has ever had the seat, so there is no key to answer with.
+    rejected_unknown_seat,
+    /// The gateway has no map or time yet, or has not yet opened the feeder.
+    shed_not_ready,
+    /// The disk has fallen too far behind.
+    shed_disk_behind,
+    shed_over_credit,
+    shed_duplicates,
+    shed_joins,
+    /// Dated a little ahead. The device's retry will be in time.
+    shed_early,
+    /// For another gateway's feeder, and beyond the rate at which those are answered.
+    shed_strays,
+    /// Commits that the copy did not confirm in time. Their readings were not acked.
+    copies_unconfirmed,
+    copies_rejected,
+    blocks_fetched,
+}

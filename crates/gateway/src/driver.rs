@@ -1,0 +1,170 @@
+//! Runs a gateway on real sockets and a real disk: one thread for the state machine, one that writes the
+//! log, and two that read it.
+
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{Outbox, Role};
+use nordlicht_runtime::{Handle, Node, NodeConfig, RecvBatch, SendBatch, random};
+use nordlicht_store::{Reader, Retention, Store};
+
+use crate::storage::{Done, Read, Write, Writer};
+use crate::{Gateway, Ledgers, Replies};
+
+/// While readings flow the gateway sleeps this long and takes them in batches, rather than wake for each.
+const NAP: Duration = Duration::from_millis(1);
+const IDLE_WAIT: Duration = Duration::from_millis(10);
+/// The longest that deferred work keeps the socket waiting. Under a flood it is also what that work gets,
+/// after as long on the socket.
+const SLICE: Duration = Duration::from_micros(500);
+const RECEIVE_SLOTS: usize = 64;
+/// Beyond this, reads are dropped, and whoever asked asks again.
+const QUEUED_READS: usize = 256;
+/// Time for the last commits to land and be acked after an orderly stop.
+const LEAVING: Duration = Duration::from_millis(600);
+
+impl Replies for SendBatch {
+    #[inline]
+    fn reply(&mut self, to: SocketAddr, frame: &[u8]) {
+        self.bundle(to, frame);
+    }
+}
+
+pub fn run(config: &NodeConfig) -> Result<()> {
+    let mut node = Node::start(config)?;
+    let retention = Retention {
+        max_age: config.retention.readings_age_s.map_or(Duration::MAX, Duration::from_secs),
+        max_bytes: config.retention.readings_bytes.unwrap_or(u64::MAX),
+    };
+    let store = Store::open(node.disk(), retention).context("can't open the log")?;
+    let reader = store.reader();
+    let ledgers = Ledgers::load(&reader).context("can't read the log")?;
+    let writer = Writer::new(store);
+    let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
+    let mut gateway =
+        Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.state());
+    let disk = DiskThreads::start(writer, &reader, &node.handle())?;
+    let socket = node.device_socket()?;
+
+    let (mut received, mut replies) = (RecvBatch::new(RECEIVE_SLOTS), SendBatch::default());
+    let (mut out, mut map_version, mut leave_by, mut dropped_reads) = (Outbox::default(), 0, None, 0);
+    loop {
+        let (start, mut flowing) = (node.now(), false);
+        let mut now = start;
+        while socket.recv(&mut received) > 0 {
+            gateway.on_datagrams(now, received.iter(), &mut replies);
+            (now, flowing) = (node.now(), true);
+            if !received.is_full() || now.since(start) >= SLICE {
+                break;
+            }
+        }
+        let mut more = flowing && received.is_full();
+        let add_counters = |report: &mut Report| {
+            node.add_counters(report);
+            socket.add_counters(report);
+            report.counters.insert("gateway_reads_dropped".to_owned(), dropped_reads);
+        };
+        gateway.tick(now, add_counters, &mut out);
+        node.flush(&mut out);
+
+        let start = now;
+        loop {
+            let mut worked = gateway.work(now, &mut replies, &mut out);
+            socket.send(&mut replies);
+            if let Some((from, message)) = node.try_recv() {
+                gateway.on_message(now, from, message, &mut out);
+                worked = true;
+            }
+            if let Ok(done) = disk.done.try_recv() {
+                gateway.on_done(now, done, &mut out);
+                worked = true;
+            }
+            now = node.now();
+            if !worked || now.since(start) >= SLICE {
+                more |= worked;
+                break;
+            }
+        }
+        if let Some(map) = gateway.map().filter(|map| map.version != map_version) {
+            map_version = map.version;
+            node.set_peers(map);
+        }
+        if node.stopping() {
+            if leave_by.is_none() {
+                gateway.leave(&mut out);
+            }
+            if now >= *leave_by.get_or_insert(now + LEAVING) {
+                return Ok(());
+            }
+        }
+        node.flush(&mut out);
+        dropped_reads += disk.submit(gateway.take_disk_work())?;
+
+        if !more {
+            if flowing {
+                thread::sleep(NAP)
+            } else {
+                node.wait(IDLE_WAIT, &[socket.as_fd()])
+            }
+            gateway.rested(node.now().since(now));
+        }
+    }
+}
+
+struct DiskThreads {
+    /// Bounded by the state machine, which stops taking readings when too many bytes wait.
+    writes: Sender<Vec<Write>>,
+    /// Repairs don't queue behind an export.
+    repairs: SyncSender<Read>,
+    queries: SyncSender<Read>,
+    done: Receiver<Done>,
+}
+
+impl DiskThreads {
+    fn start(mut writer: Writer, reader: &Reader, node: &Handle) -> Result<Self> {
+        let (finished, done) = mpsc::sync_channel(QUEUED_READS);
+        let deliver = {
+            let node = node.clone();
+            move |done: Done| match done {
+                Done::Send(to, message) => node.send(to, &message),
+                done => {
+                    // It fails only once the gateway has stopped.
+                    finished.send(done).ok();
+                    node.wake();
+                }
+            }
+        };
+        let start_reader = |name: &str| -> Result<SyncSender<Read>> {
+            let (reads, queue) = mpsc::sync_channel::<Read>(QUEUED_READS);
+            let (reader, deliver) = (reader.clone(), deliver.clone());
+            let serve = move || queue.iter().filter_map(|read| read.perform(&reader)).for_each(deliver);
+            thread::Builder::new().name(name.to_owned()).spawn(serve)?;
+            Ok(reads)
+        };
+        let (repairs, queries) = (start_reader("repairs")?, start_reader("queries")?);
+        let (writes, queue) = mpsc::channel::<Vec<Write>>();
+        thread::Builder::new().name("log".to_owned()).spawn(move || {
+            while let Ok(first) = queue.recv() {
+                deliver(writer.write(first.into_iter().chain(queue.try_iter().flatten())));
+            }
+        })?;
+        Ok(Self { writes, repairs, queries, done })
+    }
+
+    /// Returns how many reads were dropped.
+    fn submit(&self, (writes, reads): (Vec<Write>, Vec<Read>)) -> Result<u64> {
+        if !writes.is_empty() {
+            self.writes.send(writes).ok().context("the log's thread has ended")?;
+        }
+        let dropped = reads.into_iter().map(|read| match &read {
+            Read::Page { to, .. } if to.role == Role::Aggregator => self.queries.try_send(read).is_err(),
+            _ => self.repairs.try_send(read).is_err(),
+        });
+        Ok(dropped.map(u64::from).sum())
+    }
+}

@@ -1,0 +1,126 @@
+//! Commits on their way to two disks. Nothing is acked or published before it has landed on both.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use nordlicht_core::message::copy::{CopyMessage, Mark, Parcel};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, Totals};
+use nordlicht_wire::{FeederId, Window};
+
+use crate::receipts::Receipts;
+use crate::storage::Ticket;
+
+/// A flight that takes longer is given up. Its devices send again, and its windows are compared again.
+const LONGEST_FLIGHT: Duration = Duration::from_secs(4);
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
+
+/// What waits for one parcel to land.
+pub struct Cargo {
+    pub feeder: FeederId,
+    pub receipts: Receipts,
+    /// The totals that the parcel's marks stand for.
+    pub totals: Vec<(Window, Totals)>,
+    /// The pairing whose whole ledger the parcel compares, if it does.
+    pub compares_all: Option<u64>,
+}
+
+pub struct Flight {
+    id: u64,
+    pub peer: u16,
+    left: Mono,
+    ticket: Ticket,
+    pub cargo: Vec<Cargo>,
+    /// The copy's answer.
+    pub differing: Option<Vec<(FeederId, Mark)>>,
+}
+
+/// The copy's side: an answer that waits for its own disk.
+struct Answer {
+    ticket: Ticket,
+    to: NodeId,
+    message: CopyMessage,
+}
+
+pub struct Flights {
+    boot: u64,
+    next_id: u64,
+    boarding: BTreeMap<u16, (Vec<Parcel>, Vec<Cargo>)>,
+    flying: VecDeque<Flight>,
+    answers: VecDeque<Answer>,
+    /// For each peer, when the oldest flight left that it has not answered.
+    silent_since: BTreeMap<u16, Mono>,
+}
+
+impl Flights {
+    pub fn new(boot: u64) -> Self {
+        let (boarding, flying, answers, silent_since) = Default::default();
+        // Ids start at random, so that an answer to an earlier boot matches nothing.
+        Self { boot, next_id: boot, boarding, flying, answers, silent_since }
+    }
+
+    pub fn board(&mut self, peer: u16, parcel: Parcel, cargo: Cargo) {
+        let (parcels, cargoes) = self.boarding.entry(peer).or_default();
+        parcels.push(parcel);
+        cargoes.push(cargo);
+    }
+
+    /// Sends what has boarded. `ticket` is the commit that will put it on this gateway's disk.
+    pub fn depart(&mut self, now: Mono, ticket: Ticket, out: &mut Outbox) {
+        for (peer, (parcels, cargo)) in std::mem::take(&mut self.boarding) {
+            self.next_id = self.next_id.wrapping_add(1);
+            let id = self.next_id;
+            out.send(
+                Role::Gateway.node(peer),
+                Message::Copy(CopyMessage::Copy { boot: self.boot, id, parcels }),
+            );
+            self.flying.push_back(Flight { id, peer, left: now, ticket, cargo, differing: None });
+            self.silent_since.entry(peer).or_insert(now);
+        }
+    }
+
+    pub fn on_copied(&mut self, peer: u16, id: u64, differing: Vec<(FeederId, Mark)>) {
+        let Some(flight) = self.flying.iter_mut().find(|flight| (flight.peer, flight.id) == (peer, id))
+        else {
+            return;
+        };
+        flight.differing = Some(differing);
+        let left = flight.left;
+        match self
+            .flying
+            .iter()
+            .find(|later| later.peer == peer && later.left > left && later.differing.is_none())
+        {
+            Some(later) => self.silent_since.insert(peer, later.left),
+            None => self.silent_since.remove(&peer),
+        };
+    }
+
+    pub fn answer_after(&mut self, ticket: Ticket, to: NodeId, id: u64, differing: Vec<(FeederId, Mark)>) {
+        let message = CopyMessage::Copied { boot: self.boot, id, differing };
+        self.answers.push_back(Answer { ticket, to, message });
+    }
+
+    pub fn send_answers(&mut self, committed: Ticket, out: &mut Outbox) {
+        while let Some(answer) = self.answers.pop_front_if(|answer| answer.ticket <= committed) {
+            out.send(answer.to, Message::Copy(answer.message));
+        }
+    }
+
+    /// A flight that is on both disks.
+    pub fn landed(&mut self, committed: Ticket) -> Option<Flight> {
+        let index =
+            self.flying.iter().position(|flight| flight.ticket <= committed && flight.differing.is_some());
+        self.flying.remove(index?)
+    }
+
+    pub fn overdue(&mut self, now: Mono) -> Option<Flight> {
+        self.flying.pop_front_if(|flight| now.since(flight.left) > LONGEST_FLIGHT)
+    }
+
+    /// Peers that owe an answer. One that is no longer sent anything is forgiven once its flights are given up.
+    pub fn unreachable(&mut self, now: Mono) -> Vec<u16> {
+        self.silent_since.retain(|peer, _| self.flying.iter().any(|flight| flight.peer == *peer));
+        let silent = self.silent_since.iter().filter(|(_, since)| now.since(**since) > UNREACHABLE_AFTER);
+        silent.map(|(peer, _)| *peer).collect()
+    }
+}

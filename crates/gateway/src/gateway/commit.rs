@@ -1,0 +1,89 @@
+//! The owner's side of a commit: from the desk to two disks, then acks and totals.
+
+use nordlicht_core::message::copy::Mark;
+use nordlicht_core::message::windows::FeederWindow;
+use nordlicht_core::{ClusterTime, Mono, Outbox};
+use nordlicht_wire::{FeederId, Window};
+
+use super::Gateway;
+use crate::flights::Cargo;
+
+impl Gateway {
+    pub(super) fn commit(&mut self, feeder: FeederId, time: ClusterTime) {
+        let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) else { return };
+        let comparable_from = self.ledgers.comparable_from();
+        let (blocks, ledger) = (owned.encode(&mut self.encoder), self.ledgers.of(feeder));
+        blocks.iter().for_each(|block| ledger.add_own(block));
+        let (parcel, cargo) =
+            owned.pack(&blocks, ledger, comparable_from, time.window(), self.credit.per_reading);
+        blocks.into_iter().for_each(|block| self.log.append(block));
+        self.counters.readings_accepted += cargo.receipts.readings;
+        self.flights.board(owned.placement.copy, parcel, cargo);
+    }
+
+    pub(super) fn depart(&mut self, now: Mono, out: &mut Outbox) {
+        self.departure_due = false;
+        self.flights.depart(now, self.log.barrier(), out);
+        self.log.commit(now);
+    }
+
+    /// Finishes every commit that is now on both disks, and gives up those that are overdue.
+    pub(super) fn land(&mut self, now: Mono, out: &mut Outbox) {
+        self.flights.send_answers(self.log.state.committed, out);
+        while let Some(flight) = self.flights.landed(self.log.state.committed) {
+            let mut differing = flight.differing.unwrap_or_default();
+            differing.sort_unstable_by_key(|(feeder, mark)| (*feeder, mark.window));
+            for cargo in flight.cargo {
+                let from = differing.partition_point(|(feeder, _)| *feeder < cargo.feeder);
+                let to = differing.partition_point(|(feeder, _)| *feeder <= cargo.feeder);
+                self.unload(flight.peer, cargo, &differing[from..to]);
+            }
+        }
+        while let Some(flight) = self.flights.overdue(now) {
+            self.counters.copies_unconfirmed += 1;
+            for cargo in flight.cargo {
+                if let Some(owned) = self.owned_mut(cargo.feeder) {
+                    owned.unsettled.extend(cargo.totals.iter().map(|(window, _)| window));
+                }
+            }
+        }
+    }
+
+    fn unload(&mut self, peer: u16, mut cargo: Cargo, differing: &[(FeederId, Mark)]) {
+        let feeder = cargo.feeder;
+        let differs =
+            |window: Window| differing.binary_search_by_key(&window, |(_, mark)| mark.window).is_ok();
+        let floor = self.ledgers.floor();
+        let ledger = self.ledgers.of(feeder);
+        let agreed = || cargo.totals.iter().filter(|(window, _)| *window >= floor && !differs(*window));
+        for &(window, totals) in agreed() {
+            let published = &mut ledger.entry(window).published;
+            if totals.readings > published.readings {
+                *published = totals;
+                self.publisher.publish(FeederWindow { feeder, window, totals });
+            }
+        }
+        let owned = self.owned.get_mut(usize::from(feeder)).and_then(Option::as_mut);
+        if let Some(owned) = owned.filter(|owned| owned.placement.copy == peer) {
+            // A window that has grown since the parcel left stays unsettled, if it was.
+            for (window, _) in
+                agreed().filter(|(window, totals)| ledger.mark(*window).readings == totals.readings)
+            {
+                owned.unsettled.remove(window);
+            }
+            for (_, theirs) in differing {
+                owned.unsettled.insert(theirs.window);
+                let sent = cargo.totals.binary_search_by_key(&theirs.window, |(window, _)| *window);
+                if theirs.readings >= sent.map_or(0, |index| cargo.totals[index].1.readings).max(1) {
+                    self.mender.want_window(peer, feeder, theirs.window);
+                }
+            }
+            if owned.compare_all == cargo.compares_all {
+                owned.compare_all = None;
+            }
+        }
+        cargo.receipts.confirm(differs);
+        self.counters.readings_acked += cargo.receipts.readings;
+        self.postbox.push(cargo.receipts);
+    }
+}

@@ -1,0 +1,142 @@
+//! Readings that come from other gateways: the copy's side of a commit, and repairs.
+
+use bytes::Bytes;
+use nordlicht_core::message::copy::{CopyMessage, Mark, Parcel, SpanMark};
+use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_store::{Block, Span};
+use nordlicht_wire::FeederId;
+
+use super::Gateway;
+use crate::offers::Depth;
+use crate::storage::Read;
+
+impl Gateway {
+    pub(super) fn on_copy_message(&mut self, now: Mono, from: NodeId, message: CopyMessage) {
+        match message {
+            CopyMessage::Copy { boot, id, parcels } => {
+                self.meet(from.index, boot);
+                match self.save_parcels(now, from.index, parcels) {
+                    Some(differing) => self.flights.answer_after(self.log.barrier(), from, id, differing),
+                    None => self.counters.copies_rejected += 1,
+                }
+            }
+            CopyMessage::Copied { boot, id, differing } => {
+                self.meet(from.index, boot);
+                self.flights.on_copied(from.index, id, differing);
+            }
+            CopyMessage::Offer { id, spans } => self.reads.push(Read::Compare { from, id, spans }),
+            CopyMessage::Taken { id, all: true } => self.offers.on_taken(now, from.index, id),
+            CopyMessage::Taken { .. } => {}
+            CopyMessage::Damaged => self.offer_all(Some((from.index, Depth::Everything))),
+        }
+    }
+
+    /// Returns this gateway's marks where they are not the owner's, or `None` if it can't save everything.
+    fn save_parcels(&mut self, now: Mono, owner: u16, parcels: Vec<Parcel>) -> Option<Vec<(FeederId, Mark)>> {
+        let mut differing = Vec::new();
+        for Parcel { feeder, epoch, blocks, marks, complete_from } in parcels {
+            let newest_owner = self.unshared.on_parcel(feeder, epoch, owner);
+            self.save_blocks(now, owner, blocks)?;
+            let floor = self.ledgers.floor();
+            let ledger = self.ledgers.of(feeder);
+            for theirs in &marks {
+                let ours = ledger.mark(theirs.window);
+                if ours != *theirs {
+                    differing.push((feeder, ours));
+                    if ours.readings <= theirs.readings && theirs.window >= floor {
+                        self.mender.want_window(owner, feeder, theirs.window);
+                    }
+                } else if newest_owner {
+                    self.unshared.agreed(feeder, ours.window);
+                }
+            }
+            let held =
+                complete_from.into_iter().flat_map(|first| ledger.since(first)).map(|(window, _)| window);
+            let held = held.chain(self.unshared.of(feeder).filter(|_| complete_from.is_none()));
+            let unlisted = held.filter(|window| marks.binary_search_by_key(window, |it| it.window).is_err());
+            differing.extend(unlisted.map(|window| (feeder, ledger.mark(window))));
+        }
+        Some(differing)
+    }
+
+    /// Adds what is new in these blocks to the ledgers and the log.
+    fn save_blocks(&mut self, now: Mono, sender: u16, blocks: Vec<Bytes>) -> Option<()> {
+        let time = self.member.time(now).filter(|_| self.view.is_some() && !self.log.is_behind())?;
+        for bytes in blocks {
+            let block = Block::parse(bytes).ok()?;
+            let (feeder, in_ledger) = (block.feeder(), block.span().windows().start >= self.ledgers.floor());
+            // A reading on the desk has its bit in the ledger, and must be in the log before that is searched.
+            if self.owned_mut(feeder).is_some_and(|owned| !owned.desk.rows.is_empty()) {
+                self.commit(feeder, time);
+            }
+            self.pass_on(sender, &block);
+            if in_ledger && self.ledgers.of(feeder).merge(&block) {
+                self.log.append(block);
+            } else {
+                self.log.unite(block);
+            }
+        }
+        Some(())
+    }
+
+    /// A block from a third gateway has to reach both holders.
+    fn pass_on(&mut self, sender: u16, block: &Block) {
+        let (feeder, old) = (block.feeder(), block.windows().start < self.ledgers.comparable_from());
+        if let Some(owned) = self.owned_mut(feeder) {
+            owned.unsettled.extend(block.planes().map(|plane| plane.window));
+        } else {
+            self.unshared.on_block(feeder, sender, block.planes().map(|plane| plane.window));
+        }
+        match self.partner(feeder) {
+            Some((peer, depth)) if peer != sender && (old || depth == Depth::Everything) => {
+                self.offers.plan(peer, depth, feeder)
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn on_query(&mut self, now: Mono, from: NodeId, message: QueryMessage, out: &mut Outbox) {
+        match message {
+            QueryMessage::Blocks { id, feeders, windows, cursor } => {
+                self.reads.push(Read::Page { to: from, id, feeders, windows, cursor });
+            }
+            QueryMessage::Page { id, blocks, next } if from.role == Role::Gateway => {
+                let count = blocks.len() as u64;
+                if self.save_blocks(now, from.index, blocks).is_some() {
+                    self.counters.blocks_fetched += count;
+                    self.mender.on_page(now, from.index, id, next, out);
+                    self.mender.ask(now, out);
+                }
+            }
+            QueryMessage::Page { .. } | QueryMessage::Failed { .. } => {}
+        }
+    }
+
+    pub(super) fn on_compared(
+        &mut self,
+        now: Mono,
+        from: NodeId,
+        id: u64,
+        differing: &[SpanMark],
+        out: &mut Outbox,
+    ) {
+        let kept = differing.iter().filter(|mark| Span(mark.span).windows().start >= self.log.state.oldest);
+        let wanted = kept.filter(|mark| self.mender.want_span(from.index, **mark)).count();
+        let all = wanted == 0 && !self.log.state.failed;
+        out.send(from, Message::Copy(CopyMessage::Taken { id, all }));
+        if !self.log.is_behind() {
+            self.mender.ask(now, out);
+        }
+    }
+
+    pub(super) fn on_damage(&mut self, out: &mut Outbox) {
+        tracing::error!("found damaged blocks in the log; fetching them from their other copies");
+        self.mender.forget();
+        for (peer, _) in self.view.iter().flat_map(|(map, _)| map.with_role(Role::Gateway)) {
+            if peer != self.me {
+                out.send(peer, Message::Copy(CopyMessage::Damaged));
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The gateway's state machine. It owns no socket, clock or disk.
+
+mod commit;
+mod copy;
+mod frames;
+mod placement;
+mod report;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_control::live::LiveView;
+use nordlicht_core::member::Member;
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_store::{Encoder, Span};
+use nordlicht_wire::{FeederId, MasterKey};
+
+use crate::counters::Counters;
+use crate::credit::Credit;
+use crate::flights::Flights;
+use crate::ledger::Ledgers;
+use crate::log::Log;
+use crate::mender::Mender;
+use crate::offers::Offers;
+use crate::owned::Owned;
+use crate::publisher::Publisher;
+use crate::receipts::{Postbox, Replies};
+use crate::storage::{Done, LogState, Read, Write};
+use crate::strays::Strays;
+use crate::unshared::Unshared;
+
+/// The gateway fsyncs once a tick.
+const TICK: Duration = Duration::from_millis(50);
+/// Each feeder commits once in this many ticks, so that one ack covers two readings of a device.
+const TURNS: u64 = 8;
+const TICKS_A_SECOND: u64 = 20;
+/// After a long outage the ledger keeps its old windows this long, so that they are compared and published.
+const OLD_LEDGER_KEPT: Duration = Duration::from_secs(30);
+
+pub struct Gateway {
+    me: NodeId,
+    master: MasterKey,
+    member: Member,
+    live: LiveView,
+    /// The map and roster that `owned` was made from.
+    view: Option<(Arc<ClusterMap>, Arc<Roster>)>,
+    /// Indexed by feeder.
+    owned: Vec<Option<Box<Owned>>>,
+    ledgers: Ledgers,
+    encoder: Encoder,
+    log: Log,
+    reads: Vec<Read>,
+    flights: Flights,
+    postbox: Postbox,
+    publisher: Publisher,
+    mender: Mender,
+    offers: Offers,
+    unshared: Unshared,
+    strays: Strays,
+    credit: Credit,
+    counters: Counters,
+    /// Work that is done a feeder at a time, between datagrams.
+    to_enrol: VecDeque<FeederId>,
+    to_commit: VecDeque<FeederId>,
+    departure_due: bool,
+    peer_boots: BTreeMap<u16, u64>,
+    /// Counts up from a random number: nonces of routes, and names of comparisons.
+    unique: u128,
+    started: Option<Mono>,
+    ticks: u64,
+    ticked: Mono,
+    reported: Mono,
+    idle: Duration,
+    busy: f32,
+}
+
+impl Gateway {
+    /// `random` must be fresh at each start. `ledgers` and `log` come from the log as it was found.
+    pub fn new(
+        me: NodeId,
+        coordinators: Vec<NodeId>,
+        master: MasterKey,
+        random: u128,
+        ledgers: Ledgers,
+        log: LogState,
+    ) -> Self {
+        let boot = (random >> 64) as u64;
+        Self {
+            me,
+            master,
+            member: Member::new(me, coordinators, boot),
+            live: LiveView::new(me),
+            view: None,
+            owned: Vec::new(),
+            ledgers,
+            encoder: Encoder::default(),
+            log: Log::new(log),
+            reads: Vec::new(),
+            flights: Flights::new(boot),
+            postbox: Postbox::default(),
+            publisher: Publisher::new(boot),
+            mender: Mender::new(boot),
+            offers: Offers::new(boot),
+            unshared: Unshared::default(),
+            strays: Strays::default(),
+            credit: Credit::new(),
+            counters: Counters::default(),
+            to_enrol: VecDeque::new(),
+            to_commit: VecDeque::new(),
+            departure_due: false,
+            peer_boots: BTreeMap::new(),
+            unique: random,
+            started: None,
+            ticks: 0,
+            ticked: Mono(0),
+            reported: Mono(0),
+            idle: Duration::ZERO,
+            busy: 0.0,
+        }
+    }
+
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.member.map()
+    }
+
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
+        match (from.role, message) {
+            (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
+            (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
+            (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message),
+            (Role::Gateway | Role::Aggregator, Message::Query(message)) => {
+                self.on_query(now, from, message, out)
+            }
+            _ => {}
+        }
+        self.land(now, out);
+    }
+
+    /// Takes the result of a write or read.
+    pub fn on_done(&mut self, now: Mono, done: Done, out: &mut Outbox) {
+        match done {
+            Done::Written(state) => {
+                if state.damaged > self.log.state.damaged {
+                    self.on_damage(out);
+                }
+                self.log.on_written(now, state);
+                self.land(now, out);
+            }
+            Done::Send(to, message) => out.send(to, message),
+            Done::Listed { id, spans, rest } => self.offers.on_listed(now, id, spans, rest, out),
+            Done::Compared { from, id, differing } => self.on_compared(now, from, id, &differing, out),
+        }
+    }
+
+    /// Call it about every millisecond while readings arrive, and at least every 20 ms.
+    /// `add_counters` completes a report with what only the driver knows.
+    pub fn tick(&mut self, now: Mono, add_counters: impl FnOnce(&mut Report), out: &mut Outbox) {
+        self.member.tick(now, out);
+        let Some(time) = self.member.time(now) else { return };
+        self.follow_map(now, time);
+        if self.view.is_none() {
+            return;
+        }
+        self.live.tick(now, time, out);
+        if now.since(self.ticked) >= TICK {
+            self.beat(now, time, out);
+        }
+        if self.member.report_due(now) {
+            let mut report = self.report(now);
+            add_counters(&mut report);
+            self.member.report(now, report, out);
+        }
+    }
+
+    /// Does one short piece of deferred work. False when there is none.
+    pub fn work(&mut self, now: Mono, replies: &mut impl Replies, out: &mut Outbox) -> bool {
+        let Some(time) = self.member.time(now) else { return false };
+        if let Some(feeder) = self.to_enrol.pop_front() {
+            self.enrol(feeder, time);
+        } else if let Some(feeder) = self.to_commit.pop_front() {
+            self.commit(feeder, time);
+        } else if self.departure_due {
+            self.depart(now, out);
+        } else {
+            return self.postbox.send_some(replies);
+        }
+        true
+    }
+
+    /// The driver had nothing to do for this long.
+    pub fn rested(&mut self, idle: Duration) {
+        self.idle += idle;
+    }
+
+    /// Writes for the log, in order, and reads. Each result goes to [`Self::on_done`].
+    pub fn take_disk_work(&mut self) -> (Vec<Write>, Vec<Read>) {
+        // The writer has nothing to do before a commit, so it isn't woken for less.
+        let ready =
+            self.log.writes.iter().rposition(|write| matches!(write, Write::Commit(_) | Write::Maintain(_)));
+        (self.log.writes.drain(..ready.map_or(0, |last| last + 1)).collect(), std::mem::take(&mut self.reads))
+    }
+
+    /// Tells the coordinators that this gateway is stopping, so that its feeders move at once.
+    pub fn leave(&mut self, out: &mut Outbox) {
+        self.member.leave(out);
+    }
+
+    fn beat(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        let elapsed = now.since(self.ticked);
+        self.ticked = if elapsed < 2 * TICK { self.ticked + TICK } else { now };
+        self.ticks += 1;
+        // Commits that an overloaded gateway has not got round to must not hold back those that it has.
+        if self.departure_due {
+            self.depart(now, out);
+        }
+        let due = self.owned.iter().flatten().filter(|owned| owned.turn == self.ticks % TURNS);
+        let due: Vec<FeederId> =
+            due.map(|owned| owned.feeder).filter(|it| !self.to_commit.contains(it)).collect();
+        self.to_commit.extend(due);
+        self.departure_due = true;
+
+        let busy = 1.0 - (std::mem::take(&mut self.idle).as_secs_f32() / elapsed.as_secs_f32()).min(1.0);
+        self.busy += (busy - self.busy) / 6.0;
+        self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.desk.seats()).sum(), self.busy);
+        self.strays.tick();
+        self.land(now, out);
+        self.publisher.tick(now, &self.ledgers, out);
+        if !self.log.is_behind() {
+            self.mender.ask(now, out);
+        }
+        self.offers.tick(now, Span::of(self.ledgers.comparable_from()).next(), &mut self.reads);
+        if self.ticks.is_multiple_of(TICKS_A_SECOND) {
+            self.log.writes.push(Write::Maintain(time.window()));
+            self.age_ledgers(now, time);
+        }
+        if self.ticks.is_multiple_of(3600 * TICKS_A_SECOND) {
+            self.offer_all(None);
+        }
+    }
+
+    fn age_ledgers(&mut self, now: Mono, time: ClusterTime) {
+        let (floor, old) = (Ledgers::floor_at(time.window()), self.ledgers.floor());
+        let after_outage = old.0 > 0 && floor > old.plus(2 * Span::WINDOWS);
+        if !after_outage || now.since(*self.started.get_or_insert(now)) > OLD_LEDGER_KEPT {
+            self.ledgers.raise_floor(floor);
+            self.unshared.forget_before(self.ledgers.comparable_from());
+        }
+    }
+
+    fn owned_mut(&mut self, feeder: FeederId) -> Option<&mut Owned> {
+        self.owned.get_mut(usize::from(feeder))?.as_deref_mut()
+    }
+
+    fn next_unique(&mut self) -> u128 {
+        self.unique = self.unique.wrapping_add(1);
+        self.unique
+    }
+}

@@ -1,0 +1,51 @@
+//! What a gateway tells the coordinators and aggregators about itself.
+
+use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
+use nordlicht_core::{Mono, Role};
+
+use super::Gateway;
+
+impl Gateway {
+    pub(super) fn report(&mut self, now: Mono) -> Report {
+        let seconds = now.since(std::mem::replace(&mut self.reported, now)).as_secs_f32().max(0.001);
+        let per_s = |count: u32| (count as f32 / seconds) as u32;
+        let (silent, mending) = (self.flights.unreachable(now), self.mender.feeders());
+        let owned = self.owned.iter_mut().flatten().map(|owned| {
+            let (feeder, copy) = (owned.feeder, owned.placement.copy);
+            let agreed =
+                owned.compare_all.is_none() && owned.unsettled.is_empty() && !mending.contains(&feeder);
+            FeederReport {
+                feeder,
+                epoch: owned.placement.epoch,
+                offered_per_s: per_s(std::mem::take(&mut owned.offered)),
+                accepted_per_s: per_s(std::mem::take(&mut owned.desk.accepted)),
+                two_copies: agreed && !silent.contains(&copy) && !self.offers.is_open(copy, feeder),
+            }
+        });
+        let owned = owned.collect();
+        let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
+        let joins = std::mem::take(&mut self.strays.joins);
+        let gateway = GatewayReport {
+            busy: self.busy,
+            commit_ms: self.log.commit_ms(now),
+            log_found: self.log.found,
+            log_saved: self.log.state.position,
+            disk_failed: self.log.state.failed,
+            unreachable: unreachable.chain(self.publisher.unreachable(now)).collect(),
+            owned,
+            strays: joins.into_iter().map(|(feeder, joins)| (feeder, per_s(joins))).collect(),
+        };
+        let gauges = [
+            ("gateway_busy_ratio", f64::from(gateway.busy)),
+            ("gateway_commit_seconds", f64::from(gateway.commit_ms) / 1000.0),
+            ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
+            ("gateway_log_bytes", self.log.state.bytes as f64),
+            ("gateway_credit", f64::from(self.credit.per_reading)),
+        ];
+        let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
+        let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };
+        report.counters.insert("gateway_damaged_blocks".to_owned(), self.log.state.damaged);
+        self.counters.add_to(&mut report);
+        report
+    }
+}

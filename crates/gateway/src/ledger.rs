@@ -1,0 +1,224 @@
+//! Which readings of the last ten minutes this gateway holds: one bit for each, and totals for each window.
+
+use std::io;
+
+use nordlicht_core::Totals;
+use nordlicht_core::message::copy::Mark;
+use nordlicht_store::{Block, Reader, Row, Span};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, SeatId, Window};
+
+/// The horizon, and time to settle the last readings that came within it.
+const KEPT_WINDOWS: u64 = HORIZON_WINDOWS + 4 * Span::WINDOWS;
+const LOAD_PAGE_BYTES: usize = 8 << 20;
+
+/// One feeder's window.
+#[derive(Clone, Debug, Default)]
+pub struct Entry {
+    /// For each slot, a bit for each seat.
+    slots: Vec<Vec<u64>>,
+    /// `devices` stays 0 here; [`Self::totals`] counts them.
+    sums: Totals,
+    fingerprint: u64,
+    /// The newest totals known to have been on two disks.
+    pub published: Totals,
+}
+
+impl Entry {
+    #[inline]
+    pub fn holds(&self, slot: u8, seat: SeatId) -> bool {
+        self.word(slot, seat as usize / 64) >> (seat % 64) & 1 != 0
+    }
+
+    /// Sets a reading's bit, unless it is set. Its sums follow with [`Ledger::add_own`].
+    #[inline]
+    pub fn claim(&mut self, slot: u8, seat: SeatId, seats: usize) -> bool {
+        let (word, bit) = (self.word_mut(slot, seat as usize / 64, seats.div_ceil(64)), 1 << (seat % 64));
+        let fresh = *word & bit == 0;
+        *word |= bit;
+        fresh
+    }
+
+    #[inline]
+    fn word(&self, slot: u8, index: usize) -> u64 {
+        self.slots.get(usize::from(slot)).and_then(|words| words.get(index)).copied().unwrap_or(0)
+    }
+
+    #[inline]
+    fn word_mut(&mut self, slot: u8, index: usize, expected_words: usize) -> &mut u64 {
+        let slot = usize::from(slot);
+        if self.slots.get(slot).is_none_or(|words| index >= words.len()) {
+            self.grow(slot, expected_words.max(index + 1));
+        }
+        &mut self.slots[slot][index]
+    }
+
+    /// Exact sizes, because a gateway keeps a million of these.
+    #[cold]
+    fn grow(&mut self, slot: usize, len: usize) {
+        self.slots.reserve_exact((slot + 1).saturating_sub(self.slots.len()));
+        self.slots.resize_with(self.slots.len().max(slot + 1), Vec::new);
+        let words = &mut self.slots[slot];
+        words.reserve_exact(len - words.len());
+        words.resize(len, 0);
+    }
+
+    pub fn totals(&self) -> Totals {
+        let len = self.slots.iter().map(Vec::len).max().unwrap_or(0);
+        let seen = |index| (0..self.slots.len()).fold(0, |seen, slot| seen | self.word(slot as u8, index));
+        let devices = match self.slots.len() {
+            1 => self.sums.readings,
+            _ => (0..len).map(|index| seen(index).count_ones()).sum(),
+        };
+        Totals { devices, ..self.sums }
+    }
+
+    fn add(&mut self, sums: Totals, fingerprint: u64) {
+        self.sums += Totals { devices: 0, ..sums };
+        self.fingerprint = self.fingerprint.wrapping_add(fingerprint);
+    }
+}
+
+/// One feeder's windows.
+#[derive(Debug, Default)]
+pub struct Ledger {
+    /// In order. Nearly every access is to the last.
+    spans: Vec<(Span, Box<[Entry]>)>,
+}
+
+impl Ledger {
+    #[inline]
+    fn find(&self, span: Span) -> Result<usize, usize> {
+        match self.spans.last() {
+            Some((last, _)) if *last == span => Ok(self.spans.len() - 1),
+            _ => self.spans.binary_search_by_key(&span, |(span, _)| *span),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, window: Window) -> Option<&Entry> {
+        Some(&self.spans[self.find(Span::of(window)).ok()?].1[(window.0 % Span::WINDOWS) as usize])
+    }
+
+    #[inline]
+    pub fn entry(&mut self, window: Window) -> &mut Entry {
+        let span = Span::of(window);
+        let index = self.find(span).unwrap_or_else(|index| {
+            self.spans.insert(index, (span, vec![Entry::default(); Span::WINDOWS as usize].into()));
+            index
+        });
+        &mut self.spans[index].1[(window.0 % Span::WINDOWS) as usize]
+    }
+
+    pub fn mark(&self, window: Window) -> Mark {
+        let (readings, fingerprint) =
+            self.get(window).map_or((0, 0), |it| (it.sums.readings, it.fingerprint));
+        Mark { window, readings, fingerprint }
+    }
+
+    /// The windows from `first` on that hold readings.
+    pub fn since(&self, first: Window) -> impl Iterator<Item = (Window, &Entry)> {
+        let spans = self.spans.iter().skip_while(move |(span, _)| span.windows().end <= first);
+        let all = spans.flat_map(|(span, entries)| (span.windows().start.0..).map(Window).zip(entries));
+        all.filter(move |(window, entry)| *window >= first && entry.sums.readings > 0)
+    }
+
+    /// Adds the sums of a block whose bits were claimed one by one.
+    pub fn add_own(&mut self, block: &Block) {
+        for plane in block.planes() {
+            self.entry(plane.window).add(plane.totals, plane.fingerprint);
+        }
+    }
+
+    /// Adds a block from a disk or a peer, each reading once. True if all of its readings were new.
+    pub fn merge(&mut self, block: &Block) -> bool {
+        let (mut overlaps, mut adds) = (false, false);
+        for plane in block.planes() {
+            let entry = self.entry(plane.window);
+            for (index, bits) in plane.words() {
+                let held = entry.word(plane.slot, index);
+                (overlaps, adds) = (overlaps | (bits & held != 0), adds | (bits & !held != 0));
+            }
+        }
+        if !overlaps {
+            for plane in block.planes() {
+                let len = plane.words().last().map_or(0, |(index, _)| index + 1);
+                let entry = self.entry(plane.window);
+                plane.words().for_each(|(index, bits)| *entry.word_mut(plane.slot, index, len) |= bits);
+            }
+            self.add_own(block);
+        } else if adds {
+            self.merge_rows(block);
+        }
+        !overlaps
+    }
+
+    #[cold]
+    fn merge_rows(&mut self, block: &Block) {
+        let mut rows: Vec<Row> = Vec::new();
+        if block.rows(&mut rows).is_err() {
+            return;
+        }
+        rows.retain(|row| self.entry(row.window).claim(row.slot(), row.seat, 0));
+        self.add_own(&nordlicht_store::Encoder::default().encode(block.feeder(), &rows));
+    }
+}
+
+/// Every feeder's ledger. From `floor` on they cover everything on this gateway's disk or on its way there.
+#[derive(Debug, Default)]
+pub struct Ledgers {
+    feeders: Vec<Ledger>,
+    floor: Window,
+}
+
+impl Ledgers {
+    /// Reads the newest ten minutes of a log, however long ago they were written.
+    pub fn load(reader: &Reader) -> io::Result<Self> {
+        let mut ledgers = Self::default();
+        let Some(spans) = reader.spans() else { return Ok(ledgers) };
+        ledgers.floor = Self::floor_at(spans.end.windows().start.minus(Span::WINDOWS + 5));
+        let mut cursor = Some(0);
+        while let Some(at) = cursor {
+            let page = reader.scan(&[], ledgers.floor..spans.end.windows().start, at, LOAD_PAGE_BYTES)?;
+            for block in &page.blocks {
+                ledgers.of(block.feeder()).merge(block);
+            }
+            cursor = page.next;
+        }
+        Ok(ledgers)
+    }
+
+    pub(crate) fn floor_at(now: Window) -> Window {
+        Span::of(now.minus(KEPT_WINDOWS)).windows().start
+    }
+
+    pub(crate) fn floor(&self) -> Window {
+        self.floor
+    }
+
+    /// From here on two gateways can compare, even if one has moved its floor a little before the other.
+    pub(crate) fn comparable_from(&self) -> Window {
+        self.floor.plus(2 * Span::WINDOWS)
+    }
+
+    pub(crate) fn raise_floor(&mut self, floor: Window) {
+        if floor > self.floor {
+            self.floor = floor;
+            for ledger in &mut self.feeders {
+                ledger.spans.retain(|(span, _)| span.windows().start >= floor);
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn of(&mut self, feeder: FeederId) -> &mut Ledger {
+        let index = usize::from(feeder);
+        if index >= self.feeders.len() {
+            self.feeders.resize_with(index + 1, Ledger::default);
+        }
+        &mut self.feeders[index]
+    }
+
+    pub(crate) fn all(&self) -> &[Ledger] {
+        &self.feeders
+    }
+}

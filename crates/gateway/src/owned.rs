@@ -1,0 +1,80 @@
+//! A feeder that this gateway owns: its desk, and what is still to be agreed with its copy.
+
+use std::collections::BTreeSet;
+
+use nordlicht_core::Placement;
+use nordlicht_core::message::copy::Parcel;
+use nordlicht_store::{Block, Encoder, Span};
+use nordlicht_wire::{FeederId, Window};
+
+use crate::flights::Cargo;
+use crate::intake::Desk;
+use crate::ledger::Ledger;
+
+pub struct Owned {
+    pub feeder: FeederId,
+    pub placement: Placement,
+    pub desk: Desk,
+    /// The version of the roster that the desk has its seats from.
+    pub roster_version: Option<u64>,
+    /// The tick, of each round of commits, on which this feeder commits.
+    pub turn: u64,
+    /// Set until the whole ledger has been compared with the copy's. The number names the request.
+    pub compare_all: Option<u64>,
+    /// Windows in which the two may hold different readings.
+    pub unsettled: BTreeSet<Window>,
+    /// Frames since the last report.
+    pub offered: u32,
+}
+
+impl Owned {
+    pub fn new(feeder: FeederId, placement: Placement, now: Window) -> Self {
+        let (roster_version, turn, compare_all, unsettled, offered) = Default::default();
+        let desk = Desk::new(feeder, now);
+        Self { feeder, placement, desk, roster_version, turn, compare_all, unsettled, offered }
+    }
+
+    /// Turns the desk's readings into blocks, one for each span.
+    pub fn encode(&mut self, encoder: &mut Encoder) -> Vec<Block> {
+        let rows = &mut self.desk.rows;
+        let Some(first) = rows.first().map(|row| Span::of(row.window).windows()) else { return Vec::new() };
+        if rows.iter().all(|row| first.contains(&row.window)) {
+            return vec![encoder.encode(self.feeder, rows)];
+        }
+        rows.sort_by_key(|row| Span::of(row.window));
+        let spans = rows.chunk_by(|a, b| Span::of(a.window) == Span::of(b.window));
+        spans.map(|rows| encoder.encode(self.feeder, rows)).collect()
+    }
+
+    /// Closes the desk's commit. `ledger` must have counted `blocks`.
+    pub fn pack(
+        &mut self,
+        blocks: &[Block],
+        ledger: &Ledger,
+        comparable_from: Window,
+        now: Window,
+        credit: u8,
+    ) -> (Parcel, Cargo) {
+        self.unsettled = self.unsettled.split_off(&comparable_from);
+        let mut windows: Vec<Window> =
+            blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
+        windows.extend(self.desk.repeated_windows().chain(self.unsettled.iter().copied()));
+        if self.compare_all.is_some() {
+            windows.extend(ledger.since(comparable_from).map(|(window, _)| window));
+        }
+        windows.sort_unstable();
+        windows.dedup();
+        let parcel = Parcel {
+            feeder: self.feeder,
+            epoch: self.placement.epoch,
+            blocks: blocks.iter().map(|block| block.bytes().clone()).collect(),
+            marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
+            complete_from: self.compare_all.map(|_| comparable_from),
+        };
+        let totals =
+            |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());
+        let totals = windows.into_iter().map(totals).collect();
+        let receipts = self.desk.close(now, credit);
+        (parcel, Cargo { feeder: self.feeder, receipts, totals, compares_all: self.compare_all })
+    }
+}
