@@ -245,7 +245,7 @@ pub struct Reversion {
 }
 table!(Reversion, "reversions", at_us);
 
-/// A stretch in which honest samples of a region kept crossing their links.
+/// A stretch in which samples of a region kept crossing their links.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heard {
     pub region: RegionId,

@@ -33,12 +33,16 @@ pub struct Published {
     /// `None` for the whole region.
     pub feeder: Option<FeederId>,
     pub window: u64,
-    pub readings: u64,
+    /// The API's `revision`.
+    pub readings: i64,
+    pub watt_eighths: i64,
+    pub frequency_sum_mhz: i64,
     pub devices: u64,
     pub enrolled: u64,
     pub coverage: f64,
     pub partial: bool,
-    pub power_w: Option<f64>,
+    pub stale: bool,
+    pub power_w: f64,
     pub frequency_hz: Option<f64>,
 }
 table!(Published, "published", at_us);
@@ -55,6 +59,8 @@ pub struct Stored {
     pub devices: u64,
     /// Readings that only one gateway held.
     pub single: u64,
+    /// Readings that several gateways held, but fewer than two were seen to fsync.
+    pub unsynced: u64,
     /// Rows that repeat a reading within one gateway's log.
     pub repeats: u64,
     /// Rows whose values differ from another row of the same reading.

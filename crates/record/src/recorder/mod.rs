@@ -173,18 +173,17 @@ impl Recorder {
     #[inline]
     pub fn sampled(&mut self, device: usize, reading: &Reading, sample: Sample) {
         let (scheduled, now) = (sample.scheduled_us as Micros, sample.now_us as Micros);
-        self.observe(device, now, reading.values.state.following());
+        self.observe(device, scheduled, reading.values.state.following());
         let watch = &mut self.watches[device];
         let counted = scheduled >= self.zero;
         self.readings.sampled(watch, reading, scheduled, counted, sample.true_power_w);
         if counted {
             self.lag.add(now - scheduled);
         }
-        if !sample.honest {
-            return;
-        }
         let region = watch.region;
-        self.steps.sampled(region, scheduled, sample.arrives_us.map(|at| at as Micros));
+        if sample.honest {
+            self.steps.sampled(region, scheduled, sample.arrives_us.map(|at| at as Micros));
+        }
         if sample.arrives_us.is_some() {
             match &mut self.heard[usize::from(region)] {
                 Some(heard) if scheduled - heard.until_us <= SILENCE => {
