@@ -1,8 +1,10 @@
 //! The concentrator: it bundles its devices' frames on the way up, and fans commands out. It holds no key.
 //!
-//! The two directions share no state, so a driver can give each its own thread.
+//! The simulator embeds [`Bundler`] and [`FanOut`]. It needs no directory, since it knows where its devices are.
 
 mod bundler;
+mod directory;
+pub(crate) mod driver;
 mod fan_out;
 
 pub use bundler::Bundler;

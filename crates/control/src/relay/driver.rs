@@ -1,1 +1,159 @@
-//! Threads and sockets.
+//! Runs a relay: one thread for other nodes, one for what devices send, and a few that send commands.
+//!
+//! All use the one public socket, because a device behind NAT hears only the address that it greeted.
+//! Commands only ever leave by it, so they never wait in its receive queue.
+
+use std::os::fd::AsFd;
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::thread::{self, Builder};
+use std::time::Duration;
+
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster};
+use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
+
+use super::{Dispatch, Reception, Relay};
+use crate::lock;
+
+const MAX_SENDERS: usize = 4;
+/// Another sender wakes while more copies than this are waiting.
+const COPIES_PER_SENDER: usize = 256;
+/// Sentinels come by the ten thousand each second. Taking them in rounds saves a wake-up for each.
+const RECEPTION_ROUND: Duration = Duration::from_micros(900);
+const RECEPTION_SLOTS: usize = 128;
+const IDLE: Duration = Duration::from_millis(10);
+const COUNTING: Duration = Duration::from_millis(200);
+
+/// What the main thread has learned from the coordinators.
+#[derive(Clone)]
+struct Membership {
+    map: Arc<ClusterMap>,
+    roster: Arc<Roster>,
+    /// One instant on both clocks.
+    clocks: (Mono, ClusterTime),
+}
+
+struct Shared {
+    node: Handle,
+    socket: DeviceSocket,
+    membership: Mutex<Option<Membership>>,
+    reception_counters: Mutex<Report>,
+    dispatch: Mutex<Dispatch>,
+    has_commands: Condvar,
+}
+
+pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
+    let key = config.secrets.control_key()?;
+    let mut node = Node::start(config)?;
+    let shared = Shared {
+        node: node.handle(),
+        socket: node.device_socket()?,
+        membership: Mutex::default(),
+        reception_counters: Mutex::default(),
+        dispatch: Mutex::new(Dispatch::new(node.boot)),
+        has_commands: Condvar::new(),
+    };
+    let reception = Reception::new(node.id, node.boot, key);
+    let relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
+    let senders = thread::available_parallelism().map_or(1, usize::from).min(MAX_SENDERS);
+    thread::scope(|scope| {
+        let started = (0..senders)
+            .try_for_each(|_| {
+                Builder::new().name("commands".into()).spawn_scoped(scope, || shared.send()).map(drop)
+            })
+            .and_then(|()| {
+                Builder::new().name("reception".into()).spawn_scoped(scope, || shared.receive(reception))
+            });
+        if started.is_ok() {
+            shared.serve_nodes(&mut node, relay);
+        }
+        node.stop();
+        // Taking the lock first means that no sender is between its look at `stopping` and its wait.
+        drop(lock(&shared.dispatch));
+        shared.has_commands.notify_all();
+        started.map(drop)
+    })?;
+    Ok(())
+}
+
+impl Shared {
+    fn serve_nodes(&self, node: &mut Node, mut relay: Relay) {
+        let mut out = Outbox::default();
+        while !node.stopping() {
+            while let Some((from, message)) = node.try_recv() {
+                let now = node.now();
+                if let Some((signed, changed)) = relay.on_message(now, from, message, &mut out) {
+                    lock(&self.dispatch).push(now, signed, changed);
+                    self.has_commands.notify_one();
+                }
+            }
+            let (now, member) = (node.now(), &mut relay.member);
+            member.tick(now, &mut out);
+            if let (Some(map), Some(roster), Some(time)) = (member.map(), member.roster(), member.time(now)) {
+                node.set_peers(map);
+                *lock(&self.membership) =
+                    Some(Membership { map: map.clone(), roster: roster.clone(), clocks: (now, time) });
+            }
+            if member.report_due(now) {
+                let mut report = lock(&self.reception_counters).clone();
+                lock(&self.dispatch).add_counters(&mut report);
+                self.socket.add_counters(&mut report);
+                node.add_counters(&mut report);
+                member.report(now, report, &mut out);
+            }
+            node.flush(&mut out);
+            node.wait(IDLE, &[]);
+        }
+        relay.member.leave(&mut out);
+        node.flush(&mut out);
+    }
+
+    fn send(&self) {
+        let mut dispatch = lock(&self.dispatch);
+        while !self.node.stopping() {
+            let Some(batch) = dispatch.next_batch(self.node.now()) else {
+                dispatch = self.has_commands.wait(dispatch).unwrap_or_else(PoisonError::into_inner);
+                continue;
+            };
+            let wants_help = dispatch.backlog() > COPIES_PER_SENDER;
+            drop(dispatch);
+            if wants_help {
+                self.has_commands.notify_one();
+            }
+            self.socket.send_to_many(&batch.signed, batch.addresses());
+            dispatch = lock(&self.dispatch);
+        }
+    }
+
+    fn receive(&self, mut reception: Reception) {
+        let (mut arrived, mut replies) = (RecvBatch::new(RECEPTION_SLOTS), SendBatch::default());
+        let (mut out, mut counted) = (Outbox::default(), Mono(0));
+        while !self.node.stopping() {
+            self.socket.recv(&mut arrived);
+            let membership = lock(&self.membership).clone();
+            if let Some(Membership { map, roster, clocks }) = membership {
+                let now = self.node.now();
+                let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
+                reception.configure(now, &map, &roster);
+                for (from, datagram) in arrived.iter() {
+                    reception.on_datagram(now, time, from, datagram, |frame| replies.bundle(from, frame));
+                }
+                reception.tick(now, time, &mut out);
+                self.node.flush(&mut out);
+                self.socket.send(&mut replies);
+                if let Some((region, deliveries)) = reception.relist(now) {
+                    lock(&self.dispatch).set_deliveries(region, deliveries);
+                }
+                if now.since(counted) >= COUNTING {
+                    counted = now;
+                    reception.add_counters(&mut lock(&self.reception_counters));
+                }
+            }
+            if arrived.is_empty() {
+                wait_readable(&[self.socket.as_fd()], IDLE);
+            } else if !arrived.is_full() {
+                thread::sleep(RECEPTION_ROUND);
+            }
+        }
+    }
+}
