@@ -1,0 +1,262 @@
+//! One device against a scripted relay and gateway.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use nordlicht_device::*;
+use nordlicht_wire::*;
+
+const TELEMETRY: Key = Key([1; 16]);
+const CONTROL: Key = Key([2; 16]);
+const SEAT: Seat = Seat { feeder: 4, index: 9 };
+/// The relay's clock and cluster time, less the test's.
+const RELAY_US: u64 = 77_000_000;
+const CLUSTER_US: u64 = 1_800_000_000_000_000;
+
+fn address(port: u16) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], port))
+}
+
+fn signing() -> SigningKey {
+    SigningKey::from_bytes(&[3; 32])
+}
+
+#[derive(Default)]
+struct Wires {
+    sent: Vec<(SocketAddr, bool, Vec<u8>)>,
+    events: Vec<Event>,
+}
+
+impl Host for Wires {
+    fn measure(&mut self) -> Option<Values> {
+        Some(Values { power_w: 100, frequency_mhz: 50_000, state: State(0) })
+    }
+
+    fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        self.sent.push((*path.server, path.bundled, frame.to_vec()));
+    }
+
+    fn is_signed(&mut self, command: &Command<'_>) -> bool {
+        command.verify(&signing().verifying_key()).is_ok()
+    }
+
+    fn note(&mut self, event: Event) {
+        self.events.push(event);
+    }
+}
+
+struct Bench {
+    device: Device<VecDeque<Held>>,
+    wires: Wires,
+    now: DeviceTime,
+    seat: Seat,
+    /// Whether hellos are answered: direct, and through the concentrator.
+    answers: [bool; 2],
+}
+
+impl Bench {
+    fn boot(boot: u32, now: DeviceTime, has_concentrator: bool) -> Self {
+        let relays = [address(1), address(2)];
+        let provision =
+            Provision { id: 1, telemetry_key: TELEMETRY, control_key: CONTROL, relays, has_concentrator };
+        let device = Device::boot(&provision, boot, now, VecDeque::new());
+        Self { device, wires: Wires::default(), now, seat: SEAT, answers: [true; 2] }
+    }
+
+    fn attached() -> Self {
+        let mut bench = Self::boot(1, DeviceTime(0), false);
+        bench.run_ms(1000);
+        bench
+    }
+
+    fn run_ms(&mut self, ms: u64) {
+        let end = DeviceTime(self.now.0 + ms * 1000);
+        while self.device.next_wake() <= end {
+            self.now = self.now.max(self.device.next_wake());
+            let before = self.wires.sent.len();
+            self.device.wake(self.now, &mut self.wires);
+            let sent = self.wires.sent[before..].to_vec();
+            for (to, bundled, frame) in sent {
+                if let (Ok(hello), true) = (Hello::open(&frame, &CONTROL), self.answers[usize::from(bundled)])
+                {
+                    self.welcome(to, &hello);
+                }
+            }
+        }
+        self.now = end;
+    }
+
+    fn welcome(&mut self, relay: SocketAddr, hello: &Hello) {
+        let (gateways, relays) = ([address(10), address(11)], [address(1), address(2)]);
+        let welcome = Welcome {
+            device: 1,
+            boot: hello.boot,
+            counter: hello.counter,
+            relay_boot: relay.port().into(),
+            relay_clock_us: self.now.0 + RELAY_US,
+            cluster_time_us: self.now.0 + CLUSTER_US,
+            place: Some(Place {
+                seat: self.seat,
+                region: 0,
+                sentinel_every: 0,
+                version: 1,
+                gateways,
+                relays,
+            }),
+        };
+        self.receive(&welcome.seal(&CONTROL, self.now.0.into()));
+    }
+
+    fn receive(&mut self, datagram: &[u8]) {
+        self.device.receive(self.now, datagram, &mut self.wires);
+    }
+
+    fn command(&self, epoch: u64, seq: u64, key: &SigningKey) -> Vec<u8> {
+        let fence = Fence { epoch, seq };
+        let (activation, boost, classes, hold_ms) = (500, 0, 1, u16::MAX);
+        let head = CommandHead {
+            region: 0,
+            first_feeder: 0,
+            last_feeder: 9,
+            fence,
+            activation,
+            boost,
+            classes,
+            hold_ms,
+        };
+        let anchors = [1, 2].map(|relay_boot| Anchor {
+            relay_boot,
+            issued_us: self.now.0 + RELAY_US,
+            accept_us: 300_000,
+        });
+        Command::sign(&head, &anchors, &[], key, &mut [0; MAX_DATAGRAM]).to_vec()
+    }
+
+    fn obeys(&mut self, command: &[u8]) -> bool {
+        self.receive(command);
+        matches!(self.wires.events.last(), Some(Event::Applied(_)))
+    }
+
+    fn give(&mut self, verdict: Verdict, reading: &Reading) {
+        let (seat, first, slots) = (reading.head.seat, reading.head.window(), 1 << reading.head.slot());
+        self.receive(&Ack { seat, verdict, first, slots, credit: 4 }.seal(&TELEMETRY));
+    }
+
+    fn sampled(&self) -> Vec<Reading> {
+        let reading = |event: &Event| if let Event::Sampled(reading) = event { Some(*reading) } else { None };
+        self.wires.events.iter().filter_map(reading).collect()
+    }
+}
+
+#[test]
+fn applies_only_signed_rising_pairs() {
+    let mut bench = Bench::attached();
+    assert_eq!(bench.device.order(bench.now), None);
+    assert!(!bench.obeys(&bench.command(1, 1, &SigningKey::from_bytes(&[9; 32]))));
+    for (epoch, seq, obeyed) in [(1, 5, true), (1, 5, false), (1, 4, false), (2, 0, true), (1, 6, false)] {
+        assert_eq!(bench.obeys(&bench.command(epoch, seq, &signing())), obeyed, "({epoch}, {seq})");
+    }
+}
+
+#[test]
+fn delay_shortens_the_hold_and_then_expires_the_command() {
+    let mut bench = Bench::attached();
+    let (first, second) = (bench.command(1, 1, &signing()), bench.command(1, 2, &signing()));
+    bench.run_ms(250);
+    assert!(bench.obeys(&first));
+    bench.run_ms(50);
+    assert!(!bench.obeys(&second));
+    bench.run_ms(1680);
+    assert!(bench.device.order(bench.now).is_some());
+    bench.run_ms(20);
+    assert_eq!(bench.device.order(bench.now), None);
+}
+
+#[test]
+fn a_command_from_before_a_reboot_is_not_applied_after_it() {
+    let bench = Bench::attached();
+    let old = bench.command(1, 1, &signing());
+    let mut bench = Bench::boot(2, DeviceTime(bench.now.0 + 1000), false);
+    assert!(!bench.obeys(&old));
+    bench.run_ms(10);
+    assert!(!bench.obeys(&old));
+    assert!(bench.obeys(&bench.command(1, 2, &signing())));
+}
+
+#[test]
+fn no_slot_is_used_twice_across_rates_and_a_blind_boot() {
+    let mut bench = Bench::attached();
+    for interval in [Interval::Ms25, Interval::Ms100, Interval::Ms200] {
+        bench.device.set_interval(interval);
+        bench.run_ms(730);
+    }
+    let mut readings = bench.sampled();
+    let mut bench = Bench { answers: [false; 2], ..Bench::boot(2, bench.now, false) };
+    bench.run_ms(3000);
+    assert!(bench.sampled().is_empty());
+    bench.answers = [true; 2];
+    bench.run_ms(2000);
+    assert!(bench.sampled().len() >= 18, "the readings taken without the time are kept");
+    readings.extend(bench.sampled());
+    assert!(readings.iter().map(|it| (it.head.window(), it.head.slot())).is_sorted_by(|a, b| a < b));
+}
+
+#[test]
+fn resends_the_same_bytes_to_the_gateway_that_a_route_names() {
+    let mut bench = Bench::attached();
+    bench.run_ms(2000);
+    let oldest = bench.sampled()[0];
+    assert!(
+        bench
+            .wires
+            .sent
+            .iter()
+            .any(|(to, _, frame)| *to == address(11) && Join::open(frame, &TELEMETRY).is_ok())
+    );
+    for (version, owner) in [(2, 11), (1, 10)] {
+        bench.receive(
+            &Route { seat: SEAT, version, gateways: [address(owner), address(12)] }
+                .seal(&TELEMETRY, version.into()),
+        );
+    }
+    bench.run_ms(200);
+    assert!(bench.wires.sent.contains(&(address(11), false, oldest.seal(&TELEMETRY).to_vec())));
+    bench.give(Verdict::Saved, &oldest);
+    bench.give(Verdict::Saved, &oldest);
+    assert_eq!(bench.wires.events.iter().filter(|event| **event == Event::Acked(oldest)).count(), 1);
+    assert!(bench.device.unacked().all(|reading| reading != oldest));
+}
+
+#[test]
+fn forgets_readings_after_ten_minutes() {
+    let mut bench = Bench::attached();
+    bench.run_ms(605_000);
+    assert!((3000..=3001).contains(&bench.device.unacked().count()));
+    assert!(bench.wires.events.contains(&Event::Forgotten(bench.sampled()[0])));
+}
+
+#[test]
+fn changes_seat_only_after_the_old_seats_readings() {
+    let mut bench = Bench::attached();
+    bench.run_ms(400);
+    let (first, second) = (bench.sampled()[0], bench.sampled()[1]);
+    bench.seat = Seat { feeder: 5, index: 0 };
+    bench.give(Verdict::Moved, &second);
+    bench.run_ms(400);
+    assert_eq!(bench.device.attachment().unwrap().0, SEAT);
+    bench.give(Verdict::Saved, &first);
+    bench.give(Verdict::Moved, &bench.sampled()[2]);
+    bench.run_ms(400);
+    let oldest = bench.device.unacked().next().unwrap();
+    assert_eq!((oldest.head.seat, oldest.head.time_ms), (bench.seat, second.head.time_ms));
+}
+
+#[test]
+fn goes_direct_when_its_concentrator_dies_and_returns_to_it() {
+    let mut bench = Bench::boot(1, DeviceTime(0), true);
+    for (concentrator_works, ms) in [(true, 1000), (false, 1800), (true, 8000)] {
+        bench.answers[1] = concentrator_works;
+        bench.run_ms(ms);
+        assert_eq!(bench.device.attachment().unwrap().1.bundled, concentrator_works);
+    }
+}

@@ -1,0 +1,156 @@
+//! The vectors in `docs/protocol.md` are what the code produces, and what it reads back.
+
+use std::fmt::Write;
+
+use nordlicht_wire::*;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+const SEAT: Seat = Seat { feeder: 17, index: 1234 };
+
+fn bytes_from<const N: usize>(first: u8) -> [u8; N] {
+    std::array::from_fn(|index| first + index as u8)
+}
+
+/// Each vector's description and bytes.
+fn vectors() -> Vec<(String, Vec<u8>)> {
+    let (telemetry, control) = (Key(bytes_from(0)), Key(bytes_from(0x10)));
+    let signing = SigningKey::from_bytes(&bytes_from(0x20));
+    let addresses = |a: &str, b: &str| [a.parse().unwrap(), b.parse().unwrap()];
+    let gateways = addresses("192.0.2.1:7001", "[2001:db8::2]:7002");
+    let phase = phase_ms(SEAT);
+    let time_ms = 1_800_000_000_000 + u64::from(phase);
+    let head = ReadingHead { seat: SEAT, time_ms, interval: Interval::Ms200, boot: 3 };
+    let values = Values { power_w: -2500, frequency_mhz: 49_987, state: State::new(Class::Battery, true, 9) };
+    let reading = Reading { head, values };
+    let sentinel = Sentinel { head, frequency_mhz: 49_987 };
+    let due = (0..).map(|step| head.window().plus(step)).find(|it| Sentinel::is_due(SEAT, *it, 100)).unwrap();
+    let ack =
+        Ack { seat: SEAT, verdict: Verdict::Saved, first: head.window().minus(1), slots: 0x101, credit: 4 };
+    let join = Join { seat: SEAT, boot: 3, counter: 1 };
+    let route = Route { seat: SEAT, version: 12, gateways };
+    let hello = Hello { device: 70_000, boot: 3, counter: 2, bundled: false, round_trip_ms: 10 };
+    let relays = addresses("192.0.2.3:7003", "192.0.2.4:7004");
+    let welcome = Welcome {
+        device: 70_000,
+        boot: 3,
+        counter: 2,
+        relay_boot: 99,
+        relay_clock_us: 5_000_000,
+        cluster_time_us: 1_800_000_000_000_000,
+        place: Some(Place { seat: SEAT, region: 5, sentinel_every: 100, version: 12, gateways, relays }),
+    };
+    let command_head = CommandHead {
+        region: 5,
+        first_feeder: 0,
+        last_feeder: 2399,
+        fence: Fence { epoch: 7, seq: 100 },
+        activation: -400,
+        boost: -50,
+        classes: 1,
+        hold_ms: 2000,
+    };
+    let anchor = Anchor { relay_boot: 99, issued_us: 5_100_000, accept_us: 300_000 };
+    let limit = Limit { feeder: 17, low: -200, high: 1000 };
+    let command =
+        Command::sign(&command_head, &[anchor], &[limit], &signing, &mut [0; MAX_DATAGRAM]).to_vec();
+
+    assert_eq!(Reading::open(&reading.seal(&telemetry), &telemetry), Ok(reading));
+    assert_eq!(Sentinel::open(&sentinel.seal(&control), &control), Ok(sentinel));
+    assert_eq!(Ack::open(&ack.seal(&telemetry), &telemetry), Ok(ack));
+    assert_eq!(Join::open(&join.seal(&telemetry), &telemetry), Ok(join));
+    assert_eq!(Route::open(&route.seal(&telemetry, 1), &telemetry), Ok(route));
+    assert_eq!(Hello::open(&hello.seal(&control), &control), Ok(hello));
+    assert_eq!(Welcome::open(&welcome.seal(&control, 1), &control), Ok(welcome));
+    let parsed = Command::parse(&command).unwrap();
+    assert_eq!((parsed.head, parsed.order_for(17), parsed.order_for(18)), (command_head, -200, -450));
+
+    let sentinel_text =
+        format!("sentinel for it; with sentinel_every 100, the next is due in window {}", due.0);
+    vec![
+        (format!("reading: phase {phase}, time {time_ms}, 49987 mHz, state 0x4c, -2500 W"), reading.seal(&telemetry).into()),
+        (sentinel_text, sentinel.seal(&control).into()),
+        ("ack: saved, slot 0 of windows 8999999999 and 9000000000, credit 4".into(), ack.seal(&telemetry).into()),
+        ("join: counter 1".into(), join.seal(&telemetry).into()),
+        ("route: version 12, 192.0.2.1:7001, [2001:db8::2]:7002".into(), route.seal(&telemetry, 1).into()),
+        ("hello: direct, counter 2, round trip 10 ms".into(), hello.seal(&control).into()),
+        (
+            "welcome: relay_boot 99, relay_clock 5000000, time 1800000000000000, sentinel_every 100,\n\
+             # the route's version and gateways, relays 192.0.2.3:7003 and 192.0.2.4:7004"
+                .into(),
+            welcome.seal(&control, 1).into(),
+        ),
+        ("the command public key".into(), signing.verifying_key().to_bytes().into()),
+        (
+            "command: feeders 0 to 2399, epoch 7, sequence 100, activation -400, boost -50, batteries, hold 2000,\n\
+             # anchor (99, 5100000, 300000), limit (17, -200, 1000); this device's order is -200"
+                .into(),
+            command,
+        ),
+    ]
+}
+
+/// Whether any decoder takes these bytes as genuine.
+fn is_accepted(bytes: &[u8]) -> bool {
+    let (telemetry, control) = (Key(bytes_from(0)), Key(bytes_from(0x10)));
+    let public = SigningKey::from_bytes(&bytes_from(0x20)).verifying_key();
+    assert!(frames(bytes).flatten().map(|(_, frame)| frame.len()).sum::<usize>() <= bytes.len());
+    assert!(size_of_val(Reading::run(bytes)) <= bytes.len());
+    Reading::open(bytes, &telemetry).is_ok()
+        || Ack::open(bytes, &telemetry).is_ok()
+        || Join::open(bytes, &telemetry).is_ok()
+        || Route::open(bytes, &telemetry).is_ok()
+        || Hello::open(bytes, &control).is_ok()
+        || Welcome::open(bytes, &control).is_ok()
+        || Sentinel::open(bytes, &control).is_ok()
+        || Command::parse(bytes).is_ok_and(|command| command.verify(&public).is_ok())
+}
+
+#[test]
+fn the_documented_vectors_are_current() {
+    let mut text = String::from("```\n");
+    for (description, bytes) in vectors() {
+        writeln!(text, "# {description}").unwrap();
+        for line in bytes.chunks(48) {
+            line.iter().for_each(|byte| write!(text, "{byte:02x}").unwrap());
+            text.push('\n');
+        }
+    }
+    text.push_str("```\n");
+    assert!(include_str!("../../../docs/protocol.md").ends_with(&text), "it should end with:\n{text}");
+}
+
+#[test]
+fn any_flipped_bit_or_missing_byte_is_rejected() {
+    for (description, bytes) in vectors().into_iter().filter(|(text, _)| !text.contains("public key")) {
+        assert!(is_accepted(&bytes), "{description}");
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(!is_accepted(&flipped) && !is_accepted(&bytes[..bit / 8]), "{description}, bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn every_interval_has_one_slot_that_votes_and_covers_its_window() {
+    for interval in (0..4).map(Interval::from_bits) {
+        for index in 0..500 {
+            let (seat, slots) = (Seat { feeder: 3, index }, 8 / interval.eighths());
+            let time_ms = |slot| u64::from(interval.offset_ms(phase_ms(seat), slot));
+            let heads: Vec<_> =
+                (0..slots).map(|it| ReadingHead { seat, time_ms: time_ms(it), interval, boot: 0 }).collect();
+            assert!(heads.iter().map(ReadingHead::slot).eq(0..slots));
+            assert_eq!(heads.iter().filter(|head| head.votes()).count(), 1);
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn garbage_is_rejected(bytes in prop::collection::vec(any::<u8>(), 0..300)) {
+        prop_assert!(!is_accepted(&bytes));
+    }
+}
