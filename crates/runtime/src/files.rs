@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
 use std::ops::Range;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
@@ -43,7 +43,8 @@ pub fn write_toml(path: &Path, comment: &str, value: &impl Serialize, mode: u32)
 
 /// After a power cut the file is either the old one or the new one. An unchanged file is left alone.
 pub fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
-    if fs::read_to_string(path).is_ok_and(|old| old == text) {
+    let private_enough = fs::metadata(path).is_ok_and(|old| old.mode() & 0o777 & !mode == 0);
+    if private_enough && fs::read_to_string(path).is_ok_and(|old| old == text) {
         return Ok(());
     }
     let write = || {

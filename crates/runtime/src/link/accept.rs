@@ -83,11 +83,11 @@ async fn read(
             buffer = vec![0; len];
         }
         stream.read_exact(&mut buffer[..len]).await?;
-        links.counters.bulk_received.add(1);
         if let Some(message) = links.admit(peer, &buffer[..len]) {
             links.inbox.push(peer, message, place.ok());
             links.waker.wake();
         }
+        links.counters.bulk_received.add(1);
         if buffer.len() > KEEP_BUFFER_BYTES {
             buffer = Vec::new();
         }

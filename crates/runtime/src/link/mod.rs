@@ -6,6 +6,8 @@ mod accept;
 mod dial;
 mod inbox;
 mod receiver;
+#[cfg(test)]
+mod tests;
 mod thread;
 mod tls;
 mod urgent;

@@ -29,7 +29,7 @@ const DEAD_AFTER: Duration = Duration::from_secs(2);
 const PROBE_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Tls {
-    me: NodeId,
+    pub(super) me: NodeId,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }

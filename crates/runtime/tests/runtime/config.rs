@@ -1,0 +1,101 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::*;
+
+const EXAMPLE: &str = include_str!("../../../../deploy/cluster.toml");
+
+fn load(text: &str) -> anyhow::Result<ClusterSpec> {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("c.toml"), text).unwrap();
+    ClusterSpec::load(&folder.path().join("c.toml"))
+}
+
+#[test]
+fn a_mistake_in_the_cluster_file_is_named_with_its_line() {
+    let mistakes = [
+        ("regions = 12", "regoins = 12", "unknown field `regoins`", "regions = 12"),
+        ("regions = 12", "regions = 0", "`regions` (0) must be", "[fleet]"),
+        ("full_mhz = 200", "full_mhz = 20", "must exceed", "[droop]"),
+        ("readings_age_s = 604_800", "readings_age_s = 5", "at least 600", "[retention]"),
+        ("\"gateway:1\"", "\"gatway:1\"", "is not a node", "\"gateway:1\""),
+        ("\"gateway:1\"", "\"gateway:0\"", "listed twice", "[[node]]\nid = \"gateway:1\""),
+        ("10.0.2.21:7000", "10.0.1.21:7000", "gateway:0 has already", "[[node]]\nid = \"gateway:1\""),
+        ("10.0.2.21:7000", "0.0.0.0:7000", "can't reach", "[[node]]\nid = \"gateway:1\""),
+        ("public = \"10.1.2.21:7100\"", "", "needs `public`", "[[node]]\nid = \"gateway:1\""),
+        ("feeders = [0, 1]", "feeders = [2400]", "no feeder 2400", "[[concentrator]]"),
+        ("10.1.0.0/16", "10.9.0.0/16", "leaves out", "[[concentrator]]"),
+        ("\"harbour\"", "\"../x\"", "names a file", "[[concentrator]]"),
+    ];
+    for (right, wrong, cause, place) in mistakes {
+        let line = 1 + EXAMPLE[..EXAMPLE.find(place).unwrap()].matches('\n').count();
+        let error = load(&EXAMPLE.replacen(right, wrong, 1)).unwrap_err().to_string();
+        assert!(error.contains(&format!("c.toml:{line}: ")) && error.contains(cause), "{wrong}: {error}");
+    }
+}
+
+#[test]
+fn each_node_gets_only_its_roles_secrets() {
+    let cluster = Cluster::of(&load(EXAMPLE).unwrap());
+    let token_key = hex::encode(cluster.dir.token_signing_key().to_bytes());
+    for node in &cluster.dir.spec.nodes {
+        let NodeConfig { secrets, secrets_file, data, .. } = cluster.config(node.id);
+        let has = [
+            secrets.telemetry_key().is_ok(),
+            secrets.control_key().is_ok(),
+            secrets.signing_key().is_ok(),
+            secrets.api_tls().is_ok(),
+        ];
+        assert_eq!(
+            has,
+            [Role::Gateway, Role::Relay, Role::Controller, Role::Aggregator].map(|role| role == node.id.role)
+        );
+        assert_eq!(secrets_file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        assert!(
+            !secrets_file.starts_with(data)
+                && !fs::read_to_string(secrets_file).unwrap().contains(&token_key)
+        );
+    }
+    assert_eq!(cluster.dir.api_urls()[0], "https://10.2.1.41:8443");
+}
+
+#[test]
+fn exposed_misplaced_or_damaged_secrets_are_refused_without_being_quoted() {
+    let cluster = Cluster::new();
+    let path = cluster.config(GATEWAY).secrets_file;
+    let error = || format!("{:#}", NodeConfig::load(&cluster.dir.config_path(GATEWAY)).unwrap_err());
+    let key = hex::encode(cluster.dir.telemetry_key().0);
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&key, &key[1..])).unwrap();
+    assert!(error().contains("secrets.toml:3: ") && !error().contains(&key[1..]), "{}", error());
+    fs::copy(cluster.config(OTHER_GATEWAY).secrets_file, &path).unwrap();
+    assert!(error().contains("names another node"));
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(error().contains("chmod 600"));
+    provision(&cluster.dir.spec, &cluster.dir.path).unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+    provision(&cluster.dir.spec, &cluster.dir.path).unwrap();
+    cluster.config(GATEWAY);
+}
+
+#[test]
+fn init_refuses_to_lose_the_keys_or_to_change_the_past() {
+    let cluster = Cluster::new();
+    let (spec, dir) = (&cluster.dir.spec, &cluster.dir.path);
+    assert_eq!(ClusterDir::open(dir).unwrap().spec, *spec);
+    let larger = ClusterSpec { fleet: Fleet::numbered(vec![5, 5], 1), ..spec.clone() };
+    assert!(provision(&larger, dir).err().unwrap().to_string().contains("first start"));
+    fs::remove_file(dir.join("admin/keys.toml")).unwrap();
+    assert!(provision(spec, dir).err().unwrap().to_string().contains("restore it"));
+}
+
+#[test]
+fn rotating_tokens_or_the_api_leaves_the_devices_keys() {
+    let cluster = Cluster::new();
+    ClusterDir::rotate_tokens(&cluster.dir.path).unwrap();
+    ClusterDir::rotate_api(&cluster.dir.path).unwrap();
+    let (old, new) = (&cluster.dir, ClusterDir::open(&cluster.dir.path).unwrap());
+    assert!(new.api_ca_pem() != old.api_ca_pem() && new.token_signing_key() != old.token_signing_key());
+    assert!(new.control_key() == old.control_key() && new.command_public_key() == old.command_public_key());
+    let trusted = cluster.config(COORDINATOR).secrets.token_public_key().unwrap();
+    assert_eq!(trusted, new.token_signing_key().verifying_key());
+}

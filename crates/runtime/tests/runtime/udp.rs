@@ -1,0 +1,95 @@
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+
+use nordlicht_runtime::{DeviceSocket, RecvBatch, SendBatch};
+
+use crate::*;
+
+fn bind(address: &str) -> DeviceSocket {
+    DeviceSocket::bind(address.parse().unwrap()).unwrap()
+}
+
+fn receive(socket: &DeviceSocket, slots: usize, count: usize) -> Vec<(SocketAddr, Vec<u8>)> {
+    let (mut batch, mut all) = (RecvBatch::new(slots), Vec::new());
+    until(|| {
+        socket.recv(&mut batch);
+        all.extend(batch.iter().map(|(from, datagram)| (from, datagram.to_vec())));
+        (all.len() >= count).then_some(())
+    });
+    all
+}
+
+#[test]
+fn datagrams_keep_their_bounds_and_order_through_segmentation() {
+    let lengths =
+        [&[1200; 60][..], &[700, 700, 1200, 40, 40, 39, 40, 41], &[3; 150], &[1, 2].repeat(40)].concat();
+    let datagrams: Vec<Vec<u8>> = lengths.iter().enumerate().map(|(n, &len)| vec![n as u8; len]).collect();
+    for (address, slots) in [("127.0.0.1:0", 3), ("[::1]:0", 100)] {
+        let (sender, receiver, mut batch) = (bind(address), bind(address), SendBatch::default());
+        datagrams.iter().for_each(|datagram| batch.push(receiver.local_addr(), datagram));
+        assert_eq!(sender.send(&mut batch), datagrams.len());
+        let wanted: Vec<_> =
+            datagrams.iter().map(|datagram| (sender.local_addr(), datagram.clone())).collect();
+        assert!(batch.is_empty() && receive(&receiver, slots, wanted.len()) == wanted);
+    }
+}
+
+#[test]
+fn a_plain_socket_gets_bundles_as_separate_datagrams() {
+    let (plain, mut batch) = (UdpSocket::bind("127.0.0.1:0").unwrap(), SendBatch::default());
+    plain.set_read_timeout(Some(DEADLINE)).unwrap();
+    (0..60).for_each(|_| batch.bundle(plain.local_addr().unwrap(), &[7; 48]));
+    bind("127.0.0.1:0").send(&mut batch);
+    assert_eq!([(); 3].map(|()| plain.recv(&mut [0; 4000]).unwrap()), [1200, 1200, 480]);
+}
+
+#[test]
+fn an_unsendable_address_costs_only_its_own_datagrams() {
+    let (sender, receiver) = (bind("127.0.0.1:0"), bind("127.0.0.1:0"));
+    let (good, no_port, other_family) =
+        (receiver.local_addr(), "127.0.0.1:0".parse().unwrap(), bind("[::1]:0"));
+    assert_eq!(sender.send_to_many(b"x", [good, no_port, good, other_family.local_addr(), good]), 3);
+    let mut batch = SendBatch::default();
+    [no_port, no_port, good].into_iter().for_each(|to| batch.push(to, b"y"));
+    assert_eq!(sender.send(&mut batch), 1);
+    assert_eq!(receive(&receiver, 8, 4).len(), 4);
+    let mut report = Report::default();
+    sender.add_counters(&mut report);
+    assert_eq!(report.counters["device_datagrams_dropped_unsendable"], 4);
+}
+
+#[test]
+fn one_socket_serves_both_families_and_many_loopback_hosts() {
+    let (server, mut batch) = (bind("[::]:0").loopback_only().unwrap(), SendBatch::default());
+    let hosts = bind("0.0.0.0:0").with_local_ips().unwrap().loopback_only().unwrap();
+    let sources = [5, 5, 6].map(|host| Ipv4Addr::new(127, 1, 0, host));
+    let to = (Ipv4Addr::LOCALHOST, server.local_addr().port()).into();
+    sources.iter().for_each(|&source| batch.push_from(source, to, b"ping"));
+    hosts.send(&mut batch);
+    let callers: Vec<_> = receive(&server, 8, 3).into_iter().map(|(from, _)| from).collect();
+    assert_eq!(callers, sources.map(|ip| SocketAddr::from((ip, hosts.local_addr().port()))));
+
+    callers.iter().for_each(|&caller| batch.push(caller, b"pong"));
+    server.send(&mut batch);
+    let (mut replies, mut reached) = (RecvBatch::new(8), Vec::new());
+    until(|| {
+        hosts.recv(&mut replies);
+        reached.extend(replies.iter_with_local_ip().map(|(_, local, _)| local));
+        (reached.len() == 3).then_some(())
+    });
+    assert_eq!(reached, sources);
+}
+
+#[test]
+fn the_kernels_drops_are_counted() {
+    let (sender, receiver) = (bind("127.0.0.1:0"), bind("127.0.0.1:0"));
+    let count = receiver.receive_queue().1 as usize / 1000;
+    assert_eq!(sender.send_to_many(&[0; 1200], vec![receiver.local_addr(); count]), count);
+    let (mut batch, mut received) = (RecvBatch::new(256), 0);
+    until(|| {
+        while receiver.recv(&mut batch) > 0 {
+            received += batch.len();
+        }
+        (received + receiver.kernel_drops() as usize == count).then_some(())
+    });
+    assert!(received < count);
+}
