@@ -1,3 +1,47 @@
-//! Checks a drill's record against the promises.
+//! Checks a drill's record against the promises. `docs/judging.md` gives the rules.
+//!
+//! The judge reads nothing but the record. It uses no server's counters and none of their logic.
 
+mod aggregates;
 pub mod cli;
+mod complete;
+mod edges;
+mod findings;
+mod frequency;
+mod health;
+mod holds;
+mod html;
+mod leases;
+mod limits;
+mod percentile;
+mod read_back;
+mod report;
+mod spans;
+mod storage;
+mod summary;
+mod throughput;
+mod tracking;
+mod verdict;
+mod windows;
+
+use std::path::Path;
+
+use anyhow::Context;
+use nordlicht_record::Record;
+
+pub use findings::{Finding, Findings, Kind};
+pub use read_back::{GatewayFolder, read_back};
+pub use report::{Edge, Figure, Grid, Readings, Report, Violations};
+pub use verdict::{Verdict, judge};
+
+/// Judges `dir/record`, and writes `report.json` and `report.html` into `dir`.
+pub fn check(dir: &Path) -> anyhow::Result<Verdict> {
+    let record = Record::load(&dir.join("record"))?;
+    let verdict = judge(&record).with_context(|| format!("the record in {} is not whole", dir.display()))?;
+    let json = serde_json::to_string_pretty(&verdict.report)? + "\n";
+    for (name, text) in [("report.json", json), ("report.html", html::page(&record.run, &verdict))] {
+        let path = dir.join(name);
+        std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(verdict)
+}

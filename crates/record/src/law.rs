@@ -1,29 +1,47 @@
-//! The default control law, written apart from the controller's so that the judge shares no fault with it.
+//! The control law, written apart from the controller's so that the judge shares no fault with it.
 
-const NOMINAL_HZ: f64 = 50.0;
-pub const DEADBAND_HZ: f64 = 0.020;
-const FULL_HZ: f64 = 0.200;
+use serde::{Deserialize, Serialize};
 
-/// In whole microhertz, so that 49.98 Hz lies exactly on the deadband's border.
-pub fn deviation_hz(hz: f64) -> f64 {
-    ((hz - NOMINAL_HZ) * 1e6).round() / 1e6
+/// Droop: nothing within the deadband around 50 Hz, then a straight line to full activation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Law {
+    pub deadband_mhz: u16,
+    pub full_mhz: u16,
 }
 
-/// The activation that the law asks at a true frequency, in thousandths, positive below 50 Hz.
-pub fn activation(hz: f64) -> f64 {
-    let deviation = deviation_hz(hz);
-    let share = ((deviation.abs() - DEADBAND_HZ) / (FULL_HZ - DEADBAND_HZ)).clamp(0.0, 1.0);
-    -deviation.signum() * share * 1000.0
+impl Default for Law {
+    fn default() -> Self {
+        Self { deadband_mhz: 20, full_mhz: 200 }
+    }
 }
 
-/// Whether a step of the true frequency changes what the law asks.
-pub fn is_edge(before_hz: f64, after_hz: f64) -> bool {
-    activation(before_hz) != activation(after_hz)
+/// Rounded to a microhertz, so that 49.98 Hz lies exactly on the border of a deadband of 20 mHz.
+fn deviation_mhz(hz: f64) -> f64 {
+    ((hz - 50.0) * 1e6).round() / 1e3
+}
+
+impl Law {
+    /// What it asks at a true frequency, in thousandths, positive below 50 Hz.
+    pub fn activation(self, hz: f64) -> f64 {
+        let (deadband, full) = (f64::from(self.deadband_mhz), f64::from(self.full_mhz));
+        let share = ((deviation_mhz(hz).abs() - deadband) / (full - deadband)).clamp(0.0, 1.0);
+        -deviation_mhz(hz).signum() * share * 1000.0
+    }
+
+    /// Whether a step of the true frequency changes what it asks.
+    pub fn is_edge(self, before_hz: f64, after_hz: f64) -> bool {
+        self.activation(before_hz) != self.activation(after_hz)
+    }
+
+    /// Whether a frequency lies 10 mHz or more inside the deadband.
+    pub fn is_quiet(self, hz: f64) -> bool {
+        deviation_mhz(hz).abs() + 10.0 <= f64::from(self.deadband_mhz)
+    }
 }
 
 /// Whether `applied` makes at least half of the change from one activation to another.
 #[inline]
-pub fn makes_half(before: f64, after: f64, applied: i16) -> bool {
+pub(crate) fn makes_half(before: f64, after: f64, applied: i16) -> bool {
     (f64::from(applied) - before) / (after - before) >= 0.5
 }
 
@@ -33,9 +51,11 @@ mod tests {
 
     #[test]
     fn follows_the_droop() {
-        let asked = [49.5, 49.8, 49.89, 49.98, 50.0, 50.02, 50.11, 50.3].map(|hz| activation(hz).round());
+        let law = Law::default();
+        let asked = [49.5, 49.8, 49.89, 49.98, 50.0, 50.02, 50.11, 50.3].map(|hz| law.activation(hz).round());
         assert_eq!(asked, [1000.0, 1000.0, 500.0, 0.0, 0.0, 0.0, -500.0, -1000.0]);
-        assert!(!is_edge(50.0, 49.98) && !is_edge(49.7, 49.6) && is_edge(50.0, 49.97));
+        assert!(!law.is_edge(50.0, 49.98) && !law.is_edge(49.7, 49.6) && law.is_edge(50.0, 49.97));
+        assert!(law.is_quiet(49.99) && law.is_quiet(50.01) && !law.is_quiet(50.011));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 pub mod devices;
 mod file;
-pub mod law;
+mod law;
 mod load;
 mod recorder;
 mod run;
@@ -14,6 +14,7 @@ mod tally;
 
 pub use devices::Outcome;
 pub use file::{Error, Table, TableWriter, read_table, write_table};
+pub use law::Law;
 pub use load::{Part, Record};
 pub use recorder::{Applied, Recorder, Sample, Setup};
 pub use run::{Cluster, Crash, Direction, Fault, Feeder, Host, Process, Run, VERSION};

@@ -7,7 +7,7 @@ use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{read_json, write_json};
-use crate::{Error, Micros};
+use crate::{Error, Law, Micros};
 
 /// The version of the record's format.
 pub const VERSION: u32 = 1;
@@ -27,6 +27,8 @@ pub struct Run {
     pub hosts: BTreeMap<String, Host>,
     pub cluster: Cluster,
     pub regions: RegionId,
+    /// Indexed by region.
+    pub laws: Vec<Law>,
     /// Indexed by feeder.
     pub feeders: Vec<Feeder>,
     /// The folders under `devices/`, one for each [`crate::Recorder`].
@@ -110,7 +112,7 @@ pub struct Crash {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Process {
     pub node: String,
-    /// User and kernel time, from time 0 until the backlog had drained.
+    /// User and kernel time, from time 0 to `duration_s`.
     pub cpu_s: f64,
     pub peak_rss_mb: f64,
 }
@@ -134,6 +136,10 @@ impl Run {
             return Err(Error::new(&path, format!("format version {version}; this build reads {VERSION}")));
         }
         read_json(&path)
+    }
+
+    pub fn law(&self, region: RegionId) -> Law {
+        self.laws.get(usize::from(region)).copied().unwrap_or_default()
     }
 
     pub fn duration_us(&self) -> Micros {

@@ -102,8 +102,8 @@ pub struct Disk {
     pub gateway: u16,
     pub bytes: u64,
     pub rows: u64,
-    /// Stretches that failed their checksum.
-    pub damaged: u64,
+    /// The bytes of its segments that belong to no intact block.
+    pub damaged_bytes: u64,
     /// Whether its fsyncs were witnessed. If not, no `synced_us` says anything about it.
     pub witnessed: bool,
 }

@@ -18,7 +18,7 @@ use self::histogram::Histogram;
 use self::readings::{Clock, Readings};
 use self::steps::Steps;
 use crate::devices::{Event, Frequency, Happening, Heard, Offered, Wait};
-use crate::{Error, MILLISECOND, Micros, Outcome, Part, SECOND, is_traced};
+use crate::{Error, Law, MILLISECOND, Micros, Outcome, Part, SECOND, is_traced};
 
 /// How long after a disturbance a device is owed commands again.
 const GRACE: Micros = 2 * SECOND;
@@ -63,6 +63,7 @@ pub struct Applied<'a> {
     pub was_following: bool,
 }
 
+#[repr(align(64))]
 struct Watch {
     seat: Seat,
     region: RegionId,
@@ -75,6 +76,8 @@ struct Watch {
     clock: Clock,
     obedience: Obedience,
 }
+
+const _: () = assert!(size_of::<Watch>() == 64);
 
 impl Watch {
     fn owed(&self) -> bool {
@@ -130,6 +133,17 @@ impl Recorder {
         }
     }
 
+    /// Only needed where a region's law is not the default.
+    pub fn set_law(&mut self, region: RegionId, law: Law) {
+        self.steps.laws[usize::from(region)] = law;
+    }
+
+    /// The one cache line that any call for this device touches, for prefetching.
+    #[inline]
+    pub fn state(&self, device: usize) -> &impl Sized {
+        &self.watches[device]
+    }
+
     /// Names the scenario's time 0, before it comes. Record from the first sample on all the same.
     pub fn begin(&mut self, zero_us: u64) {
         self.zero = zero_us as Micros;
@@ -178,7 +192,7 @@ impl Recorder {
         let counted = scheduled >= self.zero;
         self.readings.sampled(watch, reading, scheduled, counted, sample.true_power_w);
         if counted {
-            self.lag.add(now - scheduled);
+            self.lag.add(now - scheduled, 1);
         }
         let region = watch.region;
         if sample.honest {
@@ -257,10 +271,9 @@ impl Recorder {
         }
     }
 
-    /// The simulator did something this much later than it was due. Samples are counted without it.
+    /// The simulator did so many things this much later than they were due. Samples are counted without it.
     #[inline]
-    pub fn lag(&mut self, late_us: u64) {
-        self.lag.add(late_us as Micros);
+    pub fn lag(&mut self, late_us: u64, events: u64) { self.lag.add(late_us as Micros, events);
     }
 
     /// Writes the part under `record`, which is the drill's `DIR/record`.

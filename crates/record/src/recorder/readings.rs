@@ -96,7 +96,7 @@ impl Readings {
                 row.last_acked_us = Some(now);
                 if counted {
                     self.acked += 1;
-                    self.acks.add(age);
+                    self.acks.add(age, 1);
                 }
             }
             Outcome::Forgotten => row.forgotten += 1,

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::Watch;
 use crate::devices::{Answer, Response, Step, Trip};
-use crate::{MILLISECOND, Micros, Part, law};
+use crate::{Law, MILLISECOND, Micros, Part, law};
 
 /// A step is watched until the region's next edge, and at least this long.
 const LEAST_WATCH: Micros = 500 * MILLISECOND;
@@ -42,6 +42,7 @@ pub struct Steps {
     /// By region.
     open: Vec<Vec<Open>>,
     members: Vec<Vec<u32>>,
+ pub laws: Vec<Law>,
 }
 
 impl Steps {
@@ -51,8 +52,7 @@ impl Steps {
         Self {
             rows: Vec::new(),
             answers: Vec::new(),
-            open: (0..regions).map(|_| Vec::new()).collect(),
-            members,
+            open: (0..regions).map(|_| Vec::new()).collect(), laws: vec![Law::default(); regions.into()], members,
         }
     }
 
@@ -67,7 +67,8 @@ impl Steps {
         let step = self.rows.len();
         self.rows.push(Step { step: step as u32, region, at_us: at, before_hz, after_hz, ..Step::default() });
         self.answers.push(Answers::default());
-        if !law::is_edge(before_hz, after_hz) {
+        let law = self.laws[usize::from(region)];
+if !law.is_edge(before_hz, after_hz) {
             return;
         }
         let open = &mut self.open[usize::from(region)];
@@ -78,7 +79,7 @@ impl Steps {
             open.remove(0);
         }
         let bit = 1 << open.iter().fold(0u32, |used, edge| used | edge.bit).trailing_ones();
-        let (before, after) = (law::activation(before_hz), law::activation(after_hz));
+        let (before, after) = (law.activation(before_hz), law.activation(after_hz));
         open.push(Open { step, bit, before, after, at, closes: None });
 
         let answers = &mut self.answers[step];

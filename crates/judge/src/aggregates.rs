@@ -1,0 +1,275 @@
+//! Truthful: compares every aggregate that the API returned with the stored readings.
+
+use nordlicht_record::servers::Published;
+use nordlicht_record::{Micros, Record, SECOND, Tally};
+use nordlicht_wire::{FeederId, RegionId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::findings::{Findings, Kind};
+use crate::health::{Health, RECOVERY};
+use crate::percentile::Times;
+use crate::windows::{WINDOW, Windows};
+
+/// A window is due this long after its end, so a fault until then can keep it from being published.
+const DUE: Micros = SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Scope {
+    Region(RegionId),
+    Feeder(FeederId),
+}
+
+impl Scope {
+    fn of(row: &Published) -> Self {
+        row.feeder.map_or(Self::Region(row.region), Self::Feeder)
+    }
+
+    fn name(self, window: u64) -> String {
+        match self {
+            Self::Region(region) => format!("region {region}, window {window}"),
+            Self::Feeder(feeder) => crate::storage::place(feeder, window),
+        }
+    }
+}
+
+/// The most that an aggregate can rightly count, and the least that it must in the end.
+#[derive(Clone, Copy, Default)]
+struct Truth {
+    stored: Tally,
+    /// `None` where retention has deleted the readings.
+    devices: Option<u64>,
+    sampled: i64,
+    acked: i64,
+}
+
+/// A window's share of the enrolled devices, over the whole fleet.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Coverage {
+    pub at: Micros,
+    pub first_published: f64,
+    pub stored: f64,
+}
+
+pub struct Aggregates<'a> {
+    record: &'a Record,
+    windows: &'a Windows,
+    truths: FxHashMap<(Scope, u64), Truth>,
+    enrolled: FxHashMap<Scope, u64>,
+}
+
+impl<'a> Aggregates<'a> {
+    pub fn of(record: &'a Record, windows: &'a Windows) -> Self {
+        let scopes = |feeder: FeederId| {
+            let region = record.run.feeders.get(usize::from(feeder)).map(|feeder| Scope::Region(feeder.region));
+            region.into_iter().chain([Scope::Feeder(feeder)])
+        };
+        let mut enrolled: FxHashMap<_, _> = (0..record.run.regions).map(|id| (Scope::Region(id), 0)).collect();
+        for (id, feeder) in (0..=FeederId::MAX).zip(&record.run.feeders) {
+            scopes(id).for_each(|scope| *enrolled.entry(scope).or_default() += u64::from(feeder.devices));
+        }
+        let retained = |window| window >= record.run.retained_from_window;
+        let mut truths: FxHashMap<_, Truth> = FxHashMap::default();
+        for (&(feeder, window), account) in &windows.accounts {
+            for scope in scopes(feeder) {
+                let truth = truths.entry((scope, window)).or_default();
+                truth.sampled += account.sampled.readings;
+                truth.acked += account.acked.readings;
+                if !retained(window) {
+                    truth.stored += account.sampled;
+                }
+            }
+        }
+        for row in record.stored.iter().filter(|row| retained(row.window)) {
+            for scope in scopes(row.feeder) {
+                let truth = truths.entry((scope, row.window)).or_default();
+                truth.stored += row.tally();
+                *truth.devices.get_or_insert(0) += row.devices;
+            }
+        }
+        Self { record, windows, truths, enrolled }
+    }
+
+    fn truth(&self, scope: Scope, window: u64) -> Truth {
+        self.truths.get(&(scope, window)).copied().unwrap_or_default()
+    }
+
+    pub fn check(&self, health: &Health, findings: &mut Findings) {
+        let mut last = FxHashMap::default();
+        for row in &self.record.published {
+            let (scope, truth) = (Scope::of(row), self.truth(Scope::of(row), row.window));
+            let enrolled = self.enrolled.get(&scope).copied().unwrap_or(0);
+            let faults = [
+                (Kind::WrongTotals, wrong_totals(row, &truth)),
+                (Kind::WrongCoverage, wrong_coverage(row, &truth, enrolled)),
+                (Kind::DoubleCounted, (row.readings > truth.sampled).then(|| counts(row, &truth))),
+            ];
+            for (kind, fault) in faults.into_iter().filter_map(|(kind, fault)| Some((kind, fault?))) {
+                findings.add(kind, 1, row.at_us, || format!("{}: {fault}", source(row)));
+            }
+            if row.afterwards {
+                last.insert((scope, row.window, row.aggregator), row);
+            }
+        }
+        let ended = crate::throughput::ended(self.record);
+        let can_settle = !health.no_saving.lasting_longer_by(RECOVERY).contains(ended);
+        if can_settle {
+            self.check_final(last.into_values().collect(), findings);
+        }
+        self.check_live(health, findings);
+    }
+
+    /// Afterwards every window must be there, with every acked reading.
+    fn check_final(&self, rows: Vec<&Published>, findings: &mut Findings) {
+        let mut answered = FxHashSet::default();
+        for row in rows {
+            let truth = self.truth(Scope::of(row), row.window);
+            let incomplete = row.readings < truth.acked;
+            // One that admits to being out of touch is no lie, but neither does it publish the window.
+            if !(incomplete && row.stale) {
+                answered.insert((Scope::of(row), row.window));
+                findings.add(Kind::WrongTotals, incomplete.into(), self.windows.start(row.window), || {
+                    format!("{}, after the run: {}", source(row), counts(row, &truth))
+                });
+            }
+        }
+        for window in self.windows.within(self.record.run.duration_us()) {
+            let required = window >= self.record.run.retained_from_window;
+            for scope in self.enrolled.keys().filter(|scope| required && !answered.contains(&(**scope, window))) {
+                findings.add(Kind::Unpublished, 1, self.windows.start(window), || {
+                    format!("{}: no aggregator had it, or all of it, after the run", scope.name(window))
+                });
+            }
+        }
+    }
+
+    fn check_live(&self, health: &Health, findings: &mut Findings) {
+        let live = self.first_live(|_| true);
+        for window in self.windows.within(self.record.run.duration_us()) {
+            let start = self.windows.start(window);
+            if health.short.touches(start, start + WINDOW + DUE) {
+                continue;
+            }
+            for region in (0..self.record.run.regions).filter(|region| !live.contains_key(&(*region, window))) {
+                findings.add(Kind::Unpublished, 1, start, || {
+                    format!("{}: no aggregator published it during the run", Scope::Region(region).name(window))
+                });
+            }
+        }
+    }
+
+    /// The first row, among those wanted, of each region and window while the drill ran.
+    fn first_live(&self, wanted: impl Fn(&Published) -> bool) -> FxHashMap<(RegionId, u64), &Published> {
+        self.first(|row| !row.afterwards && wanted(row))
+    }
+
+    fn first(&self, wanted: impl Fn(&Published) -> bool) -> FxHashMap<(RegionId, u64), &Published> {
+        let mut first = FxHashMap::default();
+        for row in self.record.published.iter().filter(|row| row.feeder.is_none() && wanted(row)) {
+            let known = first.entry((row.region, row.window)).or_insert(row);
+            if row.at_us < known.at_us {
+                *known = row;
+            }
+        }
+        first
+    }
+
+    /// From each region window's end to its first publication at 90% or more, for those that got there.
+    pub fn ages(&self) -> Times {
+        let first = self.first(|row| !is_partial(row.devices, row.enrolled));
+        let judged = self.windows.within(self.record.run.duration_us());
+        let cells = judged.flat_map(|window| (0..self.record.run.regions).map(move |region| (region, window)));
+        let age = |(region, window)| {
+            let scope = Scope::Region(region);
+            let stored = self.truth(scope, window).devices.unwrap_or(0);
+            match first.get(&(region, window)) {
+                Some(row) => Some((row.at_us - self.windows.start(window) - WINDOW).max(0)),
+                None => (!is_partial(stored, self.enrolled[&scope])).then_some(Micros::MAX),
+            }
+        };
+        cells.filter_map(age).map(|age| (age, 1)).collect()
+    }
+
+    pub fn coverage(&self) -> Vec<Coverage> {
+        let first = self.first_live(|_| true);
+        let regions = || 0..self.record.run.regions;
+        let enrolled = regions().map(|region| self.enrolled[&Scope::Region(region)]).sum::<u64>() as f64;
+        let of_window = |window| {
+            let published = regions().filter_map(|region| first.get(&(region, window))).map(|row| row.devices);
+            let stored = regions().filter_map(|region| self.truth(Scope::Region(region), window).devices);
+            Coverage {
+                at: self.windows.start(window),
+                first_published: published.sum::<u64>() as f64 / enrolled,
+                stored: stored.sum::<u64>() as f64 / enrolled,
+            }
+        };
+        self.windows.within(self.record.run.duration_us()).map(of_window).collect()
+    }
+}
+
+fn is_partial(devices: u64, enrolled: u64) -> bool {
+    enrolled == 0 || u128::from(devices) * 10 < u128::from(enrolled) * 9
+}
+
+fn source(row: &Published) -> String {
+    format!("{} from aggregator:{}", Scope::of(row).name(row.window), row.aggregator)
+}
+
+fn counts(row: &Published, truth: &Truth) -> String {
+    let Truth { sampled, acked, stored, .. } = truth;
+    format!("counts {} readings, of {sampled} sampled, {acked} acked and {} stored", row.readings, stored.readings)
+}
+
+/// An early revision covers some of the stored readings, and the record can't say which. So sums are
+/// compared exactly once the count is full, and until then with what so many readings could add up to.
+fn wrong_totals(row: &Published, truth: &Truth) -> Option<String> {
+    let (sums, stored) = ((row.watt_eighths, row.frequency_sum_mhz), truth.stored);
+    let mean_hz = (row.readings > 0).then(|| row.frequency_sum_mhz as f64 / row.readings as f64 / 1e3);
+    let left_out = stored.readings.saturating_sub(row.readings);
+    let possible = |readings: i64, watt_eighths: i64, frequency_sum_mhz: i64| {
+        let (readings, frequency) = (i128::from(readings), i128::from(frequency_sum_mhz));
+        i128::from(watt_eighths).abs() <= readings * 8_000_000 && (readings * 40_000..=readings * 60_000).contains(&frequency)
+    };
+    let rest = (stored.watt_eighths.saturating_sub(sums.0), stored.frequency_sum_mhz.saturating_sub(sums.1));
+    let consistent = (row.power_w - row.watt_eighths as f64 / 8.0).abs() <= 1.0
+        && match (row.frequency_hz, mean_hz) {
+            (Some(stated), Some(mean)) => (stated - mean).abs() <= 0.001,
+            (stated, mean) => stated == mean,
+        };
+    if left_out < 0 {
+        Some(counts(row, truth))
+    } else if !possible(row.readings, sums.0, sums.1) || truth.devices.is_some() && !possible(left_out, rest.0, rest.1)
+        || left_out == 0 && rest != (0, 0)
+    {
+        Some(format!(
+            "{} readings sum to {} W and {} mHz, but the {} stored sum to {} W and {} mHz",
+            row.readings,
+            sums.0 as f64 / 8.0,
+            sums.1,
+            stored.readings,
+            stored.watt_eighths as f64 / 8.0,
+            stored.frequency_sum_mhz
+        ))
+    } else {
+        (!consistent).then(|| format!("{} W and {:?} Hz don't follow from its sums", row.power_w, row.frequency_hz))
+    }
+}
+
+fn wrong_coverage(row: &Published, truth: &Truth, enrolled: u64) -> Option<String> {
+    let (readings, devices) = (row.readings.max(0).unsigned_abs(), row.devices);
+    let exact = if enrolled == 0 { 0.0 } else { devices as f64 / enrolled as f64 };
+    // Each reading that it leaves out can take at most one device with it, and a device has 8 slots.
+    let left_out = (truth.stored.readings - row.readings.max(0)).max(0).unsigned_abs();
+    let least = truth.devices.map_or(0, |stored| stored.saturating_sub(left_out)).max(readings.div_ceil(8));
+    let most = truth.devices.unwrap_or(enrolled).min(readings);
+    if row.enrolled != enrolled {
+        Some(format!("says that {} devices are enrolled, not {enrolled}", row.enrolled))
+    } else if !(least..=most).contains(&devices) {
+        let stored = truth.devices.unwrap_or(0);
+        Some(format!("counts {devices} devices in {readings} readings; storage has {stored} devices"))
+    } else if !(exact - 0.001..=exact + 1e-12).contains(&row.coverage) {
+        Some(format!("states a coverage of {} for {devices} of {enrolled} devices", row.coverage))
+    } else {
+        (row.partial != is_partial(devices, enrolled))
+            .then(|| format!("has partial = {} with {devices} of {enrolled} devices", row.partial))
+    }
+}

@@ -1,0 +1,234 @@
+//! What the scenario left working, and when. Every allowance comes from here.
+
+use nordlicht_record::{Direction, Fault, MILLISECOND, Micros, Record, Run, SECOND};
+use nordlicht_wire::RegionId;
+
+use crate::spans::{NEVER, Spans};
+
+/// How long the system has to recover once the scenario leaves it enough again.
+pub const RECOVERY: Micros = 2 * SECOND;
+/// No lease, and so no command's life in transit, is longer than this.
+const LONGEST_TRANSIT: Micros = 500 * MILLISECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Gateway,
+    Aggregator,
+    Controller,
+    Relay,
+    Coordinator,
+    /// The whole fleet, as one party to a cut.
+    Devices,
+}
+
+impl Role {
+    fn name(self) -> &'static str {
+        ["gateway", "aggregator", "controller", "relay", "coordinator", "devices"][self as usize]
+    }
+
+    /// Whom it must reach to do its job.
+    fn needs(self) -> &'static [Self] {
+        use Role::*;
+        match self {
+            Gateway => &[Devices, Gateway, Aggregator, Controller, Coordinator],
+            Aggregator => &[Gateway, Controller, Coordinator],
+            Controller => &[Gateway, Aggregator, Relay, Coordinator],
+            Relay => &[Devices, Controller, Coordinator],
+            Coordinator => &[Controller, Coordinator],
+            Devices => &[],
+        }
+    }
+
+    fn nodes(self, run: &Run) -> impl ExactSizeIterator<Item = Node> + use<> {
+        let c = run.cluster;
+        let count = [c.gateways, c.aggregators, c.controllers, c.relays, c.coordinators, 1][self as usize];
+        (0..count).map(move |index| Node(self, index))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Node(pub Role, pub u16);
+
+impl Node {
+    pub fn is_among(self, names: &[String]) -> bool {
+        names.iter().any(|name| match name.split_once(':') {
+            Some((role, index)) => role == self.0.name() && (index == "all" || index.parse() == Ok(self.1)),
+            None => name == self.0.name() || name == "all",
+        })
+    }
+}
+
+pub fn span(fault: &Fault) -> (Micros, Micros) {
+    (fault.at_us, fault.until_us.unwrap_or(NEVER))
+}
+
+fn halts(fault: &Fault, node: Node) -> bool {
+    matches!(fault.action.as_str(), "kill" | "stop" | "pause") && node.is_among(&fault.nodes)
+}
+
+fn hampers_disk(fault: &Fault, node: Node) -> bool {
+    matches!(fault.action.as_str(), "slow_disk" | "full_disk") && node.is_among(&fault.nodes)
+}
+
+/// Whether it is a cut placed on `node` that takes in `other`.
+fn cuts_off(fault: &Fault, node: Node, other: Node) -> bool {
+    fault.action == "cut" && node.is_among(&fault.nodes) && (fault.from.is_empty() || other.is_among(&fault.from))
+}
+
+/// Whether nothing that `from` sends reaches `to`.
+fn drops(fault: &Fault, from: Node, to: Node) -> bool {
+    let outwards = cuts_off(fault, from, to) && fault.direction != Direction::In;
+    let inwards = cuts_off(fault, to, from) && fault.direction != Direction::Out;
+    fault.delay_ms.is_none() && (outwards || inwards)
+}
+
+pub struct Health<'a> {
+    run: &'a Run,
+    /// Less than a controller, an aggregator, two gateways or a relay for each device, and 2 s after.
+    pub short: Spans,
+    /// No majority of coordinators, and 2 s after.
+    pub no_majority: Spans,
+    /// Fewer than two gateways can save, or no aggregator can publish.
+    pub no_saving: Spans,
+    /// By region: no sample crosses its link.
+    unheard: Vec<Spans>,
+    /// By controller: every way to it that a sample could take is cut.
+    cut_from_samples: Vec<Spans>,
+}
+
+impl<'a> Health<'a> {
+    pub fn of(record: &'a Record) -> Self {
+        let run = &record.run;
+        let none = Spans::default;
+        let heard = |region| -> Spans {
+            let rows = record.parts.iter().flat_map(|part| &part.heard).filter(|row| row.region == region);
+            // A device that was heard is next due a window later.
+            rows.map(|row| (row.from_us, row.until_us + 200 * MILLISECOND)).collect()
+        };
+        let mut health = Self {
+            run,
+            short: none(),
+            no_majority: none(),
+            no_saving: none(),
+            unheard: (0..run.regions).map(|region| heard(region).not()).collect(),
+            cut_from_samples: Vec::new(),
+        };
+        health.short = health.find_short().lasting_longer_by(RECOVERY);
+        health.no_majority = health.find_no_majority().lasting_longer_by(RECOVERY);
+        health.no_saving = health.find_no_saving();
+        health.cut_from_samples = Role::Controller.nodes(run).map(|node| health.find_cut_off(node)).collect();
+        health
+    }
+
+    /// The faults that were carried out.
+    pub fn faults(&self) -> impl Iterator<Item = &'a Fault> + use<'a> {
+        self.run.faults.iter().filter(|fault| fault.failed.is_none())
+    }
+
+    fn during(&self, matters: impl Fn(&Fault) -> bool) -> Spans {
+        self.faults().filter(|fault| matters(fault)).map(span).collect()
+    }
+
+    /// Whether the fault halts the node, cuts it from a party that it needs, or cuts all of such a role from it.
+    pub fn disables(&self, fault: &Fault, node: Node) -> bool {
+        let parts_from = |role: &Role| {
+            let others = || role.nodes(self.run).filter(|other| *other != node);
+            others().any(|other| cuts_off(fault, node, other))
+                || others().count() > 0 && others().all(|other| cuts_off(fault, other, node))
+        };
+        halts(fault, node) || node.0.needs().iter().any(parts_from)
+    }
+
+    fn disabled(&self, node: Node) -> Spans {
+        self.during(|fault| self.disables(fault, node))
+    }
+
+    /// When fewer than `least` nodes of a role are outside their `out` spans.
+    fn fewer_than(&self, least: usize, role: Role, out: impl Fn(Node) -> Spans) -> Spans {
+        let nodes = role.nodes(self.run);
+        Spans::in_at_least((nodes.len() + 1).saturating_sub(least), nodes.map(out))
+    }
+
+    fn find_short(&self) -> Spans {
+        let mut pairs: Vec<_> = self.run.feeders.iter().map(|feeder| feeder.relays).collect();
+        pairs.sort_unstable();
+        pairs.dedup();
+        let no_relay = pairs
+            .into_iter()
+            .map(|pair| Spans::in_at_least(2, pair.map(|relay| self.disabled(Node(Role::Relay, relay)))));
+        let too_few = [(1, Role::Controller), (1, Role::Aggregator), (2, Role::Gateway)]
+            .map(|(least, role)| self.fewer_than(least, role, |node| self.disabled(node)));
+        Spans::in_at_least(1, no_relay.chain(too_few))
+    }
+
+    /// A coordinator renews leases without its disk, so a bad disk counts only if a new epoch is needed.
+    fn find_no_majority(&self) -> Spans {
+        let takeovers = Spans::in_at_least(1, Role::Controller.nodes(self.run).map(|node| self.disabled(node)));
+        let majority = usize::from(self.run.cluster.coordinators) / 2 + 1;
+        self.fewer_than(majority, Role::Coordinator, |node| {
+            let bad_disk = self.during(|fault| hampers_disk(fault, node));
+            let in_the_way = bad_disk.iter().filter_map(|(from, until)| {
+                takeovers.touching(from, until).map(|takeover| (from.max(takeover.0), until))
+            });
+            self.disabled(node).or(&in_the_way.collect())
+        })
+    }
+
+    fn find_no_saving(&self) -> Spans {
+        let out = |node| {
+            let full = self.during(|fault| fault.action == "full_disk" && hampers_disk(fault, node));
+            self.disabled(node).or(&full)
+        };
+        let no_aggregator = self.fewer_than(1, Role::Aggregator, |node| self.disabled(node));
+        // Without coordinators, nobody replaces a gateway that is out.
+        let one_out = self.fewer_than(self.run.cluster.gateways.into(), Role::Gateway, out);
+        let stuck = Spans::in_at_least(2, [one_out, self.find_no_majority()]);
+        self.fewer_than(2, Role::Gateway, out).or(&no_aggregator).or(&stuck)
+    }
+
+    fn find_cut_off(&self, controller: Node) -> Spans {
+        let fleet = Node(Role::Devices, 0);
+        let ways: Vec<_> = Role::Gateway.nodes(self.run).chain(Role::Relay.nodes(self.run)).collect();
+        let closed = |way: &Node| {
+            self.during(|fault| halts(fault, *way) || drops(fault, fleet, *way) || drops(fault, *way, controller))
+        };
+        Spans::in_at_least(ways.len(), ways.iter().map(closed))
+    }
+
+    /// When no reading of the region can reach this controller.
+    pub fn blind(&self, region: RegionId, controller: u16) -> Spans {
+        let cut_off = self.cut_from_samples.get(usize::from(controller)).cloned().unwrap_or_default();
+        self.unheard[usize::from(region)].or(&cut_off)
+    }
+
+    /// When no reading of the region can reach any controller.
+    pub fn hidden(&self, region: RegionId) -> Spans {
+        let controllers = self.run.cluster.controllers;
+        Spans::in_at_least(controllers.into(), (0..controllers).map(|index| self.blind(region, index)))
+    }
+
+    /// The longest that the scenario may have kept a command that reached the devices at `at` on its way.
+    pub fn command_delay(&self, at: Micros) -> Micros {
+        let on_the_way = |fault: &Fault| {
+            let path = || Role::Controller.nodes(self.run).chain(Role::Relay.nodes(self.run));
+            let recent = fault.at_us <= at && at < span(fault).1 + LONGEST_TRANSIT;
+            recent && path().any(|node| node.is_among(&fault.nodes))
+        };
+        let delay = |fault: &Fault| match (fault.action.as_str(), fault.delay_ms) {
+            ("cut", Some(delay_ms)) => (delay_ms * 1e3) as Micros,
+            ("pause", _) if at >= span(fault).1 - 10 * MILLISECOND => at - fault.at_us,
+            _ => 0,
+        };
+        self.faults().filter(|fault| on_the_way(fault)).map(delay).sum::<Micros>().min(LONGEST_TRANSIT)
+    }
+
+    /// When each gateway that came back with a damaged disk did so.
+    pub fn gateway_disks_damaged(&self) -> Vec<Micros> {
+        let damaging = self.faults().filter(|fault| fault.disk.as_ref().is_some_and(|disk| disk != "intact"));
+        let times = |fault: &'a Fault| {
+            let struck = Role::Gateway.nodes(self.run).filter(|node| node.is_among(&fault.nodes));
+            struck.map(|_| span(fault).1)
+        };
+        damaging.flat_map(times).collect()
+    }
+}

@@ -1,0 +1,128 @@
+//! Reads the stopped gateways' logs, and writes what they held into the record.
+//!
+//! This is the only part of the judge that touches server code: the store finds and decodes blocks.
+//! The sums and checksums are made here, from the decoded rows.
+
+mod fsyncs;
+mod union;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use nordlicht_core::disk::{Disk as _, DiskFile};
+use nordlicht_record::devices::Listed;
+use nordlicht_record::servers::{Copy, Disk, Stored};
+use nordlicht_record::{Part, Run, read_table, write_table};
+use nordlicht_runtime::RealDisk;
+use nordlicht_store::{Block, Location, Span, locate_blocks};
+use nordlicht_wire::{FeederId, Window};
+use rayon::prelude::*;
+
+use self::fsyncs::Fsyncs;
+use self::union::{Holder, Union};
+
+pub struct GatewayFolder {
+    pub gateway: u16,
+    pub data: PathBuf,
+    /// The file in which its fsyncs were witnessed, if that is on the drill's own clock.
+    pub witness: Option<PathBuf>,
+}
+
+struct Log {
+    disk: Disk,
+    files: BTreeMap<Arc<str>, Box<dyn DiskFile>>,
+    blocks: Vec<Location>,
+    fsyncs: Fsyncs,
+}
+
+/// What there is to read and look up for one feeder and span.
+#[derive(Default)]
+struct Job<'a> {
+    blocks: Vec<(&'a Log, &'a Location)>,
+    listed: Vec<&'a Listed>,
+}
+
+/// Writes the tables `stored`, `copies` and `disks`. The record must have its `run.json` and all its parts.
+pub fn read_back(record: &Path, gateways: &[GatewayFolder]) -> anyhow::Result<()> {
+    let run = Run::read(record)?;
+    let listed = run.parts.par_iter().map(|part| read_table(&Part::folder(record, part)));
+    let listed: Vec<Vec<Listed>> = listed.collect::<Result<_, _>>()?;
+    let open = |folder: &GatewayFolder| {
+        Log::open(folder).with_context(|| format!("cannot read back {}", folder.data.display()))
+    };
+    let logs: Vec<_> = gateways.par_iter().map(open).collect::<Result<_, _>>()?;
+
+    let mut jobs: BTreeMap<(FeederId, Span), Job> = BTreeMap::new();
+    for log in &logs {
+        for block in &log.blocks {
+            jobs.entry((block.feeder, block.span)).or_default().blocks.push((log, block));
+        }
+    }
+    for reading in listed.iter().flatten() {
+        if let Some(job) = jobs.get_mut(&(reading.feeder, Span::of(Window(reading.window)))) {
+            job.listed.push(reading);
+        }
+    }
+    let results = jobs.par_iter().map_init(Union::default, |union, (&(feeder, span), job)| job.run(union, feeder, span));
+    let (stored, copies): (Vec<_>, Vec<_>) = results.collect::<anyhow::Result<Vec<_>>>()?.into_iter().unzip();
+
+    let written = rayon::join(|| write_table(record, &stored.concat()), || write_table(record, &copies.concat()));
+    written.0.and(written.1)?;
+    Ok(write_table(record, &logs.iter().map(|log| log.disk).collect::<Vec<_>>())?)
+}
+
+impl Log {
+    fn open(folder: &GatewayFolder) -> anyhow::Result<Self> {
+        let disk = RealDisk::open(&folder.data)?;
+        let blocks = locate_blocks(&disk)?;
+        let (mut files, mut bytes, mut segment_bytes) = (BTreeMap::new(), 0, 0);
+        for name in disk.list()?.into_iter().filter(|name| name.starts_with("readings-")) {
+            let file = disk.open(&name)?;
+            bytes += file.size()?;
+            if name.ends_with(".seg") {
+                segment_bytes += file.size()?;
+                files.insert(name.into(), file);
+            }
+        }
+        let disk = Disk {
+            gateway: folder.gateway,
+            bytes,
+            rows: blocks.iter().map(|block| u64::from(block.readings)).sum(),
+            damaged_bytes: segment_bytes - blocks.iter().map(|block| u64::from(block.len)).sum::<u64>(),
+            witnessed: folder.witness.is_some(),
+        };
+        let fsyncs = folder.witness.as_deref().map(Fsyncs::read).transpose()?.unwrap_or_default();
+        Ok(Self { disk, files, blocks, fsyncs })
+    }
+
+    fn read(&self, block: &Location) -> anyhow::Result<Vec<u8>> {
+        let mut bytes = vec![0; block.len as usize];
+        self.files.get(&block.file).context("the file is gone")?.read_exact_at(&mut bytes, block.offset)?;
+        Ok(bytes)
+    }
+}
+
+impl Job<'_> {
+    fn run(&self, union: &mut Union, feeder: FeederId, span: Span) -> anyhow::Result<(Vec<Stored>, Vec<Copy>)> {
+        // A copy is usually the same bytes as its original, and then one decoding serves for both.
+        let mut distinct: BTreeMap<Vec<u8>, Vec<Holder>> = BTreeMap::new();
+        for &(log, block) in &self.blocks {
+            let gateway = log.disk.gateway;
+            let bytes = log.read(block).with_context(|| format!("gateway:{gateway}, {}", block.file))?;
+            let synced = log.fsyncs.first_covering(&block.file, block.offset + u64::from(block.len) - 1);
+            distinct.entry(bytes).or_default().push(Holder { gateway, synced });
+        }
+        union.restart(feeder, span);
+        let mut rows = Vec::new();
+        for (bytes, holders) in distinct {
+            rows.clear();
+            // One that can't be decoded holds nothing, and the judge will miss its readings.
+            if Block::parse(bytes.into()).and_then(|block| block.rows(&mut rows)).is_ok() {
+                union.add(&rows, holders);
+            }
+        }
+        Ok((union.windows(), self.listed.iter().flat_map(|reading| union.copies(reading)).collect()))
+    }
+}

@@ -1,0 +1,140 @@
+//! The union of all gateways' rows for one feeder and span, and who holds each reading.
+
+use std::collections::BTreeSet;
+
+use nordlicht_record::devices::Listed;
+use nordlicht_record::servers::{Copy, Stored};
+use nordlicht_record::{Entry, Micros, Tally};
+use nordlicht_store::{Row, Span};
+use nordlicht_wire::{FeederId, Interval, Values};
+use rustc_hash::FxHashMap;
+
+const SLOTS: usize = 8;
+
+/// One row of a reading in one gateway's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Holder {
+    pub gateway: u16,
+    pub synced: Option<Micros>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Held {
+    /// An index into `holdings`, where 0 is nobody.
+    holding: u32,
+    interval: Interval,
+    values: Values,
+}
+
+#[derive(Default)]
+pub struct Union {
+    feeder: FeederId,
+    first_window: u64,
+    /// By window and slot, then by seat.
+    planes: Vec<Vec<Held>>,
+    /// The readings of one block have the same holders, so each list is kept once.
+    holdings: Vec<Vec<Holder>>,
+    /// By window.
+    conflicts: Vec<u64>,
+}
+
+impl Union {
+    /// Empties it, and keeps its memory.
+    pub fn restart(&mut self, feeder: FeederId, span: Span) {
+        (self.feeder, self.first_window) = (feeder, span.windows().start.0);
+        self.planes.resize(Span::WINDOWS as usize * SLOTS, Vec::new());
+        self.planes.iter_mut().for_each(Vec::clear);
+        self.holdings = vec![Vec::new()];
+        self.conflicts = vec![0; Span::WINDOWS as usize];
+    }
+
+    pub fn add(&mut self, rows: &[Row], holders: Vec<Holder>) {
+        let holding = self.holdings.len() as u32;
+        self.holdings.push(holders);
+        let mut joined = FxHashMap::default();
+        let seats = rows.iter().map(|row| row.seat as usize + 1).max().unwrap_or(0);
+        for row in rows {
+            let window = (row.window.0 - self.first_window) as usize;
+            let plane = &mut self.planes[window * SLOTS + usize::from(row.slot())];
+            if plane.len() < seats {
+                plane.resize(seats, Held::default());
+            }
+            let held = &mut plane[row.seat as usize];
+            if held.holding == 0 {
+                *held = Held { holding, interval: row.interval, values: row.values };
+                continue;
+            }
+            self.conflicts[window] += u64::from((held.interval, held.values) != (row.interval, row.values));
+            held.holding = *joined.entry(held.holding).or_insert_with(|| {
+                let both = [held.holding, holding].map(|index| self.holdings[index as usize].as_slice());
+                self.holdings.push(both.concat());
+                self.holdings.len() as u32 - 1
+            });
+        }
+    }
+
+    pub fn windows(&self) -> Vec<Stored> {
+        let mut uses = vec![0; self.holdings.len()];
+        let windows = self.planes.chunks(SLOTS).enumerate().map(|(index, planes)| self.window(index, planes, &mut uses));
+        windows.filter(|stored| stored.readings > 0).collect()
+    }
+
+    /// `uses` is scratch space, with a zero for each holding.
+    fn window(&self, index: usize, planes: &[Vec<Held>], uses: &mut [u64]) -> Stored {
+        let mut tally = Tally::default();
+        let mut present = vec![false; planes.iter().map(Vec::len).max().unwrap_or(0)];
+        for (slot, plane) in (0..).zip(planes) {
+            for (seat, held) in (0..).zip(plane).filter(|(_, held)| held.holding != 0) {
+                tally += Tally::of(&Entry { seat, slot, interval: held.interval, values: held.values });
+                present[seat as usize] = true;
+                uses[held.holding as usize] += 1;
+            }
+        }
+        let mut stored = Stored {
+            feeder: self.feeder,
+            window: self.first_window + index as u64,
+            readings: tally.readings,
+            watt_eighths: tally.watt_eighths,
+            frequency_sum_mhz: tally.frequency_sum_mhz,
+            checksum: tally.checksum,
+            devices: present.iter().filter(|present| **present).count() as u64,
+            conflicts: self.conflicts[index],
+            ..Stored::default()
+        };
+        let mut all_gateways = BTreeSet::new();
+        for (holders, readings) in self.holdings.iter().zip(uses.iter_mut().map(std::mem::take)) {
+            if readings == 0 {
+                continue;
+            }
+            let mut gateways = holders.clone();
+            gateways.sort_by_key(|holder| (holder.gateway, holder.synced.unwrap_or(Micros::MAX)));
+            gateways.dedup_by_key(|holder| holder.gateway);
+            let mut times: Vec<_> = gateways.iter().filter_map(|holder| holder.synced).collect();
+            times.sort_unstable();
+            stored.repeats += readings * (holders.len() - gateways.len()) as u64;
+            stored.single += readings * u64::from(gateways.len() == 1);
+            stored.unsynced += readings * u64::from(gateways.len() > 1 && times.len() < 2);
+            stored.synced_us = stored.synced_us.max(times.get(1).copied());
+            all_gateways.extend(gateways.iter().map(|holder| holder.gateway));
+        }
+        stored.gateways = all_gateways.iter().map(u16::to_string).collect::<Vec<_>>().join(" ");
+        stored
+    }
+
+    pub fn copies(&self, &Listed { feeder, window, seat, slot, .. }: &Listed) -> impl Iterator<Item = Copy> + use<'_> {
+        let plane = self.planes.get((window - self.first_window) as usize * SLOTS + usize::from(slot));
+        let held = plane.and_then(|plane| plane.get(seat as usize)).copied().unwrap_or_default();
+        self.holdings[held.holding as usize].iter().map(move |holder| Copy {
+            feeder,
+            window,
+            seat,
+            slot,
+            interval_ms: held.interval.ms(),
+            power_w: held.values.power_w,
+            frequency_mhz: held.values.frequency_mhz,
+            state: held.values.state.0,
+            gateway: holder.gateway,
+            synced_us: holder.synced,
+        })
+    }
+}

@@ -1,0 +1,193 @@
+//! Saved once acked, counted once: compares what the gateways held with what the devices sampled and were acked.
+
+use std::collections::BTreeSet;
+
+use nordlicht_record::devices::Listed;
+use nordlicht_record::servers::{Copy, Stored};
+use nordlicht_record::{Entry, Micros, Outcome, Record, SECOND, Tally};
+use nordlicht_wire::{FeederId, Interval, SeatId, State, Values};
+use rustc_hash::FxHashMap;
+
+use crate::findings::{Findings, Kind, clock};
+use crate::health::Health;
+use crate::windows::{Account, Windows};
+
+/// The time that the cluster has to restore a lost copy.
+const RESTORE: Micros = 5 * SECOND;
+
+/// The listed readings of one feeder and window that were not acked. They may be stored or not.
+#[derive(Clone, Copy, Default)]
+struct Unacked {
+    listed: i64,
+    stored: Tally,
+    single: u64,
+}
+
+/// What the listed readings of one feeder and window showed, so that its tally doesn't count it again.
+#[derive(Clone, Copy, Default)]
+struct Listing {
+    unacked: Unacked,
+    lost: u64,
+}
+
+struct Storage {
+    clock_error: Micros,
+    /// When gateways came back with damaged disks.
+    damaged: Vec<Micros>,
+    /// False if the drill ended before a damaged copy had to be restored.
+    copies_due: bool,
+    witnessed: bool,
+}
+
+pub fn check(record: &Record, windows: &Windows, health: &Health, clock_error: Micros, findings: &mut Findings) {
+    let ended = crate::throughput::ended(record);
+    let damaged = health.gateway_disks_damaged();
+    let restorable = |at: &Micros| at + RESTORE <= ended && !health.no_saving.touches(ended - RESTORE, ended);
+    let storage = Storage {
+        clock_error,
+        copies_due: damaged.iter().all(restorable),
+        damaged,
+        witnessed: record.disks.iter().all(|disk| disk.witnessed),
+    };
+    let listings = storage.check_listed(record, findings);
+    let mut stored: FxHashMap<_, &Stored> = FxHashMap::default();
+    for row in &record.stored {
+        if stored.insert((row.feeder, row.window), row).is_some() {
+            findings.add(Kind::DoubleCounted, row.readings.unsigned_abs(), windows.start(row.window), || {
+                format!("{} is stored twice", place(row.feeder, row.window))
+            });
+        }
+    }
+    let cells: BTreeSet<_> = windows.accounts.keys().chain(stored.keys()).collect();
+    for cell @ &(feeder, window) in cells.into_iter().filter(|cell| cell.1 >= record.run.retained_from_window) {
+        let nothing = Stored { feeder, window, ..Stored::default() };
+        let unsampled = Account { start: windows.start(window), ..Account::default() };
+        let account = windows.accounts.get(cell).unwrap_or(&unsampled);
+        let listing = listings.get(cell).copied().unwrap_or_default();
+        storage.check_window(account, stored.get(cell).copied().unwrap_or(&nothing), listing, findings);
+    }
+}
+
+impl Storage {
+    fn check_listed(&self, record: &Record, findings: &mut Findings) -> FxHashMap<(FeederId, u64), Listing> {
+        let mut copies: FxHashMap<(FeederId, u64, SeatId, u8), Vec<&Copy>> = FxHashMap::default();
+        for copy in &record.copies {
+            copies.entry((copy.feeder, copy.window, copy.seat, copy.slot)).or_default().push(copy);
+        }
+        let mut listings: FxHashMap<_, Listing> = FxHashMap::default();
+        let listed = record.parts.iter().flat_map(|part| &part.readings);
+        for reading in listed.filter(|reading| reading.window >= record.run.retained_from_window) {
+            let found = copies.get(&(reading.feeder, reading.window, reading.seat, reading.slot));
+            let mut found: Vec<_> = found.into_iter().flatten().copied().filter(|copy| same(reading, copy)).collect();
+            found.sort_by_key(|copy| (copy.gateway, copy.synced_us));
+            found.dedup_by_key(|copy| copy.gateway);
+            let listing = listings.entry((reading.feeder, reading.window)).or_default();
+            if reading.outcome == Outcome::Acked {
+                if let Some(fault) = self.why_not_saved(reading, &found) {
+                    listing.lost += 1;
+                    findings.add(Kind::Lost, 1, reading.sampled_us, || format!("{} {fault}", describe(reading)));
+                }
+                continue;
+            }
+            listing.unacked.listed += 1;
+            if !found.is_empty() {
+                let entry = entry(reading);
+                listing.unacked.stored += Tally::of(&entry);
+                listing.unacked.single += u64::from(found.len() == 1);
+                let impossible = !entry.values.is_valid() || reading.outcome == Outcome::Invalid;
+                findings.add(Kind::Invented, impossible.into(), reading.sampled_us, || {
+                    format!("{} is invalid, yet stored", describe(reading))
+                });
+            }
+        }
+        listings
+    }
+
+    fn why_not_saved(&self, reading: &Listed, copies: &[&Copy]) -> Option<String> {
+        let acked = clock(reading.settled_us);
+let in_time = |copy: &&&Copy| copy.synced_us.is_some_and(|at| at <= reading.settled_us + self.clock_error);
+        let synced = copies.iter().filter(in_time).count();
+        // A disk that was damaged since may have held a copy, and its fsync no longer shows.
+        let vanished = self.damaged.iter().filter(|at| **at > reading.sampled_us).count();
+        match copies {
+            [] => Some(format!("was acked at {acked}, but no gateway holds it")),
+            [only] if self.copies_due => Some(format!("was acked, but only gateway:{} holds it", only.gateway)),
+            _ if self.witnessed && synced + vanished < 2 => {
+                Some(format!("was acked at {acked}, when {synced} of 2 gateways had fsynced it"))
+            }
+            _ => None,
+        }
+    }
+
+    fn check_window(&self, account: &Account, stored: &Stored, listing: Listing, findings: &mut Findings) {
+        let (at, name) = (account.start, || place(stored.feeder, stored.window));
+        let Account { sampled, acked, .. } = *account;
+        findings.add(Kind::DoubleCounted, stored.repeats, at, || {
+            format!("{}: one of gateways {} holds a reading twice", name(), stored.gateways)
+        });
+        findings.add(Kind::Invented, stored.conflicts, at, || {
+            format!("{}: gateways {} hold different values for one reading", name(), stored.gateways)
+        });
+
+        let unlisted = (sampled.readings - acked.readings - listing.unacked.listed).max(0);
+        let mut rest = stored.tally();
+        rest -= listing.unacked.stored;
+        let missing = (acked.readings - rest.readings).max(0).unsigned_abs();
+        let extra = (rest.readings - acked.readings - unlisted).max(0).unsigned_abs();
+        let altered = match (missing + extra, unlisted) {
+            (0, 0) => rest != acked,
+            (0, _) => stored.readings == sampled.readings && stored.tally() != sampled,
+            _ => false,
+        };
+        let counts = || {
+            let (sampled, acked) = (sampled.readings, acked.readings);
+            let differ = if altered { ", but not the same readings" } else { "" };
+            format!("{}: {sampled} sampled, {acked} acked, {} stored{differ}", name(), stored.readings)
+        };
+        findings.add(Kind::Invented, extra + u64::from(altered), at, counts);
+
+        let single = stored.single.saturating_sub(listing.unacked.single + unlisted.unsigned_abs());
+        let single = if self.copies_due { single } else { 0 };
+        let all_acked = listing.unacked.stored.readings + unlisted == 0;
+        let early = if all_acked { self.acked_early(account, stored) } else { 0 };
+        let lost = (missing + u64::from(altered) + single + early).saturating_sub(listing.lost);
+        // A listed reading is the better evidence, so it must not look later than its window.
+        let at = if listing.lost > 0 { Micros::MAX } else { at };
+        findings.add(Kind::Lost, lost, at, || match (single, early) {
+            (0, 0) => counts(),
+            (_, 0) => format!("{}: {single} acked readings are on only one gateway", name()),
+            _ => format!("{}: its last ack came before two gateways had fsynced all of it", name()),
+        });
+    }
+
+    /// At least how many of a wholly acked window's readings were acked before their second fsync.
+    fn acked_early(&self, account: &Account, stored: &Stored) -> u64 {
+        if !self.witnessed || self.damaged.iter().any(|at| *at > account.start) {
+            return 0;
+        }
+        let late = stored.synced_us.zip(account.last_acked).is_some_and(|(synced, acked)| synced > acked + self.clock_error);
+        u64::from(late) + stored.unsynced
+    }
+}
+
+fn same(reading: &Listed, copy: &Copy) -> bool {
+    (reading.interval_ms, reading.power_w, reading.frequency_mhz, reading.state)
+        == (copy.interval_ms, copy.power_w, copy.frequency_mhz, copy.state)
+}
+
+fn entry(reading: &Listed) -> Entry {
+    Entry {
+        seat: reading.seat,
+        slot: reading.slot,
+        interval: Interval::from_ms(reading.interval_ms.into()).unwrap_or_default(),
+        values: Values { power_w: reading.power_w, frequency_mhz: reading.frequency_mhz, state: State(reading.state) },
+    }
+}
+
+pub fn place(feeder: FeederId, window: u64) -> String {
+    format!("feeder {feeder}, window {window}")
+}
+
+fn describe(reading: &Listed) -> String {
+    format!("{}, seat {}, slot {}", place(reading.feeder, reading.window), reading.seat, reading.slot)
+}

@@ -1,0 +1,160 @@
+//! The verdict in words, for a terminal.
+
+use std::fmt::{self, Display};
+
+use nordlicht_record::Run;
+
+use crate::findings::clock;
+use crate::{Edge, Figure, Report, Verdict};
+
+pub const EDGE_COLUMNS: [&str; 9] =
+    ["edge at", "owed", "missed", "p50 ms", "p99 ms", "raw p99", "floor", "worst region", "worst feeder"];
+
+pub fn title(run: &Run) -> String {
+    let devices = run.feeders.iter().map(|feeder| u64::from(feeder.devices)).sum();
+    format!("{}: {} devices for {} s, seed {}", run.name, grouped(devices), run.duration_s, run.seed)
+}
+
+impl Verdict {
+    pub(crate) fn outcome(&self) -> &'static str {
+        match self.exit_code() {
+            0 => "PASS",
+            3 => "VOID",
+            _ => "FAIL",
+        }
+    }
+
+    /// Each promise in a word or two, and whether it was kept.
+    pub(crate) fn promises(&self) -> [(&'static str, bool); 3] {
+        let Report { safe, live, on_time, .. } = self.report;
+        [
+            (if safe { "safe" } else { "NOT SAFE" }, safe),
+            (if live { "live" } else { "NOT LIVE" }, live),
+            (if on_time { "on time" } else { "NOT ON TIME" }, on_time),
+        ]
+    }
+
+    /// A line for each kind of thing that went wrong.
+    pub(crate) fn problems(&self) -> Vec<String> {
+        let findings = self.findings.iter().map(|(kind, finding)| {
+            let (count, at) = (grouped(finding.count), clock(finding.at));
+            format!("{}: {count}. First at {at}: {}", kind.name(), finding.evidence)
+        });
+        let late = self.report.edges.iter().filter(|edge| edge.p99_ms > Figure(100.0)).take(1).map(|edge| {
+            format!("late: the edge at {} s has a p99 of {:.1} ms, against 100", edge.at, edge.p99_ms)
+        });
+        let void = self.report.simulator_lag_p99_ms.filter(|_| self.report.void).map(|lag| {
+            format!("void: the simulator ran {lag:.1} ms late at p99, against 5. Use more cores or fewer devices")
+        });
+        findings.chain(late).chain(void).collect()
+    }
+
+    /// What was not judged, and why.
+    pub(crate) fn notes(&self) -> Vec<String> {
+        let short = self.short.iter().map(|(from, until)| {
+            let until = if until >= crate::spans::NEVER { "the end".to_owned() } else { clock(until) };
+            format!("From {} to {until} the scenario left too few nodes, so only safety was judged.", clock(from.max(0)))
+        });
+        let unscored = self.unscored.iter().map(|edge| {
+            format!("The edge at {} is not scored in regions {:?}: {}.", clock(edge.at), edge.regions, edge.reason)
+        });
+        let clocks = (self.clock_error > 0)
+            .then(|| format!("Times on two hosts may differ by {} ms.", Figure::ms(self.clock_error)));
+        let fsyncs = (!self.fsyncs_witnessed)
+            .then(|| "The gateways' fsyncs were not witnessed, so acks were not timed against them.".to_owned());
+        short.chain(unscored).chain(clocks).chain(fsyncs).collect()
+    }
+
+    /// (subject, its figures).
+    pub(crate) fn figures(&self) -> [(&'static str, String); 5] {
+        let Report { readings: r, grid, .. } = &self.report;
+        let report = &self.report;
+        let whole = |figure: f64| grouped(figure as u64);
+        let control = [
+            report.loop_p99_ms.map(|p99| format!("loop p99 {p99:.1} ms")),
+            report.tracking.map(|share| format!("tracking {}", percent(share))),
+            report.takeover_ms.map(|takeover| format!("takeover {takeover:.0} ms")),
+            Some(format!("over limit {:.1} s", report.over_limit_s)),
+            Some(format!("grid {:.3} to {:.3} Hz", grid.min_hz, grid.max_hz)),
+        ];
+        let counts = [("sampled", r.sampled), ("acked", r.acked), ("refused", r.refused), ("unacked", r.unacked)];
+        let rates = [
+            Some(format!("{} acked a second", whole(r.acked_per_s))),
+            Some(format!("{} frames offered in the busiest", grouped(r.peak_offered_per_s))),
+            r.per_datagram.map(|frames| format!("{frames:.1} a datagram")),
+        ];
+        let waits = [
+            r.ack_p99_ms.map(|p99| format!("ack p99 {p99:.0} ms")),
+            report.window_age_p99_ms.map(|p99| format!("window age p99 {p99:.0} ms")),
+            report.backlog_drain_s.map(|drain| format!("backlog drained in {drain:.1} s")),
+            report.simulator_lag_p99_ms.map(|p99| format!("simulator lag p99 {p99:.1} ms")),
+        ];
+        let cost = [
+            r.per_server_cpu_s.map(|readings| format!("{} readings a server CPU-second", whole(readings))),
+            r.bytes_each.map(|bytes| format!("{bytes:.2} bytes each")),
+            report.server_peak_rss_mb.map(|mb| format!("largest server {mb:.0} MB")),
+        ];
+        [
+            ("control", listed(control)),
+            ("readings", listed(counts.map(|(name, count)| Some(format!("{} {name}", grouped(count)))))),
+            ("rate", listed(rates)),
+            ("waits", listed(waits)),
+            ("cost", listed(cost)),
+        ]
+    }
+}
+
+pub fn edge_cells(edge: &Edge) -> [String; 9] {
+    let ms = |figure: Figure| format!("{figure:.1}");
+    [
+        format!("{:.3} s", edge.at),
+        grouped(edge.owed),
+        grouped(edge.missed),
+        ms(edge.p50_ms),
+        ms(edge.p99_ms),
+        ms(edge.raw_p99_ms),
+        ms(edge.floor_p99_ms),
+        ms(edge.worst_region_p99_ms),
+        percent(edge.worst_feeder_on_time),
+    ]
+}
+
+impl Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n", self.title)?;
+        if !self.report.edges.is_empty() {
+            let rows = self.report.edges.iter().map(edge_cells);
+            for row in [EDGE_COLUMNS.map(String::from)].into_iter().chain(rows) {
+                for (cell, width) in row.iter().zip([10, 11, 10, 8, 8, 9, 7, 14, 14]) {
+                    write!(f, "{cell:>width$}")?;
+                }
+                writeln!(f)?;
+            }
+            writeln!(f)?;
+        }
+        self.figures().iter().try_for_each(|(subject, figures)| writeln!(f, "  {subject:<9} {figures}"))?;
+        for (mark, lines) in [(' ', self.notes()), ('!', self.problems())] {
+            if !lines.is_empty() {
+                writeln!(f)?;
+            }
+            lines.iter().try_for_each(|line| writeln!(f, "{mark} {line}"))?;
+        }
+        writeln!(f, "\n{}: {}", self.outcome(), self.promises().map(|(words, _)| words).join(", "))
+    }
+}
+
+fn listed(parts: impl IntoIterator<Item = Option<String>>) -> String {
+    parts.into_iter().flatten().collect::<Vec<_>>().join(", ")
+}
+
+/// Rounded down, so that nearly all never reads as all.
+fn percent(share: f64) -> String {
+    format!("{:.2}%", (share * 1e4).floor() / 100.0)
+}
+
+pub fn grouped(number: u64) -> String {
+    match number {
+        0..1000 => number.to_string(),
+        _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
+    }
+}

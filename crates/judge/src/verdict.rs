@@ -1,0 +1,133 @@
+//! Runs every check, and puts the results together.
+
+use nordlicht_record::devices::Wait;
+use nordlicht_record::{Micros, Record};
+
+use crate::aggregates::{Aggregates, Coverage};
+use crate::edges::{DEADLINE, Unscored};
+use crate::findings::{Findings, Kind};
+use crate::frequency::TrueFrequency;
+use crate::health::Health;
+use crate::leases::Leases;
+use crate::spans::Spans;
+use crate::tracking::Following;
+use crate::windows::Windows;
+use crate::{Figure, Grid, Report, complete, edges, holds, limits, storage, throughput, tracking};
+
+const VOID_ABOVE: Figure = Figure(5.0);
+/// How many equal stretches the charts divide the scenario into.
+const STRETCHES: Micros = 1000;
+
+/// Displays as the summary that ends a drill.
+#[derive(Clone, Debug)]
+pub struct Verdict {
+    pub report: Report,
+    pub findings: Findings,
+    pub(crate) title: String,
+    pub(crate) unscored: Vec<Unscored>,
+    /// When only `safe` was judged.
+    pub(crate) short: Spans,
+    /// How far two hosts' times may disagree.
+    pub(crate) clock_error: Micros,
+    pub(crate) fsyncs_witnessed: bool,
+    pub(crate) course: Course,
+}
+
+/// The drill over time, for its charts.
+#[derive(Clone, Debug)]
+pub(crate) struct Course {
+    pub frequency: Vec<Grid>,
+    pub following: Vec<Following>,
+    pub coverage: Vec<Coverage>,
+    pub offered: Vec<(Micros, u64)>,
+}
+
+impl Verdict {
+    /// 0 if all is well, 1 for a broken promise, and 3 for a void drill that is safe.
+    pub fn exit_code(&self) -> u8 {
+        match self.report {
+            Report { safe: false, .. } => 1,
+            Report { void: true, .. } => 3,
+            Report { live: true, on_time: true, .. } => 0,
+            _ => 1,
+        }
+    }
+}
+
+/// Judges a record whose times are on the scenario's clock. Fails if evidence is missing.
+pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
+    complete::check(record)?;
+    let run = &record.run;
+    let (health, leases) = (Health::of(record), Leases::of(record));
+    let (windows, truth) = (Windows::of(record), TrueFrequency::of(record));
+    let aggregates = Aggregates::of(record, &windows);
+    let clock_error = clock_error(record);
+
+    let mut findings = Findings::default();
+    storage::check(record, &windows, &health, clock_error, &mut findings);
+    aggregates.check(&health, &mut findings);
+    leases.check(record, clock_error, &mut findings);
+    holds::check(record, &health, &leases, &truth, &mut findings);
+    throughput::check(record, &windows, &health, &mut findings);
+    check_run(record, &mut findings);
+
+    let (edges, unscored) = edges::score(record, &health, &leases);
+    let loop_p99_ms = edges.iter().map(|edge| edge.p99_ms.0).reduce(f64::max).map(Figure);
+    let following = tracking::follow(record, &truth, STRETCHES as usize);
+    let readings = throughput::readings(record, &windows);
+    let lag = throughput::p99(record, Wait::Lag);
+    let report = Report {
+        safe: findings.iter().all(|(kind, _)| !kind.breaks_safety()),
+        violations: findings.violations(),
+        live: findings.iter().all(|(kind, _)| kind.breaks_safety()),
+        on_time: loop_p99_ms.is_none_or(|p99| p99 <= Figure::ms(DEADLINE)),
+        void: lag.is_some_and(|lag| lag > VOID_ABOVE),
+        simulator_lag_p99_ms: lag,
+        edges,
+        loop_p99_ms,
+        tracking: tracking::share(&following),
+        takeover_ms: leases.takeover(record, &health).map(Figure::ms),
+        over_limit_s: Figure::seconds(limits::longest_overload(record, &windows)).0,
+        needless_reversions: findings.count(Kind::NeedlessReversions),
+        readings,
+        window_age_p99_ms: aggregates.ages().percentile(99).map(Figure::ms),
+        backlog_drain_s: throughput::backlog_drain(record, &health, readings.unacked).map(Figure::seconds),
+        server_peak_rss_mb: run.processes.iter().map(|process| process.peak_rss_mb).reduce(f64::max),
+        grid: truth.range(0, run.duration_us()),
+    };
+    let border = |stretch| stretch * run.duration_us() / STRETCHES;
+    let course = Course {
+        frequency: (0..STRETCHES).map(|stretch| truth.range(border(stretch), border(stretch + 1) - 1)).collect(),
+        following,
+        coverage: aggregates.coverage(),
+        offered: throughput::offered(record).into_iter().collect(),
+    };
+    Ok(Verdict {
+        report,
+        findings,
+        title: crate::summary::title(run),
+        unscored,
+        short: health.short,
+        clock_error,
+        fsyncs_witnessed: record.disks.iter().all(|disk| disk.witnessed),
+        course,
+    })
+}
+
+/// The two largest errors together, since a comparison involves two hosts.
+fn clock_error(record: &Record) -> Micros {
+    let mut errors: Vec<_> = record.run.hosts.values().map(|host| host.error_us.max(0)).collect();
+    errors.sort_unstable();
+    if errors.len() < 2 { 0 } else { errors.iter().rev().take(2).sum() }
+}
+
+fn check_run(record: &Record, findings: &mut Findings) {
+    for crash in &record.run.crashes {
+        findings.add(Kind::Crashes, 1, crash.at_us, || format!("{}: {}", crash.node, crash.cause));
+    }
+    for fault in &record.run.faults {
+        if let Some(cause) = &fault.failed {
+            findings.add(Kind::FailedFaults, 1, fault.at_us, || format!("{}: {cause}", fault.action));
+        }
+    }
+}
