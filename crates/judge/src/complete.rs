@@ -10,9 +10,10 @@ pub fn check(record: &Record) -> anyhow::Result<()> {
     let run = &record.run;
     ensure!(run.duration_s > 0.0 && run.duration_s < 1e7, "duration_s is {}", run.duration_s);
     ensure!(run.feeders.iter().all(|feeder| feeder.region < run.regions), "a feeder is in no known region");
-    let lawful = run.laws.len() == run.regions.into() && run.laws.iter().all(|law| law.deadband_mhz < law.full_mhz);
-ensure!(lawful, "a region has no valid control law");
-let enrolled: u64 = run.feeders.iter().map(|feeder| u64::from(feeder.devices)).sum();
+    let lawful = run.laws.len() == usize::from(run.regions)
+        && run.laws.iter().all(|law| law.deadband_mhz < law.full_mhz);
+    ensure!(lawful, "a region has no valid control law");
+    let enrolled: u64 = run.feeders.iter().map(|feeder| u64::from(feeder.devices)).sum();
     let watched: u64 = record.parts.iter().map(|part| part.summary.devices).sum();
     ensure!(watched == enrolled && enrolled > 0, "its parts cover {watched} of {enrolled} devices");
     for part in &record.parts {
@@ -51,7 +52,8 @@ fn check_part(run: &Run, part: &Part) -> anyhow::Result<()> {
     // For each step: the devices with a trip, with an answer, and with an answer by feeder.
     let mut devices = vec![[0; 3]; part.steps.len()];
     let trips = part.trips.iter().map(|row| (row.step, 0, row.devices));
-    let answers = part.responses.iter().map(|row| (row.step, 1 + usize::from(row.feeder.is_some()), row.devices));
+    let answers =
+        part.responses.iter().map(|row| (row.step, 1 + usize::from(row.feeder.is_some()), row.devices));
     for (step, column, count) in trips.chain(answers) {
         devices.get_mut(step as usize).with_context(|| format!("step {step} is missing"))?[column] += count;
     }
@@ -65,7 +67,10 @@ fn check_part(run: &Run, part: &Part) -> anyhow::Result<()> {
 /// Each part with devices in a region must have watched every edge that any part saw there.
 fn check_edges(record: &Record) -> anyhow::Result<()> {
     let edges = |part: &Part| -> BTreeSet<_> {
-        let edges = part.steps.iter().filter(|step| record.run.law(step.region).is_edge(step.before_hz, step.after_hz));
+        let edges = part
+            .steps
+            .iter()
+            .filter(|step| record.run.law(step.region).is_edge(step.before_hz, step.after_hz));
         let edges = edges.filter(|step| step.at_us < record.run.duration_us());
         edges.map(|step| (step.region, crate::edges::moment(step.at_us))).collect()
     };
