@@ -26,8 +26,8 @@ pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};
 pub use link::MAX_MESSAGE_BYTES;
 pub use memory::{advise_huge_pages, prefetch};
-pub use node::{Handle, Node};
-pub use provision::{ClusterDir, RotationStep, provision};
+pub use node::{Handle, Node, start_logging};
+pub use provision::{ClusterDir, FORM_CLUSTER, RotationStep, provision};
 pub use udp::{DeviceSocket, RecvBatch, SendBatch};
 pub use wake::{Waker, wait_readable};
 

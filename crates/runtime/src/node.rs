@@ -148,7 +148,7 @@ impl Handle {
 }
 
 /// To stderr, at the level in `NORDLICHT_LOG` (`info`, or such as `debug,openraft=warn`).
-fn start_logging() {
+pub fn start_logging() {
     use tracing_subscriber::filter::Targets;
     use tracing_subscriber::prelude::*;
 

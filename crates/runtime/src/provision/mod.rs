@@ -28,6 +28,9 @@ use crate::config::{Coordinator, read_private};
 use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
 use crate::{ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets};
 
+/// An empty file in a coordinator's data folder that lets it form a new cluster. An emptied folder lacks it.
+pub const FORM_CLUSTER: &str = "form-cluster";
+
 const CLUSTER: &str = "cluster.toml";
 const KEYS: &str = "admin/keys.toml";
 const INITIAL: &str = "admin/initial.toml";
@@ -158,9 +161,9 @@ impl ClusterDir {
 
     /// The root keys go first, so that nothing made from them exists without them.
     fn write(&mut self) -> Result<()> {
-        let initial = self.initial()?;
         self.keys.admit(&self.spec)?;
         write_toml(&self.path.join(KEYS), "The cluster's root keys. Back them up.", &self.keys, OWNER_ONLY)?;
+        let initial = self.initial()?;
         replace(&self.path.join("api-ca.pem"), self.api_ca_pem(), PUBLIC)?;
         for node in &self.spec.nodes {
             let (config, folder) = (self.node_config(node, &initial), self.node_path(node.id));
@@ -184,6 +187,12 @@ impl ClusterDir {
     fn initial(&self) -> Result<Initial> {
         let (path, spec) = (self.path.join(INITIAL), &self.spec);
         if !path.exists() {
+            // Under `data_root` the folders are on other machines, and the operator makes the file.
+            for coordinator in spec.with_role(Role::Coordinator).filter(|_| spec.data_root.is_none()) {
+                let data = self.data_path(coordinator.id);
+                private_folder(&data)?;
+                replace(&data.join(FORM_CLUSTER), "", OWNER_ONLY)?;
+            }
             let first =
                 Initial { fleet: spec.fleet.clone(), droop: spec.droop, founders: spec.nodes.clone() };
             write_toml(&path, "The state in which the cluster began.", &first, PUBLIC)?;
