@@ -60,10 +60,12 @@ pub struct Aggregates<'a> {
 impl<'a> Aggregates<'a> {
     pub fn of(record: &'a Record, windows: &'a Windows) -> Self {
         let scopes = |feeder: FeederId| {
-            let region = record.run.feeders.get(usize::from(feeder)).map(|feeder| Scope::Region(feeder.region));
+            let region =
+                record.run.feeders.get(usize::from(feeder)).map(|feeder| Scope::Region(feeder.region));
             region.into_iter().chain([Scope::Feeder(feeder)])
         };
-        let mut enrolled: FxHashMap<_, _> = (0..record.run.regions).map(|id| (Scope::Region(id), 0)).collect();
+        let mut enrolled: FxHashMap<_, _> =
+            (0..record.run.regions).map(|id| (Scope::Region(id), 0)).collect();
         for (id, feeder) in (0..=FeederId::MAX).zip(&record.run.feeders) {
             scopes(id).for_each(|scope| *enrolled.entry(scope).or_default() += u64::from(feeder.devices));
         }
@@ -134,7 +136,9 @@ impl<'a> Aggregates<'a> {
         }
         for window in self.windows.within(self.record.run.duration_us()) {
             let required = window >= self.record.run.retained_from_window;
-            for scope in self.enrolled.keys().filter(|scope| required && !answered.contains(&(**scope, window))) {
+            for scope in
+                self.enrolled.keys().filter(|scope| required && !answered.contains(&(**scope, window)))
+            {
                 findings.add(Kind::Unpublished, 1, self.windows.start(window), || {
                     format!("{}: no aggregator had it, or all of it, after the run", scope.name(window))
                 });
@@ -149,9 +153,13 @@ impl<'a> Aggregates<'a> {
             if health.short.touches(start, start + WINDOW + DUE) {
                 continue;
             }
-            for region in (0..self.record.run.regions).filter(|region| !live.contains_key(&(*region, window))) {
+            for region in (0..self.record.run.regions).filter(|region| !live.contains_key(&(*region, window)))
+            {
                 findings.add(Kind::Unpublished, 1, start, || {
-                    format!("{}: no aggregator published it during the run", Scope::Region(region).name(window))
+                    format!(
+                        "{}: no aggregator published it during the run",
+                        Scope::Region(region).name(window)
+                    )
                 });
             }
         }
@@ -177,7 +185,8 @@ impl<'a> Aggregates<'a> {
     pub fn ages(&self) -> Times {
         let first = self.first(|row| !is_partial(row.devices, row.enrolled));
         let judged = self.windows.within(self.record.run.duration_us());
-        let cells = judged.flat_map(|window| (0..self.record.run.regions).map(move |region| (region, window)));
+        let cells =
+            judged.flat_map(|window| (0..self.record.run.regions).map(move |region| (region, window)));
         let age = |(region, window)| {
             let scope = Scope::Region(region);
             let stored = self.truth(scope, window).devices.unwrap_or(0);
@@ -194,7 +203,8 @@ impl<'a> Aggregates<'a> {
         let regions = || 0..self.record.run.regions;
         let enrolled = regions().map(|region| self.enrolled[&Scope::Region(region)]).sum::<u64>() as f64;
         let of_window = |window| {
-            let published = regions().filter_map(|region| first.get(&(region, window))).map(|row| row.devices);
+            let published =
+                regions().filter_map(|region| first.get(&(region, window))).map(|row| row.devices);
             let stored = regions().filter_map(|region| self.truth(Scope::Region(region), window).devices);
             Coverage {
                 at: self.windows.start(window),
@@ -216,7 +226,10 @@ fn source(row: &Published) -> String {
 
 fn counts(row: &Published, truth: &Truth) -> String {
     let Truth { sampled, acked, stored, .. } = truth;
-    format!("counts {} readings, of {sampled} sampled, {acked} acked and {} stored", row.readings, stored.readings)
+    format!(
+        "counts {} readings, of {sampled} sampled, {acked} acked and {} stored",
+        row.readings, stored.readings
+    )
 }
 
 /// An early revision covers some of the stored readings, and the record can't say which. So sums are
@@ -227,7 +240,8 @@ fn wrong_totals(row: &Published, truth: &Truth) -> Option<String> {
     let left_out = stored.readings.saturating_sub(row.readings);
     let possible = |readings: i64, watt_eighths: i64, frequency_sum_mhz: i64| {
         let (readings, frequency) = (i128::from(readings), i128::from(frequency_sum_mhz));
-        i128::from(watt_eighths).abs() <= readings * 8_000_000 && (readings * 40_000..=readings * 60_000).contains(&frequency)
+        i128::from(watt_eighths).abs() <= readings * 8_000_000
+            && (readings * 40_000..=readings * 60_000).contains(&frequency)
     };
     let rest = (stored.watt_eighths.saturating_sub(sums.0), stored.frequency_sum_mhz.saturating_sub(sums.1));
     let consistent = (row.power_w - row.watt_eighths as f64 / 8.0).abs() <= 1.0
@@ -237,7 +251,8 @@ fn wrong_totals(row: &Published, truth: &Truth) -> Option<String> {
         };
     if left_out < 0 {
         Some(counts(row, truth))
-    } else if !possible(row.readings, sums.0, sums.1) || truth.devices.is_some() && !possible(left_out, rest.0, rest.1)
+    } else if !possible(row.readings, sums.0, sums.1)
+        || truth.devices.is_some() && !possible(left_out, rest.0, rest.1)
         || left_out == 0 && rest != (0, 0)
     {
         Some(format!(
@@ -250,7 +265,8 @@ fn wrong_totals(row: &Published, truth: &Truth) -> Option<String> {
             stored.frequency_sum_mhz
         ))
     } else {
-        (!consistent).then(|| format!("{} W and {:?} Hz don't follow from its sums", row.power_w, row.frequency_hz))
+        (!consistent)
+            .then(|| format!("{} W and {:?} Hz don't follow from its sums", row.power_w, row.frequency_hz))
     }
 }
 

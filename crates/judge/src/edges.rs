@@ -75,7 +75,7 @@ fn observe(record: &Record) -> BTreeMap<Micros, BTreeMap<RegionId, Observed<'_>>
         part.trips.iter().for_each(|row| shares[row.step as usize].trips.push(row));
         for (step, share) in part.steps.iter().zip(shares) {
             let is_edge = record.run.law(step.region).is_edge(step.before_hz, step.after_hz);
-if is_edge && step.at_us < record.run.duration_us() {
+            if is_edge && step.at_us < record.run.duration_us() {
                 let all = edges.entry(moment(step.at_us)).or_default().entry(step.region).or_default();
                 all.first_sample = earlier(all.first_sample, step.first_sample_us);
                 all.first_arrival = earlier(all.first_arrival, step.first_arrival_us);
@@ -95,13 +95,15 @@ fn start_clock<'a>(
     health: &Health,
     leases: &Leases,
 ) -> Result<Timed<'a>, &'static str> {
-    let raw_start = observed.first_sample.filter(|first| *first < over).ok_or("no honest meter sampled it")?;
+    let raw_start =
+        observed.first_sample.filter(|first| *first < over).ok_or("no honest meter sampled it")?;
     let faults = leases.controller_faults(region, health);
     let mut start = raw_start;
     // A fault counts if it strikes before the command is due, and one allowance can run into another.
     loop {
         let due = start + DEADLINE;
-        let takeovers = faults.iter().filter(|(fault, _)| fault.at_us <= due).map(|(fault, _)| fault.at_us + TAKEOVER);
+        let takeovers =
+            faults.iter().filter(|(fault, _)| fault.at_us <= due).map(|(fault, _)| fault.at_us + TAKEOVER);
         let majority_back = health.no_majority.touching(start, due).map(|(_, until)| until);
         match takeovers.chain(majority_back).max() {
             Some(later) if later > start => start = later,
@@ -126,7 +128,10 @@ fn start_clock<'a>(
 }
 
 /// (feeder, latency, devices) of the owed, for a clock that starts at `start`.
-fn latencies<'a>(timed: &Timed<'a>, start: Micros) -> impl Iterator<Item = (Option<FeederId>, Micros, u64)> + use<'a> {
+fn latencies<'a>(
+    timed: &Timed<'a>,
+    start: Micros,
+) -> impl Iterator<Item = (Option<FeederId>, Micros, u64)> + use<'a> {
     timed.observed.responses.iter().filter_map(move |&(at, row)| {
         let latency = (at + row.after_us - start).max(0);
         match row.answer {
@@ -150,7 +155,8 @@ fn measure(at: Micros, regions: &[Timed]) -> Option<Edge> {
     let times: Times = regions.iter().flat_map(|timed| of_region(timed, timed.start)).collect();
     let raw: Times = regions.iter().flat_map(|timed| of_region(timed, timed.raw_start)).collect();
     let floor: Times = regions.iter().flat_map(floors).collect();
-    let by_region = regions.iter().map(|timed| of_region(timed, timed.start).collect::<Times>().percentile(99));
+    let by_region =
+        regions.iter().map(|timed| of_region(timed, timed.start).collect::<Times>().percentile(99));
     let mut by_feeder: BTreeMap<FeederId, (u64, u64)> = BTreeMap::new();
     for (feeder, latency, devices) in regions.iter().flat_map(|timed| latencies(timed, timed.start)) {
         if let Some(feeder) = feeder {

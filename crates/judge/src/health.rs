@@ -72,7 +72,9 @@ fn hampers_disk(fault: &Fault, node: Node) -> bool {
 
 /// Whether it is a cut placed on `node` that takes in `other`.
 fn cuts_off(fault: &Fault, node: Node, other: Node) -> bool {
-    fault.action == "cut" && node.is_among(&fault.nodes) && (fault.from.is_empty() || other.is_among(&fault.from))
+    fault.action == "cut"
+        && node.is_among(&fault.nodes)
+        && (fault.from.is_empty() || other.is_among(&fault.from))
 }
 
 /// Whether nothing that `from` sends reaches `to`.
@@ -163,7 +165,8 @@ impl<'a> Health<'a> {
 
     /// A coordinator renews leases without its disk, so a bad disk counts only if a new epoch is needed.
     fn find_no_majority(&self) -> Spans {
-        let takeovers = Spans::in_at_least(1, Role::Controller.nodes(self.run).map(|node| self.disabled(node)));
+        let takeovers =
+            Spans::in_at_least(1, Role::Controller.nodes(self.run).map(|node| self.disabled(node)));
         let majority = usize::from(self.run.cluster.coordinators) / 2 + 1;
         self.fewer_than(majority, Role::Coordinator, |node| {
             let bad_disk = self.during(|fault| hampers_disk(fault, node));
@@ -190,7 +193,9 @@ impl<'a> Health<'a> {
         let fleet = Node(Role::Devices, 0);
         let ways: Vec<_> = Role::Gateway.nodes(self.run).chain(Role::Relay.nodes(self.run)).collect();
         let closed = |way: &Node| {
-            self.during(|fault| halts(fault, *way) || drops(fault, fleet, *way) || drops(fault, *way, controller))
+            self.during(|fault| {
+                halts(fault, *way) || drops(fault, fleet, *way) || drops(fault, *way, controller)
+            })
         };
         Spans::in_at_least(ways.len(), ways.iter().map(closed))
     }

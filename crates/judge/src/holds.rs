@@ -15,8 +15,13 @@ const LEASE_TOLERANCE: Micros = 50 * MILLISECOND;
 const FRESH: Micros = SECOND;
 const QUIET: Micros = 300 * MILLISECOND;
 
-
-pub fn check(record: &Record, health: &Health, leases: &Leases, truth: &TrueFrequency, findings: &mut Findings) {
+pub fn check(
+    record: &Record,
+    health: &Health,
+    leases: &Leases,
+    truth: &TrueFrequency,
+    findings: &mut Findings,
+) {
     let controllers = record.run.cluster.controllers;
     let blind: Vec<Vec<Spans>> = (0..record.run.regions)
         .map(|region| (0..controllers).map(|controller| health.blind(region, controller)).collect())
@@ -38,31 +43,50 @@ pub fn check(record: &Record, health: &Health, leases: &Leases, truth: &TrueFreq
 fn check_hold(command: &Command, findings: &mut Findings) {
     let lease = LEASE.min(Micros::from(command.hold_ms) * MILLISECOND);
     let held = command.last_followed_us - command.received_us;
-    findings.add(Kind::HeldPastLease, (held > lease + LEASE_TOLERANCE).into(), command.last_followed_us, || {
-        format!("{} was still followed {} after it was sent", name(command), clock(held))
-    });
+    findings.add(
+        Kind::HeldPastLease,
+        (held > lease + LEASE_TOLERANCE).into(),
+        command.last_followed_us,
+        || format!("{} was still followed {} after it was sent", name(command), clock(held)),
+    );
 }
 
 fn check_fresh(command: &Command, earliest: Micros, blind: &Spans, findings: &mut Findings) {
     let Some((since, _)) = blind.touching(command.received_us, command.received_us) else { return };
     findings.add(Kind::HeldPastLease, (since + FRESH < earliest).into(), command.received_us, || {
-        format!("{} renewed a setpoint, though its controller had no reading since {}", name(command), clock(since))
+        format!(
+            "{} renewed a setpoint, though its controller had no reading since {}",
+            name(command),
+            clock(since)
+        )
     });
 }
 
-fn check_activation(command: &Command, earliest: Micros, law: Law, truth: &TrueFrequency, findings: &mut Findings) {
+fn check_activation(
+    command: &Command,
+    earliest: Micros,
+    law: Law,
+    truth: &TrueFrequency,
+    findings: &mut Findings,
+) {
     let mut recent = truth.between(command.region, earliest - QUIET, command.received_us);
     let quiet = recent.all(|hz| law.is_quiet(hz));
-    findings.add(Kind::FalseActivations, (quiet && command.activation != 0).into(), command.received_us, || {
-        let activation = f64::from(command.activation) / 1000.0;
-        format!("{} asked for {activation} after 300 ms well inside the deadband", name(command))
-    });
+    findings.add(
+        Kind::FalseActivations,
+        (quiet && command.activation != 0).into(),
+        command.received_us,
+        || {
+            let activation = f64::from(command.activation) / 1000.0;
+            format!("{} asked for {activation} after 300 ms well inside the deadband", name(command))
+        },
+    );
 }
 
 fn check_reversions(record: &Record, health: &Health, findings: &mut Findings) {
     let unable = health.short.or(&health.no_majority);
-    let unable: Vec<_> =
-        (0..record.run.regions).map(|region| unable.or(&health.hidden(region).lasting_longer_by(RECOVERY))).collect();
+    let unable: Vec<_> = (0..record.run.regions)
+        .map(|region| unable.or(&health.hidden(region).lasting_longer_by(RECOVERY)))
+        .collect();
     for row in record.parts.iter().flat_map(|part| &part.reversions) {
         let region = record.run.feeders[usize::from(row.feeder)].region;
         let judged = (0..=record.run.duration_us()).contains(&row.at_us);

@@ -63,7 +63,8 @@ impl Leases {
         let struck = |fault: &'a Fault| {
             let held_at = |at| leases[..leases.partition_point(|lease| lease.granted <= at)].last();
             let holders = [fault.at_us + FAULT_SLACK, fault.at_us].into_iter().filter_map(held_at);
-            let mut struck = holders.filter(|lease| health.disables(fault, Node(Role::Controller, lease.controller)));
+            let mut struck =
+                holders.filter(|lease| health.disables(fault, Node(Role::Controller, lease.controller)));
             struck.next().map(|lease| (fault, *lease))
         };
         health.faults().filter_map(struck).collect()
@@ -80,7 +81,8 @@ impl Leases {
         }
         for pair in self.commands.windows(2) {
             let [a, b] = pair else { continue };
-            let reused = (a.region, a.epoch, a.seq) == (b.region, b.epoch, b.seq) && b.first_feeder <= a.last_feeder;
+            let reused =
+                (a.region, a.epoch, a.seq) == (b.region, b.epoch, b.seq) && b.first_feeder <= a.last_feeder;
             findings.add(Kind::EpochReused, reused.into(), b.first_applied_us, || {
                 format!("{} names two different commands for feeder {}", name(b), b.first_feeder)
             });
@@ -120,7 +122,8 @@ impl Leases {
             });
             return;
         }
-        let Some(successor) = self.of_region(command.region).iter().find(|lease| lease.epoch > command.epoch) else {
+        let Some(successor) = self.of_region(command.region).iter().find(|lease| lease.epoch > command.epoch)
+        else {
             return;
         };
         let deposed = successor.granted + clock_error;
@@ -129,7 +132,11 @@ impl Leases {
         if command.last_applied_us >= deposed {
             findings.add(Kind::DeposedApplied, count, command.last_applied_us, || {
                 let late = (command.last_applied_us - successor.granted) as f64 / 1e3;
-                format!("{} was applied {late:.1} ms after epoch {} was granted", name(command), successor.epoch)
+                format!(
+                    "{} was applied {late:.1} ms after epoch {} was granted",
+                    name(command),
+                    successor.epoch
+                )
             });
         }
     }
@@ -146,10 +153,13 @@ impl Leases {
                 let successors = commands().filter(|command| command.epoch > lease.epoch);
                 let first = successors.map(|command| command.first_applied_us).min();
                 // A controller that carried on through its fault needed no successor, unless that came of the fault.
-                let carried_on = commands().any(|command| command.epoch == lease.epoch && command.received_us > due);
-                let unneeded = carried_on && first.is_none_or(|first| first > span(fault).1.min(due + 2 * TAKEOVER));
+                let carried_on =
+                    commands().any(|command| command.epoch == lease.epoch && command.received_us > due);
+                let unneeded =
+                    carried_on && first.is_none_or(|first| first > span(fault).1.min(due + 2 * TAKEOVER));
                 if !unneeded && !impossible.touches(fault.at_us, first.map_or(due, |first| first.min(due))) {
-                    longest = longest.max(Some(first.map_or(Micros::MAX, |first| (first - fault.at_us).max(0))));
+                    longest =
+                        longest.max(Some(first.map_or(Micros::MAX, |first| (first - fault.at_us).max(0))));
                 }
             }
         }
@@ -165,7 +175,8 @@ pub fn name(command: &Command) -> String {
 fn merge_commands(record: &Record) -> Vec<Command> {
     let mut merged = BTreeMap::new();
     let mut merge = |row: Command| {
-        let key = (row.region, row.epoch, row.seq, row.first_feeder, row.last_feeder, row.activation, row.boost);
+        let key =
+            (row.region, row.epoch, row.seq, row.first_feeder, row.last_feeder, row.activation, row.boost);
         let all = merged.entry(key).or_insert(Command { applied: 0, out_of_order: 0, ..row });
         all.received_us = all.received_us.min(row.received_us);
         all.first_applied_us = all.first_applied_us.min(row.first_applied_us);

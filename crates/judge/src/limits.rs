@@ -24,5 +24,6 @@ pub fn longest_overload(record: &Record, windows: &Windows) -> Micros {
 
 fn overloaded_unhelped(account: &Account, limit_w: f64) -> bool {
     let helping = if account.load_w > 0 { account.batteries_full_up } else { account.batteries_full_down };
-    account.load_w.unsigned_abs() as f64 > limit_w * MARGIN && (helping as f64) < account.batteries as f64 * ORDERED
+    account.load_w.unsigned_abs() as f64 > limit_w * MARGIN
+        && (helping as f64) < account.batteries as f64 * ORDERED
 }

@@ -39,7 +39,13 @@ struct Storage {
     witnessed: bool,
 }
 
-pub fn check(record: &Record, windows: &Windows, health: &Health, clock_error: Micros, findings: &mut Findings) {
+pub fn check(
+    record: &Record,
+    windows: &Windows,
+    health: &Health,
+    clock_error: Micros,
+    findings: &mut Findings,
+) {
     let ended = crate::throughput::ended(record);
     let damaged = health.gateway_disks_damaged();
     let restorable = |at: &Micros| at + RESTORE <= ended && !health.no_saving.touches(ended - RESTORE, ended);
@@ -59,7 +65,8 @@ pub fn check(record: &Record, windows: &Windows, health: &Health, clock_error: M
         }
     }
     let cells: BTreeSet<_> = windows.accounts.keys().chain(stored.keys()).collect();
-    for cell @ &(feeder, window) in cells.into_iter().filter(|cell| cell.1 >= record.run.retained_from_window) {
+    for cell @ &(feeder, window) in cells.into_iter().filter(|cell| cell.1 >= record.run.retained_from_window)
+    {
         let nothing = Stored { feeder, window, ..Stored::default() };
         let unsampled = Account { start: windows.start(window), ..Account::default() };
         let account = windows.accounts.get(cell).unwrap_or(&unsampled);
@@ -78,14 +85,16 @@ impl Storage {
         let listed = record.parts.iter().flat_map(|part| &part.readings);
         for reading in listed.filter(|reading| reading.window >= record.run.retained_from_window) {
             let found = copies.get(&(reading.feeder, reading.window, reading.seat, reading.slot));
-            let mut found: Vec<_> = found.into_iter().flatten().copied().filter(|copy| same(reading, copy)).collect();
+            let mut found: Vec<_> =
+                found.into_iter().flatten().copied().filter(|copy| same(reading, copy)).collect();
             found.sort_by_key(|copy| (copy.gateway, copy.synced_us));
             found.dedup_by_key(|copy| copy.gateway);
             let listing = listings.entry((reading.feeder, reading.window)).or_default();
             if reading.outcome == Outcome::Acked {
                 if let Some(fault) = self.why_not_saved(reading, &found) {
                     listing.lost += 1;
-                    findings.add(Kind::Lost, 1, reading.sampled_us, || format!("{} {fault}", describe(reading)));
+                    findings
+                        .add(Kind::Lost, 1, reading.sampled_us, || format!("{} {fault}", describe(reading)));
                 }
                 continue;
             }
@@ -105,13 +114,16 @@ impl Storage {
 
     fn why_not_saved(&self, reading: &Listed, copies: &[&Copy]) -> Option<String> {
         let acked = clock(reading.settled_us);
-let in_time = |copy: &&&Copy| copy.synced_us.is_some_and(|at| at <= reading.settled_us + self.clock_error);
+        let in_time =
+            |copy: &&&Copy| copy.synced_us.is_some_and(|at| at <= reading.settled_us + self.clock_error);
         let synced = copies.iter().filter(in_time).count();
         // A disk that was damaged since may have held a copy, and its fsync no longer shows.
         let vanished = self.damaged.iter().filter(|at| **at > reading.sampled_us).count();
         match copies {
             [] => Some(format!("was acked at {acked}, but no gateway holds it")),
-            [only] if self.copies_due => Some(format!("was acked, but only gateway:{} holds it", only.gateway)),
+            [only] if self.copies_due => {
+                Some(format!("was acked, but only gateway:{} holds it", only.gateway))
+            }
             _ if self.witnessed && synced + vanished < 2 => {
                 Some(format!("was acked at {acked}, when {synced} of 2 gateways had fsynced it"))
             }
@@ -165,7 +177,10 @@ let in_time = |copy: &&&Copy| copy.synced_us.is_some_and(|at| at <= reading.sett
         if !self.witnessed || self.damaged.iter().any(|at| *at > account.start) {
             return 0;
         }
-        let late = stored.synced_us.zip(account.last_acked).is_some_and(|(synced, acked)| synced > acked + self.clock_error);
+        let late = stored
+            .synced_us
+            .zip(account.last_acked)
+            .is_some_and(|(synced, acked)| synced > acked + self.clock_error);
         u64::from(late) + stored.unsynced
     }
 }
@@ -180,7 +195,11 @@ fn entry(reading: &Listed) -> Entry {
         seat: reading.seat,
         slot: reading.slot,
         interval: Interval::from_ms(reading.interval_ms.into()).unwrap_or_default(),
-        values: Values { power_w: reading.power_w, frequency_mhz: reading.frequency_mhz, state: State(reading.state) },
+        values: Values {
+            power_w: reading.power_w,
+            frequency_mhz: reading.frequency_mhz,
+            state: State(reading.state),
+        },
     }
 }
 

@@ -44,7 +44,9 @@ impl Verdict {
             format!("late: the edge at {} s has a p99 of {:.1} ms, against 100", edge.at, edge.p99_ms)
         });
         let void = self.report.simulator_lag_p99_ms.filter(|_| self.report.void).map(|lag| {
-            format!("void: the simulator ran {lag:.1} ms late at p99, against 5. Use more cores or fewer devices")
+            format!(
+                "void: the simulator ran {lag:.1} ms late at p99, against 5. Use more cores or fewer devices"
+            )
         });
         findings.chain(late).chain(void).collect()
     }
@@ -53,15 +55,24 @@ impl Verdict {
     pub(crate) fn notes(&self) -> Vec<String> {
         let short = self.short.iter().map(|(from, until)| {
             let until = if until >= crate::spans::NEVER { "the end".to_owned() } else { clock(until) };
-            format!("From {} to {until} the scenario left too few nodes, so only safety was judged.", clock(from.max(0)))
+            format!(
+                "From {} to {until} the scenario left too few nodes, so only safety was judged.",
+                clock(from.max(0))
+            )
         });
         let unscored = self.unscored.iter().map(|edge| {
-            format!("The edge at {} is not scored in regions {:?}: {}.", clock(edge.at), edge.regions, edge.reason)
+            format!(
+                "The edge at {} is not scored in regions {:?}: {}.",
+                clock(edge.at),
+                edge.regions,
+                edge.reason
+            )
         });
         let clocks = (self.clock_error > 0)
             .then(|| format!("Times on two hosts may differ by {} ms.", Figure::ms(self.clock_error)));
-        let fsyncs = (!self.fsyncs_witnessed)
-            .then(|| "The gateways' fsyncs were not witnessed, so acks were not timed against them.".to_owned());
+        let fsyncs = (!self.fsyncs_witnessed).then(|| {
+            "The gateways' fsyncs were not witnessed, so acks were not timed against them.".to_owned()
+        });
         short.chain(unscored).chain(clocks).chain(fsyncs).collect()
     }
 
@@ -77,7 +88,8 @@ impl Verdict {
             Some(format!("over limit {:.1} s", report.over_limit_s)),
             Some(format!("grid {:.3} to {:.3} Hz", grid.min_hz, grid.max_hz)),
         ];
-        let counts = [("sampled", r.sampled), ("acked", r.acked), ("refused", r.refused), ("unacked", r.unacked)];
+        let counts =
+            [("sampled", r.sampled), ("acked", r.acked), ("refused", r.refused), ("unacked", r.unacked)];
         let rates = [
             Some(format!("{} acked a second", whole(r.acked_per_s))),
             Some(format!("{} frames offered in the busiest", grouped(r.peak_offered_per_s))),

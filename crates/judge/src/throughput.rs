@@ -40,7 +40,8 @@ pub fn check(record: &Record, windows: &Windows, health: &Health, findings: &mut
 }
 
 pub fn readings(record: &Record, windows: &Windows) -> Readings {
-    let total = |count: fn(&Summary) -> u64| record.parts.iter().map(|part| count(&part.summary)).sum::<u64>();
+    let total =
+        |count: fn(&Summary) -> u64| record.parts.iter().map(|part| count(&part.summary)).sum::<u64>();
     let ratio = |over: f64, under: f64| (under > 0.0).then(|| over / under);
     let acked = total(|summary| summary.acked);
     let offered = || record.parts.iter().flat_map(|part| &part.offered);

@@ -49,7 +49,12 @@ pub fn share(stretches: &[Following]) -> Option<f64> {
     (owed > 0.0).then(|| stretches.iter().map(|stretch| stretch.tracking).sum::<f64>() / owed)
 }
 
-fn follow_region(record: &Record, truth: &TrueFrequency, region: RegionId, stretches: usize) -> Vec<Following> {
+fn follow_region(
+    record: &Record,
+    truth: &TrueFrequency,
+    region: RegionId,
+    stretches: usize,
+) -> Vec<Following> {
     let shifts = record.parts.iter().flat_map(|part| &part.shifts);
     let mut shifts: Vec<_> = shifts.filter(|shift| shift.region == region).collect();
     shifts.sort_by_key(|shift| shift.at_us);
@@ -66,7 +71,8 @@ fn follow_region(record: &Record, truth: &TrueFrequency, region: RegionId, stret
         let asked = recent.clone().next().map_or(0.0, |hz| law.activation(hz));
         for (&activation, &devices) in &devices_on {
             let devices = devices as f64;
-            let tracks = activation.is_some_and(|activation| recent.clone().any(|hz| gives(law, hz, activation)));
+            let tracks =
+                activation.is_some_and(|activation| recent.clone().any(|hz| gives(law, hz, activation)));
             result[(now * stretches as Micros / duration) as usize] += Following {
                 owed: devices,
                 tracking: if tracks { devices } else { 0.0 },

@@ -97,7 +97,9 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     };
     let border = |stretch| stretch * run.duration_us() / STRETCHES;
     let course = Course {
-        frequency: (0..STRETCHES).map(|stretch| truth.range(border(stretch), border(stretch + 1) - 1)).collect(),
+        frequency: (0..STRETCHES)
+            .map(|stretch| truth.range(border(stretch), border(stretch + 1) - 1))
+            .collect(),
         following,
         coverage: aggregates.coverage(),
         offered: throughput::offered(record).into_iter().collect(),

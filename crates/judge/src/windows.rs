@@ -42,7 +42,8 @@ impl Windows {
             account.acked += row.acked();
             account.last_acked = account.last_acked.max(row.last_acked_us);
             account.refused_valid += u64::from(row.refused_valid);
-            account.written_off += i64::from(row.refused) + i64::from(row.forgotten) + i64::from(row.unreachable);
+            account.written_off +=
+                i64::from(row.refused) + i64::from(row.forgotten) + i64::from(row.unreachable);
             account.load_w += row.load_w;
             account.batteries += u64::from(row.batteries);
             account.batteries_full_up += u64::from(row.batteries_full_up);
@@ -67,7 +68,8 @@ impl Windows {
     /// The windows that lie wholly from time 0 to `duration`.
     pub fn within(&self, duration: Micros) -> Range<u64> {
         let nearest = |time: Micros| self.starts.iter().min_by_key(|(_, start)| (*start - time).abs());
-        let (Some((&first, &first_start)), Some((&last, &last_start))) = (nearest(0), nearest(duration)) else {
+        let (Some((&first, &first_start)), Some((&last, &last_start))) = (nearest(0), nearest(duration))
+        else {
             return 0..0;
         };
         let from = first.saturating_add_signed(-first_start.div_euclid(WINDOW));

@@ -86,3 +86,20 @@ pub fn is_traced(seed: u64, one_in: u32, seat: Seat) -> bool {
 pub fn trace_one_in(devices: u64, duration_s: f64) -> u32 {
     (devices as f64 * duration_s * 5.0 / 200_000.0).ceil().max(1.0) as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::State;
+
+    use super::*;
+
+    /// The figures come from the Python in `docs/record.md`.
+    #[test]
+    fn matches_the_documented_format() {
+        let values = Values { power_w: -1500, frequency_mhz: 49_987, state: State(4) };
+        let tally = Tally::of(&Entry { seat: 7, slot: 1, interval: Interval::Ms100, values });
+        assert_eq!((tally.watt_eighths, tally.checksum), (-6000, 13977073918796348778));
+        let traced: Vec<_> = (0..40).filter(|&index| is_traced(5, 7, Seat { feeder: 3, index })).collect();
+        assert_eq!(traced, [4, 8]);
+    }
+}

@@ -61,7 +61,9 @@ impl Chart {
         let y = |value: f64| BOTTOM - (BOTTOM - TOP) * (value.min(high) - low) / (high - low);
 
         let mut svg = String::new();
-        svg.extend(faults.iter().map(|fault| band((fault.0, fault.1), duration, (TOP, BOTTOM - TOP), "fault")));
+        svg.extend(
+            faults.iter().map(|fault| band((fault.0, fault.1), duration, (TOP, BOTTOM - TOP), "fault")),
+        );
         svg.extend(ticks(low, high, 5.0).map(|(value, label)| {
             let y = y(value);
             format!(r#"<path class="rule" d="M{LEFT} {y:.1}H{RIGHT}"/><text class="y" x="50" y="{y:.1}">{label}</text>"#)
@@ -71,10 +73,15 @@ impl Chart {
         }));
         let mut legend = String::new();
         for series in &self.series {
-            let placed: Vec<_> = series.points.iter().map(|&(time, value)| (x(time, duration), y(value))).collect();
+            let placed: Vec<_> =
+                series.points.iter().map(|&(time, value)| (x(time, duration), y(value))).collect();
             svg += &shape(series.style, &placed);
             let infinite = series.points.iter().zip(&placed).filter(|(point, _)| point.1.is_infinite());
-            svg.extend(infinite.map(|(_, (x, y))| format!(r#"<text x="{:.1}" y="{:.1}">never</text>"#, x + 8.0, y + 4.0)));
+            svg.extend(
+                infinite.map(|(_, (x, y))| {
+                    format!(r#"<text x="{:.1}" y="{:.1}">never</text>"#, x + 8.0, y + 4.0)
+                }),
+            );
             let marks = matches!(series.style, Style::Dots | Style::Rings);
             let sample = shape(series.style, if marks { &[(10.0, 6.0)] } else { &[(0.0, 6.0), (20.0, 6.0)] });
             legend += &format!(r#"<span><svg width="20" height="12">{sample}</svg> {}</span>"#, series.name);
@@ -86,7 +93,10 @@ impl Chart {
 fn shape(style: Style, points: &[(f64, f64)]) -> String {
     let class = ["first", "second", "reference", "dots", "rings"][style as usize];
     if matches!(style, Style::Dots | Style::Rings) {
-        return points.iter().map(|(x, y)| format!(r#"<circle class="{class}" cx="{x:.1}" cy="{y:.1}" r="4"/>"#)).collect();
+        return points
+            .iter()
+            .map(|(x, y)| format!(r#"<circle class="{class}" cx="{x:.1}" cy="{y:.1}" r="4"/>"#))
+            .collect();
     }
     let points: String = points.iter().map(|(x, y)| format!("{x:.1},{y:.1} ")).collect();
     format!(r#"<polyline class="{class}" points="{points}"/>"#)

@@ -12,11 +12,16 @@ use crate::{Edge, Verdict};
 pub fn page(run: &Run, verdict: &Verdict) -> String {
     let title = escape(&verdict.title);
     let promises = verdict.promises().map(|(words, kept)| {
-        format!(r#"<span class="{}">{} {words}</span>"#, if kept { "kept" } else { "broken" }, if kept { '✓' } else { '✗' })
+        format!(
+            r#"<span class="{}">{} {words}</span>"#,
+            if kept { "kept" } else { "broken" },
+            if kept { '✓' } else { '✗' }
+        )
     });
     let figures = verdict.figures().map(|(subject, figures)| format!("<dt>{subject}</dt><dd>{figures}</dd>"));
     let rows = verdict.report.edges.iter().map(|edge| row("td", &edge_cells(edge))).collect::<String>();
-    let edges = if rows.is_empty() { rows } else { format!("<table>{}{rows}</table>", row("th", &EDGE_COLUMNS)) };
+    let edges =
+        if rows.is_empty() { rows } else { format!("<table>{}{rows}</table>", row("th", &EDGE_COLUMNS)) };
     format!(
         r#"<!doctype html>
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
@@ -47,7 +52,8 @@ fn faults(run: &Run) -> Vec<(f64, f64, String)> {
             nodes @ ([_] | [_, _]) => nodes.join(", "),
             nodes => format!("{} nodes", nodes.len()),
         };
-        let lasting = if fault.action == "replay_commands" { fault.at_us as f64 / 1e6 } else { run.duration_s };
+        let lasting =
+            if fault.action == "replay_commands" { fault.at_us as f64 / 1e6 } else { run.duration_s };
         let until = fault.until_us.map_or(lasting, |until| until as f64 / 1e6);
         (fault.at_us as f64 / 1e6, until, format!("{} {target}", fault.action))
     };
@@ -58,12 +64,14 @@ fn charts(run: &Run, verdict: &Verdict) -> [Chart; 5] {
     let course = &verdict.course;
     let time = |stretch: usize| (stretch as f64 + 0.5) * run.duration_s / course.frequency.len() as f64;
     let line = |name, style, points: Vec<(f64, f64)>| Series { name, style, points };
-    let frequency = |hz: fn(&crate::Grid) -> f64| (0..).map(time).zip(course.frequency.iter().map(hz)).collect();
+    let frequency =
+        |hz: fn(&crate::Grid) -> f64| (0..).map(time).zip(course.frequency.iter().map(hz)).collect();
     let of_owed = |sum: fn(&Following) -> f64| {
         let stretches = (0..).map(time).zip(&course.following).filter(|(_, stretch)| stretch.owed > 0.0);
         stretches.map(|(time, stretch)| (time, sum(stretch) / stretch.owed)).collect()
     };
-    let of_edges = |ms: fn(&Edge) -> f64| verdict.report.edges.iter().map(|edge| (edge.at, ms(edge))).collect();
+    let of_edges =
+        |ms: fn(&Edge) -> f64| verdict.report.edges.iter().map(|edge| (edge.at, ms(edge))).collect();
     let level = |value| vec![(0.0, value), (run.duration_s, value)];
     let coverage = |share: fn(&crate::aggregates::Coverage) -> f64| {
         course.coverage.iter().map(|window| (window.at as f64 / 1e6 + 0.1, 100.0 * share(window))).collect()
@@ -115,7 +123,10 @@ fn charts(run: &Run, verdict: &Verdict) -> [Chart; 5] {
 }
 
 fn row(tag: &str, cells: &[impl AsRef<str>]) -> String {
-    format!("<tr>{}</tr>", cells.iter().map(|cell| format!("<{tag}>{}</{tag}>", cell.as_ref())).collect::<String>())
+    format!(
+        "<tr>{}</tr>",
+        cells.iter().map(|cell| format!("<{tag}>{}</{tag}>", cell.as_ref())).collect::<String>()
+    )
 }
 
 fn list(class: &str, lines: &[String]) -> String {

@@ -65,10 +65,13 @@ pub fn read_back(record: &Path, gateways: &[GatewayFolder]) -> anyhow::Result<()
             job.listed.push(reading);
         }
     }
-    let results = jobs.par_iter().map_init(Union::default, |union, (&(feeder, span), job)| job.run(union, feeder, span));
+    let results = jobs
+        .par_iter()
+        .map_init(Union::default, |union, (&(feeder, span), job)| job.run(union, feeder, span));
     let (stored, copies): (Vec<_>, Vec<_>) = results.collect::<anyhow::Result<Vec<_>>>()?.into_iter().unzip();
 
-    let written = rayon::join(|| write_table(record, &stored.concat()), || write_table(record, &copies.concat()));
+    let written =
+        rayon::join(|| write_table(record, &stored.concat()), || write_table(record, &copies.concat()));
     written.0.and(written.1)?;
     Ok(write_table(record, &logs.iter().map(|log| log.disk).collect::<Vec<_>>())?)
 }
@@ -105,7 +108,12 @@ impl Log {
 }
 
 impl Job<'_> {
-    fn run(&self, union: &mut Union, feeder: FeederId, span: Span) -> anyhow::Result<(Vec<Stored>, Vec<Copy>)> {
+    fn run(
+        &self,
+        union: &mut Union,
+        feeder: FeederId,
+        span: Span,
+    ) -> anyhow::Result<(Vec<Stored>, Vec<Copy>)> {
         // A copy is usually the same bytes as its original, and then one decoding serves for both.
         let mut distinct: BTreeMap<Vec<u8>, Vec<Holder>> = BTreeMap::new();
         for &(log, block) in &self.blocks {

@@ -75,7 +75,11 @@ impl Union {
 
     pub fn windows(&self) -> Vec<Stored> {
         let mut uses = vec![0; self.holdings.len()];
-        let windows = self.planes.chunks(SLOTS).enumerate().map(|(index, planes)| self.window(index, planes, &mut uses));
+        let windows = self
+            .planes
+            .chunks(SLOTS)
+            .enumerate()
+            .map(|(index, planes)| self.window(index, planes, &mut uses));
         windows.filter(|stored| stored.readings > 0).collect()
     }
 
@@ -121,7 +125,10 @@ impl Union {
         stored
     }
 
-    pub fn copies(&self, &Listed { feeder, window, seat, slot, .. }: &Listed) -> impl Iterator<Item = Copy> + use<'_> {
+    pub fn copies(
+        &self,
+        &Listed { feeder, window, seat, slot, .. }: &Listed,
+    ) -> impl Iterator<Item = Copy> + use<'_> {
         let plane = self.planes.get((window - self.first_window) as usize * SLOTS + usize::from(slot));
         let held = plane.and_then(|plane| plane.get(seat as usize)).copied().unwrap_or_default();
         self.holdings[held.holding as usize].iter().map(move |holder| Copy {

@@ -27,7 +27,8 @@ fn upper_end(bar: usize) -> Micros {
 
 impl Histogram {
     #[inline]
-    pub fn add(&mut self, wait: Micros, count: u64) { self.0[bar(wait)] += count;
+    pub fn add(&mut self, wait: Micros, count: u64) {
+        self.0[bar(wait)] += count;
     }
 
     pub fn rows(&self, wait: Wait) -> impl Iterator<Item = Delay> {

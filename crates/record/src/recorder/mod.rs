@@ -273,7 +273,8 @@ impl Recorder {
 
     /// The simulator did so many things this much later than they were due. Samples are counted without it.
     #[inline]
-    pub fn lag(&mut self, late_us: u64, events: u64) { self.lag.add(late_us as Micros, events);
+    pub fn lag(&mut self, late_us: u64, events: u64) {
+        self.lag.add(late_us as Micros, events);
     }
 
     /// Writes the part under `record`, which is the drill's `DIR/record`.

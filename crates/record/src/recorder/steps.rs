@@ -42,7 +42,7 @@ pub struct Steps {
     /// By region.
     open: Vec<Vec<Open>>,
     members: Vec<Vec<u32>>,
- pub laws: Vec<Law>,
+    pub laws: Vec<Law>,
 }
 
 impl Steps {
@@ -52,7 +52,9 @@ impl Steps {
         Self {
             rows: Vec::new(),
             answers: Vec::new(),
-            open: (0..regions).map(|_| Vec::new()).collect(), laws: vec![Law::default(); regions.into()], members,
+            open: (0..regions).map(|_| Vec::new()).collect(),
+            laws: vec![Law::default(); regions.into()],
+            members,
         }
     }
 
@@ -68,7 +70,7 @@ impl Steps {
         self.rows.push(Step { step: step as u32, region, at_us: at, before_hz, after_hz, ..Step::default() });
         self.answers.push(Answers::default());
         let law = self.laws[usize::from(region)];
-if !law.is_edge(before_hz, after_hz) {
+        if !law.is_edge(before_hz, after_hz) {
             return;
         }
         let open = &mut self.open[usize::from(region)];
