@@ -3,6 +3,7 @@
 mod column;
 mod decode;
 mod encode;
+mod grid;
 mod history;
 mod plane;
 pub(crate) mod varint;
