@@ -1,7 +1,5 @@
 //! A block: some readings of one feeder and one span, in columns, with a checksum.
 
-#[cfg_attr(feature = "rice", path = "column_rice.rs")]
-#[cfg_attr(any(feature = "pco", feature = "zstd"), path = "column_library.rs")]
 mod column;
 mod decode;
 mod encode;
