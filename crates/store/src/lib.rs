@@ -6,7 +6,9 @@
 mod block;
 mod log;
 mod row;
+mod union;
 
 pub use block::{Block, Damage, Encoder, Plane};
 pub use log::{Location, Page, Reader, Retention, Store, Summary, locate_blocks};
 pub use row::{Row, Span, fingerprint};
+pub use union::Union;

@@ -9,7 +9,6 @@ mod reader;
 mod retention;
 mod segment;
 mod store;
-mod unite;
 
 use std::ops::Range;
 

@@ -1,10 +1,11 @@
 //! The log's one writer.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::disk::{Disk, DiskFile};
-use nordlicht_wire::Window;
+use nordlicht_wire::{FeederId, Window};
 
 use super::catalog::Shared;
 use super::index::Entry;
@@ -12,11 +13,12 @@ use super::names::Name;
 use super::open::{Recovered, recover};
 use super::retention::Pruner;
 use super::segment::{MAX_UNSYNCED, Source};
-use super::{Reader, Retention, SegmentId, unite};
-use crate::Block;
+use super::{Reader, Retention, SegmentId, overlap};
+use crate::{Block, Union};
 
 /// Bounds an index when blocks are small.
 const SEGMENT_BLOCKS: usize = 1 << 15;
+const UNITED_PAGE_BYTES: usize = 4 << 20;
 const SCRUBBED_PER_CALL: u64 = 4 << 20;
 
 /// A log that holds each reading at most once.
@@ -71,10 +73,35 @@ impl Store {
 
     /// Buffers those readings of `blocks` that are neither stored intact nor buffered; on an error, none.
     pub fn unite(&mut self, blocks: &[Block]) -> io::Result<()> {
-        for block in unite::missing(&self.reader(), &self.buffer, blocks)? {
-            self.append(block);
+        let mut offered: Vec<_> = blocks.iter().filter(|block| block.readings() > 0).collect();
+        offered.sort_by_key(|block| (block.feeder(), block.span()));
+        let mut new = Vec::new();
+        for group in offered.chunk_by(|a, b| (a.feeder(), a.span()) == (b.feeder(), b.span())) {
+            let windows = group.iter().map(|block| block.windows());
+            let windows = windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+            let mut held = self.held(group[0].feeder(), windows)?;
+            for block in group {
+                new.extend(
+                    held.add_new(block)
+                        .map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?,
+                );
+            }
         }
+        new.into_iter().for_each(|block| self.append(block));
         Ok(())
+    }
+
+    /// It reads the blocks themselves, so that a damaged one can't stand in the way of its own repair.
+    fn held(&self, feeder: FeederId, windows: Range<Window>) -> io::Result<Union> {
+        let (mut held, mut cursor) = (Union::default(), Some(0));
+        while let Some(from) = cursor {
+            let page = self.reader().scan(&[feeder], windows.clone(), from, UNITED_PAGE_BYTES)?;
+            page.blocks.iter().for_each(|block| held.add(block));
+            cursor = page.next;
+        }
+        let touches = |block: &&Block| block.feeder() == feeder && overlap(&block.windows(), &windows);
+        self.buffer.iter().filter(touches).for_each(|block| held.add(block));
+        Ok(held)
     }
 
     /// Makes the buffer durable and visible, with one sync for each 16 MiB.
