@@ -5,7 +5,6 @@
 use std::net::SocketAddr;
 
 use nordlicht_scenario::{DeviceEffect, DeviceSet, Direction};
-use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,9 +17,9 @@ pub enum Order {
     Begin { id: u32, fault: Fault },
     /// Undoes the fault that began with this id. Answered by [`Event::Ended`].
     End { id: u32 },
-    /// From now on these regions (all, if empty) have this frequency, whatever the scenario says. `None`
-    /// hands them back to the scenario. While it is set, [`Event::Power`] comes every 2 ms.
-    Island { regions: Vec<RegionId>, hz: Option<f64>, extra_delay_ms: u32 },
+    /// The frequency of the island that is the scenario's grid entry `entry`, from now on. After the first,
+    /// [`Event::Power`] comes every 2 ms.
+    Island { entry: usize, hz: f64 },
     /// Stops sampling before `duration_s`.
     StopSampling,
     /// Completes the record, answers [`Event::Finished`] and exits.
@@ -76,6 +75,7 @@ pub enum Event {
     },
     /// What the island's batteries give to the grid beyond their own schedule, and how many there are.
     Power {
+        entry: usize,
         at_us: u64,
         response_w: f64,
         batteries: u64,
