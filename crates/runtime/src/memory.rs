@@ -4,12 +4,25 @@
 
 use nix::libc;
 
+const CACHE_LINE: usize = 64;
 const HUGE_PAGE: usize = 2 << 20;
 
 /// Starts loading the cache line in which `value` begins.
 #[inline(always)]
 pub fn prefetch<T>(value: &T) {
-    let address = std::ptr::from_ref(value).cast::<i8>();
+    prefetch_line(std::ptr::from_ref(value).cast());
+}
+
+/// Starts loading some of the bytes of a large value, counted from its start.
+#[inline(always)]
+pub fn prefetch_bytes<T>(value: &T, bytes: std::ops::Range<usize>) {
+    for line in bytes.start / CACHE_LINE..bytes.end.div_ceil(CACHE_LINE) {
+        prefetch_line(std::ptr::from_ref(value).cast::<i8>().wrapping_add(line * CACHE_LINE));
+    }
+}
+
+#[inline(always)]
+fn prefetch_line(address: *const i8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: every x86-64 processor has the instruction, and it never faults.
     unsafe {

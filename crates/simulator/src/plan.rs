@@ -1,11 +1,12 @@
 //! The plan file, which tells one simulator process what to drive.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use nordlicht_scenario::Scenario;
 use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,27 @@ impl Plan {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read(path).with_context(|| format!("cannot read the plan {}", path.display()))?;
         serde_json::from_slice(&text).with_context(|| format!("{} is not a plan", path.display()))
+    }
+
+    /// How many devices it drives.
+    pub fn devices(&self) -> u64 {
+        self.feeders.iter().map(|&feeder| self.scenario.fleet.devices_on(feeder).len() as u64).sum()
+    }
+
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        let fleet = &self.scenario.fleet;
+        ensure!(!self.relays.is_empty(), "the plan names no relay");
+        ensure!(
+            fleet.regions > 0 && fleet.regions == self.scenario.grid.regions,
+            "the plan's regions are wrong"
+        );
+        ensure!(!(self.endless && self.record.is_some()), "an endless plan can't have a record");
+        let mut named = BTreeSet::new();
+        for &feeder in &self.feeders {
+            ensure!(fleet.feeder_ids().contains(&feeder), "the plan's fleet has no feeder {feeder}");
+            ensure!(named.insert(feeder), "the plan names feeder {feeder} twice");
+        }
+        Ok(())
     }
 
     /// Writes the plan for its owner alone, since it holds keys.

@@ -1,0 +1,63 @@
+//! A device's monotonic clock, which has its own offset and may run off.
+
+use nordlicht_device::DeviceTime;
+
+const MILLION: i128 = 1_000_000;
+
+#[derive(Clone, Copy)]
+pub struct Clock {
+    /// What it would have read at true time 0, modulo 2^64.
+    offset_us: u64,
+    drift_ppm: i32,
+}
+
+impl Clock {
+    /// Reads `reading` at `now_us`. A drift beyond half the right rate is cut down to that.
+    pub fn new(now_us: u64, reading: DeviceTime, drift_ppm: i32) -> Self {
+        let unset = Self { offset_us: 0, drift_ppm: drift_ppm.clamp(-500_000, 500_000) };
+        Self { offset_us: reading.0.wrapping_sub(unset.read(now_us).0), ..unset }
+    }
+
+    pub fn drift_ppm(self) -> i32 {
+        self.drift_ppm
+    }
+
+    #[inline]
+    pub fn read(self, true_us: u64) -> DeviceTime {
+        let run_us = match self.drift_ppm {
+            0 => true_us,
+            ppm => (i128::from(true_us) * (MILLION + i128::from(ppm)) / MILLION) as u64,
+        };
+        DeviceTime(run_us.wrapping_add(self.offset_us))
+    }
+
+    /// The first true time at which it reads `reading` or more.
+    #[inline]
+    pub fn when(self, reading: DeviceTime) -> u64 {
+        let run_us = reading.0.wrapping_sub(self.offset_us);
+        match self.drift_ppm {
+            0 => run_us,
+            ppm => {
+                (u128::from(run_us) * MILLION as u128).div_ceil((MILLION + i128::from(ppm)) as u128) as u64
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drifts_from_where_it_stood_and_inverts() {
+        for ppm in [0, 1000, -1000] {
+            let clock = Clock::new(9_000_000_000, DeviceTime(5), ppm);
+            assert_eq!(clock.read(9_000_000_000).0, 5);
+            assert_eq!(clock.read(9_001_000_000).0 as i64, 1_000_005 + i64::from(ppm));
+            for reading in (100..2_000_000).step_by(7919).map(DeviceTime) {
+                let at = clock.when(reading);
+                assert!(clock.read(at) >= reading && clock.read(at - 1) < reading);
+            }
+        }
+    }
+}

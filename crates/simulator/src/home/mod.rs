@@ -1,0 +1,257 @@
+//! A home: one device, run by the device library, with its appliance and its clock.
+
+mod appliance;
+mod backlog;
+mod clock;
+mod misbehave;
+mod noise;
+mod visit;
+
+use std::collections::VecDeque;
+use std::mem::offset_of;
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use fastrand::Rng;
+use nordlicht_device::{Device, DeviceTime, Provision};
+use nordlicht_record::{Outcome, Recorder};
+use nordlicht_wire::{Class, DeviceId, Key, MasterKey, Reading, RegionId, VerifyingKey};
+
+pub use self::appliance::{Appliance, LAG_US};
+use self::backlog::ShortBacklog;
+use self::clock::Clock;
+pub use self::noise::Gaussian;
+use crate::grid::TrueGrid;
+use crate::network::{NO_CONCENTRATOR, Network, fault};
+use crate::status::Status;
+use crate::wheel::{Wheel, tick_after};
+
+/// A device's clock starts anywhere below this: about a month.
+const MAX_CLOCK_START_US: u64 = 1 << 41;
+
+/// What gives devices their keys.
+pub struct Factory {
+    pub telemetry: MasterKey,
+    pub control: MasterKey,
+    pub relays: Vec<SocketAddr>,
+    /// The count for a device that boots now.
+    pub boot: u32,
+}
+
+impl Factory {
+    fn provision(&self, id: DeviceId, feeder: u16, has_concentrator: bool) -> Provision {
+        Provision {
+            id,
+            telemetry_key: self.telemetry.device_key(id),
+            control_key: self.control.device_key(id),
+            relays: [0, 1].map(|next| self.relays[(usize::from(feeder) + next) % self.relays.len()]),
+            has_concentrator,
+        }
+    }
+}
+
+/// Everything around a shard's homes.
+pub struct World {
+    pub network: Network,
+    pub grid: TrueGrid,
+    pub recorder: Option<Recorder>,
+    pub status: Status,
+    pub factory: Factory,
+    pub command_key: VerifyingKey,
+    pub rng: Rng,
+    pub gaussian: Gaussian,
+    /// A home, and the number of its alarm.
+    pub alarms: Wheel<(u32, u32)>,
+    /// Activations that homes have accepted and will act on later: when, who, and what.
+    pub deferred: VecDeque<(u64, u32, i16)>,
+    pub sample_until_us: u64,
+    /// By the shard's own numbering of feeders: what each overloaded home draws on top.
+    pub overload_w: Vec<f32>,
+}
+
+impl World {
+    /// Changes the count of what a device holds.
+    #[inline]
+    fn hold(&mut self, home: u32, change: i32) {
+        let line = &mut self.network.lines[home as usize];
+        line.held = line.held.wrapping_add_signed(change);
+        if line.faults & fault::UNREACHABLE == 0 {
+            self.status.live.unacked = self.status.live.unacked.wrapping_add_signed(change.into());
+        }
+    }
+
+    #[inline]
+    fn settle(&mut self, home: u32, now_us: u64, reading: &Reading, outcome: Outcome) {
+        self.hold(home, -1);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.settled(home as usize, now_us, reading, outcome);
+        }
+    }
+
+    pub fn set_faults(&mut self, home: u32, faults: u8) {
+        let held = self.network.lines[home as usize].held.cast_signed();
+        self.hold(home, -held);
+        self.network.lines[home as usize].faults = faults;
+        self.hold(home, held);
+    }
+}
+
+/// What the simulator keeps about a device, in one cache line.
+#[repr(C)]
+pub struct Household {
+    pub appliance: Appliance,
+    clock: Clock,
+    /// Only the alarm with this number is still meant.
+    alarm: u32,
+    /// In the shard's own numbering.
+    pub feeder: u16,
+    pub region: RegionId,
+    /// What the law asked in its last command.
+    region_activation: i16,
+    powered: bool,
+    /// These three last until it loses power, except that `following` ends with the command.
+    seated: bool,
+    acked: bool,
+    following: bool,
+}
+
+impl Household {
+    /// Changes the appliance's target, and the sum of its region's batteries with it.
+    #[inline]
+    fn steer(&mut self, world: &mut World, change: impl FnOnce(&mut Appliance)) {
+        let before_w = self.appliance.target_w;
+        change(&mut self.appliance);
+        if self.appliance.target_w != before_w && self.appliance.class == Class::Battery {
+            let change_w = f64::from(self.appliance.target_w) - f64::from(before_w);
+            world.status.batteries[usize::from(self.region)].target_w += change_w;
+        }
+    }
+
+    #[inline]
+    fn set_following(&mut self, world: &mut World, following: bool) {
+        let live = &mut world.status.live;
+        live.following = live.following + u64::from(following) - u64::from(self.following);
+        self.following = following;
+    }
+}
+
+#[repr(C, align(64))]
+pub struct Home {
+    pub household: Household,
+    device: Device<ShortBacklog>,
+    /// What a flooding device needs: its key, its boot count, and a reading that has been acked.
+    telemetry_key: Key,
+    boot: u32,
+    replay: Option<Reading>,
+    id: DeviceId,
+    /// Its feeder's number in the fleet.
+    feeder: u16,
+}
+
+const _: () = assert!(size_of::<Household>() == 64);
+/// The device library lays its fields out in the order of their use, and these are the bytes to prefetch.
+const BACKLOG_END: usize = offset_of!(Home, device) + 120 + size_of::<ShortBacklog>();
+pub const FOR_SAMPLE: Range<usize> = 0..BACKLOG_END + 128;
+pub const FOR_ACK: Range<usize> = 0..BACKLOG_END;
+pub const FOR_COMMAND: [Range<usize>; 2] = [0..192, BACKLOG_END..BACKLOG_END + 128];
+
+impl Home {
+    /// It starts without power.
+    pub fn new(
+        id: DeviceId,
+        feeder: (u16, u16),
+        region: RegionId,
+        appliance: Appliance,
+        factory: &Factory,
+    ) -> Self {
+        let provision = factory.provision(id, feeder.0, false);
+        let household = Household {
+            appliance,
+            clock: Clock::new(0, DeviceTime(0), 0),
+            alarm: 0,
+            feeder: feeder.1,
+            region,
+            region_activation: 0,
+            powered: false,
+            seated: false,
+            acked: false,
+            following: false,
+        };
+        let device = Device::boot(&provision, 0, DeviceTime(0), ShortBacklog::default());
+        Self {
+            household,
+            device,
+            telemetry_key: provision.telemetry_key,
+            boot: 0,
+            replay: None,
+            id,
+            feeder: feeder.0,
+        }
+    }
+
+    pub fn power_on(&mut self, world: &mut World, index: u32, now_us: u64) {
+        let line = &world.network.lines[index as usize];
+        if self.household.powered || line.faults & fault::OFF != 0 {
+            return;
+        }
+        let provision = world.factory.provision(self.id, self.feeder, line.concentrator != NO_CONCENTRATOR);
+        let start = DeviceTime(world.rng.u64(..MAX_CLOCK_START_US));
+        self.household.clock = Clock::new(now_us, start, self.household.clock.drift_ppm());
+        self.household.appliance.at_us = now_us;
+        self.household.powered = true;
+        self.boot = world.factory.boot;
+        self.device = Device::boot(&provision, self.boot, start, ShortBacklog::default());
+        world.hold(index, 1);
+        self.set_alarm(world, index);
+    }
+
+    pub fn power_off(&mut self, world: &mut World, index: u32, now_us: u64) {
+        if !std::mem::take(&mut self.household.powered) {
+            return;
+        }
+        self.give_up(world, index, now_us, Outcome::Forgotten);
+        let household = &mut self.household;
+        world.hold(index, -i32::from(!std::mem::take(&mut household.seated)));
+        world.status.live.attached -= u64::from(std::mem::take(&mut household.acked));
+        household.alarm = household.alarm.wrapping_add(1);
+        household.set_following(world, false);
+        household.steer(world, Appliance::switch_off);
+        self.replay = None;
+        if let Some(recorder) = &mut world.recorder {
+            recorder.powered_off(index as usize, now_us);
+        }
+    }
+
+    /// Records what it still holds at the end.
+    pub fn finish(&self, world: &mut World, index: u32, now_us: u64) {
+        if self.household.powered {
+            let reachable = world.network.lines[index as usize].faults & fault::UNREACHABLE == 0;
+            self.give_up(world, index, now_us, if reachable { Outcome::Held } else { Outcome::Unreachable });
+        }
+    }
+
+    pub fn set_drift(&mut self, world: &mut World, index: u32, now_us: u64, ppm: i32) {
+        self.household.clock = Clock::new(now_us, self.household.clock.read(now_us), ppm);
+        if self.household.powered {
+            self.set_alarm(world, index);
+        }
+    }
+
+    /// Acts on an activation that it accepted earlier.
+    pub fn act(&mut self, world: &mut World, now_us: u64, activation: i16) {
+        if self.household.following {
+            self.household.steer(world, |appliance| appliance.follow(now_us, activation));
+        }
+    }
+
+    fn give_up(&self, world: &mut World, index: u32, now_us: u64, outcome: Outcome) {
+        self.device.unacked().for_each(|reading| world.settle(index, now_us, &reading, outcome));
+    }
+
+    #[inline]
+    fn set_alarm(&mut self, world: &mut World, index: u32) {
+        self.household.alarm = self.household.alarm.wrapping_add(1);
+        let due_us = self.household.clock.when(self.device.next_wake());
+        world.alarms.push(tick_after(due_us), (index, self.household.alarm));
+    }
+}

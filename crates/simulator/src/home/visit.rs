@@ -1,0 +1,255 @@
+//! Calls into the device library, and the firmware that it finds around itself.
+
+use nordlicht_device::{Event, Host, Order, Path};
+use nordlicht_record::{Applied, Outcome, Sample};
+use nordlicht_wire::{Command, Kind, Reading, State, Values};
+
+use super::{Home, Household, World, misbehave};
+use crate::network::{Received, fault};
+
+const FREQUENCY_NOISE_MHZ: f32 = 5.0;
+const POWER_NOISE_W: f32 = 21.0;
+/// Activations that may wait to be acted on. Further ones are lost.
+const MAX_DEFERRED: usize = 16 << 20;
+
+/// A device while it samples.
+struct Sampling<'a> {
+    world: &'a mut World,
+    household: &'a mut Household,
+    index: u32,
+    /// The real time, and the time for which the sample was scheduled.
+    now_us: u64,
+    due_us: u64,
+    true_power_w: i32,
+    /// The reading that it has just taken, until it is sent.
+    fresh: Option<Reading>,
+}
+
+impl Host for Sampling<'_> {
+    #[inline]
+    fn measure(&mut self) -> Option<Values> {
+        let Self { world, household, due_us, .. } = self;
+        if *due_us >= world.sample_until_us {
+            return None;
+        }
+        let (hz, random) = (world.grid.hz(household.region, *due_us), world.rng.u64(..));
+        if !household.following {
+            household.steer(world, |appliance| appliance.fall_back(*due_us, hz));
+        }
+        let mut power_w = household.appliance.power_w(*due_us, world.gaussian.draw(random));
+        let mut mhz = (hz * 1000.0 + FREQUENCY_NOISE_MHZ * world.gaussian.draw(random >> 12) + 0.5) as u16;
+        let line = &world.network.lines[self.index as usize];
+        if line.faults != 0 {
+            if line.faults & fault::OVERLOAD != 0 {
+                power_w += world.overload_w[usize::from(household.feeder)];
+            }
+            if line.faults & fault::STUCK != 0 {
+                mhz = line.stuck_mhz;
+            }
+            if line.faults & fault::GARBLE != 0 && random >> 62 == 0 {
+                mhz = misbehave::ABSURD_MHZ;
+            }
+        }
+        self.true_power_w = power_w as i32;
+        Some(Values {
+            power_w: (power_w + POWER_NOISE_W * world.gaussian.draw(random >> 24)) as i32,
+            frequency_mhz: mhz,
+            state: State::new(household.appliance.class, household.following, household.appliance.charge),
+        })
+    }
+
+    #[inline]
+    fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        let fresh = self.fresh.take_if(|_| frame[0] & 0xF0 == Kind::Reading as u8);
+        let faults = self.world.network.lines[self.index as usize].faults;
+        // An invalid reading goes out as it is, to be refused.
+        let arrives_us = if faults & fault::GARBLE == 0 || fresh.is_some_and(|fresh| !fresh.values.is_valid())
+        {
+            self.world.network.send(self.due_us, self.index, path, frame)
+        } else {
+            misbehave::send_garbled(self.world, self.due_us, self.index, path, frame);
+            None
+        };
+        if let Some(reading) = fresh {
+            let honest = faults & (fault::STUCK | fault::GARBLE) == 0;
+            let Self { now_us, due_us: scheduled_us, true_power_w, .. } = *self;
+            self.world.sampled(
+                self.index,
+                &reading,
+                Sample { scheduled_us, now_us, honest, arrives_us, true_power_w },
+            );
+        }
+    }
+
+    fn is_signed(&mut self, _: &Command<'_>) -> bool {
+        false
+    }
+
+    #[inline]
+    fn note(&mut self, event: Event) {
+        match event {
+            Event::Sampled(reading) => self.fresh = Some(reading),
+            Event::Forgotten(reading) => {
+                self.world.settle(self.index, self.now_us, &reading, Outcome::Forgotten)
+            }
+            _ => {}
+        }
+    }
+}
+
+/// A device while it receives. It sends nothing then.
+struct Hearing<'a> {
+    world: &'a mut World,
+    index: u32,
+    now_us: u64,
+    command: Option<&'a Received>,
+    applied: Option<Order>,
+    acked: Option<Reading>,
+}
+
+impl<'a> Hearing<'a> {
+    #[inline]
+    fn new(world: &'a mut World, index: u32, now_us: u64, command: Option<&'a Received>) -> Self {
+        Self { world, index, now_us, command, applied: None, acked: None }
+    }
+}
+
+impl Host for Hearing<'_> {
+    fn measure(&mut self) -> Option<Values> {
+        None
+    }
+
+    fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        self.world.network.send(self.now_us, self.index, path, frame);
+    }
+
+    #[inline]
+    fn is_signed(&mut self, _: &Command<'_>) -> bool {
+        self.command.is_some_and(|command| command.is_signed(&self.world.command_key))
+    }
+
+    #[inline]
+    fn note(&mut self, event: Event) {
+        match event {
+            Event::Acked(reading) => {
+                self.world.status.live.acked += 1;
+                self.world.settle(self.index, self.now_us, &reading, Outcome::Acked);
+                self.acked = Some(reading);
+            }
+            Event::Refused(reading, refusal) => {
+                self.world.status.live.refused += 1;
+                self.world.settle(self.index, self.now_us, &reading, refusal.into());
+            }
+            Event::Applied(order) => self.applied = Some(order),
+            _ => {}
+        }
+    }
+}
+
+impl World {
+    #[inline]
+    fn sampled(&mut self, home: u32, reading: &Reading, sample: Sample) {
+        self.status.live.sampled += 1;
+        self.hold(home, 1);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.sampled(home as usize, reading, sample);
+        }
+    }
+}
+
+impl Home {
+    #[inline]
+    pub fn wake(&mut self, world: &mut World, (index, alarm): (u32, u32), now_us: u64) {
+        let Self { household, device, .. } = self;
+        if household.alarm != alarm {
+            return;
+        }
+        let (due, clock) = (device.next_wake(), household.clock);
+        household.set_following(world, device.order(clock.read(now_us)).is_some());
+        device.set_interval(world.network.lines[index as usize].interval);
+        let due_us = clock.when(due);
+        device.wake(
+            due,
+            &mut Sampling { world, household, index, now_us, due_us, true_power_w: 0, fresh: None },
+        );
+        self.set_alarm(world, index);
+    }
+
+    #[inline]
+    pub fn hear_ack(&mut self, world: &mut World, index: u32, now_us: u64, frame: &[u8]) {
+        if !self.household.powered {
+            return;
+        }
+        let mut hearing = Hearing::new(world, index, now_us, None);
+        self.device.receive(self.household.clock.read(now_us), frame, &mut hearing);
+        if let Some(reading) = hearing.acked {
+            world.status.live.attached += u64::from(!std::mem::replace(&mut self.household.acked, true));
+            if world.network.lines[index as usize].floods {
+                self.replay = Some(reading);
+            }
+        }
+    }
+
+    /// Takes a welcome or a route.
+    pub fn hear_notice(&mut self, world: &mut World, index: u32, now_us: u64, frame: &[u8]) {
+        if !self.household.powered {
+            return;
+        }
+        let planned = self.device.next_wake();
+        self.device.receive(
+            self.household.clock.read(now_us),
+            frame,
+            &mut Hearing::new(world, index, now_us, None),
+        );
+        if self.device.next_wake() != planned {
+            self.set_alarm(world, index);
+        }
+        if !self.household.seated && self.device.attachment().is_some() {
+            self.household.seated = true;
+            world.hold(index, -1);
+            self.record_blind_readings(world, index);
+        }
+    }
+
+    /// The readings that it took before it knew the time have just been dated. None of them was late.
+    fn record_blind_readings(&self, world: &mut World, index: u32) {
+        let Some(newest) = self.device.unacked().next_back() else { return };
+        for reading in self.device.unacked() {
+            let at_us = self.household.appliance.at_us - 1000 * (newest.head.time_ms - reading.head.time_ms);
+            let true_power_w = reading.values.power_w;
+            let sample =
+                Sample { scheduled_us: at_us, now_us: at_us, honest: false, arrives_us: None, true_power_w };
+            world.sampled(index, &reading, sample);
+        }
+    }
+
+    #[inline]
+    pub fn hear_command(&mut self, world: &mut World, index: u32, now_us: u64, received: &Received) {
+        let Self { household, device, .. } = self;
+        if !household.powered {
+            return;
+        }
+        let (command, now) = (received.command(), household.clock.read(now_us));
+        let was_following = device.order(now).is_some();
+        let mut hearing = Hearing::new(world, index, now_us, Some(received));
+        device.receive_command(now, &command, &mut hearing);
+        let Some(order) = hearing.applied else { return };
+
+        household.set_following(world, true);
+        let activation =
+            if order.classes & household.appliance.class.bit() == 0 { 0 } else { order.activation };
+        match world.grid.extra_delay_us(household.region) {
+            0 => household.steer(world, |appliance| appliance.follow(now_us, activation)),
+            _ if world.deferred.len() >= MAX_DEFERRED => world.status.overflows += 1,
+            delay_us => world.deferred.push_back((now_us + delay_us, index, activation)),
+        }
+        let before = std::mem::replace(&mut household.region_activation, order.region_activation);
+        if let Some(edge) = world.status.edge.as_mut().filter(|_| before != order.region_activation) {
+            edge.shift(now_us, household.region, before, order.region_activation);
+        }
+        if let Some(recorder) = &mut world.recorder {
+            let (received_us, head, order) = (received.at_us, &command.head, order.activation);
+            recorder.applied(index as usize, Applied { now_us, received_us, head, order, was_following });
+        }
+    }
+}

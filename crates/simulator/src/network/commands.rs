@@ -1,0 +1,78 @@
+//! The distinct commands that have reached a shard. Its devices share their bytes, and one check of each
+//! signature.
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+
+use nordlicht_wire::{Command, VerifyingKey};
+
+/// Commands kept at most. A held or replayed command that has been pushed out is lost.
+const MAX_KEPT: usize = 200_000;
+/// The copies of one command come within this many others. A later one is only kept and checked twice.
+const RECENT: usize = 64;
+
+pub type CommandId = u32;
+
+pub struct Received {
+    bytes: Box<[u8]>,
+    pub at_us: u64,
+    signed: OnceCell<bool>,
+}
+
+impl Received {
+    #[inline]
+    pub fn command(&self) -> Command<'_> {
+        Command::parse(&self.bytes).expect("only well-formed commands are kept")
+    }
+
+    #[inline]
+    pub fn is_signed(&self, key: &VerifyingKey) -> bool {
+        *self.signed.get_or_init(|| self.command().verify(key).is_ok())
+    }
+}
+
+#[derive(Default)]
+pub struct Commands {
+    first: CommandId,
+    kept: VecDeque<Received>,
+    pub overflows: u64,
+}
+
+impl Commands {
+    /// `None` if the bytes are no command.
+    pub fn add(&mut self, now_us: u64, bytes: &[u8]) -> Option<CommandId> {
+        let same =
+            |kept: &Received| kept.bytes.last_chunk::<8>() == bytes.last_chunk() && *kept.bytes == *bytes;
+        let back = self.kept.iter().rev().take(RECENT).position(same);
+        if back.is_none() {
+            Command::parse(bytes).ok()?;
+            if self.kept.len() == MAX_KEPT {
+                self.overflows += 1;
+                self.drop_oldest();
+            }
+            self.kept.push_back(Received { bytes: bytes.into(), at_us: now_us, signed: OnceCell::new() });
+        }
+        Some(self.first.wrapping_add((self.kept.len() - 1 - back.unwrap_or(0)) as CommandId))
+    }
+
+    #[inline]
+    pub fn get(&self, id: CommandId) -> Option<&Received> {
+        self.kept.get(id.wrapping_sub(self.first) as usize)
+    }
+
+    /// Oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = (CommandId, &Received)> {
+        (0..).map(|index| self.first.wrapping_add(index)).zip(&self.kept)
+    }
+
+    pub fn forget_before(&mut self, us: u64) {
+        while self.kept.front().is_some_and(|oldest| oldest.at_us < us) {
+            self.drop_oldest();
+        }
+    }
+
+    fn drop_oldest(&mut self) {
+        self.kept.pop_front();
+        self.first = self.first.wrapping_add(1);
+    }
+}

@@ -1,0 +1,192 @@
+//! The way down: from a socket, maybe through a concentrator, onto a device's link.
+
+use std::net::SocketAddr;
+
+use nordlicht_runtime::prefetch;
+use nordlicht_wire::{Kind, frames};
+
+use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
+use super::ports::Addressee;
+use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Line, Neighbours, Network, Trips, fault};
+use crate::wheel::Wheel;
+
+const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
+/// The copies of this many commands may be arriving at one shared socket at once.
+const TURNS: usize = 16;
+
+/// What is on its way to the devices. Each kind has its own wheel, so that commands can go first.
+pub struct Downlinks {
+    pub known: Commands,
+    /// A device's index, and a command for it.
+    pub commands: Wheel<(u32, CommandId)>,
+    pub acks: Wheel<Frame<ACK_BYTES>>,
+    /// Welcomes and routes.
+    pub notices: Wheel<Frame<DOWN_BYTES>>,
+}
+
+impl Downlinks {
+    pub fn new(now_us: u64) -> Self {
+        let (commands, acks, notices) = (Wheel::new(now_us), Wheel::new(now_us), Wheel::new(now_us));
+        Self { known: Commands::default(), commands, acks, notices }
+    }
+
+    pub fn overflows(&self) -> u64 {
+        self.known.overflows + self.commands.overflows + self.acks.overflows + self.notices.overflows
+    }
+
+    #[inline]
+    fn command(&mut self, sent_us: u64, home: u32, line: &mut Line, id: CommandId, trips: &mut Trips) {
+        if line.faults & (fault::OFF | fault::OFFLINE_IN) == 0 {
+            trips.cross(line.link, &mut line.last_down, sent_us, |tick| self.commands.push(tick, (home, id)));
+        }
+    }
+
+    #[inline]
+    fn frame(
+        &mut self,
+        sent_us: u64,
+        home: u32,
+        line: &mut Line,
+        (kind, bytes): (Kind, &[u8]),
+        trips: &mut Trips,
+    ) {
+        let lost_under =
+            fault::OFF | fault::OFFLINE_IN | if kind == Kind::Ack { fault::DROP_ACKS } else { 0 };
+        if line.faults & lost_under != 0 {
+            return;
+        }
+        let address = line.address;
+        trips.cross(line.link, &mut line.last_down, sent_us, |tick| match kind {
+            Kind::Ack => self.acks.push(tick, Frame::new(home, address, bytes)),
+            _ => self.notices.push(tick, Frame::new(home, address, bytes)),
+        });
+    }
+
+    /// A datagram has reached a running concentrator.
+    pub(super) fn through(
+        &mut self,
+        now_us: u64,
+        concentrator: &mut Concentrator,
+        datagram: &[u8],
+        lines: &mut [Line],
+        trips: &mut Trips,
+    ) {
+        let sent_us = leaves_at(now_us, concentrator);
+        let addressee = |(kind, bytes)| concentrator.directory.addressee(kind, bytes);
+        for home in frames(datagram).flatten().filter_map(addressee) {
+            prefetch(&lines[home as usize]);
+        }
+        for (kind, bytes) in frames(datagram).flatten() {
+            if kind == Kind::Command {
+                if concentrator.fan_out.admit(bytes) {
+                    concentrator.queued = self.known.add(now_us, bytes).map(|id| (id, now_us));
+                }
+            } else if let (Some(home), Some(sent_us)) =
+                (concentrator.directory.addressee(kind, bytes), sent_us)
+            {
+                let (line, link) = (&mut lines[home as usize], home - concentrator.directory.homes.start);
+                if concentrator.heard_at[link as usize] == Some(line.address) {
+                    self.frame(sent_us, home, line, (kind, bytes), trips);
+                }
+            }
+        }
+    }
+}
+
+/// When a frame that a concentrator sends to a device gets onto the link, if ever.
+fn leaves_at(sent_us: u64, concentrator: &Concentrator) -> Option<u64> {
+    match fate(&concentrator.faults, Peer::Devices, true) {
+        Fate::Passes => Some(sent_us),
+        Fate::Delayed { us } => Some(sent_us + us),
+        Fate::Parked | Fate::Lost => None,
+    }
+}
+
+impl Neighbours {
+    /// A command names no device, so a relay's copies go in turn to the devices that subscribed directly.
+    fn next_subscriber(&mut self, copy: (CommandId, SocketAddr, u8), lines: &[Line]) -> Option<u32> {
+        let homes = self.directory.homes.clone();
+        let known = self.turns.iter().position(|(known, _)| *known == copy);
+        let index = known.unwrap_or_else(|| {
+            self.turns.truncate(TURNS - 1);
+            self.turns.push_front((copy, homes.start));
+            0
+        });
+        let next = &mut self.turns[index].1;
+        let subscribed =
+            |&home: &u32| lines[home as usize].greeted_directly && lines[home as usize].address == copy.2;
+        let home = (*next..homes.end).chain(homes.start..*next).find(subscribed)?;
+        *next = home + 1;
+        Some(home)
+    }
+}
+
+impl Network {
+    /// Puts what has reached the sockets on the links, and says whether more may be waiting.
+    pub fn receive(&mut self, mut clock: impl FnMut() -> u64, down: &mut Downlinks) -> bool {
+        let Self { lines, trips, exchange, ports, inbox, .. } = self;
+        ports.receive(inbox, |addressee, from, datagram| {
+            let now_us = clock();
+            if let Addressee::Concentrator(index) = addressee {
+                let concentrator = &mut exchange.concentrators[usize::from(index)];
+                return match fate(&concentrator.faults, Peer::Server(from), false) {
+                    Fate::Passes => down.through(now_us, concentrator, datagram, lines, trips),
+                    fate => exchange.hold_up(now_us, index, fate, || Packet::FromServer(datagram.into())),
+                };
+            }
+            for (kind, bytes) in frames(datagram).flatten() {
+                let id = if kind == Kind::Command { down.known.add(now_us, bytes) } else { None };
+                let (home, address) = match addressee {
+                    Addressee::Neighbours { group, address } => {
+                        let group = &mut exchange.neighbours[group as usize];
+                        let subscriber = id.and_then(|id| group.next_subscriber((id, from, address), lines));
+                        (subscriber.or_else(|| group.directory.addressee(kind, bytes)), address)
+                    }
+                    Addressee::Device { home, address } => (Some(home), address),
+                    Addressee::Concentrator(_) => return,
+                };
+                let Some((home, line)) = home.and_then(|home| Some((home, lines.get_mut(home as usize)?)))
+                else {
+                    continue;
+                };
+                match id {
+                    _ if line.address != address => {}
+                    Some(id) => down.command(now_us, home, line, id, trips),
+                    None if kind != Kind::Command => down.frame(now_us, home, line, (kind, bytes), trips),
+                    None => {}
+                }
+            }
+        })
+    }
+
+    /// Starts the fan-outs that are due, to about `most` devices, and says whether more are waiting.
+    ///
+    /// Each is worked out at once, with the time at which its turn would come for each device.
+    pub fn fan_out(&mut self, now_us: u64, mut most: usize, down: &mut Downlinks) -> bool {
+        for concentrator in &mut self.exchange.concentrators {
+            let Some((id, came_us)) = concentrator.queued else { continue };
+            if concentrator.busy_until_us > now_us || !concentrator.is_running() {
+                continue;
+            }
+            if most == 0 {
+                return true;
+            }
+            let homes = concentrator.directory.homes.clone();
+            let lines = &mut self.lines[homes.start as usize..homes.end as usize];
+            let start_us = came_us.max(concentrator.busy_until_us);
+            most = most.saturating_sub(lines.len());
+            (concentrator.queued, concentrator.busy_until_us) =
+                (None, start_us + FAN_OUT_US * lines.len() as u64);
+            let Some(mut sent_us) = leaves_at(start_us, concentrator) else { continue };
+            lines.iter().step_by(2).for_each(prefetch);
+            for &link in concentrator.fan_out.order() {
+                let line = &mut lines[usize::from(link)];
+                sent_us += FAN_OUT_US;
+                if concentrator.heard_at[usize::from(link)] == Some(line.address) {
+                    down.command(sent_us, homes.start + u32::from(link), line, id, &mut self.trips);
+                }
+            }
+        }
+        false
+    }
+}

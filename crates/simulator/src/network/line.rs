@@ -1,0 +1,152 @@
+//! One device's link: its delay and loss, and the faults that are on it.
+
+use fastrand::Rng;
+use nordlicht_scenario::{Fleet, Link};
+use nordlicht_wire::Interval;
+
+use crate::wheel::{TICK_US, Tick, tick_after};
+
+/// The faults on one device, as bits.
+pub mod fault {
+    pub const OFF: u8 = 1;
+    pub const OFFLINE_OUT: u8 = 1 << 1;
+    pub const OFFLINE_IN: u8 = 1 << 2;
+    pub const DROP_ACKS: u8 = 1 << 3;
+    pub const HOLD: u8 = 1 << 4;
+    pub const GARBLE: u8 = 1 << 5;
+    pub const STUCK: u8 = 1 << 6;
+    pub const OVERLOAD: u8 = 1 << 7;
+    /// Under these no reading can be acked.
+    pub const UNREACHABLE: u8 = OFF | OFFLINE_OUT | OFFLINE_IN | DROP_ACKS | GARBLE;
+}
+
+pub const NO_CONCENTRATOR: u16 = u16::MAX;
+
+/// Kept apart from the device itself and small, since a fan-out or a fault sweeps over thousands at once.
+#[repr(align(32))]
+pub struct Line {
+    /// The low bits of the tick at which the last frame arrives, on the way up and down.
+    pub last_up: u32,
+    pub last_down: u32,
+    /// Readings without a verdict, plus one while the device is on and has no seat.
+    pub held: u32,
+    pub concentrator: u16,
+    /// The server of its last frame, which is nearly always that of its next.
+    pub server: u16,
+    pub stuck_mhz: u16,
+    pub link: Link,
+    pub faults: u8,
+    pub interval: Interval,
+    /// Which of its addresses it has now.
+    pub address: u8,
+    /// Whether its last hello went past its concentrator, so that relays send it commands themselves.
+    pub greeted_directly: bool,
+    pub floods: bool,
+}
+
+impl Line {
+    pub fn new(link: Link, concentrator: u16, now_us: u64) -> Self {
+        let now = (now_us / TICK_US) as u32;
+        Self {
+            last_up: now,
+            last_down: now,
+            held: 0,
+            concentrator,
+            server: 0,
+            stuck_mhz: 0,
+            link,
+            faults: 0,
+            interval: Interval::default(),
+            address: 0,
+            greeted_directly: false,
+            floods: false,
+        }
+    }
+}
+
+/// Draws the fate of each frame.
+pub struct Trips {
+    rng: Rng,
+    /// These three are shares of 2^32. `loss` is indexed by link.
+    loss: [u32; 4],
+    duplicate: u64,
+    reorder: u64,
+}
+
+impl Trips {
+    pub fn new(rng: Rng, duplicate: f64, reorder: f64) -> Self {
+        let share = |share: f64| (share * 2f64.powi(32)) as u64;
+        let loss = Link::ALL.map(|link| share(link.loss()) as u32);
+        Self { rng, loss, duplicate: share(duplicate), reorder: share(reorder) }
+    }
+
+    /// The delay of one trip, or `None` if the frame is lost.
+    #[inline]
+    pub fn delay_us(&mut self, link: Link) -> Option<u64> {
+        let random = self.rng.u64(..);
+        let jitter_us = ((random >> 32) * u64::from(link.jitter_us())) >> 32;
+        (random as u32 >= self.loss[link as usize]).then_some(u64::from(link.delay_us()) + jitter_us)
+    }
+
+    /// Sends a frame across, and calls `arrive` for each copy that will get there. `last` is the line's
+    /// last arrival in this direction. Returns when the first copy arrives, before rounding up to a tick.
+    #[inline]
+    pub fn cross(
+        &mut self,
+        link: Link,
+        last: &mut u32,
+        sent_us: u64,
+        mut arrive: impl FnMut(Tick),
+    ) -> Option<u64> {
+        let (mut copies, mut held_us) = (1, 0);
+        if self.duplicate | self.reorder != 0 {
+            copies += u8::from(u64::from(self.rng.u32(..)) < self.duplicate);
+            held_us = u64::from(u64::from(self.rng.u32(..)) < self.reorder) * u64::from(Fleet::REORDER_US);
+        }
+        let mut first_us = None;
+        for _ in 0..copies {
+            let Some(delay_us) = self.delay_us(link) else { continue };
+            let drawn = tick_after(sent_us + delay_us);
+            let queued = last.wrapping_sub(drawn as u32).cast_signed().max(0) as u64;
+            *last = (drawn + queued) as u32;
+            arrive(drawn + queued + tick_after(held_us));
+            first_us = first_us.or(Some(sent_us + delay_us + queued * TICK_US + held_us));
+        }
+        first_us
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The send time and arrival tick of 100,000 frames.
+    fn arrivals(link: Link, gap_us: u64, duplicate: f64, reorder: f64) -> Vec<(u64, Tick)> {
+        let (mut trips, mut last, mut all) =
+            (Trips::new(Rng::with_seed(3), duplicate, reorder), 0, Vec::new());
+        for sent_us in (0..100_000).map(|frame| frame * gap_us) {
+            trips.cross(link, &mut last, sent_us, |tick| all.push((sent_us, tick)));
+        }
+        all
+    }
+
+    #[test]
+    fn a_link_has_its_delay_and_loss() {
+        for link in Link::ALL {
+            let all = arrivals(link, 200_000, 0.0, 0.0);
+            let delays = || all.iter().map(|(sent_us, tick)| tick * TICK_US - sent_us);
+            assert!(delays().min().unwrap() >= link.delay_us().into());
+            assert_eq!(delays().max().unwrap(), u64::from(link.delay_us() + link.jitter_us()));
+            let expected = link.loss() * 1e5;
+            assert!((1e5 - all.len() as f64 - expected).abs() <= 4.0 * expected.sqrt(), "{link:?}");
+        }
+    }
+
+    #[test]
+    fn only_reordered_frames_are_overtaken() {
+        let overtaken = |all: &[(u64, Tick)]| all.windows(2).filter(|pair| pair[0].1 > pair[1].1).count();
+        assert_eq!(overtaken(&arrivals(Link::Mobile, 1000, 0.3, 0.0)), 0);
+        assert!((8500..9500).contains(&overtaken(&arrivals(Link::Ideal, 1000, 0.0, 0.1))));
+        assert!((129_000..131_000).contains(&arrivals(Link::Ideal, 1000, 0.3, 0.0).len()));
+    }
+}

@@ -1,0 +1,189 @@
+//! Everything between a shard's devices and the servers: links, concentrators and sockets.
+
+mod commands;
+mod concentrator;
+mod directory;
+mod down;
+mod line;
+mod ports;
+mod up;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use anyhow::ensure;
+use nordlicht_wire::{Ack, Reading, Welcome};
+
+pub use self::commands::{CommandId, Commands, Received};
+use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
+pub use self::directory::Directory;
+pub use self::down::Downlinks;
+pub use self::line::{Line, NO_CONCENTRATOR, Trips, fault};
+pub use self::ports::{ADDRESSES, socket_budget};
+use self::ports::{Inbox, MAX_DEVICES, Ports};
+pub use self::up::{Offered, Uplinks};
+use crate::protocol::ConcentratorFault;
+
+/// The longest frame on the way up, and down.
+pub const UP_BYTES: usize = Reading::LEN;
+pub const DOWN_BYTES: usize = Welcome::LEN;
+pub const ACK_BYTES: usize = Ack::LEN;
+/// Packets that cuts may delay at once. Further ones are lost.
+const MAX_DELAYED: usize = 1 << 20;
+
+/// A frame on a device's link.
+#[derive(Clone, Copy)]
+pub struct Frame<const N: usize> {
+    pub home: u32,
+    /// On the way up: an index into the servers, and the concentrator if it goes through one.
+    server: u16,
+    concentrator: u16,
+    /// Which of the device's addresses it is from, or for.
+    pub address: u8,
+    len: u8,
+    bytes: [u8; N],
+}
+
+impl<const N: usize> Frame<N> {
+    #[inline]
+    fn new(home: u32, address: u8, frame: &[u8]) -> Self {
+        let mut bytes = [0; N];
+        match frame.as_array() {
+            Some(whole) => bytes = *whole,
+            None => bytes[..frame.len()].copy_from_slice(frame),
+        }
+        Self { home, server: 0, concentrator: NO_CONCENTRATOR, address, len: frame.len() as u8, bytes }
+    }
+
+    #[inline]
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes[..self.len.into()]
+    }
+}
+
+/// Devices that share a socket.
+struct Neighbours {
+    directory: Directory,
+    /// For recent commands, by relay and address: the link at which to look for the next copy's device.
+    turns: VecDeque<((CommandId, SocketAddr, u8), u32)>,
+}
+
+/// The far ends of the links.
+pub struct Exchange {
+    concentrators: Vec<Concentrator>,
+    /// Empty on loopback.
+    neighbours: Vec<Neighbours>,
+    /// By due time and serial number: a packet and its concentrator.
+    delayed: BTreeMap<(u64, u64), (u16, Packet)>,
+    serial: u64,
+    overflows: u64,
+    pub offered: Offered,
+}
+
+impl Exchange {
+    fn hold_up(&mut self, now_us: u64, concentrator: u16, fate: Fate, packet: impl FnOnce() -> Packet) {
+        let parked = &mut self.concentrators[usize::from(concentrator)].parked;
+        match fate {
+            Fate::Delayed { .. } if self.delayed.len() >= MAX_DELAYED => self.overflows += 1,
+            Fate::Delayed { us } => {
+                self.serial += 1;
+                self.delayed.insert((now_us + us, self.serial), (concentrator, packet()));
+            }
+            Fate::Parked if parked.len() < MAX_PARKED => parked.push(packet()),
+            Fate::Passes | Fate::Parked | Fate::Lost => {}
+        }
+    }
+}
+
+pub struct Network {
+    pub lines: Vec<Line>,
+    pub trips: Trips,
+    pub up: Uplinks,
+    pub exchange: Exchange,
+    ports: Ports,
+    inbox: Inbox,
+}
+
+impl Network {
+    /// `feeders` and `concentrators` list the devices of each. `sockets` is how many it may open.
+    pub fn open(
+        now_us: u64,
+        lines: Vec<Line>,
+        trips: Trips,
+        (feeders, concentrators): (&[Directory], Vec<Directory>),
+        relays: &[SocketAddr],
+        sockets: usize,
+    ) -> anyhow::Result<Self> {
+        let devices = lines.len() as u32;
+        ensure!(devices <= MAX_DEVICES, "one thread can't drive {devices} devices; allow the plan more");
+        ensure!(concentrators.len() < NO_CONCENTRATOR.into(), "one thread can't drive so many feeders");
+        let mut neighbours = Vec::new();
+        if !relays.iter().all(|relay| relay.is_ipv4() && relay.ip().is_loopback()) {
+            let groups = (sockets.saturating_sub(concentrators.len()) / usize::from(ADDRESSES)).max(1);
+            let groups = feeders.iter().flat_map(|feeder| feeder.split(devices.div_ceil(groups as u32)));
+            neighbours.extend(groups.map(|directory| Neighbours { directory, turns: VecDeque::new() }));
+        }
+        let ports = Ports::open(relays, concentrators.len(), devices, neighbours.len())?;
+        let exchange = Exchange {
+            concentrators: concentrators.into_iter().map(Concentrator::new).collect(),
+            neighbours,
+            delayed: BTreeMap::new(),
+            serial: 0,
+            overflows: 0,
+            offered: Offered::default(),
+        };
+        Ok(Self { lines, trips, up: Uplinks::new(now_us), exchange, ports, inbox: Inbox::default() })
+    }
+
+    /// Starts a fault on a concentrator, and returns the devices behind it.
+    pub fn begin(&mut self, concentrator: u16, id: u32, fault: &ConcentratorFault) -> std::ops::Range<u32> {
+        let concentrator = &mut self.exchange.concentrators[usize::from(concentrator)];
+        concentrator.faults.push((id, fault.clone()));
+        if *fault == ConcentratorFault::Down {
+            concentrator.crash();
+        }
+        concentrator.directory.homes.clone()
+    }
+
+    pub fn end(&mut self, now_us: u64, index: u16, id: u32) {
+        let concentrator = &mut self.exchange.concentrators[usize::from(index)];
+        concentrator.faults.retain(|(fault, _)| *fault != id);
+        for packet in std::mem::take(&mut concentrator.parked) {
+            self.exchange.hold_up(now_us, index, Fate::Delayed { us: 0 }, || packet);
+        }
+    }
+
+    /// Lets the packets go on that faults have delayed.
+    pub fn release(&mut self, now_us: u64, down: &mut Downlinks) {
+        while let Some(due) = self.exchange.delayed.first_entry().filter(|first| first.key().0 <= now_us) {
+            let (index, packet) = due.remove();
+            let Self { lines, trips, up, exchange, ports, .. } = self;
+            let concentrator = &exchange.concentrators[usize::from(index)];
+            match packet {
+                Packet::ToServer(to, datagram) => {
+                    exchange.offered.count(&datagram);
+                    ports.send_as_concentrator(index, to, &datagram);
+                }
+                packet if !concentrator.is_running() => {
+                    let fate = concentrator::fate(&concentrator.faults, concentrator::Peer::Devices, false);
+                    exchange.hold_up(now_us, index, fate, || packet);
+                }
+                Packet::FromDevice(frame) => exchange.bundle(now_us, &frame, up.server(&frame), ports),
+                Packet::FromServer(datagram) => {
+                    down.through(
+                        now_us,
+                        &mut exchange.concentrators[usize::from(index)],
+                        &datagram,
+                        lines,
+                        trips,
+                    );
+                }
+            }
+        }
+    }
+
+    /// What full queues and sockets have lost. It asks every socket.
+    pub fn overflows(&self) -> u64 {
+        self.up.overflows() + self.exchange.overflows + self.ports.lost()
+    }
+}

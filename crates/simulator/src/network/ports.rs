@@ -1,0 +1,198 @@
+//! A shard's sockets.
+//!
+//! Each concentrator has its own. There are too few file descriptors for every device to have one, so
+//! devices share them: on loopback each has its own 127.x.y.z on a shared port, and elsewhere neighbours
+//! share an address, as behind a NAT.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use anyhow::Context;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nordlicht_runtime::{DeviceSocket, RecvBatch, SendBatch};
+
+/// A device that is readdressed goes round this many addresses.
+pub const ADDRESSES: u8 = 3;
+/// The low bits of a device's loopback address are its index. The two above them are never both 0.
+const INDEX_BITS: u32 = 22;
+pub const MAX_DEVICES: u32 = (1 << INDEX_BITS) - 1;
+/// Sockets for devices on loopback. Each has room for a command from two relays to a few thousand.
+const LOOPBACK_SOCKETS: u32 = 16;
+/// A process leaves most of the machine's ephemeral ports to others.
+const MAX_SOCKETS: u64 = 16_000;
+const OTHER_FILES: u64 = 256;
+/// A socket that holds more than this is read again in the next pass.
+const READS_PER_PASS: usize = 4;
+
+/// How many sockets the process may open.
+pub fn socket_budget() -> anyhow::Result<usize> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard, hard).context("cannot raise the limit on open files")?;
+    Ok(hard.saturating_sub(OTHER_FILES).min(MAX_SOCKETS) as usize)
+}
+
+/// Whom a datagram came for.
+#[derive(Clone, Copy)]
+pub enum Addressee {
+    Concentrator(u16),
+    Device {
+        home: u32,
+        address: u8,
+    },
+    /// One of the devices that share a socket.
+    Neighbours {
+        group: u32,
+        address: u8,
+    },
+}
+
+struct Port {
+    socket: DeviceSocket,
+    batch: SendBatch,
+    /// `None` if the destination's address names the device.
+    addressee: Option<Addressee>,
+}
+
+pub struct Ports {
+    /// The concentrators' come first.
+    ports: Vec<Port>,
+    /// The ports with something to send.
+    waiting: Vec<usize>,
+    epoll: Epoll,
+    /// What to bind to.
+    local: SocketAddr,
+    concentrators: usize,
+    /// On loopback: this many consecutive devices share a port.
+    per_port: u32,
+    /// Off loopback: by group and address, the port, which is opened at its first use.
+    shared: Vec<[Option<usize>; ADDRESSES as usize]>,
+    /// Datagrams that found no socket.
+    unsent: u64,
+}
+
+/// The buffers of [`Ports::receive`].
+pub struct Inbox {
+    ready: Vec<EpollEvent>,
+    batch: RecvBatch,
+}
+
+impl Default for Inbox {
+    fn default() -> Self {
+        Self { ready: vec![EpollEvent::empty(); 128], batch: RecvBatch::new(32) }
+    }
+}
+
+impl Ports {
+    /// `groups` is 0 if each of the `devices` is to have its own loopback address.
+    pub fn open(
+        relays: &[SocketAddr],
+        concentrators: usize,
+        devices: u32,
+        groups: usize,
+    ) -> anyhow::Result<Self> {
+        let ip: IpAddr = match relays {
+            [first, ..] if relays.iter().all(|relay| relay.ip().is_loopback()) => first.ip(),
+            _ if relays.iter().any(SocketAddr::is_ipv6) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        let mut ports = Self {
+            ports: Vec::new(),
+            waiting: Vec::new(),
+            epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
+            local: SocketAddr::new(ip, 0),
+            concentrators,
+            per_port: devices.div_ceil(LOOPBACK_SOCKETS).max(1024),
+            shared: vec![[None; ADDRESSES as usize]; groups],
+            unsent: 0,
+        };
+        let no_socket = "cannot open the simulator's sockets; is the limit on open files high enough?";
+        for concentrator in 0..concentrators {
+            let addressee = Addressee::Concentrator(concentrator as u16);
+            ports.add(DeviceSocket::bind(ports.local), Some(addressee)).context(no_socket)?;
+        }
+        for _ in 0..if groups == 0 { devices.div_ceil(ports.per_port) } else { 0 } {
+            let socket = DeviceSocket::bind((Ipv4Addr::UNSPECIFIED, 0).into());
+            ports
+                .add(socket.and_then(|socket| socket.loopback_only()?.with_local_ips()), None)
+                .context(no_socket)?;
+        }
+        Ok(ports)
+    }
+
+    fn add(
+        &mut self,
+        socket: std::io::Result<DeviceSocket>,
+        addressee: Option<Addressee>,
+    ) -> anyhow::Result<usize> {
+        let socket = socket?;
+        self.epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, self.ports.len() as u64))?;
+        self.ports.push(Port { socket, batch: SendBatch::default(), addressee });
+        Ok(self.ports.len() - 1)
+    }
+
+    #[inline]
+    fn batch(&mut self, port: usize) -> &mut SendBatch {
+        let batch = &mut self.ports[port].batch;
+        if batch.is_empty() {
+            self.waiting.push(port);
+        }
+        batch
+    }
+
+    #[inline]
+    pub fn send_as_concentrator(&mut self, concentrator: u16, to: SocketAddr, datagram: &[u8]) {
+        self.batch(concentrator.into()).push(to, datagram);
+    }
+
+    #[inline]
+    pub fn send_as_device(&mut self, home: u32, address: u8, to: SocketAddr, datagram: &[u8]) {
+        let source = Ipv4Addr::from_bits(127 << 24 | u32::from(address + 1) << INDEX_BITS | home);
+        self.batch(self.concentrators + (home / self.per_port) as usize).push_from(source, to, datagram);
+    }
+
+    pub fn send_as_neighbour(&mut self, group: u32, address: u8, to: SocketAddr, datagram: &[u8]) {
+        let place = (group as usize, usize::from(address));
+        let port = self.shared[place.0][place.1].or_else(|| {
+            self.add(DeviceSocket::bind(self.local), Some(Addressee::Neighbours { group, address })).ok()
+        });
+        self.shared[place.0][place.1] = port;
+        match port {
+            Some(port) => self.batch(port).push(to, datagram),
+            None => self.unsent += 1,
+        }
+    }
+
+    pub fn flush(&mut self) {
+        for port in self.waiting.drain(..) {
+            let Port { socket, batch, .. } = &mut self.ports[port];
+            self.unsent += (batch.len() - socket.send(batch)) as u64;
+        }
+    }
+
+    /// Passes on what has arrived, and says whether more may be waiting. Never blocks.
+    pub fn receive(&self, inbox: &mut Inbox, mut arrived: impl FnMut(Addressee, SocketAddr, &[u8])) -> bool {
+        let count = self.epoll.wait(&mut inbox.ready, EpollTimeout::ZERO).unwrap_or(0);
+        let mut more = count == inbox.ready.len();
+        for event in &inbox.ready[..count] {
+            let port = &self.ports[event.data() as usize];
+            more |= (0..READS_PER_PASS).all(|_| {
+                port.socket.recv(&mut inbox.batch);
+                for (from, to, datagram) in inbox.batch.iter_with_local_ip() {
+                    arrived(port.addressee.unwrap_or_else(|| device_at(to)), from, datagram);
+                }
+                inbox.batch.is_full()
+            });
+        }
+        more
+    }
+
+    /// Datagrams that the kernel would not send, or had no room for. It asks every socket.
+    pub fn lost(&self) -> u64 {
+        self.unsent + self.ports.iter().map(|port| port.socket.kernel_drops()).sum::<u64>()
+    }
+}
+
+fn device_at(ip: Ipv4Addr) -> Addressee {
+    let address = ((ip.to_bits() >> INDEX_BITS & 3) as u8).wrapping_sub(1);
+    Addressee::Device { home: ip.to_bits() & MAX_DEVICES, address }
+}

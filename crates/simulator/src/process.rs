@@ -1,0 +1,209 @@
+//! The process around the shards: it passes orders on to them, and makes events of what they report.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, Write};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use nordlicht_runtime::true_monotonic_us;
+use nordlicht_scenario::DeviceEffect;
+
+use crate::flash::Flash;
+use crate::plan::Plan;
+use crate::protocol::{Event, Fault, Order};
+use crate::shard::{Instruction, Report, Shard};
+use crate::status::{self, Status};
+use crate::{layout, network};
+
+const LIVE_US: u64 = 200_000;
+const POWER_US: u64 = 2_000;
+/// A sender waits when this many messages do.
+const QUEUE: usize = 4096;
+/// A fleet whose devices hold more readings each than this is still catching up.
+const STEADY_BACKLOG: u64 = 6;
+
+pub enum Input {
+    Order(anyhow::Result<Order>),
+    /// The orchestrator has gone.
+    Closed,
+    Report(Report),
+}
+
+/// The process's end of one shard.
+struct Remote {
+    instructions: SyncSender<Instruction>,
+    status: Arc<Mutex<Status>>,
+}
+
+struct Process<'a> {
+    plan: &'a Plan,
+    flash: Flash,
+    shards: Vec<Remote>,
+    /// The `off` faults in force, whose devices need a new boot count.
+    power_cuts: BTreeSet<u32>,
+    /// For each fault's start or end that some shards have answered: how many, and for how many devices.
+    answers: BTreeMap<(u32, bool), (usize, u32)>,
+    parts: Vec<String>,
+    islands: BTreeSet<usize>,
+    steady: bool,
+    drained: bool,
+    overflows: u64,
+}
+
+pub fn run(plan: &Plan) -> anyhow::Result<()> {
+    plan.check()?;
+    let mut flash = Flash::open(&plan.flash, plan.index)?;
+    let (boot, layout) = (flash.raise()?, layout::shards(plan));
+    let sockets = network::socket_budget()? / layout.len();
+    // Each shard has at most one report for each instruction, so it never waits for a process that waits.
+    let (sender, inputs) = mpsc::sync_channel(2 * QUEUE * (layout.len() + 1));
+    let shared = Arc::new(plan.clone());
+    let mut shards = Vec::new();
+    for (number, feeders) in layout.into_iter().enumerate() {
+        let (instructions, received) = mpsc::sync_channel(QUEUE);
+        let (plan, reports, status) = (shared.clone(), sender.clone(), Arc::<Mutex<Status>>::default());
+        shards.push(Remote { instructions, status: status.clone() });
+        std::thread::Builder::new().name(format!("shard-{number}")).spawn(move || {
+            let report = |report| drop(reports.send(Input::Report(report)));
+            let shard = Shard::new(plan, number, &feeders, boot, sockets);
+            report(Report::Finished(shard.and_then(|shard| shard.run(&received, report, &status))));
+        })?;
+    }
+    std::thread::Builder::new().name("orders".into()).spawn(move || read_orders(&sender))?;
+    let (power_cuts, answers, parts, islands) = Default::default();
+    Process {
+        plan,
+        flash,
+        shards,
+        power_cuts,
+        answers,
+        parts,
+        islands,
+        steady: false,
+        drained: false,
+        overflows: 0,
+    }
+    .serve(&inputs)
+}
+
+fn read_orders(sender: &SyncSender<Input>) {
+    for (number, line) in (1..).zip(std::io::stdin().lock().lines()) {
+        let order = line.map_err(anyhow::Error::from).and_then(|line| Ok(serde_json::from_str(&line)?));
+        let finishes = matches!(order, Ok(Order::Finish));
+        let order = order.with_context(|| format!("line {number} of stdin is not an order"));
+        if sender.send(Input::Order(order)).is_err() || finishes {
+            return;
+        }
+    }
+    drop(sender.send(Input::Closed));
+}
+
+fn emit(event: &Event) -> anyhow::Result<()> {
+    writeln!(std::io::stdout(), "{}", serde_json::to_string(event)?).context("cannot write to stdout")
+}
+
+impl Process<'_> {
+    fn serve(mut self, inputs: &Receiver<Input>) -> anyhow::Result<()> {
+        let (mut live_at, mut power_at) = (0, 0);
+        while self.parts.len() < self.shards.len() {
+            let now = true_monotonic_us();
+            if now >= live_at {
+                live_at = now + LIVE_US;
+                self.report_live()?;
+            }
+            if now >= power_at {
+                power_at = now + POWER_US;
+                self.report_power(now)?;
+            }
+            let next = if self.islands.is_empty() { live_at } else { live_at.min(power_at) };
+            match inputs.recv_timeout(Duration::from_micros(next - now)) {
+                Ok(Input::Order(order)) => self.obey(order?)?,
+                Ok(Input::Report(report)) => self.hear(report)?,
+                Ok(Input::Closed) => return Ok(()),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => bail!("the shards have stopped"),
+            }
+        }
+        self.parts.sort_unstable();
+        emit(&Event::Finished { parts: self.plan.record.as_ref().map_or(Vec::new(), |_| self.parts) })
+    }
+
+    fn obey(&mut self, order: Order) -> anyhow::Result<()> {
+        let mut boot = None;
+        match order {
+            Order::Begin { id, fault: Fault::Devices { effect: DeviceEffect::Off { .. }, .. } } => {
+                self.power_cuts.insert(id);
+            }
+            Order::End { id } if self.power_cuts.remove(&id) => boot = Some(self.flash.raise()?),
+            Order::Island { entry, .. } if entry >= self.plan.scenario.grid.entries.len() => {
+                bail!("the scenario's grid has no entry {entry}")
+            }
+            Order::Island { entry, .. } => drop(self.islands.insert(entry)),
+            _ => {}
+        }
+        let order = Arc::new(order);
+        for shard in &self.shards {
+            // A shard that has failed says why in its own report.
+            drop(shard.instructions.send(Instruction { order: order.clone(), boot }));
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, report: Report) -> anyhow::Result<()> {
+        let (id, begins, devices) = match report {
+            Report::Begun { id, devices } => (id, true, devices),
+            Report::Ended { id } => (id, false, 0),
+            Report::Finished(part) => return part.map(|part| self.parts.push(part)),
+        };
+        let (shards, sum) = self.answers.entry((id, begins)).or_default();
+        (*shards, *sum) = (*shards + 1, *sum + devices);
+        if *shards < self.shards.len() {
+            return Ok(());
+        }
+        let (at_us, devices) = (true_monotonic_us(), *sum);
+        self.answers.remove(&(id, begins));
+        emit(&if begins { Event::Begun { id, at_us, devices } } else { Event::Ended { id, at_us } })
+    }
+
+    fn report_live(&mut self) -> anyhow::Result<()> {
+        let take = |shard: &Remote| {
+            let mut status = shard.status.lock().expect("no shard panics");
+            Status { lag: std::mem::take(&mut status.lag), ..status.clone() }
+        };
+        let statuses: Vec<_> = self.shards.iter().map(take).collect();
+        let mut live = status::live(&statuses);
+        live.devices = self.plan.devices();
+        let overflows = statuses.iter().map(|status| status.overflows).sum();
+        if overflows > std::mem::replace(&mut self.overflows, overflows) {
+            eprintln!("warning: the simulator's own queues have lost {overflows} frames or datagrams so far");
+        }
+        let steady = live.attached.min(live.following) == live.devices
+            && live.unacked <= STEADY_BACKLOG * live.devices;
+        let drained = live.unacked == 0 && statuses.iter().all(|status| status.sampling_stopped);
+        emit(&Event::Live(live))?;
+        if steady && !std::mem::replace(&mut self.steady, true) {
+            emit(&Event::Steady)?;
+        }
+        if drained && !std::mem::replace(&mut self.drained, true) {
+            emit(&Event::Drained)?;
+        }
+        Ok(())
+    }
+
+    fn report_power(&self, at_us: u64) -> anyhow::Result<()> {
+        for &entry in &self.islands {
+            let (mut response_w, mut batteries) = (0.0, 0);
+            for shard in &self.shards {
+                let status = shard.status.lock().expect("no shard panics");
+                let regions = self.plan.scenario.grid.entries[entry].regions.iter();
+                for region in regions.filter_map(|&region| status.batteries.get(usize::from(region))) {
+                    (response_w, batteries) = (response_w - region.response_w, batteries + region.count);
+                }
+            }
+            emit(&Event::Power { entry, at_us, response_w, batteries })?;
+        }
+        Ok(())
+    }
+}

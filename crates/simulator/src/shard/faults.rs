@@ -1,0 +1,292 @@
+//! Starts, keeps up and undoes the faults on a shard's devices and concentrators.
+
+use std::collections::VecDeque;
+use std::f64::consts::TAU;
+use std::ops::Range;
+
+use nordlicht_runtime::true_monotonic_us;
+use nordlicht_scenario::{DeviceEffect, DeviceSet};
+use nordlicht_wire::Interval;
+
+use super::{Shard, visit};
+use crate::home::{Home, World};
+use crate::network::{ADDRESSES, CommandId, Commands, fault};
+use crate::protocol::Fault;
+use crate::wheel::tick_after;
+
+/// Commands held at most. Further ones are lost.
+const MAX_HELD: usize = 16 << 20;
+const REPLAYED_US: u64 = 10_000_000;
+/// A newer command may still be on its way, so a replay of it would come first.
+const IN_FLIGHT_US: u64 = 100_000;
+/// Each flooding device sends its frames in one burst in this time, and neighbours send theirs together.
+const FLOOD_ROUND_US: u64 = 200_000;
+/// The frames that one turn floods, and the commands that it replays.
+const FLOOD_TURN: f64 = 2048.0;
+const REPLAY_TURN: usize = 4096;
+const OVERLOAD_RISES_S: f64 = 2.0;
+const OVERLOAD_STEP_US: u64 = 10_000;
+
+struct Active {
+    id: u32,
+    since_us: u64,
+    /// In order.
+    homes: Vec<u32>,
+    /// `None` for a fault on `concentrators`.
+    effect: Option<DeviceEffect>,
+    concentrators: Vec<u16>,
+    /// A flood's bursts so far.
+    bursts: u64,
+}
+
+#[derive(Default)]
+pub struct Faults {
+    active: Vec<Active>,
+    /// The commands of devices under `hold`, and of those just freed from it, in the order of arrival.
+    held: Vec<(u32, CommandId)>,
+    released: VecDeque<(u32, CommandId)>,
+    /// Each `replay_commands` under way: the devices left, and the commands.
+    replays: VecDeque<(Vec<u32>, Vec<CommandId>)>,
+    overloaded_us: u64,
+}
+
+impl Faults {
+    /// A command has crossed a device's link, and reaches it unless a fault holds or loses it.
+    #[inline]
+    pub fn deliver(
+        &mut self,
+        home: &mut Home,
+        world: &mut World,
+        known: &Commands,
+        entry: (u32, CommandId),
+        now_us: u64,
+    ) {
+        let faults = world.network.lines[entry.0 as usize].faults & (fault::HOLD | fault::OFFLINE_IN);
+        match (faults, known.get(entry.1)) {
+            (0, Some(command)) => home.hear_command(world, entry.0, now_us, command),
+            (fault::HOLD, _) if self.held.len() < MAX_HELD => self.held.push(entry),
+            (fault::HOLD, _) => world.status.overflows += 1,
+            _ => {}
+        }
+    }
+}
+
+/// Whether a device is owed no commands under it.
+fn disturbs(effect: Option<DeviceEffect>) -> bool {
+    use DeviceEffect::{Garble, Hold, Off, Offline};
+    matches!(effect, None | Some(Off { .. } | Offline { .. } | Hold | Garble))
+}
+
+impl Shard {
+    /// Returns how many of the shard's devices it strikes.
+    pub(super) fn begin(&mut self, now_us: u64, id: u32, fault: &Fault) -> u32 {
+        let (homes, concentrators) = Default::default();
+        let mut active = Active { id, since_us: now_us, homes, effect: None, concentrators, bursts: 0 };
+        match fault {
+            Fault::Devices { devices, effect } => {
+                active.homes = self.homes_of(devices).flatten().collect();
+                active.effect = Some(*effect);
+            }
+            Fault::Concentrators { concentrators, effect } => {
+                for (local, _) in
+                    (0..).zip(&self.concentrators).filter(|(_, index)| concentrators.contains(index))
+                {
+                    active.homes.extend(self.world.network.begin(local, id, effect));
+                    active.concentrators.push(local);
+                }
+            }
+        }
+        let (homes, effect) = (active.homes.clone(), active.effect);
+        if let Some(recorder) = self.world.recorder.as_mut().filter(|_| disturbs(effect)) {
+            homes.iter().for_each(|&home| recorder.disturb(home as usize, now_us));
+        }
+        let count = homes.len() as u32;
+        if effect == Some(DeviceEffect::ReplayCommands) {
+            let recent = now_us.saturating_sub(REPLAYED_US)..now_us.saturating_sub(IN_FLIGHT_US);
+            let commands = self.down.known.iter().filter(|(_, command)| recent.contains(&command.at_us));
+            self.faults.replays.push_back((homes, commands.map(|(id, _)| id).collect()));
+            return count;
+        }
+        self.faults.active.push(active);
+        self.update(now_us, &homes, effect);
+        if let Some(DeviceEffect::Off { .. }) = effect {
+            homes.iter().for_each(|&home| self.homes[home as usize].power_off(&mut self.world, home, now_us));
+        }
+        count
+    }
+
+    pub(super) fn end(&mut self, now_us: u64, id: u32) {
+        let Some(place) = self.faults.active.iter().position(|active| active.id == id) else { return };
+        let Active { homes, effect, concentrators, .. } = self.faults.active.remove(place);
+        concentrators.into_iter().for_each(|concentrator| self.world.network.end(now_us, concentrator, id));
+        self.update(now_us, &homes, effect);
+        if let Some(DeviceEffect::Off { spread_s }) = effect {
+            for home in homes {
+                let wait_us = (self.world.rng.f64() * spread_s * 1e6) as u64;
+                self.boots.push(tick_after(now_us + wait_us), (home, true));
+            }
+        } else if let Some(recorder) = self.world.recorder.as_mut().filter(|_| disturbs(effect)) {
+            homes.iter().for_each(|&home| recorder.undisturb(home as usize, now_us));
+        }
+        if effect == Some(DeviceEffect::Hold) {
+            let (Faults { held, released, .. }, lines) = (&mut self.faults, &self.world.network.lines);
+            released.extend(held.extract_if(.., |(home, _)| lines[*home as usize].faults & fault::HOLD == 0));
+        }
+    }
+
+    fn homes_of<'a>(&'a self, devices: &'a DeviceSet) -> impl Iterator<Item = Range<u32>> {
+        self.feeders.iter().flat_map(move |feeder| {
+            let all = self.plan.scenario.fleet.devices_on(feeder.id);
+            devices.within(all).map(|range| feeder.homes_of(&range))
+        })
+    }
+
+    /// Brings `homes` in line with the faults now in force, after one with `effect` has begun or ended.
+    /// Where faults of one kind overlap, the latest decides.
+    fn update(&mut self, now_us: u64, homes: &[u32], effect: Option<DeviceEffect>) {
+        let (world, active) = (&mut self.world, &self.faults.active);
+        let mut places = vec![0; active.len()];
+        for &home in homes {
+            let line = &mut world.network.lines[home as usize];
+            let (mut faults, mut drift_ppm) = (0, 0);
+            (line.interval, line.floods) = (Interval::default(), false);
+            for (fault, place) in active.iter().zip(&mut places) {
+                *place += fault.homes[*place..].iter().take_while(|&&other| other < home).count();
+                match fault.effect.filter(|_| fault.homes.get(*place) == Some(&home)) {
+                    Some(DeviceEffect::Off { .. }) => faults |= fault::OFF,
+                    Some(DeviceEffect::Offline { direction }) => {
+                        faults |= u8::from(direction.outbound()) * fault::OFFLINE_OUT;
+                        faults |= u8::from(direction.inbound()) * fault::OFFLINE_IN;
+                    }
+                    Some(DeviceEffect::DropAcks) => faults |= fault::DROP_ACKS,
+                    Some(DeviceEffect::Hold) => faults |= fault::HOLD,
+                    Some(DeviceEffect::Garble) => faults |= fault::GARBLE,
+                    Some(DeviceEffect::Overload { .. }) => faults |= fault::OVERLOAD,
+                    Some(DeviceEffect::Stuck { hz }) => {
+                        (faults, line.stuck_mhz) = (faults | fault::STUCK, (hz * 1000.0).round() as u16);
+                    }
+                    Some(DeviceEffect::Rate { interval }) => line.interval = interval,
+                    Some(DeviceEffect::Flood { .. }) => line.floods = true,
+                    // A device has no wall clock to step.
+                    Some(DeviceEffect::Clock { drift_ppm: ppm, .. }) => drift_ppm = ppm as i32,
+                    Some(DeviceEffect::ReplayCommands | DeviceEffect::Readdress) | None => {}
+                }
+            }
+            match effect {
+                Some(DeviceEffect::Clock { .. }) => {
+                    self.homes[home as usize].set_drift(world, home, now_us, drift_ppm)
+                }
+                Some(DeviceEffect::Readdress) => {
+                    line.address = (line.address + 1) % ADDRESSES;
+                    if let Some(recorder) = &mut world.recorder {
+                        recorder.disturb(home as usize, now_us);
+                        recorder.undisturb(home as usize, now_us);
+                    }
+                }
+                _ => {}
+            }
+            world.set_faults(home, faults);
+        }
+    }
+
+    /// Moves the overloaded feeders' demand, and forgets the commands that no fault can call for.
+    pub(super) fn tend_faults(&mut self, now_us: u64) {
+        let Self { world, down, feeders, faults, .. } = self;
+        if faults.held.is_empty() && faults.released.is_empty() && faults.replays.is_empty() {
+            down.known.forget_before(now_us.saturating_sub(2 * REPLAYED_US));
+        }
+        if now_us < faults.overloaded_us + OVERLOAD_STEP_US {
+            return;
+        }
+        faults.overloaded_us = now_us;
+        for fault in &faults.active {
+            let Some(DeviceEffect::Overload { factor }) = fault.effect else { continue };
+            let seconds = (now_us - fault.since_us) as f64 / 1e6;
+            for (feeder, extra_w) in feeders.iter().zip(&mut world.overload_w) {
+                let before = |bound| fault.homes.partition_point(|&home| home < bound);
+                let struck = before(feeder.homes.end) - before(feeder.homes.start);
+                if struck > 0 {
+                    let wave = |period_s: f64| (TAU * seconds / period_s + f64::from(feeder.id)).sin();
+                    let load_w =
+                        factor * f64::from(feeder.limit_w) * (1.0 + 0.04 * wave(5.3) + 0.015 * wave(1.7));
+                    let risen = (seconds / OVERLOAD_RISES_S).min(1.0);
+                    *extra_w =
+                        (risen * (load_w - f64::from(feeder.normal_w)).max(0.0) / struck as f64) as f32;
+                }
+            }
+        }
+    }
+
+    /// Delivers commands that were held. They go before any that came after them.
+    pub(super) fn release_held(&mut self, now_us: u64, most: usize) -> Option<usize> {
+        let count = self.faults.released.len().min(most);
+        for _ in 0..count {
+            let (home, command) = self.faults.released.pop_front()?;
+            self.deliver_again(now_us, home, command);
+        }
+        (count > 0).then_some(count)
+    }
+
+    /// Takes one turn at the replays, and says whether any is left.
+    pub(super) fn replay_commands(&mut self) -> bool {
+        let Some((mut homes, commands)) = self.faults.replays.pop_front() else { return false };
+        let (mut done, mut theirs) = (0, (None, Vec::new()));
+        while let Some(home) = homes.pop_if(|_| done < REPLAY_TURN) {
+            let household = &self.homes[home as usize].household;
+            let group = (household.region, self.feeders[usize::from(household.feeder)].id);
+            if theirs.0 != Some(group) {
+                let addressed = |&id: &_| {
+                    self.down.known.get(id).is_some_and(|known| known.command().addresses(group.0, group.1))
+                };
+                theirs = (Some(group), commands.iter().copied().filter(addressed).collect());
+            }
+            let now_us = true_monotonic_us();
+            theirs.1.iter().for_each(|&command| self.deliver_again(now_us, home, command));
+            done += 1 + theirs.1.len();
+        }
+        if !homes.is_empty() {
+            self.faults.replays.push_front((homes, commands));
+        }
+        !self.faults.replays.is_empty()
+    }
+
+    fn deliver_again(&mut self, now_us: u64, home: u32, id: CommandId) {
+        self.faults.deliver(
+            &mut self.homes[home as usize],
+            &mut self.world,
+            &self.down.known,
+            (home, id),
+            now_us,
+        );
+    }
+
+    /// Takes one turn at each flood, and says whether any is behind.
+    pub(super) fn flood(&mut self) -> bool {
+        let Self { homes, world, faults, .. } = self;
+        let mut behind = false;
+        for fault in faults.active.iter_mut().filter(|fault| !fault.homes.is_empty()) {
+            let Some(DeviceEffect::Flood { factor }) = fault.effect else { continue };
+            let (count, elapsed_us) = (fault.homes.len() as u64, true_monotonic_us() - fault.since_us);
+            let due = elapsed_us * count / FLOOD_ROUND_US;
+            // What is more than a round late is never sent. The lag shows it.
+            fault.bursts = fault.bursts.max(due.saturating_sub(count));
+            let (round, first) = ((fault.bursts / count) as u32, fault.bursts % count);
+            let bursts =
+                (due - fault.bursts).min(count - first).min((FLOOD_TURN / factor.max(1.0)).ceil() as u64);
+            let turn = &fault.homes[first as usize..(first + bursts) as usize];
+            let whole = 0..size_of::<Home>();
+            visit(homes, world, turn, (|&home| home, &[whole]), |home, world, &index, now_us| {
+                let own = 8 / world.network.lines[index as usize].interval.eighths();
+                let frames = (factor - f64::from(own) + world.rng.f64()) as usize;
+                home.flood(world, index, now_us, frames, round);
+            });
+            world.late(
+                elapsed_us.saturating_sub((fault.bursts + bursts) * FLOOD_ROUND_US / count),
+                turn.len(),
+            );
+            fault.bursts += bursts;
+            behind |= fault.bursts < due;
+        }
+        behind
+    }
+}

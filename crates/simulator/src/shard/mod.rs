@@ -1,0 +1,350 @@
+//! One thread's loop. It works in short turns, so that nothing waits long behind something less urgent.
+
+mod faults;
+mod setup;
+
+use std::ops::Range;
+use std::sync::mpsc::{Receiver, TryRecvError};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use nordlicht_runtime::{prefetch, prefetch_bytes, true_monotonic_us};
+use nordlicht_wire::{Class, DeviceId, FeederId};
+
+use self::faults::Faults;
+use crate::grid::law;
+use crate::home::{self, Home, LAG_US, World};
+use crate::network::Downlinks;
+use crate::plan::Plan;
+use crate::protocol::Order;
+use crate::status::{Edge, Status};
+use crate::wheel::{TICK_US, Wheel};
+
+/// How much of each kind of work one turn does. Each takes a few hundred microseconds at most.
+const SAMPLES: usize = 1024;
+const COMMANDS: usize = 4096;
+const FAN_OUT: usize = 32_000;
+const FRAMES_UP: usize = 4096;
+const NOTICES: usize = 1024;
+const ACKS: usize = 1024;
+const BOOTS: usize = 256;
+/// Acks go on at this pace while anything else is behind.
+const ACKS_WHEN_BUSY: usize = 64;
+/// How many homes ahead the loop fetches, and how many share one reading of the clock.
+const AHEAD: usize = 8;
+const PUBLISH_US: u64 = 50_000;
+const COUNT_OVERFLOWS_US: u64 = 1_000_000;
+
+pub struct Instruction {
+    pub order: Arc<Order>,
+    /// The boot count from now on, which is already in flash.
+    pub boot: Option<u32>,
+}
+
+pub enum Report {
+    Begun {
+        id: u32,
+        devices: u32,
+    },
+    Ended {
+        id: u32,
+    },
+    /// With the name of its part of the record.
+    Finished(anyhow::Result<String>),
+}
+
+struct Feeder {
+    id: FeederId,
+    first_id: DeviceId,
+    homes: Range<u32>,
+    limit_w: f32,
+    /// Its load when left alone.
+    normal_w: f32,
+}
+
+impl Feeder {
+    fn homes_of(&self, devices: &Range<DeviceId>) -> Range<u32> {
+        devices.start - self.first_id + self.homes.start..devices.end - self.first_id + self.homes.start
+    }
+}
+
+pub struct Shard {
+    plan: Arc<Plan>,
+    name: String,
+    homes: Vec<Home>,
+    world: World,
+    down: Downlinks,
+    /// In the order of their ids.
+    feeders: Vec<Feeder>,
+    /// Each concentrator's index in the fleet.
+    concentrators: Vec<usize>,
+    /// A home to power on, and whether that ends a fault.
+    boots: Wheel<(u32, bool)>,
+    faults: Faults,
+}
+
+/// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next
+/// visit, so `parts` of each are fetched while earlier ones are at work.
+#[inline]
+fn visit<T>(
+    homes: &mut [Home],
+    world: &mut World,
+    entries: &[T],
+    (index, parts): (impl Fn(&T) -> u32, &[Range<usize>]),
+    mut work: impl FnMut(&mut Home, &mut World, &T, u64),
+) {
+    let fetch = |homes: &[Home], world: &World, entry: &T| {
+        let index = index(entry) as usize;
+        parts.iter().for_each(|part| prefetch_bytes(&homes[index], part.clone()));
+        prefetch(&world.network.lines[index]);
+        if let Some(recorder) = &world.recorder {
+            prefetch(recorder.state(index));
+        }
+    };
+    entries.iter().take(AHEAD).for_each(|entry| fetch(homes, world, entry));
+    let mut now_us = 0;
+    for (place, entry) in entries.iter().enumerate() {
+        if place % (4 * AHEAD) == 0 {
+            now_us = true_monotonic_us();
+        }
+        if let Some(next) = entries.get(place + AHEAD) {
+            fetch(homes, world, next);
+        }
+        work(&mut homes[index(entry) as usize], world, entry, now_us);
+    }
+}
+
+/// Takes steps until `most` things are done or none is due. Says whether any may be left.
+#[inline]
+fn turn(mut most: usize, mut step: impl FnMut(u64, usize) -> Option<usize>) -> bool {
+    while most > 0 {
+        let Some(done) = step(true_monotonic_us(), most) else { return false };
+        most = most.saturating_sub(done);
+    }
+    true
+}
+
+impl World {
+    /// Notes that `count` things were done late, and returns `count`.
+    fn late(&mut self, late_us: u64, count: usize) -> usize {
+        self.status.lag.add(late_us, count as u64);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.lag(late_us, count as u64);
+        }
+        count
+    }
+}
+
+impl Shard {
+    /// Runs until it is told to finish, or the process has gone.
+    pub fn run(
+        mut self,
+        instructions: &Receiver<Instruction>,
+        report: impl Fn(Report),
+        published: &Mutex<Status>,
+    ) -> anyhow::Result<String> {
+        let (mut ticked_us, mut published_us, mut counted_us) = (0, 0, 0);
+        let (mut island, mut overflows, mut hz) = (false, 0, Vec::new());
+        loop {
+            let now_us = true_monotonic_us();
+            match instructions.try_recv() {
+                Ok(Instruction { order, .. }) if *order == Order::Finish => return self.finish(now_us),
+                Ok(instruction) => {
+                    island |= matches!(*instruction.order, Order::Island { .. });
+                    self.obey(now_us, instruction).into_iter().for_each(&report);
+                    continue;
+                }
+                Err(TryRecvError::Disconnected) => return Ok(self.name),
+                Err(TryRecvError::Empty) => {}
+            }
+            let new_tick = now_us / TICK_US != ticked_us / TICK_US;
+            if new_tick {
+                self.tick(now_us, now_us - std::mem::replace(&mut ticked_us, now_us), &mut hz);
+            }
+            let busy = self.work(new_tick);
+            if now_us >= counted_us + COUNT_OVERFLOWS_US && !busy {
+                (counted_us, overflows) = (now_us, self.world.network.overflows() + self.down.overflows());
+            }
+            if now_us >= published_us + if island { TICK_US } else { PUBLISH_US } {
+                published_us = now_us;
+                self.publish(now_us, overflows, &mut published.lock().expect("the process doesn't panic"));
+            }
+            let next_us = (now_us / TICK_US + 1) * TICK_US;
+            if let Some(wait_us) = next_us.checked_sub(true_monotonic_us()).filter(|_| !busy) {
+                std::thread::sleep(Duration::from_micros(wait_us));
+            }
+        }
+    }
+
+    fn obey(&mut self, now_us: u64, Instruction { order, boot }: Instruction) -> Option<Report> {
+        let world = &mut self.world;
+        world.factory.boot = boot.unwrap_or(world.factory.boot);
+        match *order {
+            Order::Start { zero_us } => {
+                world.grid.zero_us = zero_us;
+                world.sample_until_us = world.sample_until_us.min(world.grid.end_us());
+                world.recorder.iter_mut().for_each(|recorder| recorder.begin(zero_us));
+            }
+            Order::Begin { id, ref fault } => {
+                return Some(Report::Begun { id, devices: self.begin(now_us, id, fault) });
+            }
+            Order::End { id } => {
+                self.end(now_us, id);
+                return Some(Report::Ended { id });
+            }
+            Order::Island { entry, hz } => world.grid.set_island(entry, hz),
+            Order::StopSampling => world.sample_until_us = world.sample_until_us.min(now_us),
+            Order::Finish => {}
+        }
+        None
+    }
+
+    /// What is done once a tick.
+    fn tick(&mut self, now_us: u64, elapsed_us: u64, hz: &mut Vec<f64>) {
+        let Self { homes, world, .. } = self;
+        while let Some(at_us) = world.grid.take_ms(now_us, hz) {
+            world.recorder.iter_mut().for_each(|recorder| recorder.frequency(at_us, hz));
+        }
+        while let Some((due_us, home, activation)) = world.deferred.pop_front_if(|next| next.0 <= now_us) {
+            homes[home as usize].act(world, due_us, activation);
+        }
+        let caught_up = 1.0 - (-(elapsed_us as f64) / f64::from(LAG_US[Class::Battery as usize])).exp();
+        for batteries in &mut world.status.batteries {
+            batteries.response_w += caught_up * (batteries.target_w - batteries.response_w);
+        }
+        let offered = std::mem::take(&mut world.network.exchange.offered);
+        if let Some(recorder) = &mut world.recorder {
+            recorder.offered(now_us, offered.frames, offered.datagrams);
+            recorder.tick(now_us);
+        }
+        self.tend_faults(now_us);
+    }
+
+    fn take_steps(&mut self, now_us: u64) {
+        let Self { plan, world, feeders, .. } = self;
+        while let Some((at_us, step)) = world.grid.take_step(now_us) {
+            let in_region =
+                feeders.iter().filter(|feeder| plan.scenario.fleet.region(feeder.id) == step.region);
+            let devices = in_region.map(|feeder| feeder.homes.len() as u64).sum();
+            Edge::step(
+                &mut world.status.edge,
+                at_us,
+                world.grid.zero_us,
+                &step,
+                law(&plan.scenario, step.region),
+                devices,
+            );
+            if let Some(recorder) = &mut world.recorder {
+                recorder.step(at_us, step.region, step.from_hz, step.to_hz);
+            }
+        }
+    }
+
+    /// One turn at each kind of work, the most urgent first. Says whether any is left.
+    fn work(&mut self, new_tick: bool) -> bool {
+        let mut busy = self.world.network.receive(true_monotonic_us, &mut self.down);
+        let now_us = true_monotonic_us();
+        self.world.network.release(now_us, &mut self.down);
+        busy |= self.world.network.fan_out(now_us, FAN_OUT, &mut self.down);
+        busy |= turn(SAMPLES, |now_us, most| self.sample(now_us, most));
+        busy |= turn(FRAMES_UP, |now_us, most| {
+            self.world.network.carry_up(now_us, most).map(|(late_us, count)| self.world.late(late_us, count))
+        });
+        if new_tick {
+            self.world.network.close_bundles(true_monotonic_us());
+        }
+        self.world.network.flush();
+        busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
+        busy |= turn(COMMANDS, |now_us, most| {
+            self.release_held(now_us, most).or_else(|| self.deliver_commands(now_us, most))
+        });
+        let behind = busy;
+        busy |=
+            turn(if behind { ACKS_WHEN_BUSY } else { ACKS }, |now_us, most| self.deliver_acks(now_us, most));
+        busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
+        busy || self.replay_commands() | self.flood()
+    }
+
+    fn sample(&mut self, now_us: u64, most: usize) -> Option<usize> {
+        self.take_steps(now_us);
+        let mut due = [(0, 0); SAMPLES];
+        let (late_us, alarms) = self.world.alarms.take(now_us, most)?;
+        let due = &mut due[..alarms.len()];
+        due.copy_from_slice(alarms);
+        let fetch = (|alarm: &(u32, u32)| alarm.0, &[home::FOR_SAMPLE][..]);
+        visit(&mut self.homes, &mut self.world, due, fetch, |home, world, &alarm, now_us| {
+            home.wake(world, alarm, now_us)
+        });
+        // The recorder counts each sample's lag itself.
+        self.world.status.lag.add(late_us, due.len() as u64);
+        Some(due.len())
+    }
+
+    fn deliver_commands(&mut self, now_us: u64, most: usize) -> Option<usize> {
+        let Self { homes, world, down: Downlinks { known, commands, .. }, faults, .. } = self;
+        let (late_us, due) = commands.take(now_us, most)?;
+        visit(homes, world, due, (|entry| entry.0, &home::FOR_COMMAND), |home, world, &entry, now_us| {
+            faults.deliver(home, world, known, entry, now_us);
+        });
+        Some(world.late(late_us, due.len()))
+    }
+
+    fn deliver_acks(&mut self, now_us: u64, most: usize) -> Option<usize> {
+        let (late_us, due) = self.down.acks.take(now_us, most)?;
+        visit(
+            &mut self.homes,
+            &mut self.world,
+            due,
+            (|ack| ack.home, &[home::FOR_ACK]),
+            |home, world, ack, now_us| {
+                home.hear_ack(world, ack.home, now_us, ack.bytes());
+            },
+        );
+        Some(self.world.late(late_us, due.len()))
+    }
+
+    fn deliver_notices(&mut self, now_us: u64, most: usize) -> Option<usize> {
+        let (late_us, due) = self.down.notices.take(now_us, most)?;
+        let whole = 0..size_of::<Home>();
+        visit(
+            &mut self.homes,
+            &mut self.world,
+            due,
+            (|frame| frame.home, &[whole]),
+            |home, world, frame, now_us| {
+                home.hear_notice(world, frame.home, now_us, frame.bytes());
+            },
+        );
+        Some(self.world.late(late_us, due.len()))
+    }
+
+    fn boot(&mut self, now_us: u64, most: usize) -> Option<usize> {
+        let (_, due) = self.boots.take(now_us, most)?;
+        for &(home, ends_fault) in due {
+            self.homes[home as usize].power_on(&mut self.world, home, now_us);
+            if let Some(recorder) = self.world.recorder.as_mut().filter(|_| ends_fault) {
+                recorder.undisturb(home as usize, now_us);
+            }
+        }
+        Some(due.len())
+    }
+
+    fn publish(&mut self, now_us: u64, overflows: u64, published: &mut Status) {
+        let status = &mut self.world.status;
+        published.lag.merge(&std::mem::take(&mut status.lag));
+        published.live.clone_from(&status.live);
+        published.edge.clone_from(&status.edge);
+        published.batteries.clone_from(&status.batteries);
+        published.overflows = status.overflows + overflows;
+        // The margin lets the last samples be taken.
+        published.sampling_stopped = now_us.saturating_sub(PUBLISH_US) >= self.world.sample_until_us;
+    }
+
+    fn finish(mut self, now_us: u64) -> anyhow::Result<String> {
+        (0..).zip(&self.homes).for_each(|(index, home)| home.finish(&mut self.world, index, now_us));
+        if let Some((recorder, record)) = self.world.recorder.zip(self.plan.record.as_ref()) {
+            recorder.finish(now_us, record)?;
+        }
+        Ok(self.name)
+    }
+}

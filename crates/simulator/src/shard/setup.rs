@@ -1,0 +1,149 @@
+//! Builds a shard's homes and network from the plan.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anyhow::Context;
+use fastrand::Rng;
+use nordlicht_core::Settings;
+use nordlicht_record::{Recorder, Setup, trace_one_in};
+use nordlicht_runtime::{advise_huge_pages, true_monotonic_us};
+use nordlicht_scenario::{Draws, Fleet};
+use nordlicht_wire::{Class, FeederId, MasterKey, Seat, VerifyingKey};
+
+use super::faults::Faults;
+use super::{Feeder, Shard};
+use crate::grid::{TrueGrid, law};
+use crate::home::{Appliance, Factory, Gaussian, Home, World};
+use crate::network::{Directory, Downlinks, Line, NO_CONCENTRATOR, Network, Trips};
+use crate::plan::Plan;
+use crate::status::{Batteries, Status};
+use crate::wheel::{Wheel, tick_after};
+
+/// Left alone, a feeder carries at most this share of its limit.
+const NORMAL_LOAD: f32 = 0.6;
+/// The fleet's first boot is spread out, to this many devices a second.
+const BOOTS_PER_S: u64 = 1_000_000;
+/// One shard can't take its share of that if the fleet has few.
+const SHARD_BOOTS_PER_S: u64 = 100_000;
+
+fn huge<T>(capacity: usize) -> Vec<T> {
+    let mut vec = Vec::with_capacity(capacity);
+    advise_huge_pages(vec.spare_capacity_mut());
+    vec
+}
+
+impl Shard {
+    pub fn new(
+        plan: Arc<Plan>,
+        number: usize,
+        ids: &[FeederId],
+        boot: u32,
+        sockets: usize,
+    ) -> anyhow::Result<Self> {
+        let (scenario, fleet) = (&plan.scenario, &plan.scenario.fleet);
+        let seed = Draws::new(scenario.seed, "shard").fork(plan.index.into()).bits(number as u64);
+        let mut rng = Rng::with_seed(seed);
+        let (telemetry, control) = (MasterKey(plan.keys.telemetry), MasterKey(plan.keys.control));
+        let factory = Factory { telemetry, control, relays: plan.relays.clone(), boot };
+        let count = ids.iter().map(|&id| fleet.devices_on(id).len()).sum();
+
+        let mut homes = huge(count);
+        let feeders: Vec<_> =
+            (0..).zip(ids).map(|(local, &id)| build(fleet, (id, local), &factory, &mut homes)).collect();
+        let mut batteries = vec![Batteries::default(); fleet.regions.into()];
+        for home in homes.iter().filter(|home| home.household.appliance.class == Class::Battery) {
+            batteries[usize::from(home.household.region)].count += 1;
+        }
+        let (concentrators, directories): (Vec<_>, Vec<_>) = concentrators(fleet, &feeders).unzip();
+        let mut lines = huge(count);
+        let devices = || feeders.iter().flat_map(|feeder| fleet.devices_on(feeder.id));
+        let built_us = true_monotonic_us();
+        lines.extend(devices().map(|device| Line::new(fleet.link(device), NO_CONCENTRATOR, built_us)));
+        for (concentrator, directory) in (0..).zip(&directories) {
+            directory.homes.clone().for_each(|home| lines[home as usize].concentrator = concentrator);
+        }
+
+        let mut trips = Trips::new(rng.fork(), fleet.duplicate, fleet.reorder);
+        let name = format!("{}-{number}", plan.index);
+        let recorder = plan.record.is_some().then(|| {
+            let mut trip_us =
+                |line: &Line| std::iter::repeat_with(|| trips.delay_us(line.link)).flatten().next();
+            let watched = |(device, line)| (fleet.seat(device), trip_us(line).unwrap_or(0) as u32);
+            let mut recorder = Recorder::new(Setup {
+                name: name.clone(),
+                host: plan.host.clone(),
+                seed: scenario.seed,
+                regions: fleet.regions,
+                trace_one_in: trace_one_in(fleet.devices.into(), scenario.duration_s),
+                keeps_frequency: plan.index == 0 && number == 0,
+                devices: devices().zip(&lines).map(watched).collect(),
+            });
+            (0..fleet.regions).for_each(|region| recorder.set_law(region, law(scenario, region)));
+            recorder
+        });
+        let whole = |feeder: &Feeder| {
+            Directory::new(feeder.homes.clone(), feeder.first_id, Seat { feeder: feeder.id, index: 0 })
+        };
+        let groups = (&feeders.iter().map(whole).collect::<Vec<_>>()[..], directories);
+        let network = Network::open(built_us, lines, trips, groups, &plan.relays, sockets)?;
+        let world = World {
+            network,
+            grid: TrueGrid::new(scenario, plan.endless),
+            recorder,
+            status: Status { batteries, ..Status::default() },
+            factory,
+            command_key: VerifyingKey::from_bytes(&plan.keys.command)
+                .ok()
+                .context("the plan's command key is invalid")?,
+            rng,
+            gaussian: Gaussian::new(),
+            alarms: Wheel::new(built_us),
+            deferred: VecDeque::new(),
+            sample_until_us: u64::MAX,
+            overload_w: vec![0.0; feeders.len()],
+        };
+
+        let (now_us, count) = (true_monotonic_us(), count as u64);
+        let spread_us = 1_000_000 * (u64::from(fleet.devices) * SHARD_BOOTS_PER_S).max(count * BOOTS_PER_S)
+            / BOOTS_PER_S
+            / SHARD_BOOTS_PER_S;
+        let mut boots = Wheel::new(now_us);
+        (0..count)
+            .for_each(|home| boots.push(tick_after(now_us + spread_us * home / count), (home as u32, false)));
+        let (down, faults) = (Downlinks::new(now_us), Faults::default());
+        Ok(Self { plan, name, homes, world, down, feeders, concentrators, boots, faults })
+    }
+}
+
+/// Adds a feeder's homes. `feeder` is its number in the fleet, and in the shard.
+fn build(fleet: &Fleet, feeder: (FeederId, u16), factory: &Factory, homes: &mut Vec<Home>) -> Feeder {
+    let (devices, first) = (fleet.devices_on(feeder.0), homes.len());
+    let draws = Draws::new(fleet.seed, "appliance");
+    homes.extend(devices.clone().map(|id| {
+        let appliance = Appliance::new(fleet.class(id), &mut Rng::with_seed(draws.bits(id.into())));
+        Home::new(id, feeder, fleet.region(feeder.0), appliance, factory)
+    }));
+    let limit_w = Settings::DEFAULT_LIMIT_W_PER_DEVICE as f32 * devices.len() as f32;
+    let load_w =
+        homes[first..].iter().map(|home| f64::from(home.household.appliance.schedule_w)).sum::<f64>() as f32;
+    let share = (NORMAL_LOAD * limit_w / load_w.abs()).min(1.0);
+    homes[first..].iter_mut().for_each(|home| home.household.appliance.scale(share));
+    let homes = first as u32..homes.len() as u32;
+    Feeder { id: feeder.0, first_id: devices.start, homes, limit_w, normal_w: load_w * share }
+}
+
+/// The concentrators of these feeders: each one's index in the fleet, and its devices.
+fn concentrators<'a>(
+    fleet: &Fleet,
+    feeders: &'a [Feeder],
+) -> impl Iterator<Item = (usize, Directory)> + use<'a> {
+    fleet.concentrators().into_iter().enumerate().filter_map(|(index, concentrator)| {
+        let feeder = &feeders[feeders.binary_search_by_key(&concentrator.feeder, |feeder| feeder.id).ok()?];
+        let seat = Seat { feeder: feeder.id, index: concentrator.devices.start - feeder.first_id };
+        Some((
+            index,
+            Directory::new(feeder.homes_of(&concentrator.devices), concentrator.devices.start, seat),
+        ))
+    })
+}
