@@ -1,6 +1,7 @@
 //! A file whose writes reach the kernel only when it is synced.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use nordlicht_core::disk::DiskFile;
@@ -8,6 +9,8 @@ use serde_json::json;
 
 use super::Drill;
 use crate::lock;
+
+const KEEP_BYTES: usize = 4 << 20;
 
 /// Shared by all handles of one file.
 pub struct Contents {
@@ -20,10 +23,12 @@ struct Unsynced {
     real_size: u64,
     size: u64,
     changes: Vec<Change>,
+    /// The bytes of every write. It is reused, since fresh pages would cost more than the sync itself.
+    written: Vec<u8>,
 }
 
 enum Change {
-    Write { offset: u64, bytes: Vec<u8> },
+    Write { offset: u64, bytes: Range<usize> },
     Resize(u64),
 }
 
@@ -33,7 +38,12 @@ impl Contents {
         Ok(Self {
             name: Mutex::new(name.to_owned()),
             real,
-            unsynced: Mutex::new(Unsynced { real_size: size, size, changes: Vec::new() }),
+            unsynced: Mutex::new(Unsynced {
+                real_size: size,
+                size,
+                changes: Vec::new(),
+                written: Vec::new(),
+            }),
         })
     }
 
@@ -68,6 +78,7 @@ impl DiskFile for VolatileFile {
                 Change::Write { offset, bytes } => {
                     let overlap = &mut buffer[index(*offset)..index(offset + bytes.len() as u64)];
                     if !overlap.is_empty() {
+                        let bytes = &unsynced.written[bytes.clone()];
                         overlap.copy_from_slice(
                             &bytes[start.saturating_sub(*offset) as usize..][..overlap.len()],
                         );
@@ -85,11 +96,13 @@ impl DiskFile for VolatileFile {
         self.drill.demand_space()?;
         let mut unsynced = lock(&self.contents.unsynced);
         unsynced.size = unsynced.size.max(start + new.len() as u64);
+        let added = unsynced.written.len()..unsynced.written.len() + new.len();
+        unsynced.written.extend_from_slice(new);
         match unsynced.changes.last_mut() {
             Some(Change::Write { offset, bytes }) if *offset + bytes.len() as u64 == start => {
-                bytes.extend_from_slice(new);
+                bytes.end = added.end;
             }
-            _ => unsynced.changes.push(Change::Write { offset: start, bytes: new.to_vec() }),
+            _ => unsynced.changes.push(Change::Write { offset: start, bytes: added }),
         }
         Ok(())
     }
@@ -116,9 +129,11 @@ impl DiskFile for VolatileFile {
         });
         let span = written.reduce(|span, next| (span.0.min(next.0), span.1.max(next.1)));
         let applied = std::mem::take(&mut unsynced.changes).into_iter().try_for_each(|change| match change {
-            Change::Write { offset, bytes } => real.write_all_at(&bytes, offset),
+            Change::Write { offset, bytes } => real.write_all_at(&unsynced.written[bytes], offset),
             Change::Resize(size) => real.set_size(size),
         });
+        unsynced.written.clear();
+        unsynced.written.shrink_to(KEEP_BYTES);
         if applied.is_err() {
             unsynced.size = real.size()?;
         }
