@@ -2,11 +2,14 @@
 
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use nordlicht_core::Roster;
+use nordlicht_core::token::{Token, TokenRole};
+use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::{DeviceId, FeederId, Window};
 use serde::de::DeserializeOwned;
 use ureq::Body;
@@ -54,23 +57,30 @@ pub struct Client {
 
 impl Client {
     /// `urls` have no path. `https` ones are trusted if `ca_pem` signed their certificate.
-    #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
     pub fn new(urls: Vec<String>, token: &str, ca_pem: Option<&str>) -> anyhow::Result<Self> {
         anyhow::ensure!(!urls.is_empty(), "the cluster has no aggregator");
         let roots = ca_pem.map(|pem| Certificate::from_pem(pem.as_bytes())).transpose()?;
         let tls = TlsConfig::builder()
-            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::ring::default_provider()))
+            .unversioned_rustls_crypto_provider(crypto())
             .root_certs(RootCerts::from(roots));
         let config = ureq::Agent::config_builder()
             .tls_config(tls.build())
             .proxy(None)
             .max_redirects(0)
+            .max_idle_age(Duration::from_secs(5))
             .max_idle_connections(64)
             .max_idle_connections_per_host(32)
             .http_status_as_error(false)
             .timeout_connect(Some(QUICK));
         let bearer = format!("Bearer {token}");
         Ok(Self { agent: config.build().into(), urls: urls.into(), first: Arc::default(), bearer })
+    }
+
+    /// A client for the cluster whose files are in `dir`, with a new token in the name of the local user.
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let dir = ClusterDir::open(dir)?;
+        let token = mint(&dir, TokenRole::Admin, local_user())?;
+        Self::new(dir.api_urls(), &token, Some(dir.api_ca_pem()))
     }
 
     pub fn urls(&self) -> &[String] {
@@ -134,7 +144,7 @@ impl Client {
         step: Step,
     ) -> impl Iterator<Item = Result<WindowPage, Error>> + use<'_> {
         let (ids, to) = (list(ids), range.end.start_ms());
-        let path = format!("/v1/{}/windows?ids={ids}&step={}&to={to}", scope.name(), step.name());
+        let path = format!("/v1/{}/windows?ids={ids}&step={}&limit=100000&to={to}", scope.name(), step.name());
         let stale = |page: &WindowPage| page.windows.iter().any(|window| window.stale);
         let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
         pages(range.start.start_ms(), fetch, |page| page.next)
@@ -250,6 +260,21 @@ impl Client {
         self.first.store(index, Relaxed);
         Ok(reply)
     }
+}
+
+/// A new token, signed with the admin key in `dir`.
+pub fn mint(dir: &ClusterDir, role: TokenRole, name: String) -> anyhow::Result<String> {
+    Ok(Token { id: rand::random(), name, role }.mint(&dir.token_signing_key())?)
+}
+
+/// The name for a token whose maker gives none.
+pub fn local_user() -> String {
+    std::env::var("USER").ok().filter(|user| !user.is_empty()).unwrap_or_else(|| "local".to_owned())
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
+pub(crate) fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn pages<P>(

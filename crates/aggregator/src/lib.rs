@@ -1,5 +1,25 @@
 //! The aggregator role, with its history, HTTP API and console.
+//!
+//! [`Aggregator`] merges what the gateways publish, and hands out immutable [`View`]s, from which the HTTP
+//! threads answer without ever holding it up. Its chunks go to a [`history::Keeper`], which owns the disk.
 
+mod aggregator;
+mod census;
+pub mod chunk;
 pub mod cli;
 pub mod client;
+mod cluster;
+mod driver;
+mod enrolment;
+mod feed;
+pub mod history;
+mod http;
+mod reader;
+mod recent;
 pub mod reply;
+pub mod request;
+mod view;
+
+pub use aggregator::Aggregator;
+pub use reader::{Reader, Unknown};
+pub use view::{Selection, View};

@@ -5,12 +5,19 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use nordlicht_core::{NodeId, NodeState, Role};
-use nordlicht_wire::Window;
+use nordlicht_wire::{FULL_ACTIVATION, Window};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::request::Droop;
+
 /// The media type of the compact form of bulk replies: the same fields in the same order, in postcard.
 pub const POSTCARD: &str = "application/x-postcard";
+
+/// An activation as the API gives it, from -1 to 1.
+pub fn activation(thousandths: i16) -> f64 {
+    f64::from(thousandths) / f64::from(FULL_ACTIVATION)
+}
 
 /// One window of one feeder or region.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -106,12 +113,14 @@ pub struct WindowPage {
 pub struct Region {
     #[serde(flatten)]
     pub window: Aggregate,
-    /// The epoch of its newest command, or 0 before the first.
+    /// The epoch of its newest lease, or 0 before the first.
     pub epoch: u64,
-    /// The controller that holds its lease; null if none has issued a command in the last second.
+    /// The controller that holds its lease; null if none does.
     pub controller: Option<u16>,
     /// What the newest command asks, from -1 to 1. Positive raises the frequency.
+    /// Null if there has been none for two seconds.
     pub activation: Option<f64>,
+    pub basis: Option<Basis>,
     /// False if it is disarmed or the emergency stop is set.
     pub armed: bool,
 }
@@ -212,6 +221,30 @@ pub struct Status {
     /// Feeders whose readings are not known to be on two running gateways.
     pub one_copy: Vec<u16>,
     pub emergency_stop: bool,
+    pub losses: Vec<Loss>,
+}
+
+/// Both holders of these feeders lost their disks, so acked readings from before `at` may be gone.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Loss {
+    pub at: u64,
+    pub feeders: Vec<u16>,
+}
+
+/// Where a command's activation comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    Droop,
+    Manual,
+    Disarmed,
+    EmergencyStop,
+}
+
+impl Basis {
+    pub const fn name(self) -> &'static str {
+        ["droop", "manual", "disarmed", "emergency_stop"][self as usize]
+    }
 }
 
 /// One signed command.
@@ -226,10 +259,12 @@ pub struct Command {
     pub activation: f64,
     /// Added to `activation`, to make up for limited feeders.
     pub boost: f64,
-    /// Whether it told any class of device to act.
-    pub armed: bool,
+    pub basis: Basis,
     /// The frequency that the controller saw.
-    pub frequency_hz: Option<f64>,
+    pub frequency_hz: f64,
+    /// It addressed the region's feeders from this one to `last_feeder`, inclusive.
+    pub first_feeder: u16,
+    pub last_feeder: u16,
     /// How many feeders it held within their load limits.
     pub limited_feeders: u32,
 }
@@ -275,6 +310,75 @@ pub struct BlockPage {
     pub blocks: Vec<Bytes>,
     /// The `cursor` of the next page, if there is one.
     pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Settings {
+    pub emergency_stop: bool,
+    pub regions: Vec<RegionSettings>,
+    /// The load limit of a feeder without one of its own, for each enrolled device.
+    pub limit_w_per_device: u32,
+    /// By feeder.
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub feeder_limits_w: BTreeMap<u16, u64>,
+    pub revoked_tokens: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RegionSettings {
+    pub id: u16,
+    pub armed: bool,
+    pub droop: Droop,
+    /// The manual activation, if one is in force.
+    pub setpoint: Option<f64>,
+    pub setpoint_until: Option<u64>,
+}
+
+/// An order has been agreed by the coordinators, and has entered the audit log.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Done {
+    /// Every cluster map from this version on has it.
+    pub map_version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Enrolled {
+    /// The start of the first window in which the changes count.
+    pub from: u64,
+    pub enrolled: u32,
+    pub moved: u32,
+    pub revoked: u32,
+    /// Rows that asked for what was already so.
+    pub unchanged: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    pub number: u64,
+    pub time: u64,
+    /// The name in the caller's token.
+    pub who: String,
+    /// The token's id, in hexadecimal.
+    pub token: String,
+    pub order: String,
+}
+
+/// Orders, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditPage {
+    pub entries: Vec<AuditEntry>,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+/// The claims of the caller's token.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Caller {
+    /// In hexadecimal.
+    pub id: String,
+    pub name: String,
+    /// `viewer`, `operator` or `admin`.
+    pub role: String,
 }
 
 /// The body of every reply with a status of 400 or more.

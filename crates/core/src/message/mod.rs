@@ -5,6 +5,7 @@
 pub mod admin;
 pub mod control;
 pub mod copy;
+pub mod history;
 pub mod lease;
 pub mod member;
 pub mod query;
@@ -23,6 +24,7 @@ pub enum Message {
     Windows(windows::WindowsMessage),
     Query(query::QueryMessage),
     Admin(admin::AdminMessage),
+    History(history::HistoryMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +45,7 @@ impl Message {
             Self::Member(message) => message.lane(),
             Self::Control(message) => message.lane(),
             Self::Lease(_) => Lane::Urgent,
-            Self::Copy(_) | Self::Windows(_) | Self::Query(_) | Self::Admin(_) => Lane::Bulk,
+            Self::Copy(_) | Self::Windows(_) | Self::Query(_) | Self::Admin(_) | Self::History(_) => Lane::Bulk,
         }
     }
 }

@@ -1,0 +1,254 @@
+//! The aggregator's state machine.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_control::live::LoadMerger;
+use nordlicht_core::member::Member;
+use nordlicht_core::message::admin::AdminMessage;
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
+
+use crate::census::Census;
+use crate::chunk::{Chunk, Logged};
+use crate::cluster::Cluster;
+use crate::feed::{Feed, Touch};
+use crate::recent::Recent;
+use crate::view::{View, is_partial};
+
+/// A window becomes the current one this long after its end at the latest, however little has arrived.
+const SETTLE_MS: u64 = 700;
+/// How far a gateway's or controller's cluster time may be ahead of this node's.
+const AHEAD_WINDOWS: u64 = 25;
+const SEEN_EVERY: Duration = Duration::from_millis(200);
+/// Chunks that wait for the driver. Beyond it the oldest are dropped, and repaired from other aggregators.
+const MAX_DUE_CHUNKS: usize = 256;
+
+#[derive(Default)]
+struct Counters {
+    feeder_windows: u64,
+    gaps: u64,
+    windows_out_of_range: u64,
+    commands_logged: u64,
+    commands_out_of_range: u64,
+    chunks_dropped: u64,
+}
+
+/// What exists once the coordinators have given the time, the map and the roster.
+struct Serving {
+    census: Arc<Census>,
+    /// The first window that an earlier life of this aggregator can't have published.
+    started: Window,
+    /// From here on, memory holds all that any earlier life can have published.
+    known_from: Window,
+    current: Window,
+    next_seen: Mono,
+}
+
+pub struct Aggregator {
+    me: NodeId,
+    boot: u64,
+    member: Member,
+    loads: LoadMerger,
+    feeds: BTreeMap<u16, Feed>,
+    recent: Recent,
+    cluster: Cluster,
+    serving: Option<Serving>,
+    due: Vec<Chunk>,
+    counters: Counters,
+}
+
+impl Aggregator {
+    pub fn new(me: NodeId, coordinators: Vec<NodeId>, boot: u64) -> Self {
+        Self {
+            me,
+            boot,
+            member: Member::new(me, coordinators, boot),
+            loads: LoadMerger::new(),
+            feeds: BTreeMap::new(),
+            recent: Recent::default(),
+            cluster: Cluster::default(),
+            serving: None,
+            due: Vec::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn member(&self) -> &Member {
+        &self.member
+    }
+
+    /// [`Message::History`] is for the [`crate::history::Keeper`], and replies are for whoever asked.
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
+        match (from.role, message) {
+            (_, Message::Member(MemberMessage::Report(report))) => self.cluster.on_report(now, from, report),
+            (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
+            (Role::Coordinator, Message::Admin(AdminMessage::Overview(overview))) => {
+                self.cluster.on_overview(now, from, overview);
+            }
+            (Role::Controller, Message::Control(ControlMessage::Issued(issued))) => {
+                let command = Logged::new(from, &issued);
+                self.cluster.on_command(now, command);
+                let logged = self.reach(now).is_some() && self.recent.log(command);
+                self.counters.commands_logged += u64::from(logged);
+                self.counters.commands_out_of_range += u64::from(!logged);
+            }
+            (_, Message::Control(message)) => self.loads.on_message(from, &message),
+            (Role::Gateway, Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows })) => {
+                // What is ignored before the start shows as a gap, and is asked for again.
+                let Some(window) = self.reach(now) else { return };
+                let all_kept = self.revise(window, &windows);
+                let feed = self.feeds.entry(from.index).or_insert_with(|| Feed::new(self.boot));
+                self.counters.gaps += u64::from(feed.on_publish(now, window, boot, seq, refilled));
+                if !all_kept {
+                    feed.lose(window);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Call it at least every 20 ms.
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        self.member.tick(now, out);
+        let (Some(time), Some(map), Some(roster)) =
+            (self.member.time(now), self.member.map(), self.member.roster())
+        else {
+            return;
+        };
+        self.loads.tick(now, map, out);
+        let window = time.window();
+        self.recent.reach(window, window.plus(AHEAD_WINDOWS));
+        let serving = self.serving.get_or_insert_with(|| Serving {
+            census: Arc::new(Census::new(roster.clone())),
+            started: window,
+            known_from: window,
+            current: Window(0),
+            next_seen: now,
+        });
+        if serving.census.roster.version != roster.version {
+            serving.census = Arc::new(Census::new(roster.clone()));
+        }
+
+        serving.current = serving.current.max(Window::of_ms(time.ms().saturating_sub(SETTLE_MS + WINDOW_MS)));
+        while serving.current.plus(1) < window && is_in(&self.recent, &serving.census, serving.current.plus(1)) {
+            serving.current = serving.current.plus(1);
+        }
+
+        let seen_due = now >= serving.next_seen;
+        for (gateway, feed) in &mut self.feeds {
+            for message in feed.refill_due(now).into_iter().chain(feed.seen().filter(|_| seen_due)) {
+                out.send(Role::Gateway.node(*gateway), Message::Windows(message));
+            }
+        }
+        if seen_due {
+            serving.next_seen = now + SEEN_EVERY;
+            self.feeds.retain(|gateway, _| map.nodes.contains_key(&Role::Gateway.node(*gateway)));
+            self.cluster.forget_strangers(map);
+            let touch = touch_of_owners(&self.feeds, map, now, window);
+            serving.known_from = serving.known_from.min(touch.from.max(serving.started.minus(HORIZON_WINDOWS)));
+            self.recent.pass_on(now, window, touch, &mut self.due);
+            let excess = self.due.len().saturating_sub(MAX_DUE_CHUNKS);
+            self.counters.chunks_dropped += self.due.drain(..excess).count() as u64;
+        }
+    }
+
+    /// The chunks that history should save now.
+    pub fn take_chunks(&mut self) -> Vec<Chunk> {
+        std::mem::take(&mut self.due)
+    }
+
+    /// The window that live views show.
+    pub fn current(&self) -> Option<Window> {
+        self.serving.as_ref().map(|serving| serving.current)
+    }
+
+    /// A snapshot of all that it knows, once the coordinators have been heard. It copies no totals.
+    pub fn view(&self, now: Mono) -> Option<View> {
+        let (serving, time) = (self.serving.as_ref()?, self.member.time(now)?);
+        let touches = self.feeds.iter().map(|(gateway, feed)| (*gateway, feed.touch(now, time.window())));
+        Some(View {
+            me: self.me,
+            now,
+            time,
+            map: self.member.map()?.clone(),
+            census: serving.census.clone(),
+            chunks: self.recent.snapshot(),
+            touches: touches.collect(),
+            started: serving.started,
+            known_from: serving.known_from,
+            current: serving.current,
+            cluster: self.cluster.clone(),
+        })
+    }
+
+    /// Sends `report`, with this role's counters added. Call it when [`Member::report_due`].
+    pub fn report(&mut self, now: Mono, mut report: Report, out: &mut Outbox) {
+        let counters = &self.counters;
+        let named = [
+            ("aggregator_feeder_windows", counters.feeder_windows),
+            ("aggregator_gaps", counters.gaps),
+            ("aggregator_windows_out_of_range", counters.windows_out_of_range),
+            ("aggregator_commands_logged", counters.commands_logged),
+            ("aggregator_commands_out_of_range", counters.commands_out_of_range),
+            ("aggregator_chunks_dropped", counters.chunks_dropped),
+        ];
+        report.counters.extend(named.map(|(name, count)| (name.to_owned(), count)));
+        self.cluster.on_report(now, self.me, report.clone());
+        self.member.report(now, report, out);
+    }
+
+    /// Says goodbye, and returns every chunk that history doesn't have yet.
+    pub fn stop(mut self, now: Mono, out: &mut Outbox) -> Vec<Chunk> {
+        self.member.leave(out);
+        if let (Some(time), Some(map)) = (self.member.time(now), self.member.map()) {
+            let touch = touch_of_owners(&self.feeds, map, now, time.window());
+            self.due.extend(self.recent.changed(time.window(), touch));
+        }
+        self.due
+    }
+
+    /// The window of `now`, with room made for it: after a pause, messages come before the next tick.
+    fn reach(&mut self, now: Mono) -> Option<Window> {
+        let window = self.serving.as_ref().and(self.member.time(now))?.window();
+        self.recent.reach(window, window.plus(AHEAD_WINDOWS));
+        Some(window)
+    }
+
+    /// Returns false if a window was too far ahead to keep, and must be asked for again.
+    fn revise(&mut self, now: Window, windows: &[FeederWindow]) -> bool {
+        let feeders = self.serving.as_ref().map_or(0, |serving| serving.census.feeders());
+        self.counters.feeder_windows += windows.len() as u64;
+        let mut all_kept = true;
+        for new in windows {
+            if !self.recent.revise(new, feeders) {
+                self.counters.windows_out_of_range += 1;
+                all_kept &= new.window < now;
+            }
+        }
+        all_kept
+    }
+}
+
+/// Whether a window has settled early: no feeder is partial, and 99% of the fleet is counted.
+fn is_in(recent: &Recent, census: &Census, window: Window) -> bool {
+    let Some(row) = recent.row(window) else { return false };
+    let (mut all_devices, mut all_enrolled) = (0, 0);
+    for feeder in 0..census.feeders() {
+        let (devices, enrolled) = (row.cell(feeder).devices.into(), census.enrolled(feeder, window).into());
+        if enrolled > 0 && is_partial(devices, enrolled) {
+            return false;
+        }
+        (all_devices, all_enrolled) = (all_devices + devices, all_enrolled + enrolled);
+    }
+    all_devices * 100 >= all_enrolled * 99
+}
+
+fn touch_of_owners(feeds: &BTreeMap<u16, Feed>, map: &ClusterMap, now: Mono, window: Window) -> Touch {
+    let touch = |owner| feeds.get(owner).map_or(Touch::NONE, |feed: &Feed| feed.touch(now, window));
+    map.placements.iter().map(|placement| touch(&placement.owner)).fold(Touch::ALL, Touch::and)
+}

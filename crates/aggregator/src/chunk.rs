@@ -1,0 +1,215 @@
+//! A run of consecutive windows for all feeders: the unit that is kept in memory, stored and repaired.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_core::message::control::{self, Issued};
+use nordlicht_core::{NodeId, Totals};
+use nordlicht_core::message::history::ChunkSummary;
+use nordlicht_wire::{FeederId, Fence, RegionId, Window};
+use serde::{Deserialize, Serialize};
+
+use crate::reply::{Basis, Command, Step, activation};
+
+/// How far a row can be trusted. Merging two copies keeps the higher grade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Grade {
+    /// Nothing is known of it.
+    Missing,
+    /// The aggregator was out of touch with a gateway.
+    Stale,
+    /// Right when it was written, but late readings could still come.
+    Open,
+    Final,
+}
+
+impl Grade {
+    /// The grade of a sum of two rows.
+    pub fn and(self, other: Self) -> Self {
+        if self == other { self } else { self.min(other).max(Self::Stale) }
+    }
+}
+
+/// An entry of the command log. The order of the fields is the order of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Logged {
+    pub time_ms: u64,
+    pub region: RegionId,
+    pub fence: Fence,
+    pub controller: u16,
+    pub activation: i16,
+    pub boost: i16,
+    pub classes: u8,
+    pub basis: Basis,
+    pub frequency_mhz: u16,
+    pub feeders: (FeederId, FeederId),
+    pub limited_feeders: u32,
+}
+
+impl Logged {
+    pub fn new(controller: NodeId, issued: &Issued) -> Self {
+        Self {
+            time_ms: issued.time.ms(),
+            region: issued.region,
+            fence: issued.fence,
+            controller: controller.index,
+            activation: issued.activation,
+            boost: issued.boost,
+            classes: issued.classes,
+            basis: match issued.basis {
+                control::Basis::Droop => Basis::Droop,
+                control::Basis::Manual => Basis::Manual,
+                control::Basis::Disarmed => Basis::Disarmed,
+                control::Basis::EmergencyStop => Basis::EmergencyStop,
+            },
+            frequency_mhz: issued.frequency_mhz,
+            feeders: (issued.first_feeder, issued.last_feeder),
+            limited_feeders: issued.limits.len() as u32,
+        }
+    }
+
+    pub fn to_reply(self) -> Command {
+        Command {
+            time: self.time_ms,
+            region: self.region,
+            controller: self.controller,
+            epoch: self.fence.epoch,
+            seq: self.fence.seq,
+            activation: activation(self.activation),
+            boost: activation(self.boost),
+            basis: self.basis,
+            frequency_hz: f64::from(self.frequency_mhz) / 1000.0,
+            first_feeder: self.feeders.0,
+            last_feeder: self.feeders.1,
+            limited_feeders: self.limited_feeders,
+        }
+    }
+}
+
+/// One window, at any step.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Row {
+    /// Indexed by feeder. Feeders beyond its end have no readings.
+    pub cells: Vec<Totals>,
+    /// Sorted. Only rows of 200 ms have any.
+    pub commands: Vec<Logged>,
+}
+
+impl Row {
+    pub fn cell(&self, feeder: usize) -> Totals {
+        self.cells.get(feeder).copied().unwrap_or_default()
+    }
+
+    pub fn widen(&mut self, feeders: usize) {
+        if self.cells.len() < feeders {
+            self.cells.resize(feeders, Totals::default());
+        }
+    }
+
+    pub fn log(&mut self, command: Logged) {
+        if let Err(place) = self.commands.binary_search(&command) {
+            self.commands.insert(place, command);
+        }
+    }
+
+    /// Adds the totals of a shorter window that lies inside this one.
+    pub fn add(&mut self, part: &Self) {
+        self.widen(part.cells.len());
+        for (sum, part) in self.cells.iter_mut().zip(&part.cells) {
+            *sum += *part;
+        }
+    }
+
+    /// Takes whatever another copy of the same window knows better.
+    fn merge(&mut self, other: &Self) {
+        self.widen(other.cells.len());
+        for (mine, theirs) in self.cells.iter_mut().zip(&other.cells) {
+            if theirs.readings > mine.readings {
+                *mine = *theirs;
+            }
+        }
+        other.commands.iter().for_each(|command| self.log(*command));
+    }
+}
+
+/// Names a chunk: 10 seconds of 200 ms windows, a minute of seconds, or an hour of minutes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkKey {
+    pub step: Step,
+    /// Counted from 1970.
+    pub number: u64,
+}
+
+impl ChunkKey {
+    pub const fn rows_of(step: Step) -> u64 {
+        [50, 60, 60][step as usize]
+    }
+
+    pub const fn containing(step: Step, window: Window) -> Self {
+        Self { step, number: window.0 / (step.windows() * Self::rows_of(step)) }
+    }
+
+    pub const fn windows(self) -> Range<Window> {
+        let span = self.step.windows() * Self::rows_of(self.step);
+        let start = Window(self.number.saturating_mul(span));
+        start..start.plus(span)
+    }
+
+    /// The first window of each row.
+    pub fn row_starts(self) -> impl Iterator<Item = Window> {
+        (0..Self::rows_of(self.step)).map(move |row| self.windows().start.plus(row * self.step.windows()))
+    }
+
+    /// The row in which `window` lies.
+    pub const fn row_of(self, window: Window) -> usize {
+        ((window.0 - self.windows().start.0) / self.step.windows()) as usize
+    }
+
+    /// The coarser chunk that this one is added into.
+    pub fn parent(self) -> Option<Self> {
+        Some(Self::containing(*Step::ALL.get(self.step as usize + 1)?, self.windows().start))
+    }
+
+    pub fn file_name(self) -> String {
+        format!("{}-{:010}.windows", self.step.name(), self.number)
+    }
+
+    pub fn from_file_name(name: &str) -> Option<Self> {
+        let (step, number) = name.strip_suffix(".windows")?.split_once('-')?;
+        let step = Step::ALL.into_iter().find(|known| known.name() == step)?;
+        Some(Self { step, number: number.parse().ok()? }).filter(|key| key.file_name() == name)
+    }
+}
+
+/// Rows are shared, so a snapshot costs a pointer a row, and a change copies only the row that it touches.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    pub key: ChunkKey,
+    pub rows: Vec<(Grade, Arc<Row>)>,
+}
+
+impl Chunk {
+    pub fn empty(key: ChunkKey) -> Self {
+        Self { key, rows: vec![(Grade::Missing, Arc::default()); ChunkKey::rows_of(key.step) as usize] }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        assert_eq!(self.key, other.key);
+        for ((grade, row), (their_grade, theirs)) in self.rows.iter_mut().zip(&other.rows) {
+            *grade = (*grade).max(*their_grade);
+            if row != theirs {
+                Arc::make_mut(row).merge(theirs);
+            }
+        }
+    }
+
+    pub fn summary(&self) -> ChunkSummary {
+        let mut summary = ChunkSummary::default();
+        for (grade, row) in &self.rows {
+            summary.readings += row.cells.iter().map(|cell| u64::from(cell.readings)).sum::<u64>();
+            summary.commands += row.commands.len() as u64;
+            summary.grades += *grade as u64;
+        }
+        summary
+    }
+}

@@ -1,0 +1,104 @@
+//! This crate's subcommands.
+
+mod orders;
+mod status;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use nordlicht_core::Role;
+use nordlicht_core::token::TokenRole;
+use nordlicht_runtime::{ClusterDir, NodeConfig};
+
+use crate::client::{self, Client};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run an aggregator.
+    Aggregator {
+        #[arg(long)]
+        config: PathBuf,
+    },
+    /// Show a running cluster's nodes and regions.
+    Status {
+        #[command(flatten)]
+        cluster: Target,
+        #[arg(long)]
+        json: bool,
+    },
+    /// Print a new token for the HTTP API and the console.
+    Token {
+        /// The cluster's folder.
+        #[arg(long)]
+        dir: PathBuf,
+        #[arg(long, value_parser = token_role())]
+        role: TokenRole,
+        /// Who will hold it, for the audit log. The local user by default.
+        #[arg(long)]
+        name: Option<String>,
+    },
+    #[command(flatten)]
+    Order(orders::Command),
+}
+
+// A running cluster. A doc comment here would replace the help of every subcommand that has one.
+#[derive(clap::Args)]
+pub struct Target {
+    /// The cluster's folder.
+    #[arg(long, required_unless_present = "api", conflicts_with = "api")]
+    dir: Option<PathBuf>,
+    /// In place of --dir: an aggregator's URL, with a token in NORDLICHT_TOKEN. Repeat it to fail over.
+    #[arg(long, value_name = "URL")]
+    api: Vec<String>,
+    /// With --api: the cluster's api-ca.pem.
+    #[arg(long, value_name = "FILE", requires = "api")]
+    ca: Option<PathBuf>,
+}
+
+impl Target {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        if let Some(dir) = &self.dir {
+            return Client::open(dir);
+        }
+        let token = std::env::var("NORDLICHT_TOKEN").context("--api takes a token in NORDLICHT_TOKEN")?;
+        let read = |path: &PathBuf| std::fs::read_to_string(path).with_context(|| path.display().to_string());
+        let urls = self.api.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
+        Client::new(urls, token.trim(), self.ca.as_ref().map(read).transpose()?.as_deref())
+    }
+}
+
+fn token_role() -> impl TypedValueParser<Value = TokenRole> {
+    let named = |name: String| TokenRole::ALL.into_iter().find(|role| role.name() == name).ok_or("not a role");
+    PossibleValuesParser::new(TokenRole::ALL.map(TokenRole::name)).try_map(named)
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let text = match self {
+            Self::Aggregator { config } => {
+                crate::driver::run(&NodeConfig::load_for(Role::Aggregator, &config)?)?;
+                return Ok(ExitCode::SUCCESS);
+            }
+            Self::Status { cluster, json } => {
+                let status = status::fetch(&cluster.client()?)?;
+                if json { serde_json::to_string_pretty(&status)? } else { status::render(&status) }
+            }
+            Self::Token { dir, role, name } => {
+                client::mint(&ClusterDir::open(&dir)?, role, name.unwrap_or_else(client::local_user))?
+            }
+            Self::Order(order) => order.run()?,
+        };
+        match writeln!(std::io::stdout(), "{text}") {
+            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(ExitCode::SUCCESS),
+        }
+    }
+}
+
+/// Cluster time, in UTC.
+fn time(ms: u64) -> String {
+    jiff::Timestamp::from_millisecond(ms.cast_signed()).map_or_else(|_| ms.to_string(), |time| format!("{time:.3}"))
+}

@@ -1,0 +1,220 @@
+//! The subcommands that give orders.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use nordlicht_core::NodeId;
+use nordlicht_core::token::Token;
+use nordlicht_runtime::ClusterDir;
+use serde::Serialize;
+
+use super::{Target, time};
+use crate::client::{Client, Error};
+use crate::reply::{AuditPage, Done, Enrolled};
+use crate::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Let a region's devices follow commands.
+    Arm(Region),
+    /// Return a region's devices to their own schedules.
+    Disarm(Region),
+    /// Have every region behave as disarmed, until `resume`.
+    EmergencyStop(Target),
+    /// Lift the emergency stop.
+    Resume(Target),
+    /// Replace a region's droop law with a fixed activation, for a while.
+    Setpoint {
+        #[command(flatten)]
+        region: Region,
+        #[command(flatten)]
+        setpoint: Setpoint,
+    },
+    /// End a manual setpoint early.
+    ClearSetpoint(Region),
+    /// Change a region's control law.
+    Droop {
+        #[command(flatten)]
+        region: Region,
+        #[command(flatten)]
+        droop: Droop,
+    },
+    /// Set one feeder's load limit.
+    FeederLimit {
+        #[command(flatten)]
+        cluster: Target,
+        feeder: u16,
+        /// The limit in both directions.
+        #[arg(long, required_unless_present = "default")]
+        watts: Option<u64>,
+        /// Return it to the default limit.
+        #[arg(long, conflicts_with = "watts")]
+        default: bool,
+    },
+    /// Set the load limit of feeders that have none of their own.
+    DefaultLimit {
+        #[command(flatten)]
+        cluster: Target,
+        #[command(flatten)]
+        limit: DefaultLimit,
+    },
+    /// Show every order, with who gave it and when.
+    Audit {
+        #[command(flatten)]
+        cluster: Target,
+        #[arg(long)]
+        json: bool,
+    },
+    /// End a token.
+    RevokeToken {
+        #[command(flatten)]
+        cluster: Target,
+        /// Its id from the audit log or /v1/token. With --dir, the token itself will do.
+        token: String,
+    },
+    /// Enrol, move and revoke devices from a CSV file, all or nothing.
+    Enrol {
+        #[command(flatten)]
+        cluster: Target,
+        /// Its columns: device, feeder, and optionally region and action (enrol, move or revoke).
+        file: PathBuf,
+    },
+    /// Add, drain or remove a node of a running cluster.
+    #[command(subcommand)]
+    Node(Node),
+}
+
+#[derive(clap::Args)]
+pub struct Region {
+    #[command(flatten)]
+    cluster: Target,
+    /// A region's number, or `all`.
+    #[arg(value_parser = region)]
+    region: String,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Node {
+    /// Add a node that `nordlicht init` has made a config for, or end its drain.
+    Add {
+        /// The cluster's folder.
+        #[arg(long)]
+        dir: PathBuf,
+        /// Such as gateway:4.
+        node: NodeId,
+    },
+    /// Hand a node's work to the others.
+    Drain {
+        #[command(flatten)]
+        cluster: Target,
+        node: NodeId,
+    },
+    /// Drain a node, wait until it has no work, and remove it.
+    Remove {
+        #[command(flatten)]
+        cluster: Target,
+        node: NodeId,
+        /// How long to wait for the drain.
+        #[arg(long, default_value_t = 120)]
+        wait_s: u32,
+    },
+}
+
+fn region(text: &str) -> Result<String, &'static str> {
+    if text == "all" || text.parse::<u16>().is_ok() { Ok(text.to_owned()) } else { Err("write a number, or `all`") }
+}
+
+fn give(client: &Client, path: &str, body: &impl Serialize) -> Result<String, Error> {
+    let body = serde_json::to_vec(body).expect("orders encode");
+    let done: Done = client.post(&format!("/v1/{path}"), "application/json", &body)?;
+    Ok(format!("Done, from map version {}.", done.map_version))
+}
+
+impl Region {
+    fn give(&self, order: &str, body: &impl Serialize) -> Result<String> {
+        Ok(give(&self.cluster.client()?, &format!("regions/{}/{order}", self.region), body)?)
+    }
+}
+
+impl Command {
+    /// Returns what to print.
+    pub fn run(self) -> Result<String> {
+        Ok(match self {
+            Self::Arm(region) => region.give("arm", &())?,
+            Self::Disarm(region) => region.give("disarm", &())?,
+            Self::Setpoint { region, setpoint } => region.give("setpoint", &setpoint)?,
+            Self::ClearSetpoint(region) => region.give("setpoint/clear", &())?,
+            Self::Droop { region, droop } => region.give("droop", &droop)?,
+            Self::EmergencyStop(cluster) => give(&cluster.client()?, "emergency-stop", &())?,
+            Self::Resume(cluster) => give(&cluster.client()?, "resume", &())?,
+            Self::FeederLimit { cluster, feeder, watts, .. } => {
+                give(&cluster.client()?, &format!("feeders/{feeder}/limit"), &FeederLimit { limit_w: watts })?
+            }
+            Self::DefaultLimit { cluster, limit } => give(&cluster.client()?, "default-limit", &limit)?,
+            Self::Audit { cluster, json } => audit(&cluster.client()?, json)?,
+            Self::RevokeToken { cluster, token } => {
+                give(&cluster.client()?, &format!("tokens/{}/revoke", token_id(&cluster, token.trim())?), &())?
+            }
+            Self::Enrol { cluster, file } => {
+                let bytes = std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+                let sent = cluster.client()?.post("/v1/enrolment", "text/csv", &bytes);
+                let Enrolled { from, enrolled, moved, revoked, unchanged } =
+                    sent.with_context(|| file.display().to_string())?;
+                let counts = format!("{enrolled} enrolled, {moved} moved, {revoked} revoked, {unchanged} unchanged");
+                format!("{counts}, from {}.", time(from))
+            }
+            Self::Node(node) => node.run()?,
+        })
+    }
+}
+
+impl Node {
+    fn run(self) -> Result<String> {
+        match self {
+            Self::Add { dir, node } => {
+                let info = ClusterDir::open(&dir)?.spec.node(node).map(|spec| spec.info()).with_context(|| {
+                    format!("{} has no {node}; add it to the cluster file, and run `nordlicht init`", dir.display())
+                })?;
+                let body = NewNode { peer: info.peer, public: info.public, site: info.site };
+                Ok(give(&Client::open(&dir)?, &format!("nodes/{node}/add"), &body)?)
+            }
+            Self::Drain { cluster, node } => Ok(give(&cluster.client()?, &format!("nodes/{node}/drain"), &())?),
+            Self::Remove { cluster, node, wait_s } => {
+                let (client, deadline) = (cluster.client()?, Instant::now() + Duration::from_secs(wait_s.into()));
+                give(&client, &format!("nodes/{node}/drain"), &())?;
+                loop {
+                    match give(&client, &format!("nodes/{node}/remove"), &()) {
+                        Err(Error::Refused { status: 409, .. }) if Instant::now() < deadline => {
+                            std::thread::sleep(Duration::from_millis(500));
+                        }
+                        outcome => return outcome.with_context(|| format!("{node} is left draining")),
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn token_id(cluster: &Target, text: &str) -> Result<String> {
+    if text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        return Ok(text.to_owned());
+    }
+    let dir = cluster.dir.as_ref().context("without --dir, give the token's id: 16 hexadecimal digits")?;
+    let key = ClusterDir::open(dir)?.token_signing_key().verifying_key();
+    Ok(format!("{:016x}", Token::verify(text, &key, |_| false)?.id))
+}
+
+fn audit(client: &Client, json: bool) -> Result<String> {
+    let (mut entries, mut next) = (Vec::new(), Some(0));
+    while let Some(after) = next {
+        let page: AuditPage = client.get(&format!("/v1/audit?after={after}"))?;
+        entries.extend(page.entries);
+        next = page.next;
+    }
+    if json {
+        return Ok(serde_json::to_string_pretty(&entries)?);
+    }
+    let lines = entries.iter().map(|e| format!("{}  {}  {}: {}", time(e.time), e.token, e.who, e.order));
+    Ok(if entries.is_empty() { "No order has been given.".to_owned() } else { lines.collect::<Vec<_>>().join("\n") })
+}

@@ -1,0 +1,93 @@
+//! `nordlicht status`.
+
+use std::time::{Duration, Instant};
+
+use nordlicht_core::{NodeState, Role};
+
+use super::time;
+use crate::client::{Client, Error};
+use crate::reply::{Node, Region, Status};
+
+/// Long enough for a cluster that has just been started to publish its first window.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub fn fetch(client: &Client) -> Result<Status, Error> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match client.status() {
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => std::thread::sleep(PATIENCE / 20),
+            outcome => return outcome,
+        }
+    }
+}
+
+pub fn render(status: &Status) -> String {
+    let mut lines = vec![format!("API     {}", status.api)];
+    if let Some(Region { window, .. }) = status.regions.first() {
+        lines.push(format!("Window  {} to {}", time(window.window_start), time(window.window_end)));
+    }
+    lines.push("\nregion   frequency          power  coverage   revision   epoch  control".to_owned());
+    lines.extend(status.regions.iter().map(region));
+    lines.push("\nnode            state         pid  work".to_owned());
+    lines.extend(status.nodes.iter().map(node));
+    lines.push(match status.one_copy.as_slice() {
+        [] => "\nEvery feeder has two copies.".to_owned(),
+        feeders => format!("\nONE COPY ONLY: feeders {}", list(feeders)),
+    });
+    lines.extend(status.losses.iter().map(|loss| {
+        format!("BOTH COPIES LOST at {}: earlier readings of feeders {}", time(loss.at), list(&loss.feeders))
+    }));
+    if status.emergency_stop {
+        lines.push("EMERGENCY STOP is set; `nordlicht resume` lifts it.".to_owned());
+    }
+    lines.join("\n")
+}
+
+fn region(region: &Region) -> String {
+    let window = &region.window;
+    let frequency = window.frequency_hz.map_or("-".to_owned(), |hertz| format!("{hertz:.3} Hz"));
+    let control = match (region.controller, region.activation, region.basis) {
+        (None, ..) => "NO CONTROLLER".to_owned(),
+        (Some(id), ..) if !region.armed => format!("controller:{id}, DISARMED"),
+        (Some(id), Some(activation), Some(basis)) => format!("controller:{id}, {} {activation:+.3}", basis.name()),
+        (Some(id), ..) => format!("controller:{id}"),
+    };
+    let marks = [(window.partial, "  PARTIAL"), (window.stale, "  STALE")];
+    let marks: String = marks.into_iter().filter_map(|(set, mark)| set.then_some(mark)).collect();
+    let permille = (window.devices * 1000).checked_div(window.enrolled).unwrap_or(0).min(1000);
+    format!(
+        "{:>6}  {frequency:>10}  {:>10.3} MW  {:>5}.{}%  {:>9}  {:>6}  {control}{marks}",
+        window.id,
+        window.power_w / 1e6,
+        permille / 10,
+        permille % 10,
+        window.revision,
+        region.epoch,
+    )
+}
+
+fn node(node: &Node) -> String {
+    let state = match node.state {
+        NodeState::Up => "up",
+        NodeState::Down => "DOWN",
+        NodeState::Draining => "draining",
+    };
+    let work = match node.role {
+        Role::Gateway | Role::Relay => format!("{} feeders", node.feeders),
+        Role::Controller if node.regions.is_empty() => "standby".to_owned(),
+        Role::Controller => format!("regions {}", list(&node.regions)),
+        Role::Coordinator if node.leader => "leader".to_owned(),
+        Role::Coordinator | Role::Aggregator => String::new(),
+    };
+    let pid = node.pid.map_or("-".to_owned(), |pid| pid.to_string());
+    format!("{:<16}{state:<9}{pid:>8}  {work}", node.node_id().to_string()).trim_end().to_owned()
+}
+
+/// Rising numbers, with runs joined: `0-3, 7`.
+fn list(numbers: &[u16]) -> String {
+    let runs = numbers.chunk_by(|a, b| a.checked_add(1) == Some(*b)).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    });
+    runs.collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,182 @@
+//! What the other nodes last said of themselves, and the replies made from it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::message::admin::{HeldLease, Overview};
+use nordlicht_core::message::member::{FeederReport, Report};
+use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Role};
+use nordlicht_wire::{FeederId, RegionId};
+
+use crate::chunk::Logged;
+use crate::reply::{self, Aggregate, FeederPlacement, Placements, Region, Status};
+use crate::view::View;
+
+/// What a node said longer ago than this is no longer believed.
+const FRESH: Duration = Duration::from_secs(2);
+const FRESH_OVERVIEW: Duration = Duration::from_millis(700);
+
+#[derive(Clone, Default)]
+pub struct Cluster {
+    reports: BTreeMap<NodeId, (Mono, Arc<Report>)>,
+    overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
+    /// Each region's command with the highest fence.
+    commands: BTreeMap<RegionId, (Mono, Logged)>,
+}
+
+impl Cluster {
+    pub fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
+        self.reports.insert(from, (now, Arc::new(report)));
+    }
+
+    pub fn on_overview(&mut self, now: Mono, from: NodeId, overview: Overview) {
+        self.overviews.insert(from, (now, Arc::new(overview)));
+    }
+
+    pub fn on_command(&mut self, now: Mono, command: Logged) {
+        if self.commands.get(&command.region).is_none_or(|(_, newest)| command.fence > newest.fence) {
+            self.commands.insert(command.region, (now, command));
+        }
+    }
+
+    pub fn forget_strangers(&mut self, map: &ClusterMap) {
+        self.reports.retain(|node, _| map.nodes.contains_key(node));
+        self.overviews.retain(|node, _| map.nodes.contains_key(node));
+    }
+}
+
+impl View {
+    pub fn report(&self, node: NodeId) -> Option<&Report> {
+        let (heard, report) = self.cluster.reports.get(&node)?;
+        (self.now.since(*heard) < FRESH).then_some(report)
+    }
+
+    fn overviews(&self) -> impl Iterator<Item = (NodeId, &Overview)> {
+        let fresh = self.cluster.overviews.iter().filter(|(_, (at, _))| self.now.since(*at) < FRESH_OVERVIEW);
+        fresh.map(|(node, (_, overview))| (*node, &**overview))
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.overviews().map(|(_, overview)| (overview.term, overview.leader)).max()?.1
+    }
+
+    /// Every coordinator, with the leader first and the silent ones last.
+    pub fn coordinators(&self) -> Vec<NodeId> {
+        let mut all: Vec<_> = self.map.with_role(Role::Coordinator).map(|(node, _)| node).collect();
+        let leader = self.leader();
+        all.sort_by_key(|node| (self.overviews().all(|(heard, _)| heard != *node), Some(*node) != leader));
+        all
+    }
+
+    fn lease(&self, region: RegionId) -> Option<&HeldLease> {
+        let leases = self.overviews().flat_map(|(_, overview)| &overview.leases);
+        leases.filter(|lease| lease.region == region).max_by_key(|lease| lease.epoch)
+    }
+
+    pub fn losses(&self) -> Vec<reply::Loss> {
+        let all = self.cluster.overviews.values().map(|(_, overview)| &overview.losses);
+        let newest = all.max_by_key(|losses| losses.last().map(|loss| loss.at)).into_iter().flatten();
+        newest.map(|loss| reply::Loss { at: loss.at.ms(), feeders: loss.feeders.clone() }).collect()
+    }
+
+    pub fn region(&self, window: Aggregate) -> Region {
+        let (lease, newest) = (self.lease(window.id), self.cluster.commands.get(&window.id));
+        let command = newest.filter(|(at, _)| self.now.since(*at) < FRESH).map(|(_, new)| new.to_reply());
+        let settings = &self.map.settings;
+        let armed = settings.regions.get(usize::from(window.id)).is_some_and(|region| region.armed);
+        Region {
+            window,
+            epoch: lease.map(|lease| lease.epoch).max(newest.map(|(_, new)| new.fence.epoch)).unwrap_or(0),
+            controller: lease.map(|lease| lease.holder.index),
+            activation: command.as_ref().map(|command| command.activation),
+            basis: command.map(|command| command.basis),
+            armed: armed && !settings.emergency_stop,
+        }
+    }
+
+    pub fn nodes(&self) -> Vec<reply::Node> {
+        let leader = self.leader();
+        let leases: Vec<_> = (0..self.region_count()).filter_map(|region| self.lease(region)).collect();
+        let nodes = self.map.nodes.iter().map(|(&node, info)| {
+            let Report { counters, mut gauges, .. } = self.report(node).cloned().unwrap_or_default();
+            let heard = self.cluster.reports.get(&node).map(|(at, _)| self.now.since(*at));
+            let served = self.map.placements.iter().filter(|placement| match node.role {
+                Role::Gateway => placement.owner == node.index,
+                Role::Relay => placement.relays.contains(&node.index),
+                _ => false,
+            });
+            reply::Node {
+                role: node.role,
+                id: node.index,
+                pid: gauges.remove("pid").map(|pid| pid as u32),
+                state: info.state,
+                site: info.site.clone(),
+                peer: info.peer,
+                public: info.public,
+                heard_ms_ago: heard.map(|age| age.as_millis() as u64),
+                leader: leader == Some(node),
+                regions: leases.iter().filter(|lease| lease.holder == node).map(|lease| lease.region).collect(),
+                feeders: served.count() as u32,
+                counters,
+                gauges,
+            }
+        });
+        nodes.collect()
+    }
+
+    pub fn placements(&self) -> Placements {
+        let mut said = vec![FeederReport::default(); self.map.placements.len()];
+        for (gateway, _) in self.map.with_role(Role::Gateway) {
+            for entry in self.report(gateway).iter().flat_map(|report| &report.gateway).flat_map(|g| &g.owned) {
+                let placement = self.map.placement(entry.feeder);
+                if placement.is_some_and(|now| now.owner == gateway.index && now.epoch == entry.epoch) {
+                    said[usize::from(entry.feeder)] = *entry;
+                }
+            }
+        }
+        let is_up = |gateway: &u16| {
+            self.map.nodes.get(&Role::Gateway.node(*gateway)).is_some_and(|info| info.state != NodeState::Down)
+        };
+        let rolls = self.census.roster.feeders();
+        let feeders = (0..=FeederId::MAX).zip(&self.map.placements).zip(rolls.iter().zip(said));
+        let feeders = feeders.map(|((feeder, placement), (roll, said))| {
+            let two_copies = said.two_copies && is_up(&placement.owner) && is_up(&placement.copy);
+            let mut read_from: Vec<_> = [placement.owner, placement.copy].into_iter().filter(is_up).collect();
+            // With neither holder up, asking the owner gives the reader an error, not an empty answer.
+            if two_copies || read_from.is_empty() {
+                read_from = vec![placement.owner];
+            }
+            let enrolled = self.census.enrolled(feeder.into(), self.current);
+            FeederPlacement {
+                feeder,
+                region: roll.region,
+                enrolled,
+                limit_w: self.map.settings.feeder_limit_w(feeder, enrolled),
+                owner: placement.owner,
+                copy: placement.copy,
+                relays: placement.relays,
+                two_copies,
+                read_from,
+                offered_per_s: said.offered_per_s,
+                accepted_per_s: said.accepted_per_s,
+            }
+        });
+        Placements { map_version: self.map.version, feeders: feeders.collect() }
+    }
+
+    pub fn one_copy(&self) -> Vec<FeederId> {
+        self.placements().feeders.iter().filter(|feeder| !feeder.two_copies).map(|one| one.feeder).collect()
+    }
+
+    pub fn status(&self, api: String, regions: Vec<Region>) -> Status {
+        Status {
+            api,
+            nodes: self.nodes(),
+            regions,
+            one_copy: self.one_copy(),
+            emergency_stop: self.map.settings.emergency_stop,
+            losses: self.losses(),
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Runs an aggregator: one thread for the state machine, one for history, and the HTTP threads.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::time::Duration;
+
+use nordlicht_core::message::history::HistoryMessage;
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_runtime::{Handle, Node, NodeConfig};
+use tokio::sync::watch;
+
+use crate::Aggregator;
+use crate::chunk::Chunk;
+use crate::history::{Keeper, Retention, Shelf};
+use crate::http::{self, Api, Views};
+
+const TICK: Duration = Duration::from_millis(20);
+/// A new view is made this often, and whenever the current window advances.
+const VIEW_EVERY: Duration = Duration::from_millis(50);
+const KEEPER_TICK: Duration = Duration::from_millis(200);
+/// Jobs that wait for a slow disk. Beyond it they are dropped, and repaired from other aggregators.
+const MAX_JOBS: usize = 256;
+
+enum Job {
+    Save(Chunk),
+    Message(NodeId, HistoryMessage),
+}
+
+pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
+    let mut node = Node::start(config)?;
+    let shelf = Arc::new(Shelf::new(node.disk()));
+    let (views, watched) = watch::channel(None);
+    let api = Api::new(config, node.handle(), watched.clone(), shelf.clone())?;
+    http::start(config, api.clone())?;
+
+    let limits = &config.retention;
+    let ages = [limits.windows_age_s, limits.seconds_age_s, limits.minutes_age_s];
+    let retention = Retention { age: ages.map(|age| age.map(Duration::from_secs)), bytes: limits.history_bytes };
+    let (keeper, handle) = (Keeper::new(shelf.clone(), retention), node.handle());
+    let (jobs, waiting) = mpsc::sync_channel(MAX_JOBS);
+    let history = std::thread::Builder::new().name("history".into());
+    let history = history.spawn(move || keep(keeper, &waiting, &watched, &handle))?;
+
+    let mut aggregator = Aggregator::new(config.id, config.coordinator_ids(), node.boot);
+    let mut out = Outbox::default();
+    let (mut next_tick, mut next_view, mut shown) = (Mono(0), Mono(0), None);
+    while !node.stopping() {
+        node.wait(next_tick.since(node.now()), &[]);
+        // A long refill must not keep the ticks, and with them heartbeats and live loads, waiting.
+        let until = node.now() + TICK;
+        while let Some((from, message)) = node.try_recv() {
+            match api.calls.take_reply(from, message) {
+                Some(Message::History(message)) => queue(&jobs, Job::Message(from, message), &shelf),
+                Some(message) => aggregator.on_message(node.now(), from, message, &mut out),
+                None => {}
+            }
+            if node.now() >= until {
+                break;
+            }
+        }
+        let now = node.now();
+        if now >= next_tick {
+            next_tick = now + TICK;
+            aggregator.tick(now, &mut out);
+            aggregator.take_chunks().into_iter().for_each(|chunk| queue(&jobs, Job::Save(chunk), &shelf));
+            if aggregator.member().report_due(now) {
+                aggregator.report(now, report(&node, &shelf, &api), &mut out);
+            }
+            if now >= next_view || aggregator.current() != shown {
+                (next_view, shown) = (now + VIEW_EVERY, aggregator.current());
+                views.send_replace(aggregator.view(now).map(Arc::new));
+            }
+        }
+        if let Some(map) = aggregator.member().map() {
+            node.set_peers(map);
+        }
+        node.flush(&mut out);
+    }
+
+    let unsaved = aggregator.stop(node.now(), &mut out);
+    node.flush(&mut out);
+    unsaved.into_iter().for_each(|chunk| queue(&jobs, Job::Save(chunk), &shelf));
+    drop(jobs);
+    history.join().map_err(|_| anyhow::anyhow!("the history thread panicked"))
+}
+
+fn queue(jobs: &SyncSender<Job>, job: Job, shelf: &Shelf) {
+    if jobs.try_send(job).is_err() {
+        shelf.dropped.fetch_add(1, Relaxed);
+    }
+}
+
+fn keep(mut keeper: Keeper, jobs: &Receiver<Job>, views: &Views, handle: &Handle) {
+    let (mut out, mut busy) = (Outbox::default(), false);
+    loop {
+        match jobs.recv_timeout(if busy { Duration::ZERO } else { KEEPER_TICK }) {
+            Ok(Job::Save(chunk)) => keeper.save(chunk),
+            Ok(Job::Message(from, message)) => keeper.on_message(from, message, &mut out),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return keeper.finish(handle.now()),
+        }
+        let view = views.borrow().clone();
+        if let Some(view) = view {
+            let others = view.map.with_role(Role::Aggregator).map(|(node, _)| node);
+            let others: Vec<_> = others.filter(|node| *node != view.me).collect();
+            busy = keeper.tick(handle.now(), view.time.window(), &others, &mut out);
+        }
+        handle.flush(&mut out);
+    }
+}
+
+fn report(node: &Node, shelf: &Shelf, api: &Api) -> Report {
+    let mut report = Report::default();
+    node.add_counters(&mut report);
+    let counters = [
+        ("history_damaged_chunks", &shelf.damaged),
+        ("history_repaired_chunks", &shelf.repaired),
+        ("history_write_failures", &shelf.write_failures),
+        ("history_dropped_chunks", &shelf.dropped),
+        ("api_requests", &api.requests),
+        ("api_turned_away", &api.turned_away),
+    ];
+    report.counters.extend(counters.map(|(name, count)| (name.to_owned(), count.load(Relaxed))));
+    report.gauges.insert("history_bytes".to_owned(), shelf.bytes.load(Relaxed) as f64);
+    report
+}

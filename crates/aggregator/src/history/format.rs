@@ -1,0 +1,146 @@
+//! The file that holds one chunk.
+//!
+//! A fixed header (magic, version, key, summary, the body's CRC-32C, its own CRC-32C), then the rows in
+//! postcard. Each cell is stored as its difference from the row before, which makes its varints short.
+
+use std::sync::Arc;
+
+use nordlicht_core::Totals;
+use nordlicht_core::message::history::ChunkSummary;
+
+use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
+use crate::reply::Step;
+
+const MAGIC: &[u8; 6] = b"NLHIST";
+const VERSION: u8 = 1;
+pub const HEADER: usize = 48;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("it is torn or corrupt")]
+    Damaged,
+    /// Such a file is left alone: a newer release may be able to read it.
+    #[error("it has format version {0}, and this release reads version {VERSION}")]
+    Version(u8),
+}
+
+/// Readings, devices, power and frequency, each less what the row before and the readings predict.
+type Difference = (i32, i32, i64, i64);
+type StoredRow = (Grade, Vec<Difference>, Vec<Logged>);
+
+/// The sum of frequencies that `readings` would have at the mean of `before`.
+fn predicted_frequency(before: Totals, readings: u32) -> u64 {
+    let mean = before.frequency_sum_mhz.checked_div(before.readings.into()).unwrap_or(50_000);
+    mean.wrapping_mul(readings.into())
+}
+
+fn difference(before: Totals, cell: Totals) -> Difference {
+    let readings = cell.readings.wrapping_sub(before.readings);
+    (
+        readings.cast_signed(),
+        cell.devices.wrapping_sub(before.devices).wrapping_sub(readings).cast_signed(),
+        cell.watt_eighths.wrapping_sub(before.watt_eighths),
+        cell.frequency_sum_mhz.wrapping_sub(predicted_frequency(before, cell.readings)).cast_signed(),
+    )
+}
+
+fn restore(before: Totals, (more, devices, power, frequency): Difference) -> Totals {
+    let readings = before.readings.wrapping_add_signed(more);
+    Totals {
+        readings,
+        devices: before.devices.wrapping_add_signed(devices.wrapping_add(more)),
+        watt_eighths: before.watt_eighths.wrapping_add(power),
+        frequency_sum_mhz: predicted_frequency(before, readings).wrapping_add_signed(frequency),
+    }
+}
+
+pub fn encode(chunk: &Chunk) -> Vec<u8> {
+    let mut bytes = vec![0; HEADER];
+    let mut before = &Row::default();
+    for (grade, row) in &chunk.rows {
+        let cells = row.cells.iter().enumerate().map(|(feeder, cell)| difference(before.cell(feeder), *cell));
+        let stored: StoredRow = (*grade, cells.collect(), row.commands.clone());
+        bytes = postcard::to_extend(&stored, bytes).expect("a row always encodes");
+        before = row;
+    }
+    let (header, body) = bytes.split_at_mut(HEADER);
+    let ChunkSummary { readings, commands, grades } = chunk.summary();
+    let mut fields = [MAGIC.as_slice(), &[VERSION, chunk.key.step as u8]].concat();
+    fields.extend([chunk.key.number, readings, commands, grades].iter().flat_map(|n| n.to_le_bytes()));
+    fields.extend(crc32c::crc32c(body).to_le_bytes());
+    fields.extend(crc32c::crc32c(&fields).to_le_bytes());
+    header.copy_from_slice(&fields);
+    bytes
+}
+
+pub fn decode_header(header: &[u8; HEADER]) -> Result<(ChunkKey, ChunkSummary), FormatError> {
+    let (fields, checksum) = header.split_at(HEADER - 4);
+    if !fields.starts_with(MAGIC) || crc32c::crc32c(fields).to_le_bytes() != checksum {
+        return Err(FormatError::Damaged);
+    }
+    if fields[6] != VERSION {
+        return Err(FormatError::Version(fields[6]));
+    }
+    let step = *Step::ALL.get(usize::from(fields[7])).ok_or(FormatError::Damaged)?;
+    let [number, readings, commands, grades] = [1, 2, 3, 4].map(|n| u64::from_le_bytes(fields.as_chunks().0[n]));
+    Ok((ChunkKey { step, number }, ChunkSummary { readings, commands, grades }))
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
+    let (header, mut body) = bytes.split_first_chunk().ok_or(FormatError::Damaged)?;
+    let (key, _) = decode_header(header)?;
+    if crc32c::crc32c(body).to_le_bytes() != header[HEADER - 8..HEADER - 4] {
+        return Err(FormatError::Damaged);
+    }
+    let mut chunk = Chunk::empty(key);
+    let mut before = Arc::<Row>::default();
+    for place in &mut chunk.rows {
+        let ((grade, cells, commands), rest): (StoredRow, _) =
+            postcard::take_from_bytes(body).map_err(|_| FormatError::Damaged)?;
+        let cells = cells.into_iter().enumerate().map(|(feeder, cell)| restore(before.cell(feeder), cell));
+        before = Arc::new(Row { cells: cells.collect(), commands });
+        (*place, body) = ((grade, before.clone()), rest);
+    }
+    Ok(chunk)
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn chunks() -> impl Strategy<Value = Chunk> {
+        let cell = any::<(u32, u32, i64, u64)>().prop_map(|(readings, devices, watt_eighths, sum)| Totals {
+            readings,
+            devices,
+            watt_eighths,
+            frequency_sum_mhz: sum,
+        });
+        let row = vec(cell, 0..4).prop_map(|cells| (Grade::Open, Arc::new(Row { cells, commands: Vec::new() })));
+        (any::<u64>(), vec(row, 50))
+            .prop_map(|(number, rows)| Chunk { key: ChunkKey { step: Step::Window, number }, rows })
+    }
+
+    proptest! {
+        #[test]
+        fn any_chunk_comes_back_exactly(chunk in chunks()) {
+            prop_assert_eq!(decode(&encode(&chunk)), Ok(chunk));
+        }
+
+        #[test]
+        fn a_flipped_bit_or_a_torn_end_is_noticed(chunk in chunks(), place: prop::sample::Index, bit in 0..8u8) {
+            let mut bytes = encode(&chunk);
+            let place = place.index(bytes.len());
+            prop_assert_eq!(decode(&bytes[..place]), Err(FormatError::Damaged));
+            bytes[place] ^= 1u8 << bit;
+            prop_assert_eq!(decode(&bytes), Err(FormatError::Damaged));
+        }
+
+        #[test]
+        fn garbage_is_refused(bytes in vec(any::<u8>(), 0..200)) {
+            prop_assert!(decode(&bytes).is_err());
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! History: chunks on disk, their coarser sums, retention, and repair from other aggregators.
+
+mod format;
+mod repair;
+mod shelf;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::NotFound;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use format::FormatError::Damaged;
+use nordlicht_core::message::history::{ChunkSummary, HistoryMessage};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::Window;
+use repair::Repair;
+pub use shelf::{Shelf, ShelfError};
+
+use crate::chunk::{Chunk, ChunkKey};
+use crate::reader::Reader;
+use crate::recent::KEPT_WINDOWS;
+use crate::reply::Step;
+
+/// Chunks held in memory while the disk refuses them. Beyond it the oldest is dropped, and repaired later.
+const MAX_UNSAVED: usize = 128;
+const HEADERS_PER_TICK: usize = 500;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// One chunk is checked this often, so that damage is found before someone asks for it.
+const SCRUB_EVERY: Duration = Duration::from_secs(5);
+
+/// What the operator lets history take. `None` sets no limit.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Retention {
+    /// Indexed by [`Step`].
+    pub age: [Option<Duration>; 3],
+    /// Over this, the oldest chunks of the finest step go first.
+    pub bytes: Option<u64>,
+}
+
+/// The only writer of a [`Shelf`]. It waits for the disk, so its driver gives it a thread of its own.
+pub struct Keeper {
+    shelf: Arc<Shelf>,
+    retention: Retention,
+    /// Chunks whose header has not been read yet; `None` until the folder has been listed.
+    unindexed: Option<Vec<ChunkKey>>,
+    unsaved: BTreeMap<ChunkKey, Chunk>,
+    retry: Mono,
+    /// Coarser chunks that lack something that a finer one has.
+    unsummed: BTreeSet<ChunkKey>,
+    /// For each step, retention has removed everything that ends by this window.
+    removed_until: [Window; 3],
+    window: Window,
+    repair: Repair,
+    scrubbed: Option<ChunkKey>,
+    next_scrub: Mono,
+}
+
+impl Keeper {
+    pub fn new(shelf: Arc<Shelf>, retention: Retention) -> Self {
+        Self {
+            shelf,
+            retention,
+            unindexed: None,
+            unsaved: BTreeMap::new(),
+            retry: Mono(0),
+            unsummed: BTreeSet::new(),
+            removed_until: [Window(0); 3],
+            window: Window(0),
+            repair: Repair::default(),
+            scrubbed: None,
+            next_scrub: Mono(0),
+        }
+    }
+
+    /// Merges a chunk into what is stored, at a later tick.
+    pub fn save(&mut self, chunk: Chunk) {
+        self.unsaved.entry(chunk.key).and_modify(|held| held.merge(&chunk)).or_insert(chunk);
+        if self.unsaved.len() > MAX_UNSAVED {
+            self.unsaved.pop_first();
+            self.shelf.dropped.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub fn on_message(&mut self, from: NodeId, message: HistoryMessage, out: &mut Outbox) {
+        if from.role != Role::Aggregator || !self.is_indexed() {
+            return;
+        }
+        match message {
+            HistoryMessage::List => {
+                let entries = self.shelf.entries();
+                let known = entries.iter().filter_map(|(key, entry)| Some((key.file_name(), entry.summary?)));
+                out.send(from, Message::History(HistoryMessage::Catalog(known.collect())));
+            }
+            HistoryMessage::Catalog(catalog) => {
+                let keys = catalog.iter().filter_map(|(name, theirs)| {
+                    ChunkKey::from_file_name(name).filter(|key| self.wants(*key, *theirs))
+                });
+                let better: Vec<_> = keys.collect();
+                self.repair.on_catalog(from, better.into_iter());
+            }
+            HistoryMessage::Fetch(name) => {
+                if let Some(chunk) = ChunkKey::from_file_name(&name).and_then(|key| self.check(key)) {
+                    out.send(from, Message::History(HistoryMessage::File(format::encode(&chunk).into())));
+                }
+            }
+            HistoryMessage::File(bytes) => {
+                if let Ok(chunk) = format::decode(&bytes) {
+                    self.repair.on_file(chunk.key);
+                    self.shelf.repaired.fetch_add(1, Relaxed);
+                    self.save(chunk);
+                }
+            }
+        }
+    }
+
+    /// Does a bounded piece of work, and returns whether more is waiting. `peers` are the other aggregators.
+    pub fn tick(&mut self, now: Mono, window: Window, peers: &[NodeId], out: &mut Outbox) -> bool {
+        self.window = window;
+        if !self.is_indexed() {
+            return self.index();
+        }
+        let suspect = self.shelf.suspect.lock().expect("no holder panics").take();
+        if let Some(key) = suspect {
+            self.check(key);
+        }
+        self.retain();
+        let worked = now >= self.retry && (self.write_one(now) || self.sum_one());
+        // While the disk is full, fetching more would only push older chunks out of memory.
+        if now >= self.retry {
+            self.repair.tick(now, peers, out);
+        }
+        if now >= self.next_scrub {
+            self.next_scrub = now + SCRUB_EVERY;
+            self.scrub();
+        }
+        if self.repair.is_done() && self.unsaved.is_empty() {
+            self.shelf.whole.store(true, Relaxed);
+        }
+        worked
+    }
+
+    /// Writes all that it can before an orderly stop.
+    pub fn finish(&mut self, now: Mono) {
+        while self.unindexed.is_some() && self.write_one(now) {}
+    }
+
+    fn is_indexed(&self) -> bool {
+        self.unindexed.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    fn index(&mut self) -> bool {
+        if self.unindexed.is_none() {
+            let listed = self.shelf.list();
+            self.unindexed = listed.inspect_err(|error| tracing::warn!("can't list history: {error}")).ok();
+        }
+        for _ in 0..HEADERS_PER_TICK {
+            let Some(key) = self.unindexed.as_mut().and_then(Vec::pop) else { break };
+            if let Err(error) = self.shelf.index(key) {
+                self.on_error(&error);
+            }
+            // Coarser chunks sort later, so they are indexed first.
+            self.unsummed.extend(key.parent().filter(|parent| !self.shelf.entries().contains_key(parent)));
+        }
+        self.unindexed.is_some()
+    }
+
+    fn wants(&self, key: ChunkKey, theirs: ChunkSummary) -> bool {
+        let mine = self.shelf.entries().get(&key).map(|entry| entry.summary.unwrap_or_default());
+        let ours = mine.unwrap_or_default();
+        let end = key.windows().end;
+        if end <= self.removed_until[key.step as usize] {
+            false
+        } else if !self.is_closed(key) && end.plus(nordlicht_wire::HORIZON_WINDOWS) > self.window {
+            // The gateways still publish these windows, but nobody repeats commands.
+            theirs.commands > ours.commands
+        } else {
+            if mine.is_none() {
+                self.shelf.whole.store(false, Relaxed);
+            }
+            theirs.readings > ours.readings || theirs.commands > ours.commands || theirs.grades > ours.grades
+        }
+    }
+
+    /// The chunk's windows have all left memory.
+    fn is_closed(&self, key: ChunkKey) -> bool {
+        key.windows().end.plus(KEPT_WINDOWS) < self.window
+    }
+
+    /// The stored chunk, if it is sound.
+    fn check(&mut self, key: ChunkKey) -> Option<Chunk> {
+        self.shelf.load(key).inspect_err(|error| _ = self.on_error(error)).ok()?
+    }
+
+    /// Returns whether the chunk was given up, to be made again from finer ones and other aggregators.
+    fn on_error(&mut self, error: &ShelfError) -> bool {
+        let key = match error {
+            ShelfError::Format(key, Damaged) => *key,
+            ShelfError::Disk(key, cause) if cause.kind() == NotFound => *key,
+            _ => {
+                tracing::warn!("history: {error}");
+                return false;
+            }
+        };
+        tracing::error!("history: {error}; asking the other aggregators for it");
+        self.shelf.whole.store(false, Relaxed);
+        self.shelf.damaged.fetch_add(1, Relaxed);
+        self.shelf.remove(key);
+        self.unsummed.extend(Some(key).filter(|key| key.step != Step::Window));
+        self.repair.start_round();
+        true
+    }
+
+    fn write_one(&mut self, now: Mono) -> bool {
+        let Some((key, mut chunk)) = self.unsaved.pop_last() else { return false };
+        let stored = self.shelf.load(key).or_else(|error| if self.on_error(&error) { Ok(None) } else { Err(error) });
+        let written = stored.and_then(|stored| {
+            stored.iter().for_each(|stored| chunk.merge(stored));
+            if stored.as_ref() == Some(&chunk) { Ok(()) } else { self.shelf.store(&chunk) }
+        });
+        if let Err(error) = &written {
+            tracing::warn!("can't write history: {error}");
+            self.shelf.write_failures.fetch_add(1, Relaxed);
+            self.retry = now + RETRY_AFTER;
+            self.unsaved.insert(key, chunk);
+        } else {
+            self.unsummed.extend(key.parent());
+        }
+        written.is_ok()
+    }
+
+    fn sum_one(&mut self) -> bool {
+        let Some(key) = self.unsummed.iter().copied().find(|key| self.is_closed(*key)) else { return false };
+        self.unsummed.remove(&key);
+        match Reader::of_shelf(&self.shelf).sum_chunk(key) {
+            Ok(chunk) if chunk.summary() != ChunkSummary::default() => self.save(chunk),
+            Ok(_) => {}
+            Err(error) => {
+                if self.on_error(&error) {
+                    self.unsummed.insert(key);
+                }
+            }
+        }
+        true
+    }
+
+    fn retain(&mut self) {
+        for step in Step::ALL {
+            let age = self.retention.age[step as usize];
+            let expired = age.map_or(Window(0), |age| self.window.minus(Window::of_ms(age.as_millis() as u64).0));
+            let mut until = self.removed_until[step as usize].max(expired);
+            while let Some(first) = self.shelf.first_stored(step, Window(0)) {
+                let key = ChunkKey::containing(step, first);
+                let too_big = self.retention.bytes.is_some_and(|most| self.shelf.bytes.load(Relaxed) > most);
+                // Age never removes what a coarser step has yet to add up; only a lack of room does.
+                let summed = key.parent().is_none_or(|parent| !self.unsummed.contains(&parent));
+                if !(too_big || (key.windows().end <= until && summed && self.unsaved.is_empty())) {
+                    break;
+                }
+                self.shelf.remove(key);
+                until = until.max(key.windows().end);
+            }
+            self.removed_until[step as usize] = until;
+        }
+    }
+
+    /// Goes from the newest chunk to the oldest, since a power cut harms the newest.
+    fn scrub(&mut self) {
+        let entries = self.shelf.entries();
+        let older = self.scrubbed.and_then(|last| entries.range(..last).next_back());
+        self.scrubbed = older.or(entries.last_key_value()).map(|(key, _)| *key);
+        drop(entries);
+        if let Some(key) = self.scrubbed {
+            self.check(key);
+        }
+    }
+}

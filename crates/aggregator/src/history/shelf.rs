@@ -1,0 +1,154 @@
+//! The chunk files of one aggregator. The keeper writes them, and the HTTP threads read them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use nordlicht_core::disk::Disk;
+use nordlicht_core::message::history::ChunkSummary;
+use nordlicht_wire::Window;
+
+use super::format::{self, FormatError, HEADER};
+use crate::chunk::{Chunk, ChunkKey};
+use crate::reply::Step;
+
+/// Chunks are written under this name and then renamed, so a reader or a power cut never sees half of one.
+const DRAFT: &str = "windows.draft";
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Entry {
+    /// Unknown until the keeper has read the file's header.
+    pub summary: Option<ChunkSummary>,
+    pub bytes: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ShelfError {
+    #[error("{}: {}", .0.file_name(), .1)]
+    Format(ChunkKey, FormatError),
+    #[error("{}: {}", .0.file_name(), .1)]
+    Disk(ChunkKey, io::Error),
+}
+
+pub struct Shelf {
+    disk: Arc<dyn Disk>,
+    /// Never held across a call to the disk.
+    entries: Mutex<BTreeMap<ChunkKey, Entry>>,
+    /// As far as is known, no other aggregator has a chunk that is missing here.
+    pub(super) whole: AtomicBool,
+    /// A reader has met a damaged chunk, which the keeper has yet to deal with.
+    pub(super) suspect: Mutex<Option<ChunkKey>>,
+    pub damaged: AtomicU64,
+    pub repaired: AtomicU64,
+    pub write_failures: AtomicU64,
+    pub dropped: AtomicU64,
+    pub bytes: AtomicU64,
+}
+
+impl Shelf {
+    /// Touches no file, so a restart takes the same time whatever is stored.
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            entries: Mutex::default(),
+            whole: AtomicBool::new(false),
+            suspect: Mutex::default(),
+            damaged: AtomicU64::new(0),
+            repaired: AtomicU64::new(0),
+            write_failures: AtomicU64::new(0),
+            dropped: AtomicU64::new(0),
+            bytes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.whole.load(Relaxed)
+    }
+
+    pub(super) fn entries(&self) -> MutexGuard<'_, BTreeMap<ChunkKey, Entry>> {
+        self.entries.lock().expect("no holder panics")
+    }
+
+    /// The first window from `from` on that a chunk of `step` covers.
+    pub fn first_stored(&self, step: Step, from: Window) -> Option<Window> {
+        let entries = self.entries();
+        let (key, _) = entries.range(ChunkKey::containing(step, from)..).next()?;
+        (key.step == step).then(|| key.windows().start.max(from))
+    }
+
+    /// The chunk, if it is stored.
+    pub fn load(&self, key: ChunkKey) -> Result<Option<Chunk>, ShelfError> {
+        let Some(bytes) = self.read(key)? else { return Ok(None) };
+        let named = |chunk: Chunk| if chunk.key == key { Ok(chunk) } else { Err(FormatError::Damaged) };
+        format::decode(&bytes).and_then(named).map(Some).map_err(|error| {
+            if error == FormatError::Damaged {
+                *self.suspect.lock().expect("no holder panics") = Some(key);
+            }
+            ShelfError::Format(key, error)
+        })
+    }
+
+    pub(super) fn read(&self, key: ChunkKey) -> Result<Option<Vec<u8>>, ShelfError> {
+        if !self.entries().contains_key(&key) {
+            return Ok(None);
+        }
+        let read = self.disk.open(&key.file_name()).and_then(|file| {
+            let mut bytes = vec![0; file.size()? as usize];
+            file.read_exact_at(&mut bytes, 0).map(|()| bytes)
+        });
+        read.map(Some).map_err(|error| ShelfError::Disk(key, error))
+    }
+
+    /// Learns the names of the stored chunks, and returns them.
+    pub(super) fn list(&self) -> io::Result<Vec<ChunkKey>> {
+        let mut keys: Vec<_> = self.disk.list()?.iter().filter_map(|name| ChunkKey::from_file_name(name)).collect();
+        keys.sort_unstable();
+        *self.entries() = keys.iter().map(|key| (*key, Entry::default())).collect();
+        Ok(keys)
+    }
+
+    /// Learns a chunk's summary and size from its header.
+    pub(super) fn index(&self, key: ChunkKey) -> Result<(), ShelfError> {
+        let mut header = [0; HEADER];
+        let size = self.disk.open(&key.file_name()).and_then(|file| {
+            let size = file.size()?;
+            file.read_exact_at(&mut header[..HEADER.min(size as usize)], 0).map(|()| size)
+        });
+        let bytes = size.map_err(|error| ShelfError::Disk(key, error))?;
+        let (_, summary) = format::decode_header(&header).map_err(|error| ShelfError::Format(key, error))?;
+        self.enter(key, Some(Entry { summary: Some(summary), bytes }));
+        Ok(())
+    }
+
+    /// Replaces the stored chunk.
+    pub(super) fn store(&self, chunk: &Chunk) -> Result<(), ShelfError> {
+        let bytes = format::encode(chunk);
+        let written = self.disk.create(DRAFT).and_then(|file| {
+            file.write_all_at(&bytes, 0)?;
+            file.set_size(bytes.len() as u64)?;
+            file.sync()?;
+            self.disk.rename(DRAFT, &chunk.key.file_name())?;
+            self.disk.sync_folder()
+        });
+        written.map_err(|error| ShelfError::Disk(chunk.key, error))?;
+        self.enter(chunk.key, Some(Entry { summary: Some(chunk.summary()), bytes: bytes.len() as u64 }));
+        Ok(())
+    }
+
+    pub(super) fn remove(&self, key: ChunkKey) {
+        self.enter(key, None);
+        if let Err(error) = self.disk.remove(&key.file_name()) {
+            tracing::warn!("can't remove {}: {error}", key.file_name());
+        }
+    }
+
+    fn enter(&self, key: ChunkKey, entry: Option<Entry>) {
+        let old = match entry {
+            Some(entry) => self.entries().insert(key, entry),
+            None => self.entries().remove(&key),
+        };
+        self.bytes.fetch_add(entry.unwrap_or_default().bytes, Relaxed);
+        self.bytes.fetch_sub(old.unwrap_or_default().bytes, Relaxed);
+    }
+}

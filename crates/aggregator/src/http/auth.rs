@@ -1,0 +1,48 @@
+//! Who is calling. A handler gets a view only through one of these, so none can forget to check.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use nordlicht_core::token::{Token, TokenError, TokenRole};
+
+use super::{Api, Failure};
+use crate::View;
+
+pub type Viewer = Caller<{ TokenRole::Viewer as usize }>;
+pub type Operator = Caller<{ TokenRole::Operator as usize }>;
+pub type Admin = Caller<{ TokenRole::Admin as usize }>;
+
+pub struct Caller<const ROLE: usize> {
+    pub api: Arc<Api>,
+    pub view: Arc<View>,
+    pub token: Token,
+    /// The token as it was sent, for the coordinators to check again.
+    pub bearer: String,
+    /// Requests with the same key, token and content take effect once.
+    pub key: Option<Vec<u8>>,
+}
+
+impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
+        api.requests.fetch_add(1, Relaxed);
+        let sent = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let sent = sent.and_then(|value| value.split_once(' ')).filter(|(s, _)| s.eq_ignore_ascii_case("bearer"));
+        let Some((_, bearer)) = sent else {
+            let advice = "send `Authorization: Bearer TOKEN`; `nordlicht token` makes one";
+            return Err(Failure::new(StatusCode::UNAUTHORIZED, advice));
+        };
+        let token = Token::verify(bearer.trim(), &api.token_key, |_| false)?;
+        let view = api.view()?;
+        if view.map.settings.revoked_tokens.contains(&token.id) {
+            return Err(TokenError::Revoked.into());
+        }
+        token.require(TokenRole::ALL[ROLE])?;
+        let key = request.headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
+        Ok(Self { api: api.clone(), view, token, bearer: bearer.trim().to_owned(), key })
+    }
+}

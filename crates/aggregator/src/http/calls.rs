@@ -1,0 +1,112 @@
+//! Requests from the HTTP threads to gateways and coordinators.
+
+use std::collections::HashMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use nordlicht_core::message::admin::{AdminMessage, Refusal, Reply, Request};
+use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::{Message, NodeId, Role};
+use nordlicht_runtime::Handle;
+use tokio::sync::broadcast;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Failure;
+use super::auth::Caller;
+
+/// How long one coordinator may stay silent before the next is asked.
+const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
+const ELECTION_PAUSE: Duration = Duration::from_millis(100);
+
+pub struct Calls {
+    node: Handle,
+    /// By the id of a request. A connection makes one call at a time, so connections bound this.
+    waiting: Mutex<HashMap<u64, broadcast::Sender<Message>>>,
+}
+
+/// Stops waiting when it is dropped, also because the client has gone away.
+pub struct Call<'a> {
+    calls: &'a Calls,
+    id: u64,
+    replies: broadcast::Receiver<Message>,
+}
+
+impl Calls {
+    pub fn new(node: Handle) -> Self {
+        Self { node, waiting: Mutex::default() }
+    }
+
+    /// Passes a reply to whoever waits for it, and returns any other message.
+    pub fn take_reply(&self, from: NodeId, message: Message) -> Option<Message> {
+        let id = match (from.role, &message) {
+            (Role::Coordinator, Message::Admin(AdminMessage::Reply { id, .. })) => id,
+            (Role::Gateway, Message::Query(QueryMessage::Page { id, .. })) => id,
+            (Role::Gateway, Message::Query(QueryMessage::Failed { id, .. })) => id,
+            _ => return Some(message),
+        };
+        let waiter = self.waiting().get(id)?.clone();
+        _ = waiter.send(message);
+        None
+    }
+
+    pub fn open(&self, id: u64) -> Call<'_> {
+        let replies = self.waiting().entry(id).or_insert_with(|| broadcast::Sender::new(4)).subscribe();
+        Call { calls: self, id, replies }
+    }
+
+    fn waiting(&self) -> MutexGuard<'_, HashMap<u64, broadcast::Sender<Message>>> {
+        self.waiting.lock().expect("no holder panics")
+    }
+}
+
+impl Call<'_> {
+    pub async fn ask(&mut self, to: NodeId, message: &Message, patience: Duration) -> Option<Message> {
+        self.calls.node.send(to, message);
+        timeout(patience, self.replies.recv()).await.ok()?.ok()
+    }
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        let mut waiting = self.calls.waiting();
+        if waiting.get(&self.id).is_some_and(|waiters| waiters.receiver_count() == 1) {
+            waiting.remove(&self.id);
+        }
+    }
+}
+
+impl<const ROLE: usize> Caller<ROLE> {
+    /// An id that is the same on every aggregator if the caller has sent a key, and random if not.
+    pub fn id_for(&self, content: &[u8]) -> u64 {
+        let Some(key) = &self.key else { return rand::random() };
+        let mut hash = blake3::Hasher::new_keyed(blake3::hash(key).as_bytes());
+        let hash = hash.update(&self.token.id.to_le_bytes()).update(content).finalize();
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Asks one coordinator after another, until one has an answer or `patience` is over.
+    pub async fn ask_coordinators(&self, request: Request, patience: Duration) -> Result<Result<Reply, Refusal>, Failure> {
+        let id = self.id_for(&postcard::to_stdvec(&request).expect("requests encode"));
+        let message = Message::Admin(AdminMessage::Request { id, token: self.bearer.clone(), request });
+        let (mut call, deadline) = (self.api.calls.open(id), Instant::now() + patience);
+        for coordinator in self.api.view()?.coordinators().into_iter().cycle() {
+            match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await {
+                Some(Message::Admin(AdminMessage::Reply { reply, .. })) if reply != Err(Refusal::Unavailable) => {
+                    return Ok(reply);
+                }
+                _ if Instant::now() >= deadline => break,
+                Some(_) => sleep(ELECTION_PAUSE).await,
+                None => {}
+            }
+        }
+        Err(Failure::unavailable(format!(
+            "no majority of coordinators answered within {} s; an order may still take effect, and then \
+             appears in the audit log",
+            patience.as_secs()
+        )))
+    }
+}
+
+pub fn unexpected(reply: &Reply) -> Failure {
+    Failure::unavailable(format!("a coordinator gave the answer to another request: {reply:?}"))
+}

@@ -1,0 +1,56 @@
+//! Uploading an enrolment to the coordinators.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::StatusCode;
+use nordlicht_core::message::admin::{MAX_ROWS_PER_PART, Order, Refusal, Reply, Request};
+use utoipa_axum::routes;
+
+use super::auth::Admin;
+use super::calls::unexpected;
+use super::{Failure, Routes, aside};
+use crate::enrolment::{self, BadFile};
+use crate::reply::Enrolled;
+
+const MAX_FILE_BYTES: usize = 512 << 20;
+const UPLOAD_PATIENCE: Duration = Duration::from_secs(300);
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(enrol))
+}
+
+/// Enrols, moves and revokes devices, all or nothing. Admin.
+///
+/// The columns are `device`, `feeder`, and optionally `region` (for a new feeder) and `action` (`enrol`,
+/// `move` or `revoke`). At most 20 million rows and 512 MiB.
+#[utoipa::path(post, path = "/v1/enrolment", request_body(content = String, content_type = "text/csv"),
+    responses((status = OK, body = Enrolled)))]
+async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
+    let _place = caller.api.enter(&caller.api.enrolments)?;
+    let file = tokio::time::timeout(UPLOAD_PATIENCE, axum::body::to_bytes(body, MAX_FILE_BYTES)).await;
+    let file = file.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the upload took over 5 minutes"))?;
+    let file = file.map_err(|error| Failure::invalid(format!("a file of up to 512 MiB did not arrive: {error}")))?;
+    let (hash, enrolment) = aside(move || (blake3::hash(&file), enrolment::parse(&file))).await;
+    let (upload, enrolment) = (caller.id_for(hash.as_bytes()), enrolment?);
+
+    let mut parts = 0;
+    for rows in enrolment.rows.chunks(MAX_ROWS_PER_PART) {
+        caller.ask_coordinators(Request::Stage { upload, part: parts, rows: rows.to_vec() }, PATIENCE).await??;
+        parts += 1;
+    }
+    match caller.ask_coordinators(Request::Order(Order::Enrol { upload, parts }), PATIENCE).await? {
+        Ok(Reply::Enrolled { from, enrolled, moved, revoked, unchanged }) => {
+            Ok(Json(Enrolled { from: from.start_ms(), enrolled, moved, revoked, unchanged }))
+        }
+        Ok(other) => Err(unexpected(&other)),
+        Err(Refusal::BadRows { count, first }) => {
+            let line = |row: u32| enrolment.lines.get(row as usize).copied().unwrap_or(0);
+            let named = first.into_iter().map(|(row, cause)| format!("line {}: {cause}", line(row)));
+            Err(BadFile::of_lines(count as usize, named.collect()).into())
+        }
+        Err(refusal) => Err(refusal.into()),
+    }
+}

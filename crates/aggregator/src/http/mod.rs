@@ -1,0 +1,150 @@
+//! The HTTP API. Handlers answer from the newest [`View`], and share no lock with the state machine.
+
+mod auth;
+mod calls;
+mod enrol;
+mod failure;
+mod metrics;
+mod nodes;
+mod orders;
+mod params;
+mod readings;
+mod server;
+mod windows;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use failure::Failure;
+use nordlicht_runtime::{Handle, NodeConfig};
+use nordlicht_wire::VerifyingKey;
+use serde::Serialize;
+pub use server::start;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
+use utoipa::openapi::{Info, OpenApi, Paths};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::View;
+use crate::history::Shelf;
+use crate::reply::POSTCARD;
+
+/// Queries by time range that may run or wait at once. Live views and orders never wait behind them.
+const MAX_QUERIES: usize = 64;
+const MAX_STREAMS: usize = 64;
+
+pub type Views = watch::Receiver<Option<Arc<View>>>;
+type Routes = OpenApiRouter<Arc<Api>>;
+
+pub struct Api {
+    url: String,
+    token_key: VerifyingKey,
+    views: Views,
+    shelf: Arc<Shelf>,
+    pub calls: calls::Calls,
+    queries: Room,
+    streams: Room,
+    audits: Room,
+    enrolments: Room,
+    pub requests: AtomicU64,
+    /// Connections and requests that found no room.
+    pub turned_away: AtomicU64,
+}
+
+/// A bound on one kind of request.
+struct Room {
+    free: Arc<Semaphore>,
+    most: usize,
+    what: &'static str,
+}
+
+impl Room {
+    fn new(most: usize, what: &'static str) -> Self {
+        Self { free: Arc::new(Semaphore::new(most)), most, what }
+    }
+}
+
+impl Api {
+    pub fn new(config: &NodeConfig, node: Handle, views: Views, shelf: Arc<Shelf>) -> anyhow::Result<Arc<Self>> {
+        let listen = config.public_listen()?;
+        let scheme = if listen.ip().is_loopback() { "http" } else { "https" };
+        Ok(Arc::new(Self {
+            url: format!("{scheme}://{}", config.public.unwrap_or(listen)),
+            token_key: config.secrets.token_public_key()?,
+            views,
+            shelf,
+            calls: calls::Calls::new(node),
+            queries: Room::new(MAX_QUERIES, "queries by time range"),
+            streams: Room::new(MAX_STREAMS, "live streams"),
+            audits: Room::new(4, "pages of the audit log"),
+            enrolments: Room::new(1, "enrolment"),
+            requests: AtomicU64::new(0),
+            turned_away: AtomicU64::new(0),
+        }))
+    }
+
+    fn view(&self) -> Result<Arc<View>, Failure> {
+        let view = self.views.borrow().clone();
+        view.ok_or_else(|| Failure::unavailable("this aggregator has not yet heard from the coordinators"))
+    }
+
+    fn enter(&self, room: &Room) -> Result<OwnedSemaphorePermit, Failure> {
+        room.free.clone().try_acquire_owned().map_err(|_| {
+            self.turned_away.fetch_add(1, Relaxed);
+            Failure::unavailable(format!("an aggregator serves {} {} at a time; try again", room.most, room.what))
+        })
+    }
+
+    /// Answers a query on the low-priority threads.
+    async fn query<T: Serialize>(
+        &self,
+        headers: &HeaderMap,
+        answer: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<Response, Failure> {
+        let (place, compact) = (self.enter(&self.queries)?, accepts_postcard(headers));
+        aside(move || {
+            let _place = place;
+            answer().map(|reply| encode(compact, &reply))
+        })
+        .await
+    }
+}
+
+/// Runs work that takes a while on the low-priority threads.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    tokio::task::spawn_blocking(work).await.unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic()))
+}
+
+fn accepts_postcard(headers: &HeaderMap) -> bool {
+    headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok()).is_some_and(|all| all.contains(POSTCARD))
+}
+
+fn encode(compact: bool, reply: &impl Serialize) -> Response {
+    if compact {
+        ([(header::CONTENT_TYPE, POSTCARD)], postcard::to_stdvec(reply).expect("replies encode")).into_response()
+    } else {
+        let json = serde_json::to_vec(reply).expect("replies encode");
+        ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+    }
+}
+
+fn router(api: Arc<Api>) -> Router {
+    let document = OpenApi::new(Info::new("Nordlicht", env!("CARGO_PKG_VERSION")), Paths::new());
+    let parts = [windows::routes, nodes::routes, readings::routes, orders::routes, enrol::routes, metrics::routes];
+    let routes = parts.into_iter().fold(Routes::with_openapi(document), |all, part| all.merge(part()));
+    let (router, mut document) = routes.split_for_parts();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
+    failure::describe(&mut document);
+    let unknown = || async { Failure::new(StatusCode::NOT_FOUND, "no such path; /openapi.json lists them") };
+    router
+        .route("/openapi.json", get(|| async { Json(document) }))
+        .fallback(unknown)
+        .layer(axum::middleware::map_response(failure::as_problem))
+        .with_state(api)
+}

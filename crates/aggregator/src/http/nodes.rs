@@ -1,0 +1,69 @@
+//! The cluster itself: status, nodes, placement and settings.
+
+use axum::Json;
+use axum::http::HeaderMap;
+use axum::response::Response;
+use utoipa_axum::routes;
+
+use super::auth::Viewer;
+use super::windows::current_regions;
+use super::{Failure, Routes};
+use crate::reply::{Caller, Nodes, Placements, RegionSettings, Settings, Status};
+use crate::request::Droop;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(status))
+        .routes(routes!(nodes))
+        .routes(routes!(placement))
+        .routes(routes!(settings))
+        .routes(routes!(token))
+}
+
+/// Nodes, regions and whatever needs an operator's attention.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
+async fn status(caller: Viewer) -> Result<Json<Status>, Failure> {
+    Ok(Json(caller.view.status(caller.api.url.clone(), current_regions(&caller.view, &[])?)))
+}
+
+/// Every node, with the Raft leader and the holders of leases.
+#[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = Nodes)))]
+async fn nodes(caller: Viewer) -> Json<Nodes> {
+    Json(Nodes { time: caller.view.time.ms(), nodes: caller.view.nodes() })
+}
+
+/// The gateways and relays of every feeder.
+#[utoipa::path(get, path = "/v1/placement", responses((status = OK, body = Placements)))]
+async fn placement(caller: Viewer, headers: HeaderMap) -> Response {
+    super::encode(super::accepts_postcard(&headers), &caller.view.placements())
+}
+
+/// What operators have set.
+#[utoipa::path(get, path = "/v1/settings", responses((status = OK, body = Settings)))]
+async fn settings(caller: Viewer) -> Json<Settings> {
+    let set = &caller.view.map.settings;
+    let regions = (0..).zip(&set.regions).map(|(id, region)| {
+        let manual = region.manual.filter(|manual| manual.until > caller.view.time);
+        RegionSettings {
+            id,
+            armed: region.armed,
+            droop: Droop { deadband_mhz: region.droop.deadband_mhz, full_mhz: region.droop.full_mhz },
+            setpoint: manual.map(|manual| crate::reply::activation(manual.activation)),
+            setpoint_until: manual.map(|manual| manual.until.ms()),
+        }
+    });
+    Json(Settings {
+        emergency_stop: set.emergency_stop,
+        regions: regions.collect(),
+        limit_w_per_device: set.limit_w_per_device,
+        feeder_limits_w: set.feeder_limits_w.clone(),
+        revoked_tokens: set.revoked_tokens.iter().map(|id| format!("{id:016x}")).collect(),
+    })
+}
+
+/// The id, name and role of the caller's token.
+#[utoipa::path(get, path = "/v1/token", responses((status = OK, body = Caller)))]
+async fn token(caller: Viewer) -> Json<Caller> {
+    let token = caller.token;
+    Json(Caller { id: format!("{:016x}", token.id), name: token.name, role: token.role.to_string() })
+}

@@ -1,0 +1,218 @@
+//! Operators' orders, which the coordinators agree on and enter in the audit log.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, Query};
+use bytes::Bytes;
+use nordlicht_core::message::admin::{MAX_AUDIT_PAGE, Order, Reply, Request};
+use nordlicht_core::{NodeId, NodeInfo, NodeState, settings};
+use nordlicht_wire::{FULL_ACTIVATION, RegionId};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::auth::{Admin, Caller, Operator, Viewer};
+use super::calls::unexpected;
+use super::{Failure, Routes, params};
+use crate::reply::{AuditEntry, AuditPage, Done, activation};
+use crate::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
+
+const PATIENCE: Duration = Duration::from_secs(8);
+/// How long a reply waits for the new map, so that the caller's next request sees its own order.
+const MAP_PATIENCE: Duration = Duration::from_secs(1);
+
+type Outcome = Result<Json<Done>, Failure>;
+
+pub fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(arm))
+        .routes(routes!(disarm))
+        .routes(routes!(setpoint))
+        .routes(routes!(clear_setpoint))
+        .routes(routes!(droop))
+        .routes(routes!(emergency_stop))
+        .routes(routes!(resume))
+        .routes(routes!(feeder_limit))
+        .routes(routes!(default_limit))
+        .routes(routes!(revoke_token))
+        .routes(routes!(add_node))
+        .routes(routes!(drain_node))
+        .routes(routes!(remove_node))
+        .routes(routes!(audit))
+}
+
+async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
+    match caller.ask_coordinators(Request::Order(order), PATIENCE).await?? {
+        Reply::Done { map_version } => {
+            let mut views = caller.api.views.clone();
+            let shown = views.wait_for(|view| view.as_ref().is_some_and(|view| view.map.version >= map_version));
+            _ = tokio::time::timeout(MAP_PATIENCE, shown).await;
+            Ok(Json(Done { map_version }))
+        }
+        other => Err(unexpected(&other)),
+    }
+}
+
+/// Takes JSON under any media type, since `curl -d` sends another.
+fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+    serde_json::from_slice(body).map_err(|error| Failure::invalid(format!("the body is not valid: {error}")))
+}
+
+fn region(id: &str) -> Result<Option<RegionId>, Failure> {
+    let number = (id != "all").then(|| id.parse()).transpose();
+    number.map_err(|_| Failure::not_found(format!("there is no region {id:?}; write its number, or `all`")))
+}
+
+fn node(id: &str) -> Result<NodeId, Failure> {
+    id.parse().map_err(Failure::invalid)
+}
+
+/// Lets a region's devices follow commands. `id` may be `all`. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/arm", responses((status = OK, body = Done)))]
+async fn arm(caller: Operator, Path(id): Path<String>) -> Outcome {
+    give(caller, Order::Arm { region: region(&id)?, armed: true }).await
+}
+
+/// Returns a region's devices to their own schedules. `id` may be `all`. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/disarm", responses((status = OK, body = Done)))]
+async fn disarm(caller: Operator, Path(id): Path<String>) -> Outcome {
+    give(caller, Order::Arm { region: region(&id)?, armed: false }).await
+}
+
+/// Replaces the droop law with a fixed activation, until it expires. `id` may be `all`. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/setpoint", request_body = Setpoint,
+    responses((status = OK, body = Done)))]
+async fn setpoint(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
+    let Setpoint { activation, for_s } = json(&body)?;
+    if !(-1.0..=1.0).contains(&activation) {
+        return Err(Failure::invalid(format!("`activation` is {activation}; it must be from -1 to 1")));
+    }
+    let activation = (activation * f64::from(FULL_ACTIVATION)).round() as i16;
+    give(caller, Order::Manual { region: region(&id)?, activation, for_s }).await
+}
+
+/// Ends a manual setpoint early. `id` may be `all`. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/setpoint/clear", responses((status = OK, body = Done)))]
+async fn clear_setpoint(caller: Operator, Path(id): Path<String>) -> Outcome {
+    give(caller, Order::ClearManual { region: region(&id)? }).await
+}
+
+/// Changes the control law. `id` may be `all`. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/droop", request_body = Droop,
+    responses((status = OK, body = Done)))]
+async fn droop(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
+    let Droop { deadband_mhz, full_mhz } = json(&body)?;
+    give(caller, Order::Droop { region: region(&id)?, droop: settings::Droop { deadband_mhz, full_mhz } }).await
+}
+
+/// Has every region behave as disarmed, until `/v1/resume`. Operator.
+#[utoipa::path(post, path = "/v1/emergency-stop", responses((status = OK, body = Done)))]
+async fn emergency_stop(caller: Operator) -> Outcome {
+    give(caller, Order::EmergencyStop { stop: true }).await
+}
+
+/// Lifts the emergency stop. Regions that were disarmed stay so. Operator.
+#[utoipa::path(post, path = "/v1/resume", responses((status = OK, body = Done)))]
+async fn resume(caller: Operator) -> Outcome {
+    give(caller, Order::EmergencyStop { stop: false }).await
+}
+
+/// Sets one feeder's load limit. Operator.
+#[utoipa::path(post, path = "/v1/feeders/{id}/limit", request_body = FeederLimit,
+    responses((status = OK, body = Done)))]
+async fn feeder_limit(caller: Operator, Path(id): Path<u16>, body: Bytes) -> Outcome {
+    give(caller, Order::FeederLimit { feeder: id, limit_w: json::<FeederLimit>(&body)?.limit_w }).await
+}
+
+/// Sets the load limit of feeders that have none of their own. Operator.
+#[utoipa::path(post, path = "/v1/default-limit", request_body = DefaultLimit,
+    responses((status = OK, body = Done)))]
+async fn default_limit(caller: Operator, body: Bytes) -> Outcome {
+    give(caller, Order::DefaultLimit { w_per_device: json::<DefaultLimit>(&body)?.w_per_device }).await
+}
+
+/// Ends a token, by its id in hexadecimal. Admin.
+#[utoipa::path(post, path = "/v1/tokens/{id}/revoke", responses((status = OK, body = Done)))]
+async fn revoke_token(caller: Admin, Path(id): Path<String>) -> Outcome {
+    let number = u64::from_str_radix(&id, 16).ok().filter(|_| id.len() == 16);
+    let id = number.ok_or_else(|| Failure::invalid(format!("{id:?} is not a token's id of 16 hexadecimal digits")))?;
+    give(caller, Order::RevokeToken { id }).await
+}
+
+/// Adds a node such as `gateway:4`, or ends its drain. Admin.
+#[utoipa::path(post, path = "/v1/nodes/{id}/add", request_body = NewNode,
+    responses((status = OK, body = Done)))]
+async fn add_node(caller: Admin, Path(id): Path<String>, body: Bytes) -> Outcome {
+    let NewNode { peer, public, site } = json(&body)?;
+    let info = NodeInfo { peer, public, site, state: NodeState::Up };
+    give(caller, Order::AddNode { node: node(&id)?, info }).await
+}
+
+/// Hands a node's work to the others. Admin.
+#[utoipa::path(post, path = "/v1/nodes/{id}/drain", responses((status = OK, body = Done)))]
+async fn drain_node(caller: Admin, Path(id): Path<String>) -> Outcome {
+    give(caller, Order::DrainNode { node: node(&id)? }).await
+}
+
+/// Removes a node. 409 while it still has work. Admin.
+#[utoipa::path(post, path = "/v1/nodes/{id}/remove", responses((status = OK, body = Done)))]
+async fn remove_node(caller: Admin, Path(id): Path<String>) -> Outcome {
+    give(caller, Order::RemoveNode { node: node(&id)? }).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct AuditQuery {
+    /// The number of the last entry that is not wanted. Numbers start at 1.
+    after: Option<u64>,
+    /// 1,000 by default, and at most.
+    limit: Option<usize>,
+}
+
+/// Every order, with who gave it and when.
+#[utoipa::path(get, path = "/v1/audit", params(AuditQuery), responses((status = OK, body = AuditPage)))]
+async fn audit(caller: Viewer, query: Query<AuditQuery>) -> Result<Json<AuditPage>, Failure> {
+    let _place = caller.api.enter(&caller.api.audits)?;
+    let limit = params::limit(query.limit, MAX_AUDIT_PAGE as usize, MAX_AUDIT_PAGE as usize)? as u32;
+    match caller.ask_coordinators(Request::Audit { after: query.after.unwrap_or(0), limit }, PATIENCE).await?? {
+        Reply::Audit { entries, more } => {
+            let next = entries.last().filter(|_| more).map(|last| last.number);
+            let entries = entries.into_iter().map(|entry| AuditEntry {
+                number: entry.number,
+                time: entry.at.ms(),
+                who: entry.who,
+                token: format!("{:016x}", entry.token),
+                order: in_words(&entry.order),
+            });
+            Ok(Json(AuditPage { entries: entries.collect(), next }))
+        }
+        other => Err(unexpected(&other)),
+    }
+}
+
+fn in_words(order: &Order) -> String {
+    let place = |region: &Option<RegionId>| region.map_or("all regions".to_owned(), |id| format!("region {id}"));
+    match order {
+        Order::Arm { region, armed } => format!("{} {}", if *armed { "arm" } else { "disarm" }, place(region)),
+        Order::EmergencyStop { stop: true } => "emergency stop".to_owned(),
+        Order::EmergencyStop { stop: false } => "resume after the emergency stop".to_owned(),
+        Order::Manual { region, activation: thousandths, for_s } => {
+            format!("setpoint {} for {for_s} s in {}", activation(*thousandths), place(region))
+        }
+        Order::ClearManual { region } => format!("clear the setpoint in {}", place(region)),
+        Order::Droop { region, droop: law } => {
+            format!("droop from {} to {} mHz in {}", law.deadband_mhz, law.full_mhz, place(region))
+        }
+        Order::FeederLimit { feeder, limit_w: Some(watts) } => format!("limit feeder {feeder} to {watts} W"),
+        Order::FeederLimit { feeder, limit_w: None } => format!("return feeder {feeder} to the default limit"),
+        Order::DefaultLimit { w_per_device } => format!("default limit {w_per_device} W for each device"),
+        Order::RevokeToken { id } => format!("revoke token {id:016x}"),
+        Order::Enrol { upload, .. } => format!("enrolment {upload:016x}"),
+        Order::AddNode { node, info } => format!("add {node} at {} in site {}", info.peer, info.site),
+        Order::DrainNode { node } => format!("drain {node}"),
+        Order::RemoveNode { node } => format!("remove {node}"),
+    }
+}

@@ -1,0 +1,76 @@
+//! Times and lists of ids, as queries write them.
+
+use std::ops::Range;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_wire::{WINDOW_MS, Window};
+
+use super::Failure;
+use crate::client::Scope;
+use crate::{Selection, View};
+
+/// The length of a range that gives no `from`.
+const DEFAULT_SPAN_MS: u64 = 10_000;
+
+/// Milliseconds since 1970, RFC 3339, or a span before now such as `-90s`.
+fn time_ms(name: &str, text: &str, now: ClusterTime) -> Result<u64, Failure> {
+    // A plus sign that the caller didn't escape arrives as a space.
+    let stamp = || text.replace(' ', "+").parse().ok().map(jiff::Timestamp::as_millisecond);
+    let ago = || {
+        let span: jiff::SignedDuration = text.strip_prefix('-')?.parse().ok()?;
+        Some(now.ms().saturating_sub(span.as_millis().try_into().ok()?))
+    };
+    text.parse().ok().or_else(ago).or_else(|| stamp().map(|ms| ms.max(0).unsigned_abs())).ok_or_else(|| {
+        Failure::invalid(format!(
+            "`{name}` is {text:?}; write milliseconds since 1970, a time with its offset such as \
+             2027-01-04T12:00:00Z, or a span before now such as -90s"
+        ))
+    })
+}
+
+pub fn range_ms(from: Option<&str>, to: Option<&str>, now: ClusterTime) -> Result<Range<u64>, Failure> {
+    let from = from.map(|text| time_ms("from", text, now)).transpose()?;
+    let to = to.map(|text| time_ms("to", text, now)).transpose()?.unwrap_or(now.ms().max(from.unwrap_or(0)));
+    match from.unwrap_or(to.saturating_sub(DEFAULT_SPAN_MS)) {
+        from if from > to => Err(Failure::invalid(format!("`from` ({from}) is after `to` ({to})"))),
+        from => Ok(from..to),
+    }
+}
+
+/// The windows that overlap a range of milliseconds.
+pub fn windows_of(range: &Range<u64>) -> Range<Window> {
+    Window::of_ms(range.start)..Window(range.end.div_ceil(WINDOW_MS))
+}
+
+pub fn ids(text: Option<&str>) -> Result<Vec<u16>, Failure> {
+    let parse = |id: &str| {
+        id.trim().parse().map_err(|_| Failure::invalid(format!("`ids` has {id:?}; write numbers, as in 0,4,7")))
+    };
+    text.into_iter().filter(|text| !text.is_empty()).flat_map(|text| text.split(',')).map(parse).collect()
+}
+
+pub fn select(view: &View, scope: Scope, ids: &[u16]) -> Result<Selection, Failure> {
+    let noun = if scope == Scope::Regions { "region" } else { "feeder" };
+    view.select(scope, ids).map_err(|id| Failure::not_found(format!("there is no {noun} {id}")))
+}
+
+pub fn limit(asked: Option<usize>, default: usize, most: usize) -> Result<usize, Failure> {
+    match asked.unwrap_or(default) {
+        limit if (1..=most).contains(&limit) => Ok(limit),
+        limit => Err(Failure::invalid(format!("`limit` is {limit}; it must be from 1 to {most}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_are_read_in_three_forms_and_never_in_a_guessed_zone() {
+        let read = |text| time_ms("from", text, ClusterTime(100_000_000)).ok();
+        assert_eq!(read("1500"), Some(1500));
+        assert_eq!(read("-90s"), Some(10_000));
+        assert_eq!(read("1970-01-01T01:00:02.5 01:00"), Some(2500));
+        assert_eq!([read("1970-01-01T00:00:02"), read("-5"), read("")], [None; 3]);
+    }
+}

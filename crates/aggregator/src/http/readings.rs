@@ -1,0 +1,169 @@
+//! Saved readings, which are fetched from the gateways.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use axum::extract::{Path, Query};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::roster::Run;
+use nordlicht_core::{Message, Role, Roster};
+use nordlicht_store::{Block, Row};
+use nordlicht_wire::{DeviceId, FeederId, Window};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::auth::Viewer;
+use super::{Api, Failure, Routes, aside, params};
+use crate::client::Scope;
+use crate::reply::{BlockPage, Reading, ReadingPage};
+
+const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);
+/// A device's readings lie among those of its whole feeder, so a page covers about this many of those.
+const FEEDER_READINGS_PER_PAGE: u64 = 5_000_000;
+const PAGE_WINDOWS: Range<u64> = 25..18_000;
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(readings)).routes(routes!(blocks)).routes(routes!(roster))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct ReadingQuery {
+    /// Milliseconds since 1970, RFC 3339, or a span before now such as `-90s`. By default 10 s before `to`.
+    from: Option<String>,
+    /// Not included. Now by default.
+    to: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct BlockQuery {
+    /// Feeders, separated by commas. All by default.
+    ids: Option<String>,
+    from: Option<String>,
+    to: Option<String>,
+    /// The `next` of the page before.
+    cursor: Option<u64>,
+}
+
+/// One device's saved readings. A page covers an hour at most, and less on a large feeder.
+#[utoipa::path(get, path = "/v1/devices/{id}/readings", params(ReadingQuery),
+    responses((status = OK, body = ReadingPage)))]
+async fn readings(
+    caller: Viewer,
+    headers: HeaderMap,
+    Path(device): Path<DeviceId>,
+    query: Query<ReadingQuery>,
+) -> Result<Response, Failure> {
+    let Viewer { api, view, .. } = caller;
+    let _place = api.enter(&api.queries)?;
+    let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
+    let roster = view.census.roster.clone();
+    let seats = aside(move || seats_of(&roster, device)).await;
+    let largest = seats.iter().filter_map(|(feeder, _)| Some(view.census.roster.roll(*feeder)?.seats())).max();
+    let largest = largest.ok_or_else(|| Failure::not_found(format!("device {device} was never enrolled")))?;
+
+    let asked = params::windows_of(&range);
+    let end = asked.end.min(view.time.window().plus(1));
+    let span = (FEEDER_READINGS_PER_PAGE / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
+    let page = asked.start..end.min(asked.start.plus(span));
+    let placements = view.placements().feeders;
+    // By window and slot, so that what both owner and copy hold counts once.
+    let mut found = BTreeMap::new();
+    for (feeder, run) in seats {
+        let windows = page.start.max(run.from)..page.end.min(run.until);
+        let seat = run.first_seat + (device - run.first_device);
+        let Some(placement) = placements.get(usize::from(feeder)).filter(|_| !windows.is_empty()) else { continue };
+        for &gateway in &placement.read_from {
+            let mut next = Some(0);
+            while let Some(cursor) = next {
+                let page = fetch(&api, gateway, vec![feeder], windows.clone(), cursor).await?;
+                next = page.next;
+                let mut rows = aside(move || rows_of(page, seat)).await?;
+                rows.retain(|row| windows.contains(&row.window) && range.contains(&row.time_ms()));
+                found.extend(rows.iter().map(|row| ((row.window, row.slot()), reading(feeder, row))));
+            }
+        }
+    }
+    let next = (page.end < end).then(|| page.end.start_ms());
+    let page = ReadingPage { device, readings: found.into_values().collect(), next };
+    Ok(super::encode(super::accepts_postcard(&headers), &page))
+}
+
+/// One gateway's stored blocks that touch some feeders and a time range, for `nordlicht export`.
+#[utoipa::path(get, path = "/v1/gateways/{id}/blocks", params(BlockQuery),
+    responses((status = OK, content_type = "application/x-postcard")))]
+async fn blocks(caller: Viewer, Path(gateway): Path<u16>, query: Query<BlockQuery>) -> Result<Response, Failure> {
+    let Viewer { api, view, .. } = caller;
+    let _place = api.enter(&api.queries)?;
+    if !view.map.nodes.contains_key(&Role::Gateway.node(gateway)) {
+        return Err(Failure::not_found(format!("there is no gateway {gateway}")));
+    }
+    let feeders = params::select(&view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?.ids().collect();
+    let windows = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
+    let page = fetch(&api, gateway, feeders, windows, query.cursor.unwrap_or(0)).await?;
+    Ok(aside(move || super::encode(true, &page)).await)
+}
+
+/// Which device holds which seat of a feeder, and when. Blocks name seats.
+#[utoipa::path(get, path = "/v1/roster", responses((status = OK, content_type = "application/json")))]
+async fn roster(caller: Viewer, headers: HeaderMap) -> Result<Response, Failure> {
+    let roster = caller.view.census.roster.clone();
+    caller.api.query(&headers, || Ok(roster)).await
+}
+
+async fn fetch(
+    api: &Api,
+    gateway: u16,
+    feeders: Vec<FeederId>,
+    windows: Range<Window>,
+    cursor: u64,
+) -> Result<BlockPage, Failure> {
+    let (id, gateway) = (rand::random(), Role::Gateway.node(gateway));
+    let question = Message::Query(QueryMessage::Blocks { id, feeders, windows, cursor });
+    match api.calls.open(id).ask(gateway, &question, GATEWAY_PATIENCE).await {
+        Some(Message::Query(QueryMessage::Page { blocks, next, .. })) => Ok(BlockPage { blocks, next }),
+        Some(Message::Query(QueryMessage::Failed { cause, .. })) => {
+            Err(Failure::unavailable(format!("{gateway}: {cause}")))
+        }
+        _ => Err(Failure::unavailable(format!("{gateway} did not answer within {GATEWAY_PATIENCE:?}"))),
+    }
+}
+
+/// Every seat that the device has ever held.
+fn seats_of(roster: &Roster, device: DeviceId) -> Vec<(FeederId, Run)> {
+    let rolls = (0..=FeederId::MAX).zip(roster.feeders());
+    let runs = rolls.flat_map(|(feeder, roll)| roll.runs.iter().map(move |run| (feeder, *run)));
+    runs.filter(|(_, run)| device.checked_sub(run.first_device).is_some_and(|place| place < run.count)).collect()
+}
+
+fn rows_of(page: BlockPage, seat: u32) -> Result<Vec<Row>, Failure> {
+    let (mut all, mut mine) = (Vec::new(), Vec::new());
+    for bytes in page.blocks {
+        let decoded = Block::parse(bytes).and_then(|block| block.rows(&mut all));
+        decoded.map_err(|damage| Failure::unavailable(format!("a gateway sent a damaged block: {damage}")))?;
+        mine.extend(all.drain(..).filter(|row| row.seat == seat));
+    }
+    Ok(mine)
+}
+
+fn reading(feeder: FeederId, row: &Row) -> Reading {
+    let state = row.values.state;
+    Reading {
+        time: row.time_ms(),
+        feeder,
+        interval_ms: row.interval.ms(),
+        power_w: row.values.power_w,
+        frequency_hz: f64::from(row.values.frequency_mhz) / 1000.0,
+        class: ["battery", "heat_pump", "charger", "solar"][state.class() as usize].to_owned(),
+        following: state.following(),
+        charge: state.charge(),
+        fault: state.0 & 0x80 != 0,
+    }
+}

@@ -1,0 +1,171 @@
+//! Reading a range of time from memory and history together, at any step.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
+
+use crate::chunk::{Chunk, ChunkKey, Grade, Row};
+use crate::history::{Shelf, ShelfError};
+use crate::reply::{CommandPage, Step, WindowPage};
+use crate::view::{Found, Selection, View};
+
+/// A page covers at most this many windows.
+pub const MAX_PAGE_WINDOWS: usize = 1500;
+/// How long after its start an aggregator has asked the others for the commands that it missed.
+const COMMANDS_REPAIRED_WINDOWS: u64 = 125;
+
+/// Why this aggregator can't answer, where another may.
+#[derive(Debug, thiserror::Error)]
+pub enum Unknown {
+    #[error("this aggregator has just started, and the gateways have not yet published these windows again")]
+    Refilling,
+    #[error("this aggregator is still fetching the history that it lacks from the others")]
+    Repairing,
+    #[error("this aggregator can't read its history: {0}")]
+    Unreadable(#[from] ShelfError),
+}
+
+pub struct Reader<'a> {
+    shelf: &'a Shelf,
+    view: Option<&'a View>,
+    /// For each step, the chunk that was looked for last.
+    loaded: [Option<(ChunkKey, Option<Chunk>)>; 3],
+    /// A row was neither in memory nor on disk.
+    missed: bool,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(shelf: &'a Shelf, view: &'a View) -> Self {
+        Self { view: Some(view), ..Self::of_shelf(shelf) }
+    }
+
+    pub(crate) fn of_shelf(shelf: &'a Shelf) -> Self {
+        Self { shelf, view: None, loaded: Default::default(), missed: false }
+    }
+
+    /// The windows that overlap `range` and have ended, until the page has about `limit` aggregates.
+    /// Times that no aggregator recorded, or that retention has removed, are left out.
+    pub fn windows(
+        &mut self,
+        selection: &Selection,
+        step: Step,
+        range: Range<Window>,
+        limit: usize,
+    ) -> Result<WindowPage, Unknown> {
+        let view = self.view.expect("made by `new`");
+        let unknown = view.time.window().minus(HORIZON_WINDOWS).max(view.started.minus(HORIZON_WINDOWS));
+        if unknown.max(range.start) < view.known_from.min(range.end) {
+            return Err(Unknown::Refilling);
+        }
+        let (mut page, mut from) = (WindowPage::default(), range.start);
+        let mut rows = (limit / selection.count().max(1)).clamp(1, MAX_PAGE_WINDOWS);
+        loop {
+            let start = self.next_recorded(view, step, from);
+            let end = start.plus(step.windows());
+            if start >= range.end || end > view.time.window() {
+                break;
+            } else if rows == 0 {
+                page.next = Some(start.start_ms());
+                break;
+            }
+            if let Some(found) = self.row(step, start)? {
+                page.windows.extend(view.aggregates(selection, start..end, &found));
+            }
+            (from, rows) = (end, rows - 1);
+        }
+        if self.missed && !self.shelf.is_whole() { Err(Unknown::Repairing) } else { Ok(page) }
+    }
+
+    /// The commands of `range`, in milliseconds, until the page has about `limit`.
+    pub fn commands(
+        &mut self,
+        region: Option<RegionId>,
+        range: Range<u64>,
+        limit: usize,
+    ) -> Result<CommandPage, Unknown> {
+        let view = self.view.expect("made by `new`");
+        let (mut page, mut from) = (CommandPage::default(), Window::of_ms(range.start));
+        let end = range.end.min(view.time.window().end_ms());
+        for rows in 0.. {
+            let window = self.next_recorded(view, Step::Window, from);
+            if window.start_ms() >= end {
+                break;
+            } else if rows == MAX_PAGE_WINDOWS || page.commands.len() >= limit {
+                page.next = Some(window.start_ms());
+                break;
+            }
+            // Gateways refill totals, but commands from before this start are only in history.
+            let mut all = Row::default();
+            let held = view.held(window).cloned();
+            let stored = if held.is_none() || window <= view.started.plus(5) {
+                self.stored(Step::Window, window)?.map(|found| found.row)
+            } else {
+                None
+            };
+            held.iter().chain(&stored).flat_map(|row| &row.commands).for_each(|command| all.log(*command));
+            all.commands.retain(|c| range.contains(&c.time_ms) && region.is_none_or(|only| only == c.region));
+            page.commands.extend(all.commands.iter().map(|command| command.to_reply()));
+            from = window.plus(1);
+        }
+        let repairing = !self.shelf.is_whole() || view.time.window() < view.started.plus(COMMANDS_REPAIRED_WINDOWS);
+        page.stale = repairing && range.start < view.started.end_ms();
+        Ok(page)
+    }
+
+    /// A coarse chunk, added up from the next finer step.
+    pub(crate) fn sum_chunk(&mut self, key: ChunkKey) -> Result<Chunk, ShelfError> {
+        let mut chunk = Chunk::empty(key);
+        for (start, row) in key.row_starts().zip(&mut chunk.rows) {
+            if let Some(found) = self.sum(key.step, start)? {
+                *row = (found.stored, found.row);
+            }
+        }
+        Ok(chunk)
+    }
+
+    /// The start of the first row of `step`, from the one that holds `from`, of which anything is kept.
+    fn next_recorded(&mut self, view: &View, step: Step, from: Window) -> Window {
+        let in_memory = view.memory_from().max(from);
+        let steps = Step::ALL.into_iter().filter(|finer| *finer <= step && in_memory > from);
+        let first = steps.filter_map(|step| self.shelf.first_stored(step, from)).fold(in_memory, Window::min);
+        self.missed |= first > from;
+        first.minus(first.0 % step.windows())
+    }
+
+    fn row(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
+        let found = match self.view.and_then(|view| view.found(start)).filter(|_| step == Step::Window) {
+            Some(in_memory) => Some(in_memory),
+            None => self.stored(step, start)?,
+        };
+        if found.is_some() { Ok(found) } else { self.sum(step, start) }
+    }
+
+    fn stored(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
+        let key = ChunkKey::containing(step, start);
+        let loaded = &mut self.loaded[step as usize];
+        if loaded.as_ref().is_none_or(|(known, _)| *known != key) {
+            *loaded = Some((key, self.shelf.load(key)?));
+        }
+        let row = loaded.iter().flat_map(|(_, chunk)| chunk).map(|chunk| &chunk.rows[key.row_of(start)]).next();
+        let known = row.filter(|(grade, _)| *grade != Grade::Missing);
+        Ok(known.map(|(grade, row)| Found { row: row.clone(), stored: *grade, live: None }))
+    }
+
+    fn sum(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
+        let Some(finer) = (step as usize).checked_sub(1).map(|finer| Step::ALL[finer]) else {
+            self.missed = true;
+            return Ok(None);
+        };
+        let (mut row, mut stored, mut live, mut any) = (Row::default(), Grade::Final, None, false);
+        for offset in (0..step.windows()).step_by(finer.windows() as usize) {
+            let part = self.row(finer, start.plus(offset))?;
+            stored = stored.and(part.as_ref().map_or(Grade::Missing, |part| part.stored));
+            let Some(part) = part else { continue };
+            row.add(&part.row);
+            live = live.or(part.live).map(|(first, last)| (first, part.live.map_or(last, |part| part.1)));
+            any = true;
+        }
+        Ok(any.then(|| Found { row: Arc::new(row), stored, live }))
+    }
+}

@@ -1,0 +1,127 @@
+//! The windows that can still change, in memory, and when each chunk of them goes to history.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::windows::FeederWindow;
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
+
+use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
+use crate::feed::Touch;
+use crate::reply::Step;
+
+/// A window is final this long after its start: the horizon for late readings, and 30 s to save and publish them.
+pub const FINAL_WINDOWS: u64 = HORIZON_WINDOWS + 150;
+/// A window that can't be made final, for want of a gateway, leaves memory after this long all the same.
+pub const KEPT_WINDOWS: u64 = FINAL_WINDOWS + 150;
+/// A chunk is first written this long after its end, when its windows have settled.
+const WRITE_AFTER_WINDOWS: u64 = 10;
+/// Late readings have it written again at most this often.
+const REWRITE_EVERY: Duration = Duration::from_secs(30);
+
+/// The grade, at `now`, of a window in memory whose gateways have this `touch`.
+pub fn grade(touch: Touch, window: Window, now: Window) -> Grade {
+    if !(touch.from..touch.until).contains(&window) {
+        Grade::Stale
+    } else if touch.until == Window::NEVER && window.plus(FINAL_WINDOWS) <= now {
+        Grade::Final
+    } else {
+        Grade::Open
+    }
+}
+
+struct Held {
+    /// Its grades are set only on the way to history.
+    chunk: Arc<Chunk>,
+    changed: bool,
+    rewrite: Mono,
+}
+
+#[derive(Default)]
+pub struct Recent {
+    /// Consecutive chunks.
+    held: BTreeMap<u64, Held>,
+}
+
+impl Recent {
+    /// Makes room for every window from the horizon up to `last`. Empty rows take no memory.
+    pub fn reach(&mut self, now: Window, last: Window) {
+        let number = |window| ChunkKey::containing(Step::Window, window).number;
+        let next = self.held.last_key_value().map_or(number(now.minus(HORIZON_WINDOWS)), |(last, _)| last + 1);
+        for number in next.max(number(now.minus(KEPT_WINDOWS)))..=number(last) {
+            let chunk = Arc::new(Chunk::empty(ChunkKey { step: Step::Window, number }));
+            self.held.insert(number, Held { chunk, changed: true, rewrite: Mono(0) });
+        }
+    }
+
+    pub fn row(&self, window: Window) -> Option<&Row> {
+        let key = ChunkKey::containing(Step::Window, window);
+        Some(&self.held.get(&key.number)?.chunk.rows[key.row_of(window)].1)
+    }
+
+    fn row_mut(&mut self, window: Window) -> Option<&mut Row> {
+        let key = ChunkKey::containing(Step::Window, window);
+        let held = self.held.get_mut(&key.number)?;
+        held.changed = true;
+        Some(Arc::make_mut(&mut Arc::make_mut(&mut held.chunk).rows[key.row_of(window)].1))
+    }
+
+    /// Keeps the revision with more readings. Returns false if the window is not in memory.
+    pub fn revise(&mut self, new: &FeederWindow, feeders: usize) -> bool {
+        let feeder = usize::from(new.feeder);
+        let Some(row) = self.row(new.window) else { return false };
+        if new.totals.readings > row.cell(feeder).readings
+            && let Some(row) = self.row_mut(new.window)
+        {
+            row.widen(feeders.max(feeder + 1));
+            row.cells[feeder] = new.totals;
+        }
+        true
+    }
+
+    /// Returns false if the command's window is not in memory.
+    pub fn log(&mut self, command: Logged) -> bool {
+        self.row_mut(Window::of_ms(command.time_ms)).map(|row| row.log(command)).is_some()
+    }
+
+    pub fn snapshot(&self) -> BTreeMap<u64, Arc<Chunk>> {
+        self.held.iter().map(|(number, held)| (*number, held.chunk.clone())).collect()
+    }
+
+    /// Adds to `due` the chunks that history should have now, and forgets those that it has had for good.
+    pub fn pass_on(&mut self, now: Mono, window: Window, touch: Touch, due: &mut Vec<Chunk>) {
+        self.held.retain(|_, held| {
+            let windows = held.chunk.key.windows();
+            let last_chance = windows.end.plus(KEPT_WINDOWS) <= window.plus(WRITE_AFTER_WINDOWS);
+            let is_final = grade(touch, windows.end, window) == Grade::Final;
+            let settled = windows.end.plus(WRITE_AFTER_WINDOWS) <= window;
+            // A chunk is kept for a while after its last write, so that no reader finds it in neither place.
+            let gone = windows.end.plus(KEPT_WINDOWS) <= window;
+            let closing = (is_final || last_chance) && held.rewrite != Mono(u64::MAX);
+            let refilled = touch.from <= windows.end || windows.end.plus(FINAL_WINDOWS) <= window;
+            if closing || (held.changed && (gone || (settled && refilled && now >= held.rewrite))) {
+                due.push(graded(&held.chunk, touch, window));
+                held.changed = false;
+                held.rewrite = if is_final || last_chance { Mono(u64::MAX) } else { now + REWRITE_EVERY };
+            }
+            !gone
+        });
+    }
+
+    /// Every chunk that has changed since history last had it, for an orderly stop.
+    pub fn changed(&self, window: Window, touch: Touch) -> Vec<Chunk> {
+        let touch = touch.and(Touch { from: Window(0), until: window });
+        let begun = self.held.values().filter(|held| held.changed && held.chunk.key.windows().start <= window);
+        begun.map(|held| graded(&held.chunk, touch, window)).collect()
+    }
+}
+
+fn graded(chunk: &Chunk, touch: Touch, now: Window) -> Chunk {
+    let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (_, row))| {
+        let unknown = **row == Row::default() && (window < touch.from || window > now);
+        (if unknown { Grade::Missing } else { grade(touch, window, now) }, row.clone())
+    });
+    Chunk { key: chunk.key, rows: rows.collect() }
+}

@@ -1,0 +1,57 @@
+//! The JSON bodies of orders. The subcommands take the same fields as options.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Setpoint {
+    /// From -1 to 1. Positive raises the frequency: less load, more injection.
+    #[arg(long, allow_negative_numbers = true)]
+    pub activation: f64,
+    /// Seconds until the droop law takes over again, from 1 to 86,400.
+    #[arg(long)]
+    pub for_s: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct Droop {
+    /// No response within this of 50 Hz.
+    #[arg(long)]
+    pub deadband_mhz: u16,
+    /// Full response from this deviation on.
+    #[arg(long)]
+    pub full_mhz: u16,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FeederLimit {
+    /// The load limit in both directions. Null returns the feeder to the default.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub limit_w: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[serde(deny_unknown_fields)]
+pub struct DefaultLimit {
+    /// The load limit of a feeder without one of its own, for each enrolled device.
+    #[arg(long)]
+    pub w_per_device: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewNode {
+    /// Where other nodes reach it.
+    #[schema(value_type = String)]
+    pub peer: SocketAddr,
+    /// Where devices or HTTP clients reach it.
+    #[schema(value_type = Option<String>)]
+    pub public: Option<SocketAddr>,
+    /// Its failure domain.
+    pub site: String,
+}

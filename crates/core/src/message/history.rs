@@ -1,0 +1,23 @@
+//! Aggregators among themselves: repairing history that is older than what the gateways can publish again.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HistoryMessage {
+    List,
+    /// The answer to `List`: every chunk that the sender has, by the name of its file.
+    Catalog(Vec<(String, ChunkSummary)>),
+    Fetch(String),
+    /// The answer to `Fetch`: the file, which names and checks itself.
+    File(Bytes),
+}
+
+/// Counts that only rise as a chunk gains knowledge, so a copy with a higher one has something to give.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkSummary {
+    pub readings: u64,
+    pub commands: u64,
+    /// The sum of its rows' grades.
+    pub grades: u64,
+}
