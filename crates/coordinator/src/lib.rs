@@ -1,3 +1,18 @@
 //! The coordinator role, which keeps epochs, placement and membership.
+//!
+//! [`Coordinator`] and [`state::State`] own no socket, clock or disk. [`raft`] turns the first's proposals into
+//! the second's entries, and a simulation may put any log in its place.
 
 pub mod cli;
+mod coordinator;
+mod desk;
+pub mod driver;
+mod duties;
+mod peers;
+pub mod placement;
+pub mod raft;
+pub mod state;
+pub mod timekeeper;
+mod watch;
+
+pub use coordinator::{Coordinator, Setup, TICK};

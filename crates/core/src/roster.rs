@@ -117,9 +117,8 @@ impl Roster {
     }
 
     /// Builds the index of devices now, so that no later call pays for it.
-    pub fn indexed(self) -> Self {
+    pub fn index(&self) {
         self.by_device();
-        self
     }
 
     fn by_device(&self) -> &[OpenRun] {

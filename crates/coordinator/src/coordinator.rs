@@ -1,0 +1,348 @@
+//! The coordinator as a state machine: messages and applied state in, messages and proposals out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::member::HEARTBEAT;
+use nordlicht_core::message::admin::{AdminMessage, Overview};
+use nordlicht_core::message::lease::{LeaseMessage, Request, Voters};
+use nordlicht_core::message::member::{Echo, MemberMessage};
+use nordlicht_core::roster::PageCursor;
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_lease::{Grant, Grantor, Terms};
+use nordlicht_wire::{RegionId, VerifyingKey};
+
+use crate::desk::{Context, Desk};
+use crate::duties::{Pace, Succession, agreed_changes};
+use crate::peers::{Gossip, PeerMessage, Peers};
+use crate::state::{Cluster, Command, Founding, State};
+use crate::timekeeper::{Mark, Timekeeper};
+use crate::watch::Watch;
+
+/// How often [`Coordinator::tick`] should be called.
+pub const TICK: Duration = Duration::from_millis(20);
+const OVERVIEW_EVERY: Duration = Duration::from_millis(200);
+
+pub struct Setup {
+    pub me: NodeId,
+    pub boot: u64,
+    /// Those to ask until the log names them.
+    pub coordinators: Vec<NodeId>,
+    /// What the cluster starts with, if the log turns out not to say.
+    pub founding: Option<Arc<Founding>>,
+    pub token_key: VerifyingKey,
+    pub wall_us: u64,
+    /// The last that was saved, or the default.
+    pub mark: Mark,
+}
+
+pub struct Coordinator {
+    /// For the log, which may lose or repeat them. The driver drains this after every call.
+    pub proposals: Vec<Command>,
+    /// First promises. The driver drains this before it sends the replies.
+    pub grants: Vec<Grant>,
+    me: NodeId,
+    boot: u64,
+    first_voters: Voters,
+    founding: Option<Arc<Founding>>,
+    state: Arc<State>,
+    term: u64,
+    leader: Option<u16>,
+    /// Known once this boot is in the log, which is when the coordinator has caught up.
+    floor: Option<u64>,
+    ceiling: u64,
+    /// The newest map that any node has worked by.
+    seen_version: u64,
+    grantor: Grantor,
+    timekeeper: Timekeeper,
+    watch: Watch,
+    peers: Peers,
+    desk: Desk,
+    succession: Succession,
+    start_pace: Pace,
+    reserve_pace: Pace,
+    voters_pace: Pace,
+    plan_pace: Pace,
+    next_gossip: Mono,
+    overview: (Mono, Overview),
+}
+
+impl Coordinator {
+    pub fn new(now: Mono, setup: Setup) -> Self {
+        let Setup { me, boot, .. } = setup;
+        let current = setup.coordinators.iter().map(|node| node.index).collect();
+        Self {
+            proposals: Vec::new(),
+            grants: Vec::new(),
+            me,
+            boot,
+            first_voters: Voters { current, ..Voters::default() },
+            founding: setup.founding,
+            state: Arc::default(),
+            term: 0,
+            leader: None,
+            floor: None,
+            ceiling: 0,
+            seen_version: 0,
+            grantor: Grantor::new(now, boot),
+            timekeeper: Timekeeper::new(me.index, now, setup.wall_us, setup.mark),
+            watch: Watch::default(),
+            peers: Peers::default(),
+            desk: Desk::new(setup.token_key),
+            succession: Succession::default(),
+            start_pace: Pace::default(),
+            reserve_pace: Pace::default(),
+            voters_pace: Pace::default(),
+            plan_pace: Pace::default(),
+            next_gossip: now,
+            overview: (now, Overview::default()),
+        }
+    }
+
+    /// The state after the entries that have been applied so far.
+    pub fn on_state(&mut self, now: Mono, state: Arc<State>, out: &mut Outbox) {
+        let announced = self.cluster().map(|cluster| cluster.map.version);
+        self.floor = state.epochs.floor(self.me.index, self.boot);
+        self.ceiling = self.ceiling.max(state.epochs.ceiling);
+        self.state = state;
+        self.desk.on_state(&self.state, out);
+        if let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.floor.is_some()) {
+            self.founding = None;
+            self.watch.on_cluster(now, cluster);
+            let map_version = cluster.map.version;
+            let others = cluster.map.nodes.keys().filter(|node| node.role != Role::Coordinator);
+            for &node in others.filter(|_| announced != Some(map_version)) {
+                out.send(node, Message::Member(MemberMessage::Changed { map_version }));
+            }
+        }
+    }
+
+    pub fn on_leader(&mut self, term: u64, leader: Option<u16>) {
+        (self.term, self.leader) = (term, leader);
+    }
+
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
+        match message {
+            Message::Lease(LeaseMessage::Request(request)) => self.on_lease_request(now, from, &request, out),
+            Message::Member(message) => self.on_member(now, from, message, out),
+            Message::Admin(message) => {
+                let context = self.time(now).filter(|_| self.floor.is_some()).map(|time| Context {
+                    state: &self.state,
+                    time,
+                    has_leader: self.leader.is_some(),
+                    short_of_a_copy: self.watch.short_of_a_copy(now),
+                });
+                if let Some(command) = self.desk.on_message(now, from, message, context, out) {
+                    self.propose(command, out);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        self.watch.liveness.tick(now);
+        let voters = self.voters().clone();
+        self.timekeeper.tick(now, &voters);
+        self.gossip(now, out);
+        let Some(time) = self.time(now) else { return };
+        let state = self.state.clone();
+        let caught_up = self.floor.is_some();
+        let Some(cluster) = state.cluster.as_ref().filter(|_| caught_up) else {
+            return self.start(now, time, caught_up, out);
+        };
+        let used = self.grantor.highest();
+        if state.epochs.runs_low(used) && self.reserve_pace.take(now, state.epochs.ceiling) {
+            self.propose(Command::Reserve { used }, out);
+        }
+        if self.leader == Some(self.me.index) {
+            self.lead(now, time, cluster, &voters);
+        }
+        self.send_overview(now, cluster, out);
+    }
+
+    pub fn time(&self, now: Mono) -> Option<ClusterTime> {
+        self.timekeeper.time(now)
+    }
+
+    /// What to save, every [`crate::timekeeper::MARK_EVERY`], for the next start.
+    pub fn mark(&self, now: Mono, wall_us: u64) -> Option<Mark> {
+        self.timekeeper.mark(now, wall_us)
+    }
+
+    /// The newest map version that any node is known to have had. A log that ends before it has lost entries.
+    pub fn seen_version(&self) -> u64 {
+        self.seen_version
+    }
+
+    pub fn voters(&self) -> &Voters {
+        if self.state.cluster.is_some() { &self.state.epochs.voters } else { &self.first_voters }
+    }
+
+    /// None until this coordinator has caught up.
+    pub fn cluster(&self) -> Option<&Cluster> {
+        self.state.cluster.as_ref().filter(|_| self.floor.is_some())
+    }
+
+    fn on_lease_request(&mut self, now: Mono, from: NodeId, request: &Request, out: &mut Outbox) {
+        let (Some(cluster), Some(floor), Some(time)) = (&self.state.cluster, self.floor, self.time(now))
+        else {
+            return;
+        };
+        let terms = Terms {
+            voters: self.state.epochs.voters.clone(),
+            regions: cluster.map.settings.regions.len() as RegionId,
+            floor,
+            ceiling: self.ceiling.min(self.state.epochs.age_ms(time)),
+        };
+        if cluster.map.nodes.contains_key(&from)
+            && let Some(reply) = self.grantor.on_request(now, from, request, &terms, &mut self.grants)
+        {
+            out.send(from, Message::Lease(LeaseMessage::Reply(reply)));
+        }
+    }
+
+    fn on_member(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
+        let cluster = self.state.cluster.as_ref().filter(|_| self.floor.is_some());
+        match (message, cluster) {
+            (MemberMessage::Heartbeat(beat), _) => {
+                self.watch.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
+                self.timekeeper.on_heartbeat(now, from, beat.time);
+                self.seen_version = self.seen_version.max(beat.map_version);
+                self.echo(now, from, beat.boot, beat.sent, out);
+            }
+            (MemberMessage::Leave { boot }, _) => self.watch.liveness.on_leave(from, boot),
+            (MemberMessage::Report(report), Some(cluster)) if from.role == Role::Gateway => {
+                if let Some(report) = report.gateway {
+                    self.watch.liveness.on_report(from);
+                    self.watch.on_report(now, from, report, cluster);
+                }
+            }
+            (MemberMessage::FetchMap, Some(cluster)) => {
+                out.send(from, Message::Member(MemberMessage::Map(cluster.map.clone())));
+            }
+            (MemberMessage::FetchRoster { version, cursor }, Some(cluster))
+                if version <= cluster.roster.version =>
+            {
+                let cursor = if version == cluster.roster.version { cursor } else { PageCursor::default() };
+                out.send(from, Message::Member(MemberMessage::Roster(cluster.roster.page(cursor))));
+            }
+            _ if from.role != Role::Coordinator => {}
+            (MemberMessage::Echo(Echo { boot, sent, time: Some(time), .. }), _) if boot == self.boot => {
+                self.timekeeper.on_sample(from.index, sent, now, time);
+            }
+            (MemberMessage::Peer(bytes), _) => match PeerMessage::decode(&bytes) {
+                Some(PeerMessage::Gossip(gossip)) => self.on_gossip(now, from, gossip, out),
+                Some(PeerMessage::Propose(command)) if self.leader == Some(self.me.index) => {
+                    self.proposals.push(command)
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn on_gossip(&mut self, now: Mono, from: NodeId, gossip: Gossip, out: &mut Outbox) {
+        self.watch.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
+        self.timekeeper.on_guess(now, from.index, gossip.guess);
+        self.ceiling = self.ceiling.max(gossip.ceiling);
+        self.seen_version = self.seen_version.max(gossip.map_version);
+        self.echo(now, from, gossip.boot, gossip.sent, out);
+        self.peers.hear(now, from.index, gossip);
+    }
+
+    fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {
+        let map_version = self.cluster().map_or(0, |cluster| cluster.map.version);
+        out.send(
+            to,
+            Message::Member(MemberMessage::Echo(Echo { boot, sent, time: self.time(now), map_version })),
+        );
+    }
+
+    /// Ten times a second, and at once when there is news.
+    fn gossip(&mut self, now: Mono, out: &mut Outbox) {
+        let cluster = self.cluster();
+        let opinion = cluster
+            .map(|cluster| self.watch.liveness.opinion(now, self.me, &cluster.map))
+            .unwrap_or_default();
+        let unchanged = self.peers.recent(now, self.me.index).is_some_and(|last| last.opinion == opinion);
+        if now < self.next_gossip && unchanged && self.time(now).is_some() {
+            return;
+        }
+        let gossip = Gossip {
+            boot: self.boot,
+            sent: now,
+            guess: self.timekeeper.guess(now),
+            caught_up: cluster.is_some(),
+            ceiling: self.ceiling,
+            voters_version: self.state.epochs.voters.version,
+            map_version: self.state.map_version(),
+            opinion,
+        };
+        let message = PeerMessage::Gossip(gossip.clone()).encode();
+        let others: Vec<NodeId> = match &self.state.cluster {
+            Some(cluster) => cluster.map.with_role(Role::Coordinator).map(|(node, _)| node).collect(),
+            None => self.first_voters.members().map(|index| Role::Coordinator.node(index)).collect(),
+        };
+        others.into_iter().filter(|node| *node != self.me).for_each(|node| out.send(node, message.clone()));
+        self.peers.hear(now, self.me.index, gossip);
+        self.next_gossip = now + HEARTBEAT;
+    }
+
+    /// Puts this boot in the log. If the log then shows no cluster, the leader founds it.
+    fn start(&mut self, now: Mono, at: ClusterTime, caught_up: bool, out: &mut Outbox) {
+        let command = match &self.founding {
+            _ if !caught_up => Command::Boot { coordinator: self.me.index, boot: self.boot, at },
+            Some(founding) if self.leader == Some(self.me.index) => {
+                Command::Found { founding: founding.clone(), at }
+            }
+            _ => return,
+        };
+        if self.leader.is_some() && self.start_pace.take(now, self.term * 2 + u64::from(caught_up)) {
+            self.propose(command, out);
+        }
+    }
+
+    fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters) {
+        if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers)
+            && self.voters_pace.take(now, voters.version)
+        {
+            self.proposals.push(step);
+        }
+        if !self.plan_pace.allows(now, cluster.map.version) {
+            return;
+        }
+        let mut changes = agreed_changes(now, self.me.index, &self.peers, voters);
+        // Opinions lag behind the map.
+        changes.retain(|(node, running)| {
+            cluster.map.nodes.get(node).is_some_and(|info| *running == (info.state == NodeState::Down))
+        });
+        if let Some(plan) = self.watch.plan(now, time, cluster, changes) {
+            self.plan_pace.take(now, cluster.map.version);
+            self.proposals.push(Command::Plan(plan));
+        }
+    }
+
+    fn propose(&mut self, command: Command, out: &mut Outbox) {
+        match self.leader {
+            Some(leader) if leader == self.me.index => self.proposals.push(command),
+            Some(leader) => out.send(Role::Coordinator.node(leader), PeerMessage::Propose(command).encode()),
+            None => {}
+        }
+    }
+
+    fn send_overview(&mut self, now: Mono, cluster: &Cluster, out: &mut Outbox) {
+        let overview = Overview {
+            term: self.term,
+            leader: self.leader.map(|index| Role::Coordinator.node(index)),
+            leases: self.grantor.leases(now).collect(),
+            losses: cluster.losses.clone(),
+        };
+        if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {
+            for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
+                out.send(aggregator, Message::Admin(AdminMessage::Overview(overview.clone())));
+            }
+            self.overview = (now, overview);
+        }
+    }
+}

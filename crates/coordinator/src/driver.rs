@@ -1,0 +1,183 @@
+//! Runs a [`Coordinator`] and its [`Replica`] on real sockets, clocks and a disk.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use nordlicht_core::member::REPORT;
+use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::{Message, NodeId, Outbox, Role};
+use nordlicht_runtime::{Node, NodeConfig};
+use serde::Serialize;
+
+use crate::raft::{Leadership, Options, Replica};
+use crate::state::Founding;
+use crate::timekeeper::MARK_EVERY;
+use crate::{Coordinator, Setup, TICK};
+
+/// At most this many messages are taken between two looks at the clock and the log.
+const BATCH: usize = 64;
+
+/// A line of a drill's record.
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Witness {
+    Grant { region: u16, epoch: u64, holder: String, holder_boot: u64, majority: usize },
+    Leader { term: u64 },
+}
+
+/// `form` allows a new cluster to be formed, where none exists.
+pub fn run(config: &NodeConfig, form: bool) -> anyhow::Result<()> {
+    Driver::start(config, form).map(Driver::run)
+}
+
+pub struct Driver {
+    pub node: Node,
+    replica: Replica,
+    coordinator: Coordinator,
+    leadership: Leadership,
+    grants: u64,
+    out: Outbox,
+}
+
+impl Driver {
+    pub fn start(config: &NodeConfig, form: bool) -> anyhow::Result<Self> {
+        let token_key = config.secrets.token_public_key()?;
+        let initial = if form { Some(config.initial()?) } else { config.initial().ok() };
+        let founding = initial.map(|initial| {
+            Arc::new(Founding {
+                nodes: initial.nodes(),
+                roster: initial.roster(),
+                settings: initial.settings(),
+            })
+        });
+        let node = Node::start(config)?;
+        let (poster, waker) = (node.handle(), node.waker());
+        let options = Options {
+            me: node.id.index,
+            boot: node.boot,
+            coordinators: config.coordinator_ids().iter().map(|coordinator| coordinator.index).collect(),
+            form,
+            disk: node.disk(),
+            post: Box::new(move |to, bytes| {
+                poster.send(Role::Coordinator.node(to), &Message::Member(MemberMessage::Raft(bytes)))
+            }),
+            wake: Box::new(move || waker.wake()),
+        };
+        let replica =
+            Replica::start(options).with_context(|| format!("cannot open {}", config.data.display()))?;
+        let setup = Setup {
+            me: node.id,
+            boot: node.boot,
+            coordinators: config.coordinator_ids(),
+            founding,
+            token_key,
+            wall_us: node.wall(),
+            mark: replica.mark(),
+        };
+        let coordinator = Coordinator::new(node.now(), setup);
+        Ok(Self { node, replica, coordinator, leadership: (0, None), grants: 0, out: Outbox::default() })
+    }
+
+    /// Until the node is stopped.
+    pub fn run(mut self) {
+        let [mut next_tick, mut next_mark, mut next_report] = [self.node.now(); 3];
+        while !self.node.stopping() {
+            let mut taken = 0;
+            while taken < BATCH
+                && let Some((from, message)) = self.node.try_recv()
+            {
+                taken += 1;
+                self.on_message(from, message);
+            }
+            let (news, now) = (self.follow_log(), self.node.now());
+            if news || now >= next_tick {
+                next_tick = now + TICK;
+                self.coordinator.tick(now, &mut self.out);
+                self.replica.set_seen_version(self.coordinator.seen_version());
+            }
+            if let Some(mark) = self.coordinator.mark(now, self.node.wall()).filter(|_| now >= next_mark) {
+                next_mark = now + MARK_EVERY;
+                self.replica.save_mark(mark);
+            }
+            if now >= next_report {
+                next_report = now + REPORT;
+                self.report();
+            }
+            self.flush();
+            if taken < BATCH {
+                self.node.wait(next_tick.since(self.node.now()), &[]);
+            }
+        }
+    }
+
+    fn on_message(&mut self, from: NodeId, message: Message) {
+        match message {
+            Message::Member(MemberMessage::Raft(bytes)) if from.role == Role::Coordinator => {
+                self.replica.on_packet(from.index, bytes)
+            }
+            message => {
+                self.coordinator.on_message(self.node.now(), from, message, &mut self.out);
+                self.flush();
+            }
+        }
+    }
+
+    /// Returns whether the state or the leader has changed.
+    fn follow_log(&mut self) -> bool {
+        let (leadership @ (term, leader), state) = (self.replica.leadership(), self.replica.new_state());
+        let news = leadership != self.leadership || state.is_some();
+        if leadership != self.leadership && leader == Some(self.node.id.index) {
+            tracing::info!(term, "leading");
+            self.node.witness(&Witness::Leader { term });
+        }
+        self.leadership = leadership;
+        self.coordinator.on_leader(term, leader);
+        if let Some(state) = state {
+            state.cluster.iter().for_each(|cluster| self.node.set_peers(&cluster.map));
+            self.coordinator.on_state(self.node.now(), state, &mut self.out);
+        }
+        news
+    }
+
+    fn flush(&mut self) {
+        let majority = self.coordinator.voters().current.len() / 2 + 1;
+        let grants = std::mem::take(&mut self.coordinator.grants);
+        for grant in &grants {
+            let (region, epoch, holder_boot) = (grant.region, grant.epoch, grant.holder_boot);
+            self.node.witness(&Witness::Grant {
+                region,
+                epoch,
+                holder: grant.holder.to_string(),
+                holder_boot,
+                majority,
+            });
+        }
+        self.node.flush(&mut self.out);
+        for grant in grants {
+            self.grants += 1;
+            tracing::info!(region = grant.region, epoch = grant.epoch, holder = %grant.holder, "promised");
+        }
+        self.coordinator.proposals.drain(..).for_each(|command| self.replica.propose(command));
+    }
+
+    fn report(&mut self) {
+        let Some(cluster) = self.coordinator.cluster() else { return };
+        let (term, leader) = self.leadership;
+        let counters =
+            [("coordinator_grants", self.grants), ("coordinator_raft_inputs_dropped", self.replica.dropped)];
+        let gauges = [
+            ("raft_leader", u64::from(leader == Some(self.node.id.index))),
+            ("raft_term", term),
+            ("coordinator_map_version", cluster.map.version),
+        ];
+        let mut report = Report {
+            counters: counters.map(|(name, count)| (name.to_owned(), count)).into(),
+            gauges: gauges.map(|(name, value)| (name.to_owned(), value as f64)).into(),
+            gateway: None,
+        };
+        self.node.add_counters(&mut report);
+        for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
+            self.out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));
+        }
+    }
+}

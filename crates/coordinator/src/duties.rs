@@ -1,0 +1,82 @@
+//! The entries that a coordinator proposes unasked. Each is repeated until the state shows that it is done.
+
+use std::time::Duration;
+
+use nordlicht_core::message::lease::Voters;
+use nordlicht_core::{Mono, NodeId, Role};
+use nordlicht_lease::SIT_OUT;
+
+use crate::peers::Peers;
+use crate::state::{Cluster, Command};
+
+const RETRY: Duration = Duration::from_millis(200);
+
+/// Holds back one kind of proposal while the last may still be on its way.
+#[derive(Debug, Default)]
+pub struct Pace(Option<(Mono, u64)>);
+
+impl Pace {
+    /// `basis` names the state that the proposal is for. A new one needs no wait.
+    pub fn allows(&self, now: Mono, basis: u64) -> bool {
+        self.0.is_none_or(|(at, old)| old != basis || now.since(at) >= RETRY)
+    }
+
+    pub fn take(&mut self, now: Mono, basis: u64) -> bool {
+        let allowed = self.allows(now, basis);
+        if allowed {
+            self.0 = Some((now, basis));
+        }
+        allowed
+    }
+}
+
+/// The changes of state on which a majority of coordinators agrees. One that is cut off can't depose a node.
+pub fn agreed_changes(now: Mono, me: u16, peers: &Peers, voters: &Voters) -> Vec<(NodeId, bool)> {
+    let opinions = voters.members().chain([me]).filter_map(|voter| peers.recent(now, voter));
+    let mut changes: Vec<_> = opinions.flat_map(|gossip| gossip.opinion.0.iter().copied()).collect();
+    changes.sort_unstable();
+    changes.dedup();
+    changes.retain(|change| {
+        let agrees =
+            |voter| peers.recent(now, voter).filter(|gossip| gossip.opinion.0.contains(change)).map(drop);
+        voters.majority(agrees).is_some()
+    });
+    changes
+}
+
+/// Brings the voters in line with the map's coordinators, by way of both majorities.
+#[derive(Debug, Default)]
+pub struct Succession {
+    /// The version that a majority of the old voters was seen to know, and since when.
+    known: Option<(u64, Mono)>,
+}
+
+impl Succession {
+    pub fn next_step(
+        &mut self,
+        now: Mono,
+        cluster: &Cluster,
+        voters: &Voters,
+        peers: &Peers,
+    ) -> Option<Command> {
+        let knows = |voter| {
+            peers.recent(now, voter).filter(|gossip| gossip.caught_up).map(|gossip| gossip.voters_version)
+        };
+        if voters.next.is_some() {
+            if self.known.is_none_or(|(version, _)| version != voters.version) {
+                self.known = (voters.majority(knows)? >= voters.version).then_some((voters.version, now));
+            }
+            // From then on, no lease can be granted or renewed by the old majority alone.
+            return (now.since(self.known?.1) >= SIT_OUT)
+                .then_some(Command::SettleVoters { version: voters.version });
+        }
+        let staying =
+            cluster.map.with_role(Role::Coordinator).filter(|(node, _)| !cluster.draining.contains(node));
+        let indexes = staying.map(|(node, _)| node.index);
+        let next: Vec<u16> =
+            indexes.filter(|&index| voters.current.contains(&index) || knows(index).is_some()).collect();
+        let joint = Voters { next: Some(next.clone()), ..voters.clone() };
+        (next != voters.current && joint.majority(knows).is_some())
+            .then_some(Command::BeginVoters { after_version: voters.version, next })
+    }
+}

@@ -1,0 +1,63 @@
+//! What coordinators tell each other outside Raft.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::{Message, Mono};
+use serde::{Deserialize, Serialize};
+
+use crate::state::Command;
+use crate::timekeeper::Guess;
+use crate::watch::Opinion;
+
+const GOSSIP_LIFE: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Ten times a second. It is answered like a heartbeat.
+    Gossip(Gossip),
+    /// To the leader, for the log.
+    Propose(Command),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gossip {
+    pub boot: u64,
+    pub sent: Mono,
+    pub guess: Guess,
+    pub caught_up: bool,
+    /// A committed ceiling. It lets a coordinator with a stalled disk grant epochs that it has not yet applied.
+    pub ceiling: u64,
+    pub voters_version: u64,
+    pub map_version: u64,
+    pub opinion: Opinion,
+}
+
+impl PeerMessage {
+    pub fn encode(&self) -> Message {
+        let bytes = postcard::to_stdvec(self).expect("plain data always encodes");
+        Message::Member(MemberMessage::Peer(bytes.into()))
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// The latest gossip of each coordinator, this one included.
+#[derive(Debug, Default)]
+pub struct Peers(BTreeMap<u16, (Mono, Gossip)>);
+
+impl Peers {
+    pub fn hear(&mut self, now: Mono, from: u16, gossip: Gossip) {
+        self.0.insert(from, (now, gossip));
+    }
+
+    pub fn recent(&self, now: Mono, coordinator: u16) -> Option<&Gossip> {
+        self.0
+            .get(&coordinator)
+            .filter(|(heard, _)| now.since(*heard) < GOSSIP_LIFE)
+            .map(|(_, gossip)| gossip)
+    }
+}

@@ -1,0 +1,222 @@
+//! Owners and copies.
+//!
+//! Every move is made of two steps. A *swap* makes the copy the owner, and moves no data. A *new copy* must
+//! fetch the feeder's readings, so few are started by choice at a time.
+
+use nordlicht_core::{ClusterMap, Placement, Role};
+use rustc_hash::FxHashMap;
+
+use super::{Conditions, Fitness, GatewayCondition, moves_at_once, same_site, worth_moving};
+
+/// A gateway less busy than this has time to spare.
+const COOL: f32 = 0.6;
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    owned: u64,
+    /// As owner or as copy.
+    held: u64,
+}
+
+/// The load on each gateway, kept up to date as placements change.
+pub struct Holders<'a> {
+    map: &'a ClusterMap,
+    conditions: &'a Conditions,
+    loads: FxHashMap<u16, Load>,
+    /// What the second would inherit if the first died.
+    heirs: FxHashMap<[u16; 2], u64>,
+}
+
+impl<'a> Holders<'a> {
+    pub fn new(map: &'a ClusterMap, conditions: &'a Conditions) -> Self {
+        let mut holders = Self { map, conditions, loads: FxHashMap::default(), heirs: FxHashMap::default() };
+        for (feeder, placement) in map.placements.iter().enumerate() {
+            holders.count(feeder, [placement.owner, placement.copy], 1);
+        }
+        holders
+    }
+
+    /// An owner and a copy for a new feeder: the best there are, even if they are down.
+    pub fn place(&mut self, feeder: usize) -> [u16; 2] {
+        let owner = self.best_owner(Fitness::Gone).unwrap_or(0);
+        let pair = [owner, self.best_copy(owner, Fitness::Gone, |_| true).unwrap_or(owner)];
+        self.count(feeder, pair, 1);
+        pair
+    }
+
+    /// Replaces holders that can't do their work.
+    pub fn repair(&mut self, order: &[usize], placements: &mut [Placement]) {
+        for &feeder in order {
+            let Placement { owner, copy, .. } = placements[feeder];
+            if let Some(pair) = self.repaired([owner, copy]) {
+                self.assign(feeder, &mut placements[feeder], pair);
+            }
+        }
+    }
+
+    fn repaired(&self, [owner, copy]: [u16; 2]) -> Option<[u16; 2]> {
+        let (first, second) = (self.condition(owner), self.condition(copy));
+        let apart = self.conditions.apart.contains(&(owner, copy));
+        let new_copy = |owner| self.best_copy(owner, Fitness::Draining, |_| true);
+        let promoted = (second.fitness <= Fitness::Draining).then_some(copy);
+        match (first.fitness == Fitness::Gone, second.fitness == Fitness::Gone) {
+            (true, true) => {
+                self.best_owner(Fitness::Draining).and_then(|owner| Some([owner, new_copy(owner)?]))
+            }
+            (true, false) => promoted.map(|heir| [heir, new_copy(heir).unwrap_or(owner)]),
+            (false, true) => Some([owner, new_copy(owner)?]),
+            // The one that more gateways can't reach is the one to leave out.
+            _ if apart => {
+                let foes = |gateway| self.conditions.apart.range((gateway, 0)..=(gateway, u16::MAX)).count();
+                let stays = promoted.filter(|_| foes(copy) < foes(owner)).unwrap_or(owner);
+                Some([stays, new_copy(stays)?])
+            }
+            _ if first.cannot_own && !second.cannot_own => promoted.map(|heir| [heir, owner]),
+            _ if first.cannot_own => {
+                Some([owner, self.best_copy(owner, Fitness::Fit, |other| !self.condition(other).cannot_own)?])
+            }
+            _ => None,
+        }
+    }
+
+    /// Drains, relieves and evens out.
+    pub fn improve(&mut self, order: &[usize], placements: &mut [Placement]) {
+        let feeders = &self.conditions.feeders;
+        let ready: Vec<usize> = order.iter().copied().filter(|&feeder| feeders[feeder].two_copies).collect();
+        let mut swaps = moves_at_once(order.len());
+        let mut new_copies = swaps.saturating_sub(order.len() - ready.len());
+        let mut relief = self.relief_needed(placements);
+        let mut hottest_first = ready;
+        if !relief.is_empty() {
+            hottest_first.sort_by_key(|&feeder| std::cmp::Reverse(feeders[feeder].offered));
+        }
+        for feeder in hottest_first {
+            let Placement { owner, copy, .. } = placements[feeder];
+            if swaps > 0 && self.should_swap(feeder, [owner, copy], &mut relief) {
+                swaps -= 1;
+                self.assign(feeder, &mut placements[feeder], [copy, owner]);
+            } else if new_copies > 0
+                && let Some(new) = self.better_copy(feeder, [owner, copy], &mut relief)
+            {
+                new_copies -= 1;
+                self.assign(feeder, &mut placements[feeder], [owner, new]);
+            }
+        }
+    }
+
+    /// The frames a second that each saturated gateway should shed in this round.
+    /// When nobody has time to spare, as in a flood, that is none.
+    fn relief_needed(&self, placements: &[Placement]) -> FxHashMap<u16, u64> {
+        let mut relief = FxHashMap::default();
+        if self.conditions.gateways.keys().any(|&gateway| self.has_room(gateway)) {
+            for (placement, feeder) in placements.iter().zip(&self.conditions.feeders) {
+                for (gateway, work) in
+                    [(placement.owner, feeder.offered), (placement.copy, feeder.weight / 2)]
+                {
+                    if self.condition(gateway).saturated {
+                        *relief.entry(gateway).or_default() += work / 8;
+                    }
+                }
+            }
+        }
+        relief
+    }
+
+    fn should_swap(&self, feeder: usize, [owner, copy]: [u16; 2], relief: &mut FxHashMap<u16, u64>) -> bool {
+        let (feeder, heir) = (self.conditions.feeders[feeder], self.condition(copy));
+        if self.condition(owner).fitness == Fitness::Draining {
+            return heir.fitness < Fitness::Draining && !heir.cannot_own;
+        }
+        !feeder.new_owner
+            && self.has_room(copy)
+            && (worth_moving(self.load(owner).owned, self.load(copy).owned, feeder.weight)
+                || self.load(owner).owned > feeder.weight && spend(relief, owner, feeder.offered))
+    }
+
+    fn better_copy(
+        &self,
+        feeder: usize,
+        [owner, copy]: [u16; 2],
+        relief: &mut FxHashMap<u16, u64>,
+    ) -> Option<u16> {
+        let feeder = self.conditions.feeders[feeder];
+        if self.condition(copy).fitness == Fitness::Draining {
+            return self.best_copy(owner, Fitness::Wary, |_| true);
+        }
+        if feeder.new_copy {
+            return None;
+        }
+        let held = self.load(copy).held;
+        let lighter = |other| worth_moving(held, self.load(other).held, feeder.weight);
+        let relieves = relief.get(&copy).is_some_and(|&left| left > 0);
+        let together = |other| same_site(self.map, Role::Gateway, [owner, other]);
+        let better = |other| match (together(copy), together(other)) {
+            (true, false) => true,
+            (false, true) => false,
+            _ => relieves || lighter(other),
+        };
+        let new = self
+            .best_copy(owner, Fitness::Fit, |other| other != copy && self.has_room(other) && better(other))?;
+        spend(relief, copy, feeder.weight / 2);
+        Some(new)
+    }
+
+    fn best_owner(&self, worst: Fitness) -> Option<u16> {
+        let able = self.conditions.gateways.iter().filter(|(_, condition)| condition.fitness <= worst);
+        let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
+            (condition.fitness, condition.cannot_own, self.load(gateway).owned, gateway)
+        };
+        able.map(rank).min().map(|rank| rank.3)
+    }
+
+    /// Prefers another site, then a light load, and spreads one owner's copies so that its death does too.
+    fn best_copy(&self, owner: u16, worst: Fitness, allowed: impl Fn(u16) -> bool) -> Option<u16> {
+        let able = self.conditions.gateways.iter().filter(|&(&gateway, condition)| {
+            gateway != owner
+                && condition.fitness <= worst
+                && allowed(gateway)
+                && !self.conditions.apart.contains(&(owner, gateway))
+        });
+        let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
+            let burden =
+                self.load(gateway).held + 2 * self.heirs.get(&[owner, gateway]).copied().unwrap_or(0);
+            (condition.fitness, same_site(self.map, Role::Gateway, [owner, gateway]), burden, gateway)
+        };
+        able.map(rank).min().map(|rank| rank.3)
+    }
+
+    fn has_room(&self, gateway: u16) -> bool {
+        let condition = self.condition(gateway);
+        condition.fitness == Fitness::Fit && !condition.cannot_own && condition.busy < COOL
+    }
+
+    fn condition(&self, gateway: u16) -> GatewayCondition {
+        let gone = GatewayCondition { fitness: Fitness::Gone, ..GatewayCondition::default() };
+        self.conditions.gateways.get(&gateway).copied().unwrap_or(gone)
+    }
+
+    fn load(&self, gateway: u16) -> Load {
+        self.loads.get(&gateway).copied().unwrap_or_default()
+    }
+
+    fn assign(&mut self, feeder: usize, placement: &mut Placement, pair: [u16; 2]) {
+        self.count(feeder, [placement.owner, placement.copy], -1);
+        self.count(feeder, pair, 1);
+        [placement.owner, placement.copy] = pair;
+    }
+
+    fn count(&mut self, feeder: usize, pair: [u16; 2], sign: i64) {
+        let change = sign * self.conditions.feeders[feeder].weight.cast_signed();
+        let add = |total: &mut u64| *total = total.wrapping_add_signed(change);
+        add(&mut self.loads.entry(pair[0]).or_default().owned);
+        add(self.heirs.entry(pair).or_default());
+        for gateway in pair {
+            add(&mut self.loads.entry(gateway).or_default().held);
+        }
+    }
+}
+
+/// Takes `work` off what a gateway still has to shed, and returns whether there was any.
+fn spend(relief: &mut FxHashMap<u16, u64>, gateway: u16, work: u64) -> bool {
+    relief.get_mut(&gateway).filter(|left| **left > 0).map(|left| *left = left.saturating_sub(work)).is_some()
+}

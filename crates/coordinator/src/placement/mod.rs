@@ -1,0 +1,147 @@
+//! Which gateways and relays serve each feeder: a pure function of the map and of [`Conditions`].
+//!
+//! Placement is never needed for safety, since holders unite their readings. It only has to converge.
+
+mod gateways;
+mod relays;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use gateways::Holders;
+use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
+use nordlicht_wire::{FeederId, WINDOW_MS};
+use relays::Relays;
+
+/// How ready a node is for more work. The order is that of preference.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fitness {
+    #[default]
+    Fit,
+    /// It failed lately, and is given only what nobody else can take.
+    Wary,
+    /// The same, and it gives up what it has, bit by bit.
+    Draining,
+    /// It has only just appeared. It keeps what it has and is given nothing, in case the rest are about to follow.
+    Arriving,
+    /// It gives up everything at once.
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GatewayCondition {
+    pub fitness: Fitness,
+    /// It is cut off from devices or aggregators, but may still hold copies.
+    pub cannot_own: bool,
+    /// The share of time that it works, 0 to 1.
+    pub busy: f32,
+    /// It has had no time to spare for a while.
+    pub saturated: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FeederCondition {
+    /// Readings a second.
+    pub weight: u64,
+    /// Frames a second, useful or not.
+    pub offered: u64,
+    pub two_copies: bool,
+    /// Its owner changed too lately to change again by choice. Likewise for the others.
+    pub new_owner: bool,
+    pub new_copy: bool,
+    pub new_relay: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Conditions {
+    /// Every gateway and relay of the map, by index.
+    pub gateways: BTreeMap<u16, GatewayCondition>,
+    pub relays: BTreeMap<u16, Fitness>,
+    /// Gateways that can't reach each other, both ways round.
+    pub apart: BTreeSet<(u16, u16)>,
+    /// Indexed by feeder.
+    pub feeders: Vec<FeederCondition>,
+}
+
+impl Conditions {
+    /// What the map and the roster alone suggest.
+    pub fn nominal(map: &ClusterMap, roster: &Roster) -> Self {
+        let fitness = |role| {
+            map.with_role(role).map(|(node, info)| match info.state {
+                NodeState::Up => (node.index, Fitness::Fit),
+                NodeState::Draining => (node.index, Fitness::Draining),
+                NodeState::Down => (node.index, Fitness::Gone),
+            })
+        };
+        let gateway = |(index, fitness)| (index, GatewayCondition { fitness, ..GatewayCondition::default() });
+        let weights = roster.feeders().iter().map(|roll| u64::from(roll.seats().max(1)) * 1000 / WINDOW_MS);
+        Self {
+            gateways: fitness(Role::Gateway).map(gateway).collect(),
+            relays: fitness(Role::Relay).collect(),
+            apart: BTreeSet::new(),
+            feeders: weights
+                .map(|weight| FeederCondition { weight, offered: weight, ..Default::default() })
+                .collect(),
+        }
+    }
+
+    /// Of equal ones, the lower number first.
+    fn heaviest_first(&self, feeders: std::ops::Range<usize>) -> Vec<usize> {
+        let mut order: Vec<usize> = feeders.collect();
+        order.sort_by_key(|&feeder| std::cmp::Reverse(self.feeders[feeder].weight));
+        order
+    }
+}
+
+/// Places the roster's feeders that the map doesn't have yet.
+pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster) {
+    let conditions = Conditions::nominal(map, roster);
+    let order = conditions.heaviest_first(map.placements.len()..roster.feeders().len());
+    let (mut holders, mut relays) = (Holders::new(map, &conditions), Relays::new(map, roster, &conditions));
+    let mut placements = map.placements.clone();
+    placements
+        .resize(roster.feeders().len(), Placement { epoch: map.version, owner: 0, copy: 0, relays: [0; 2] });
+    for feeder in order {
+        let placement = &mut placements[feeder];
+        [placement.owner, placement.copy] = holders.place(feeder);
+        placement.relays = relays.place(feeder);
+    }
+    map.placements = placements;
+}
+
+/// The changes that conditions call for. Repairs come at once. Moves by choice are made only if `by_choice`
+/// and nothing needs repair, a few at a time.
+pub fn replan(
+    map: &ClusterMap,
+    roster: &Roster,
+    conditions: &Conditions,
+    by_choice: bool,
+) -> Vec<(FeederId, Placement)> {
+    let order = conditions.heaviest_first(0..map.placements.len());
+    let (mut holders, mut relays) = (Holders::new(map, conditions), Relays::new(map, roster, conditions));
+    let mut placements = map.placements.clone();
+    holders.repair(&order, &mut placements);
+    relays.repair(&order, &mut placements);
+    if by_choice && placements == map.placements {
+        holders.improve(&order, &mut placements);
+        relays.improve(&order, &mut placements);
+    }
+    let changed =
+        (0..=FeederId::MAX).zip(placements).zip(&map.placements).filter(|((_, new), old)| new != *old);
+    changed.map(|(change, _)| change).collect()
+}
+
+/// Whether two nodes of a role would fail together.
+fn same_site(map: &ClusterMap, role: Role, pair: [u16; 2]) -> bool {
+    let [first, second] = pair.map(|index| map.nodes.get(&role.node(index)).map(|info| &info.site));
+    first == second
+}
+
+/// How many feeders may be in the middle of a move by choice.
+fn moves_at_once(feeders: usize) -> usize {
+    (feeders / 20).max(2)
+}
+
+/// Whether moving `weight` narrows a gap by enough to be worth it. The margin keeps noise from moving anything.
+fn worth_moving(from: u64, to: u64, weight: u64) -> bool {
+    from > to + weight + from / 8
+}

@@ -1,0 +1,127 @@
+//! Each feeder's two relays. Only one of them changes at a time, so devices always hear the other.
+
+use nordlicht_core::{ClusterMap, Placement, Role, Roster};
+use nordlicht_wire::RegionId;
+use rustc_hash::FxHashMap;
+
+use super::{Conditions, Fitness, moves_at_once, same_site, worth_moving};
+
+/// A command carries an anchor for each relay of its region, and must leave room for those on their way out.
+const MAX_PER_REGION: usize = nordlicht_wire::MAX_ANCHORS / 2;
+
+pub struct Relays<'a> {
+    map: &'a ClusterMap,
+    roster: &'a Roster,
+    conditions: &'a Conditions,
+    /// The seats that each relay serves.
+    loads: FxHashMap<u16, u64>,
+    /// For each region, the relays that it uses and for how many feeders.
+    regions: FxHashMap<RegionId, FxHashMap<u16, i64>>,
+}
+
+impl<'a> Relays<'a> {
+    pub fn new(map: &'a ClusterMap, roster: &'a Roster, conditions: &'a Conditions) -> Self {
+        let mut relays =
+            Self { map, roster, conditions, loads: FxHashMap::default(), regions: FxHashMap::default() };
+        for (feeder, placement) in map.placements.iter().enumerate() {
+            placement.relays.into_iter().for_each(|relay| relays.count(feeder, relay, 1));
+        }
+        relays
+    }
+
+    /// A pair for a new feeder: the best there are, even if they are down.
+    pub fn place(&mut self, feeder: usize) -> [u16; 2] {
+        let first = self.best(feeder, None, Fitness::Gone).unwrap_or(0);
+        self.count(feeder, first, 1);
+        let second = self.best(feeder, Some(first), Fitness::Gone).unwrap_or(first);
+        self.count(feeder, second, 1);
+        [first, second]
+    }
+
+    pub fn repair(&mut self, order: &[usize], placements: &mut [Placement]) {
+        for &feeder in order {
+            for side in 0..2 {
+                let pair = placements[feeder].relays;
+                if (self.fitness(pair[side]) == Fitness::Gone || pair[0] == pair[1])
+                    && let Some(new) = self.best(feeder, Some(pair[1 - side]), Fitness::Wary)
+                {
+                    self.assign(feeder, &mut placements[feeder].relays[side], new);
+                }
+            }
+        }
+    }
+
+    /// Drains and evens out.
+    pub fn improve(&mut self, order: &[usize], placements: &mut [Placement]) {
+        let mut moves = moves_at_once(order.len());
+        for &feeder in order.iter().filter(|&&feeder| !self.conditions.feeders[feeder].new_relay) {
+            let pair = placements[feeder].relays;
+            let better =
+                (0..2).find_map(|side| Some((side, self.better(feeder, pair[side], pair[1 - side])?)));
+            if let Some((side, new)) = better {
+                self.assign(feeder, &mut placements[feeder].relays[side], new);
+                moves -= 1;
+                if moves == 0 {
+                    return;
+                }
+            }
+        }
+    }
+
+    fn better(&self, feeder: usize, old: u16, partner: u16) -> Option<u16> {
+        let new = self.best(feeder, Some(partner), Fitness::Fit);
+        match self.fitness(old) {
+            _ if self.fitness(partner) > Fitness::Draining => None,
+            Fitness::Draining => new,
+            _ => new.filter(|&new| {
+                let together = [old, new].map(|relay| same_site(self.map, Role::Relay, [partner, relay]));
+                together == [true, false]
+                    || together[0] == together[1]
+                        && worth_moving(self.load(old), self.load(new), self.seats(feeder))
+            }),
+        }
+    }
+
+    fn best(&self, feeder: usize, partner: Option<u16>, worst: Fitness) -> Option<u16> {
+        let used = self.regions.get(&self.roster.feeders()[feeder].region);
+        let staying =
+            used.into_iter().flatten().filter(|(relay, _)| self.fitness(**relay) < Fitness::Draining);
+        let full = staying.count() >= MAX_PER_REGION;
+        let able = self.conditions.relays.iter().filter(|&(&relay, &fitness)| {
+            Some(relay) != partner
+                && fitness <= worst
+                && (!full || used.is_some_and(|used| used.contains_key(&relay)))
+        });
+        let rank = |(&relay, &fitness): (&u16, &Fitness)| {
+            let together = partner.is_some_and(|partner| same_site(self.map, Role::Relay, [partner, relay]));
+            (fitness, together, self.load(relay), relay)
+        };
+        able.map(rank).min().map(|rank| rank.3)
+    }
+
+    fn fitness(&self, relay: u16) -> Fitness {
+        self.conditions.relays.get(&relay).copied().unwrap_or(Fitness::Gone)
+    }
+
+    fn load(&self, relay: u16) -> u64 {
+        self.loads.get(&relay).copied().unwrap_or(0)
+    }
+
+    fn seats(&self, feeder: usize) -> u64 {
+        self.roster.feeders()[feeder].seats().max(1).into()
+    }
+
+    fn assign(&mut self, feeder: usize, relay: &mut u16, new: u16) {
+        self.count(feeder, *relay, -1);
+        self.count(feeder, new, 1);
+        *relay = new;
+    }
+
+    fn count(&mut self, feeder: usize, relay: u16, sign: i64) {
+        let load = self.load(relay).wrapping_add_signed(sign * self.seats(feeder).cast_signed());
+        self.loads.insert(relay, load);
+        let used = self.regions.entry(self.roster.feeders()[feeder].region).or_default();
+        *used.entry(relay).or_default() += sign;
+        used.retain(|_, feeders| *feeders > 0);
+    }
+}

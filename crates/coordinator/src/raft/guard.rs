@@ -1,0 +1,115 @@
+//! The guard against a voter that has forgotten what it promised.
+//!
+//! An old disk looks like a good one, so every start is suspect. A coordinator first asks the others what they
+//! have, and takes their highest vote as its own. Until it has caught up, it then votes, for itself or another,
+//! only for a log that has all that they have, and all that any node's map shows to have been committed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+
+use super::file::Contents;
+use super::{LogId, Vote};
+
+/// How long to wait for more than a bare majority. Every running node's heartbeat arrives within it too.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A coordinator that falls silent no longer sets the bar, since its last entries may never have been committed.
+const ANSWER_LIFE: Duration = Duration::from_millis(500);
+
+/// What one coordinator has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    pub vote: Option<Vote>,
+    pub last_log: Option<LogId>,
+    /// By its log: one set, or two during a change.
+    pub voters: Vec<BTreeSet<u16>>,
+    /// Its disk shows no sign of loss.
+    pub whole: bool,
+    /// It has caught up since it started.
+    pub trusted: bool,
+}
+
+impl Standing {
+    pub fn of(contents: &Contents, trusted: bool) -> Self {
+        let in_log = contents.entries.iter().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(members) => Some(members),
+            _ => None,
+        });
+        let members =
+            in_log.or(contents.snapshot.as_ref().map(|(meta, _)| meta.last_membership.membership()));
+        let voters = members.map(|members| members.get_joint_config().clone()).unwrap_or_default();
+        Self { vote: contents.vote, last_log: contents.last_log_id(), voters, whole: contents.whole, trusted }
+    }
+}
+
+/// The most that this coordinator can have promised or stored before it started.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Bar {
+    pub vote: Option<Vote>,
+    last_log: Option<LogId>,
+    seen_version: u64,
+}
+
+impl Bar {
+    pub fn admits(&self, candidate: Option<LogId>) -> bool {
+        candidate >= self.last_log && candidate.map_or(0, |last| last.index) >= self.seen_version
+    }
+
+    /// Nobody knows of a cluster.
+    pub fn is_blank(&self) -> bool {
+        self.seen_version == 0 && self.last_log.is_none_or(|last| last.index == 0)
+    }
+}
+
+pub struct Guard {
+    me: u16,
+    started: Mono,
+    /// The voters to assume while no log names any.
+    configured: BTreeSet<u16>,
+    answers: BTreeMap<u16, (Mono, Standing)>,
+}
+
+impl Guard {
+    pub fn new(me: u16, now: Mono, configured: BTreeSet<u16>) -> Self {
+        Self { me, started: now, configured, answers: BTreeMap::new() }
+    }
+
+    /// `standing` must answer a question asked since this coordinator started.
+    pub fn on_answer(&mut self, now: Mono, from: u16, standing: Standing) {
+        self.answers.insert(from, (now, standing));
+    }
+
+    pub fn to_ask(&self, own: &Standing) -> BTreeSet<u16> {
+        let standings = self.answers.values().map(|(_, standing)| standing).chain([own]);
+        let named = standings.flat_map(|standing| standing.voters.iter().flatten());
+        named.chain(&self.configured).copied().filter(|&other| other != self.me).collect()
+    }
+
+    /// None while too few have answered. `seen_version` is the newest map that any node has shown, or 0.
+    pub fn bar(&self, now: Mono, own: &Standing, seen_version: u64) -> Option<Bar> {
+        let recent = self.answers.iter().filter(|(_, (at, _))| now.since(*at) < ANSWER_LIFE);
+        let known: BTreeMap<u16, &Standing> =
+            recent.map(|(&other, (_, standing))| (other, standing)).chain([(self.me, own)]).collect();
+        let newest = known.values().max_by_key(|standing| standing.last_log)?;
+        let sets =
+            if newest.voters.is_empty() { std::slice::from_ref(&self.configured) } else { &newest.voters };
+        let enough = |voters: &BTreeSet<u16>| {
+            let count = |holds: fn(&Standing) -> bool| {
+                voters.iter().filter(|voter| known.get(voter).is_some_and(|standing| holds(standing))).count()
+            };
+            let (answered, majority) = (count(|_| true), voters.len() / 2 + 1);
+            // Then every majority that this coordinator was part of has another member among those heard.
+            let certain =
+                answered == voters.len() || count(|standing| standing.trusted) + majority > voters.len();
+            // A bare majority must be able to serve. If its disks have gaps, running nodes must vouch for its log.
+            let vouched =
+                count(|standing| standing.whole) >= majority || answered >= majority && seen_version > 0;
+            certain || vouched && now.since(self.started) >= PATIENCE
+        };
+        let vote = known.values().filter_map(|standing| standing.vote).max_by_key(|vote| vote.leader_id);
+        sets.iter().all(enough).then_some(Bar { vote, last_log: newest.last_log, seen_version })
+    }
+}

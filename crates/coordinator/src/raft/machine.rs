@@ -1,0 +1,114 @@
+//! Applies committed entries to the [`State`], and publishes it.
+//!
+//! The work is done on a blocking thread: a large enrolment takes seconds, and Raft's heartbeats must go on.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+
+use super::store::Store;
+use super::{LogId, SnapshotMeta, Types};
+use crate::state::State;
+
+pub type Snapshot = SnapshotOf<Types, Bytes>;
+
+#[derive(Clone)]
+pub struct Machine {
+    store: Store,
+    meta: SnapshotMeta,
+    state: Arc<State>,
+    published: watch::Sender<Arc<State>>,
+}
+
+impl Machine {
+    /// Starts empty. Raft then installs the saved snapshot.
+    pub fn new(store: Store, published: watch::Sender<Arc<State>>) -> Self {
+        Self { store, meta: SnapshotMeta::default(), state: Arc::default(), published }
+    }
+
+    fn publish(&mut self, mut state: State) {
+        state.raft_voters = self.meta.last_membership.membership().voter_ids().collect();
+        self.state = Arc::new(state);
+        self.published.send_replace(self.state.clone());
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Self;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        Ok((self.meta.last_log_id, self.meta.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        let (entries, responders): (Vec<_>, Vec<_>) =
+            entries.try_collect::<Vec<_>>().await?.into_iter().unzip();
+        let (mut state, mut meta) = (State::clone(&self.state), self.meta.clone());
+        let applied = spawn_blocking(move || {
+            for entry in entries {
+                meta.last_log_id = Some(entry.log_id);
+                match entry.payload {
+                    EntryPayload::Blank => {}
+                    EntryPayload::Normal(command) => state.apply(entry.log_id.index, &command),
+                    EntryPayload::Membership(members) => {
+                        meta.last_membership = StoredMembershipOf::<Types>::new(meta.last_log_id, members);
+                    }
+                }
+            }
+            (state, meta)
+        });
+        let (state, meta) = applied.await?;
+        self.meta = meta;
+        self.publish(state);
+        responders.into_iter().flatten().for_each(|responder| responder.send(()));
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
+        let bytes = data.clone();
+        let state =
+            spawn_blocking(move || postcard::from_bytes::<State>(&bytes).inspect(State::index_roster));
+        let state = state.await?.map_err(io::Error::other)?;
+        if self.store.read(|saved| saved.snapshot.as_ref().is_none_or(|(saved, _)| saved != meta)) {
+            self.store.save_snapshot(meta.clone(), data).await?;
+        }
+        self.meta = meta.clone();
+        self.publish(state);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self
+            .store
+            .read(|saved| saved.snapshot.clone())
+            .map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let state = self.state.clone();
+        let data = Bytes::from(
+            spawn_blocking(move || postcard::to_stdvec(&*state)).await?.map_err(io::Error::other)?,
+        );
+        self.store.save_snapshot(self.meta.clone(), data.clone()).await?;
+        Ok(Snapshot { meta: self.meta.clone(), snapshot: data })
+    }
+}

@@ -1,0 +1,129 @@
+//! The replicated log, on openraft: proposals in, the applied [`State`] out. It runs on its own threads, so
+//! nothing that it waits for can delay a lease.
+
+mod file;
+mod guard;
+mod machine;
+mod members;
+mod rpc;
+mod store;
+mod task;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use nordlicht_core::disk::Disk;
+pub use rpc::Post;
+use store::Store;
+use tokio::sync::{mpsc, watch};
+
+use crate::state::{Command, State};
+use crate::timekeeper::Mark;
+
+openraft::declare_raft_types!(pub Types: D = Command, R = (), NodeId = u16, Node = ());
+
+type Raft = openraft::Raft<Types, machine::Machine>;
+type Entry = openraft::type_config::alias::EntryOf<Types>;
+type LogId = openraft::type_config::alias::LogIdOf<Types>;
+type SnapshotMeta = openraft::type_config::alias::SnapshotMetaOf<Types>;
+type Vote = openraft::type_config::alias::VoteOf<Types>;
+
+/// Beyond this, inputs are dropped and counted. Whoever sent them sends them again.
+const QUEUE: usize = 1024;
+
+impl std::fmt::Display for Command {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:?}", std::mem::discriminant(self))
+    }
+}
+
+pub struct Options {
+    pub me: u16,
+    pub boot: u64,
+    /// The founders, or for a coordinator added later, those to ask first.
+    pub coordinators: BTreeSet<u16>,
+    /// Form a cluster, as if the folder held a [`nordlicht_runtime::FORM_CLUSTER`] file, unless one is known to exist.
+    pub form: bool,
+    pub disk: Arc<dyn Disk>,
+    pub post: Post,
+    /// Called when the state or the leader has changed.
+    pub wake: Box<dyn Fn() + Send>,
+}
+
+/// Raft's term, and its leader if one is known.
+pub type Leadership = (u64, Option<u16>);
+
+enum Input {
+    Packet(u16, Bytes),
+    Propose(Command),
+}
+
+/// One coordinator's end of the log. No method blocks. Dropping it ends its threads.
+pub struct Replica {
+    inputs: mpsc::Sender<Input>,
+    state: watch::Receiver<Arc<State>>,
+    leadership: watch::Receiver<Leadership>,
+    seen_version: Arc<AtomicU64>,
+    store: Store,
+    /// Inputs that found the queue full.
+    pub dropped: u64,
+}
+
+impl Replica {
+    pub fn start(options: Options) -> io::Result<Self> {
+        let store = Store::open(options.disk.clone(), options.form)?;
+        let (inputs, queue) = mpsc::channel(QUEUE);
+        let ((state_sender, state), (leadership_sender, leadership)) =
+            (watch::channel(Arc::default()), watch::channel((0, None)));
+        let seen_version = Arc::new(AtomicU64::new(0));
+        let task =
+            task::Task::new(options, store.clone(), state_sender, leadership_sender, seen_version.clone());
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_time().thread_name("raft-apply").build()?;
+        std::thread::Builder::new().name("raft".into()).spawn(move || runtime.block_on(task.run(queue)))?;
+        Ok(Self { inputs, state, leadership, seen_version, store, dropped: 0 })
+    }
+
+    pub fn on_packet(&mut self, from: u16, bytes: Bytes) {
+        self.push(Input::Packet(from, bytes));
+    }
+
+    /// Only the leader's proposals enter the log.
+    pub fn propose(&mut self, command: Command) {
+        self.push(Input::Propose(command));
+    }
+
+    /// The newest map version that any node has shown.
+    pub fn set_seen_version(&self, version: u64) {
+        self.seen_version.store(version, Ordering::Relaxed);
+    }
+
+    pub fn new_state(&mut self) -> Option<Arc<State>> {
+        self.state.has_changed().unwrap_or(false).then(|| self.state.borrow_and_update().clone())
+    }
+
+    pub fn leadership(&self) -> Leadership {
+        *self.leadership.borrow()
+    }
+
+    pub fn mark(&self) -> Mark {
+        self.store.read(|contents| contents.mark)
+    }
+
+    pub fn save_mark(&self, mark: Mark) {
+        self.store.save_mark(mark);
+    }
+
+    fn push(&mut self, input: Input) {
+        self.dropped += u64::from(self.inputs.try_send(input).is_err());
+    }
+}
+
+impl Drop for Replica {
+    fn drop(&mut self) {
+        self.store.close();
+    }
+}

@@ -1,0 +1,219 @@
+//! Raft's calls, as messages that may be lost or repeated. A call is resent until it is answered or times out.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use nordlicht_core::Lane;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use super::guard::Standing;
+use super::machine::Snapshot;
+use super::{SnapshotMeta, Types, Vote};
+
+const RESEND_DATAGRAM: Duration = Duration::from_millis(50);
+const RESEND_STREAM: Duration = Duration::from_millis(500);
+/// For a call that waits on the other's disk.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+const INSTALL_TIMEOUT: Duration = Duration::from_secs(30);
+const CHUNK_BYTES: usize = 1 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub enum Packet {
+    Call(u64, Call),
+    Answer(u64, Answer),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// The guard's question. The call's id serves as its nonce.
+    Standing,
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Append(AppendEntriesRequest<Types>),
+    Chunk {
+        transfer: u64,
+        offset: usize,
+        data: Bytes,
+    },
+    Install {
+        transfer: u64,
+        len: usize,
+        vote: Vote,
+        meta: SnapshotMeta,
+    },
+    Transfer(TransferLeaderRequest<Types>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Standing(Standing),
+    Vote(VoteResponse<Types>),
+    Append(StreamAppendResult<Types>),
+    Chunk,
+    Install(SnapshotResponse<Types>),
+    Transfer(TransferLeaderResponse<Types>),
+}
+
+/// Sends bytes to another coordinator, without blocking.
+pub type Post = Box<dyn Fn(u16, Bytes) + Send + Sync>;
+
+pub struct Exchange {
+    post: Post,
+    next_id: AtomicU64,
+    pending: Mutex<BTreeMap<(u16, u64), oneshot::Sender<Answer>>>,
+}
+
+impl Exchange {
+    /// Ids count up from `boot`, which is random, so no answer to an earlier boot is taken for a new one.
+    pub fn new(post: Post, boot: u64) -> Self {
+        Self { post, next_id: AtomicU64::new(boot), pending: Mutex::default() }
+    }
+
+    pub async fn call(&self, to: u16, call: Call, limit: Duration) -> Option<Answer> {
+        let (id, deadline) = (self.new_id(), Instant::now() + limit);
+        let bytes = encode(&Packet::Call(id, call));
+        let resend = if bytes.len() < Lane::URGENT_BYTES { RESEND_DATAGRAM } else { RESEND_STREAM };
+        let (answered, mut answer) = oneshot::channel();
+        self.pending().retain(|_, waiter| !waiter.is_closed());
+        self.pending().insert((to, id), answered);
+        while Instant::now() < deadline {
+            (self.post)(to, bytes.clone());
+            if let Ok(answer) = timeout(resend, &mut answer).await {
+                return answer.ok();
+            }
+        }
+        None
+    }
+
+    pub fn answer(&self, to: u16, id: u64, answer: Answer) {
+        (self.post)(to, encode(&Packet::Answer(id, answer)));
+    }
+
+    pub fn on_answer(&self, from: u16, id: u64, answer: Answer) {
+        if let Some(waiter) = self.pending().remove(&(from, id)) {
+            // The caller may have given up.
+            let _ = waiter.send(answer);
+        }
+    }
+
+    fn new_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn pending(&self) -> MutexGuard<'_, BTreeMap<(u16, u64), oneshot::Sender<Answer>>> {
+        self.pending.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn encode(packet: &Packet) -> Bytes {
+    postcard::to_stdvec(packet).expect("plain data always encodes").into()
+}
+
+pub struct Network(pub Arc<Exchange>);
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, to: u16, _node: &()) -> Client {
+        Client { exchange: self.0.clone(), to }
+    }
+}
+
+pub struct Client {
+    exchange: Arc<Exchange>,
+    to: u16,
+}
+
+impl Client {
+    fn silent(&self) -> Unreachable<Types> {
+        Unreachable::from_string(format!("coordinator:{} does not answer", self.to))
+    }
+
+    async fn ask_vote(&self, call: Call, option: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.exchange.call(self.to, call, option.hard_ttl()).await {
+            Some(Answer::Vote(response)) => Ok(response),
+            _ => Err(self.silent().into()),
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        option: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let limit = if request.entries.is_empty() { 4 * option.hard_ttl() } else { WRITE_TIMEOUT };
+        match self.exchange.call(self.to, Call::Append(request), limit).await {
+            Some(Answer::Append(result)) => Ok(result.map_err(Into::into)),
+            _ => Err(self.silent().into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(Call::Vote(request), option).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        option: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_vote(Call::PreVote(request), option).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        Snapshot { meta, snapshot }: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _option: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let transfer = self.exchange.new_id();
+        let send = async {
+            for (number, chunk) in snapshot.chunks(CHUNK_BYTES).enumerate() {
+                let call =
+                    Call::Chunk { transfer, offset: number * CHUNK_BYTES, data: snapshot.slice_ref(chunk) };
+                self.exchange.call(self.to, call, WRITE_TIMEOUT).await?;
+            }
+            self.exchange
+                .call(self.to, Call::Install { transfer, len: snapshot.len(), vote, meta }, INSTALL_TIMEOUT)
+                .await
+        };
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            answer = send => match answer {
+                Some(Answer::Install(response)) => Ok(response),
+                _ => Err(self.silent().into()),
+            },
+        }
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        option: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self.exchange.call(self.to, Call::Transfer(request), option.hard_ttl()).await {
+            Some(Answer::Transfer(response)) => Ok(response),
+            _ => Err(self.silent().into()),
+        }
+    }
+}

@@ -1,0 +1,351 @@
+//! Runs openraft behind the guard, and serves the other coordinators' calls.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use nordlicht_core::{Mono, Role};
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Config, SnapshotPolicy};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::file::Record;
+use super::guard::{Bar, Guard, Standing};
+use super::machine::{Machine, Snapshot};
+use super::rpc::{Answer, Call, Exchange, Network, Packet};
+use super::store::Store;
+use super::{Input, Leadership, LogId, Options, Raft, Vote, members};
+use crate::state::State;
+
+/// The pace of chores until the coordinator has caught up, and after.
+const STARTING: Duration = Duration::from_millis(25);
+const RUNNING: Duration = Duration::from_millis(100);
+const STANDING_TIMEOUT: Duration = Duration::from_millis(400);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+/// Calls and proposals in progress. More are dropped, and come again.
+const MAX_JOBS: usize = 1024;
+
+fn config() -> Config {
+    Config {
+        cluster_name: "nordlicht".into(),
+        heartbeat_interval: 50,
+        election_timeout_min: 150,
+        election_timeout_max: 300,
+        enable_pre_vote: Some(true),
+        // The guard allows these two, when it is safe.
+        enable_elect: false,
+        allow_log_reversion: Some(true),
+        enable_leader_restore: Some(false),
+        backoff: Some("20ms 20ms 20ms".into()),
+        install_snapshot_timeout: 120_000,
+        max_payload_entries: 32,
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(500),
+        max_in_snapshot_log_to_keep: 16,
+        ..Config::default()
+    }
+}
+
+pub struct Task {
+    me: u16,
+    boot: u64,
+    coordinators: BTreeSet<u16>,
+    store: Store,
+    exchange: Arc<Exchange>,
+    wake: Box<dyn Fn() + Send>,
+    state: watch::Sender<Arc<State>>,
+    leadership: watch::Sender<Leadership>,
+    seen_version: Arc<AtomicU64>,
+    origin: Instant,
+    /// None once the coordinator has caught up.
+    guard: Option<Guard>,
+    raft: Option<Raft>,
+    /// Each may end with another coordinator's standing.
+    jobs: JoinSet<Option<(u16, Standing)>>,
+    member_change: JoinSet<()>,
+    /// A snapshot that is arriving.
+    transfer: (u64, Vec<u8>),
+    /// The roster and the coordinators when a snapshot was last asked for.
+    snapshot_of: Option<(u64, Vec<u16>)>,
+    complained: Instant,
+}
+
+impl Task {
+    pub fn new(
+        options: Options,
+        store: Store,
+        state: watch::Sender<Arc<State>>,
+        leadership: watch::Sender<Leadership>,
+        seen_version: Arc<AtomicU64>,
+    ) -> Self {
+        let Options { me, boot, coordinators, post, wake, .. } = options;
+        Self {
+            me,
+            boot,
+            guard: Some(Guard::new(me, Mono(0), coordinators.clone())),
+            coordinators,
+            store,
+            exchange: Arc::new(Exchange::new(post, boot)),
+            wake,
+            state,
+            leadership,
+            seen_version,
+            origin: Instant::now(),
+            raft: None,
+            jobs: JoinSet::new(),
+            member_change: JoinSet::new(),
+            transfer: (0, Vec::new()),
+            snapshot_of: None,
+            complained: Instant::now(),
+        }
+    }
+
+    pub async fn run(mut self, mut inputs: mpsc::Receiver<Input>) {
+        let (mut states, mut next_chores) = (self.state.subscribe(), Instant::now());
+        loop {
+            tokio::select! {
+                input = inputs.recv() => match input {
+                    Some(input) => self.on_input(input).await,
+                    None => return,
+                },
+                Some(done) = self.jobs.join_next() => {
+                    let now = self.now();
+                    if let (Ok(Some((from, standing))), Some(guard)) = (done, &mut self.guard) {
+                        guard.on_answer(now, from, standing);
+                    }
+                }
+                _ = states.changed() => (self.wake)(),
+                () = sleep_until(next_chores) => {
+                    self.chores().await;
+                    next_chores = Instant::now() + if self.guard.is_some() { STARTING } else { RUNNING };
+                }
+            }
+            self.publish_leadership();
+        }
+    }
+
+    fn now(&self) -> Mono {
+        Mono(self.origin.elapsed().as_micros() as u64)
+    }
+
+    fn standing(&self) -> Standing {
+        self.store.read(|contents| Standing::of(contents, self.guard.is_none()))
+    }
+
+    fn bar(&self) -> Option<Bar> {
+        self.guard.as_ref()?.bar(self.now(), &self.standing(), self.seen_version.load(Ordering::Relaxed))
+    }
+
+    fn may_vote_for(&self, log: Option<LogId>) -> bool {
+        self.guard.is_none() || self.bar().is_some_and(|bar| bar.admits(log))
+    }
+
+    fn publish_leadership(&self) {
+        let now = self.raft.as_ref().map_or((0, None), |raft| {
+            let metrics = raft.server_metrics();
+            let metrics = metrics.borrow_watched();
+            (metrics.vote.leader_id.term, metrics.current_leader)
+        });
+        if self.leadership.send_if_modified(|known| std::mem::replace(known, now) != now) {
+            (self.wake)();
+        }
+    }
+
+    async fn chores(&mut self) {
+        let state = self.state.borrow().clone();
+        if state.cluster.is_some()
+            && state.epochs.floor(self.me, self.boot).is_some()
+            && self.guard.take().is_some()
+        {
+            tracing::info!(after_ms = self.now().0 / 1000, "caught up with the log");
+            self.store.caught_up();
+        }
+        self.consult_guard().await;
+        let Some(raft) = self.raft.clone() else { return };
+        raft.runtime_config().elect(self.may_vote_for(self.store.read(|contents| contents.last_log_id())));
+        let metrics = raft.metrics().borrow_watched().clone();
+        if let Err(fatal) = metrics.running_state {
+            tracing::error!("Raft stopped, and starts again: {fatal}");
+            return self.restart(false).await;
+        }
+        let Some(cluster) = state.cluster.as_ref().filter(|_| self.guard.is_none()) else { return };
+        self.member_change.try_join_next();
+        if raft.is_leader()
+            && self.member_change.is_empty()
+            && let Some(step) = members::next_step(self.me, &state, metrics.membership_config.membership())
+        {
+            self.member_change.spawn(members::take(raft.clone(), step));
+        }
+        // A snapshot frees an enrolment's rows. It also lets a restart find coordinators that the config doesn't name.
+        let landmarks = (
+            cluster.roster.version,
+            cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect(),
+        );
+        if self.snapshot_of.replace(landmarks).is_some_and(|old| Some(old) != self.snapshot_of) {
+            self.spawn(async move { raft.trigger().snapshot().await.ok() });
+        }
+    }
+
+    async fn consult_guard(&mut self) {
+        let Some(guard) = &self.guard else { return };
+        let own = self.standing();
+        for other in guard.to_ask(&own) {
+            let exchange = self.exchange.clone();
+            self.jobs.spawn(async move {
+                let Answer::Standing(standing) =
+                    exchange.call(other, Call::Standing, STANDING_TIMEOUT).await?
+                else {
+                    return None;
+                };
+                Some((other, standing))
+            });
+        }
+        let bar = self.bar();
+        if self.complained.elapsed() >= COMPLAIN_EVERY {
+            self.complained = Instant::now();
+            tracing::warn!(
+                "not serving yet: {}",
+                match bar {
+                    None => "too few coordinators with a whole disk answer",
+                    Some(bar) if bar.is_blank() =>
+                        "no cluster exists; to form one, start a founder once with --form",
+                    Some(bar) if !bar.admits(own.last_log) =>
+                        "this log lacks entries, and no leader has sent them",
+                    Some(_) => "Raft has no leader",
+                }
+            );
+        }
+        if let Some(bar) = bar.filter(|_| self.raft.is_none())
+            && let Err(error) = self.start_raft(bar, own.vote).await
+        {
+            tracing::error!("Raft cannot start from this disk, and will catch up from the others: {error:#}");
+            self.restart(true).await;
+        }
+    }
+
+    async fn start_raft(&mut self, bar: Bar, own_vote: Option<Vote>) -> anyhow::Result<()> {
+        // Never as a vote that won: that would make an emptied leader believe that it still leads.
+        if let Some(vote) = bar.vote.filter(|vote| own_vote.is_none_or(|own| own.leader_id < vote.leader_id))
+        {
+            self.store.record(Record::Vote(Vote { committed: false, ..vote }));
+        }
+        let machine = Machine::new(self.store.clone(), self.state.clone());
+        let network = Network(self.exchange.clone());
+        let raft =
+            Raft::new(self.me, Arc::new(config().validate()?), network, self.store.clone(), machine).await?;
+        self.raft = Some(raft.clone());
+        if self.store.forming && bar.is_blank() {
+            let founders = self.coordinators.clone();
+            // It is refused if another founder got there first, which is as good.
+            self.spawn(async move { raft.initialize(founders).await.ok() });
+        }
+        Ok(())
+    }
+
+    async fn restart(&mut self, wipe: bool) {
+        if let Some(raft) = self.raft.take()
+            && let Err(error) = raft.shutdown().await
+        {
+            tracing::warn!("Raft did not stop in order: {error}");
+        }
+        if wipe {
+            self.store.wipe();
+        }
+        self.store.forming = false;
+        self.state.send_replace(Arc::default());
+        self.guard = Some(Guard::new(self.me, self.now(), self.coordinators.clone()));
+    }
+
+    fn spawn(&mut self, job: impl Future<Output = Option<()>> + Send + 'static) {
+        if self.jobs.len() < MAX_JOBS {
+            self.jobs.spawn(async { job.await.and(None) });
+        }
+    }
+
+    async fn on_input(&mut self, input: Input) {
+        match input {
+            Input::Propose(command) => {
+                if let Some(raft) = self.raft.clone() {
+                    self.spawn(async move { raft.client_write_ff(command, None).await.ok() });
+                }
+            }
+            Input::Packet(from, bytes) => match postcard::from_bytes(&bytes) {
+                Ok(Packet::Answer(id, answer)) => self.exchange.on_answer(from, id, answer),
+                Ok(Packet::Call(_, call)) if self.contradicts_applied(&call) => {
+                    tracing::error!(
+                        "the leader's log contradicts entries applied here, so more disks were lost than the cluster can bear; taking its log"
+                    );
+                    self.restart(true).await;
+                }
+                Ok(Packet::Call(id, call)) => self.serve(from, id, call),
+                Err(error) => tracing::warn!("coordinator:{from} sent a malformed Raft message: {error}"),
+            },
+        }
+    }
+
+    /// Raft assumes that this can't happen, and would keep both histories.
+    fn contradicts_applied(&self, call: &Call) -> bool {
+        let Some(applied) =
+            self.raft.as_ref().and_then(|raft| raft.data_metrics().borrow_watched().last_applied)
+        else {
+            return false;
+        };
+        let rival = |id: LogId| id.index <= applied.index && id.leader_id > applied.leader_id;
+        match call {
+            Call::Append(request) => request
+                .prev_log_id
+                .into_iter()
+                .chain(request.entries.iter().map(|entry| entry.log_id))
+                .any(rival),
+            Call::Install { meta, .. } => meta.last_log_id.is_some_and(rival),
+            _ => false,
+        }
+    }
+
+    fn serve(&mut self, from: u16, id: u64, call: Call) {
+        let mut snapshot = Bytes::new();
+        match &call {
+            Call::Standing => return self.exchange.answer(from, id, Answer::Standing(self.standing())),
+            Call::PreVote(request) | Call::Vote(request) if !self.may_vote_for(request.last_log_id) => return,
+            Call::Chunk { transfer, offset, data } => {
+                if *offset == 0 && *transfer != self.transfer.0 {
+                    self.transfer = (*transfer, Vec::new());
+                }
+                if (*transfer, *offset) == (self.transfer.0, self.transfer.1.len()) {
+                    self.transfer.1.extend_from_slice(data);
+                }
+                if *transfer == self.transfer.0 && *offset < self.transfer.1.len() {
+                    self.exchange.answer(from, id, Answer::Chunk);
+                }
+                return;
+            }
+            Call::Install { transfer, len, .. } => {
+                if (*transfer, *len) != (self.transfer.0, self.transfer.1.len()) || self.raft.is_none() {
+                    return;
+                }
+                snapshot = std::mem::take(&mut self.transfer.1).into();
+            }
+            _ => {}
+        }
+        let (Some(raft), exchange) = (self.raft.clone(), self.exchange.clone()) else { return };
+        self.spawn(async move {
+            let answer = match call {
+                Call::PreVote(request) => Answer::Vote(raft.pre_vote(request).await.ok()?),
+                Call::Vote(request) => Answer::Vote(raft.vote(request).await.ok()?),
+                Call::Append(request) => {
+                    Answer::Append(raft.append_entries(request).await.ok()?.map_err(Into::into))
+                }
+                Call::Install { vote, meta, .. } => {
+                    Answer::Install(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?)
+                }
+                Call::Transfer(request) => Answer::Transfer(raft.handle_transfer_leader(request).await.ok()?),
+                Call::Standing | Call::Chunk { .. } => return None,
+            };
+            exchange.answer(from, id, answer);
+            Some(())
+        });
+    }
+}

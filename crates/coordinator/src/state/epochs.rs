@@ -1,0 +1,77 @@
+//! Which epochs may be granted, and by whom.
+//!
+//! Grants are kept in memory only, so a coordinator that restarts must assume that it granted every epoch that
+//! it could have. Two limits bound those, and either is enough: the ceiling that Raft has reserved, and the
+//! cluster's age in milliseconds. The first needs no clock, and the second no disk.
+
+use std::collections::BTreeMap;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::lease::Voters;
+use serde::{Deserialize, Serialize};
+
+/// How many epochs are reserved at once. Half are always left, for takeovers while Raft has no leader.
+const BLOCK: u64 = 64;
+/// A founder's first boot within this age starts from no floor, so that a new cluster's epochs start at 1.
+const FOUNDERS_MS: u64 = 2000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Epochs {
+    pub voters: Voters,
+    pub ceiling: u64,
+    founded: Option<ClusterTime>,
+    /// Each coordinator's latest boot, and its floor.
+    boots: BTreeMap<u16, (u64, u64)>,
+}
+
+impl Epochs {
+    pub fn found(&mut self, at: ClusterTime, voters: Vec<u16>) {
+        self.founded = Some(at);
+        self.voters = Voters { version: 1, current: voters, next: None, floor: 0 };
+        self.ceiling = BLOCK;
+    }
+
+    /// No epoch above this is granted at `time`.
+    pub fn age_ms(&self, time: ClusterTime) -> u64 {
+        self.founded.map_or(0, |founded| time.ms().saturating_sub(founded.ms()))
+    }
+
+    pub fn boot(&mut self, coordinator: u16, boot: u64, at: ClusterTime) {
+        let floor = match self.boots.get(&coordinator) {
+            Some(&(known, _)) if known == boot => return,
+            _ if self.founded.is_none() => 0,
+            None if self.voters.version == 1 && self.age_ms(at) < FOUNDERS_MS => 0,
+            _ => self.ceiling.max(self.age_ms(at)),
+        };
+        self.boots.insert(coordinator, (boot, floor));
+        self.reserve(floor);
+    }
+
+    /// None until this boot is in the log.
+    pub fn floor(&self, coordinator: u16, boot: u64) -> Option<u64> {
+        self.boots.get(&coordinator).filter(|(known, _)| *known == boot).map(|(_, floor)| *floor)
+    }
+
+    pub fn runs_low(&self, used: u64) -> bool {
+        used + BLOCK / 2 > self.ceiling
+    }
+
+    pub fn reserve(&mut self, used: u64) {
+        self.ceiling = self.ceiling.max(used.saturating_add(BLOCK));
+    }
+
+    pub fn begin_voters(&mut self, after_version: u64, next: &[u16]) {
+        if self.voters.version == after_version && self.voters.next.is_none() && !next.is_empty() {
+            self.voters.version += 1;
+            self.voters.next = Some(next.to_vec());
+        }
+    }
+
+    /// Right only one lease length after a majority of the old voters learnt of the change.
+    pub fn settle_voters(&mut self, version: u64) {
+        if let Some(current) = self.voters.next.take_if(|_| self.voters.version == version) {
+            self.voters = Voters { version: version + 1, current, next: None, floor: self.ceiling };
+            self.reserve(self.ceiling);
+        }
+    }
+}

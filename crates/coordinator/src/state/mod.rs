@@ -1,0 +1,225 @@
+//! What the coordinators agree on through Raft, and the commands that change it.
+
+mod enrolment;
+mod epochs;
+mod orders;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+pub use epochs::Epochs;
+use nordlicht_core::message::admin::{AuditEntry, Loss, Order, Refusal, Reply, Row};
+use nordlicht_core::{
+    ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Placement, Role, Roster, Settings,
+};
+use nordlicht_wire::FeederId;
+use serde::{Deserialize, Serialize};
+
+use crate::placement;
+
+/// How many requests are remembered, so that a retry takes no second effect.
+const OUTCOMES_KEPT: usize = 4096;
+const AUDIT_KEPT: usize = 100_000;
+const LOSSES_KEPT: usize = 16;
+
+type Outcome = Result<Reply, Refusal>;
+
+/// An entry of the log. Applying one twice, or late, does no harm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Found {
+        founding: Arc<Founding>,
+        at: ClusterTime,
+    },
+    /// A coordinator that sees its own applied has everything that was committed before it started.
+    Boot {
+        coordinator: u16,
+        boot: u64,
+        at: ClusterTime,
+    },
+    /// Reserves more epochs, beyond one that is in use.
+    Reserve {
+        used: u64,
+    },
+    BeginVoters {
+        after_version: u64,
+        next: Vec<u16>,
+    },
+    SettleVoters {
+        version: u64,
+    },
+    Plan(Plan),
+    Stage {
+        id: u64,
+        at: ClusterTime,
+        upload: u64,
+        part: u32,
+        rows: Arc<Vec<Row>>,
+    },
+    Order {
+        id: u64,
+        at: ClusterTime,
+        token: u64,
+        who: String,
+        order: Order,
+    },
+}
+
+/// What a new cluster starts with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Founding {
+    pub nodes: BTreeMap<NodeId, NodeInfo>,
+    pub roster: Roster,
+    pub settings: Settings,
+}
+
+/// The leader's changes to the map. It is void unless the map is still the one that it was made for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub map_version: u64,
+    /// Nodes that came up (true) or went down.
+    pub running: Vec<(NodeId, bool)>,
+    pub placements: Vec<(FeederId, Placement)>,
+    /// Gateways that have saved their first readings.
+    pub stocked: Vec<u16>,
+    pub loss: Option<Loss>,
+}
+
+/// Cheap to clone: the large parts are shared.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct State {
+    /// None until the cluster is founded.
+    pub cluster: Option<Cluster>,
+    pub epochs: Epochs,
+    /// The coordinators whose votes Raft counts. Whoever applies the log keeps this up to date.
+    pub raft_voters: BTreeSet<u16>,
+    pub audit: Arc<VecDeque<Arc<AuditEntry>>>,
+    outcomes: Arc<VecDeque<(u64, Arc<Outcome>)>>,
+    uploads: enrolment::Uploads,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cluster {
+    pub map: Arc<ClusterMap>,
+    pub roster: Arc<Roster>,
+    /// The map shows these as down while they are.
+    pub draining: BTreeSet<NodeId>,
+    /// Gateways that once saved readings, so an empty disk there is a loss.
+    pub stocked: BTreeSet<u16>,
+    pub losses: Vec<Loss>,
+}
+
+impl State {
+    /// Applies the entry at `index`, which is at least 1 and becomes the version of whatever it changes.
+    pub fn apply(&mut self, index: u64, command: &Command) {
+        match *command {
+            Command::Found { ref founding, at } if self.cluster.is_none() => {
+                let cluster = Cluster::found(index, founding);
+                self.epochs.found(
+                    at,
+                    cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect(),
+                );
+                self.cluster = Some(cluster);
+            }
+            Command::Found { .. } => {}
+            Command::Boot { coordinator, boot, at } => self.epochs.boot(coordinator, boot, at),
+            Command::Reserve { used } => self.epochs.reserve(used),
+            Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
+            Command::SettleVoters { version } => self.epochs.settle_voters(version),
+            Command::Plan(ref plan) => {
+                self.cluster.iter_mut().for_each(|cluster| cluster.follow(index, plan))
+            }
+            Command::Stage { id, .. } | Command::Order { id, .. } if self.outcome(id).is_some() => {}
+            Command::Stage { id, at, upload, part, ref rows } => {
+                let outcome = self.uploads.stage(at, upload, part, rows);
+                self.remember(id, outcome);
+            }
+            Command::Order { id, at, token, ref who, ref order } => {
+                let outcome = orders::obey(self, index, at, token, order);
+                if outcome.is_ok() {
+                    let number = self.audit.back().map_or(1, |last| last.number + 1);
+                    let entry = AuditEntry { number, at, token, who: who.clone(), order: order.clone() };
+                    push_bounded(&mut self.audit, Arc::new(entry), AUDIT_KEPT);
+                }
+                self.remember(id, outcome);
+            }
+        }
+    }
+
+    /// What became of an operator's request.
+    pub fn outcome(&self, id: u64) -> Option<&Outcome> {
+        self.outcomes.iter().rev().find(|(known, _)| *known == id).map(|(_, outcome)| &**outcome)
+    }
+
+    /// Builds the roster's index now, after a snapshot was decoded, so that no lease waits for it later.
+    pub fn index_roster(&self) {
+        self.cluster.iter().for_each(|cluster| cluster.roster.index());
+    }
+
+    pub fn map_version(&self) -> u64 {
+        self.cluster.as_ref().map_or(0, |cluster| cluster.map.version)
+    }
+
+    fn remember(&mut self, id: u64, outcome: Outcome) {
+        push_bounded(&mut self.outcomes, (id, Arc::new(outcome)), OUTCOMES_KEPT);
+    }
+}
+
+fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, limit: usize) {
+    let queue = Arc::make_mut(queue);
+    if queue.len() >= limit {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
+
+impl Cluster {
+    fn found(version: u64, founding: &Founding) -> Self {
+        let roster = Roster::new(version, founding.roster.feeders().to_vec());
+        roster.index();
+        let mut map = ClusterMap {
+            version,
+            nodes: founding.nodes.clone(),
+            placements: Vec::new(),
+            roster_version: version,
+            settings: founding.settings.clone(),
+        };
+        placement::place_new_feeders(&mut map, &roster);
+        Self {
+            map: Arc::new(map),
+            roster: Arc::new(roster),
+            draining: BTreeSet::new(),
+            stocked: BTreeSet::new(),
+            losses: Vec::new(),
+        }
+    }
+
+    fn follow(&mut self, version: u64, plan: &Plan) {
+        if plan.map_version != self.map.version {
+            return;
+        }
+        self.stocked.extend(&plan.stocked);
+        self.losses.extend(plan.loss.clone());
+        self.losses.drain(..self.losses.len().saturating_sub(LOSSES_KEPT));
+        if plan.running.is_empty() && plan.placements.is_empty() && plan.loss.is_none() {
+            return;
+        }
+        let map = Arc::make_mut(&mut self.map);
+        map.version = version;
+        for &(node, running) in &plan.running {
+            if let Some(info) = map.nodes.get_mut(&node) {
+                info.state = match (running, self.draining.contains(&node)) {
+                    (false, _) => NodeState::Down,
+                    (true, true) => NodeState::Draining,
+                    (true, false) => NodeState::Up,
+                };
+            }
+        }
+        for &(feeder, new) in &plan.placements {
+            if let Some(old) = map.placements.get_mut(usize::from(feeder)) {
+                let moved = (new.owner, new.copy) != (old.owner, old.copy);
+                *old = Placement { epoch: if moved { version } else { old.epoch }, ..new };
+            }
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Operators' orders, checked against the state and carried out whole or not at all.
+
+use std::sync::Arc;
+
+use nordlicht_core::message::admin::{MAX_MANUAL_S, Order, Refusal, Reply};
+use nordlicht_core::message::lease::Voters;
+use nordlicht_core::settings::{Manual, RegionSettings};
+use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
+use nordlicht_wire::{FULL_ACTIVATION, RegionId};
+
+use super::{Cluster, State, enrolment};
+
+const MAX_SITE_BYTES: usize = 64;
+const MAX_NODES: usize = 4096;
+const MAX_REVOKED_TOKENS: usize = 10_000;
+
+pub fn obey(
+    state: &mut State,
+    version: u64,
+    at: ClusterTime,
+    token: u64,
+    order: &Order,
+) -> Result<Reply, Refusal> {
+    let mut cluster = state.cluster.clone().ok_or(Refusal::Unavailable)?;
+    // The coordinator that checked the token may have been behind.
+    if cluster.map.settings.revoked_tokens.contains(&token) {
+        return Err(Refusal::Unauthenticated("the token has been revoked".into()));
+    }
+    Arc::make_mut(&mut cluster.map).version = version;
+    let mut reply = Reply::Done { map_version: version };
+    match *order {
+        Order::Enrol { upload, parts } => {
+            reply = enrolment::enrol(&mut cluster, at, &state.uploads.take(upload, parts)?)?;
+        }
+        Order::AddNode { node, ref info } => add_node(&mut cluster, node, info)?,
+        Order::DrainNode { node } => drain_node(&mut cluster, node)?,
+        Order::RemoveNode { node } => {
+            let votes = state.epochs.voters.members().chain(state.raft_voters.iter().copied());
+            remove_node(&mut cluster, node, votes.collect())?;
+        }
+        _ => change_settings(Arc::make_mut(&mut cluster.map), at, order)?,
+    }
+    state.cluster = Some(cluster);
+    Ok(reply)
+}
+
+fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Result<(), Refusal> {
+    let settings = &mut map.settings;
+    match *order {
+        Order::Arm { region, armed } => regions(settings, region)?.for_each(|region| region.armed = armed),
+        Order::EmergencyStop { stop } => settings.emergency_stop = stop,
+        Order::Manual { region, activation, for_s } => {
+            let full = FULL_ACTIVATION;
+            require((-full..=full).contains(&activation), || {
+                format!("an activation is -{full} to {full} thousandths")
+            })?;
+            require((1..=MAX_MANUAL_S).contains(&for_s), || {
+                format!("a manual setpoint lasts 1 to {MAX_MANUAL_S} s")
+            })?;
+            let manual = Manual { activation, until: ClusterTime(at.0 + u64::from(for_s) * 1_000_000) };
+            regions(settings, region)?.for_each(|region| region.manual = Some(manual));
+        }
+        Order::ClearManual { region } => regions(settings, region)?.for_each(|region| region.manual = None),
+        Order::Droop { region, droop } => {
+            require(droop.full_mhz > droop.deadband_mhz, || {
+                format!("full_mhz ({}) must exceed deadband_mhz ({})", droop.full_mhz, droop.deadband_mhz)
+            })?;
+            regions(settings, region)?.for_each(|region| region.droop = droop);
+        }
+        Order::FeederLimit { feeder, limit_w } => {
+            if usize::from(feeder) >= map.placements.len() {
+                return Err(Refusal::NotFound(format!("there is no feeder {feeder}")));
+            }
+            require(limit_w.is_none_or(|limit| (1..=1 << 40).contains(&limit)), || {
+                "a feeder's limit is 1 W to 2^40 W".into()
+            })?;
+            match limit_w {
+                Some(limit) => settings.feeder_limits_w.insert(feeder, limit),
+                None => settings.feeder_limits_w.remove(&feeder),
+            };
+        }
+        Order::DefaultLimit { w_per_device } => {
+            require(w_per_device > 0, || "the default limit is at least 1 W a device".into())?;
+            settings.limit_w_per_device = w_per_device;
+        }
+        Order::RevokeToken { id } => {
+            settings.revoked_tokens.insert(id);
+            require(settings.revoked_tokens.len() <= MAX_REVOKED_TOKENS, || {
+                format!("at most {MAX_REVOKED_TOKENS} tokens can be revoked; replace the admin key instead")
+            })?;
+        }
+        Order::Enrol { .. } | Order::AddNode { .. } | Order::DrainNode { .. } | Order::RemoveNode { .. } => {}
+    }
+    Ok(())
+}
+
+fn regions(
+    settings: &mut Settings,
+    region: Option<RegionId>,
+) -> Result<impl Iterator<Item = &mut RegionSettings>, Refusal> {
+    let count = settings.regions.len();
+    let range = region.map_or(0..count, |region| usize::from(region)..usize::from(region) + 1);
+    let missing = || {
+        Refusal::NotFound(format!("there is no region {}; there are {count}, from 0", region.unwrap_or(0)))
+    };
+    Ok(settings.regions.get_mut(range).ok_or_else(missing)?.iter_mut())
+}
+
+fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(Refusal::Invalid(cause())) }
+}
+
+fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo) -> Result<(), Refusal> {
+    let has_clients = matches!(node.role, Role::Gateway | Role::Relay | Role::Aggregator);
+    require(info.public.is_some() || !has_clients, || format!("{node} needs a public address"))?;
+    require(info.site.len() <= MAX_SITE_BYTES, || {
+        format!("a site's name takes at most {MAX_SITE_BYTES} bytes")
+    })?;
+    let map = Arc::make_mut(&mut cluster.map);
+    let mut others = map.nodes.iter().filter(|(other, _)| **other != node);
+    let clashes =
+        |other: &NodeInfo| other.peer == info.peer || info.public.is_some() && other.public == info.public;
+    if let Some((other, _)) = others.find(|(_, other)| clashes(other)) {
+        return Err(Refusal::Conflict(format!("{other} already has that address")));
+    }
+    // Down until it is heard from, so that it is given no work before it runs.
+    let known = map.nodes.entry(node).or_insert(NodeInfo { state: NodeState::Down, ..info.clone() });
+    if (known.peer, known.public, &known.site) != (info.peer, info.public, &info.site) {
+        return Err(Refusal::Conflict(format!(
+            "{node} exists with another address or site; remove it first"
+        )));
+    }
+    if cluster.draining.remove(&node) && known.state == NodeState::Draining {
+        known.state = NodeState::Up;
+    }
+    require(map.nodes.len() <= MAX_NODES, || format!("a cluster has at most {MAX_NODES} nodes"))?;
+    require(map.with_role(Role::Coordinator).count() <= Voters::MAX, || {
+        format!("a cluster has at most {} coordinators", Voters::MAX)
+    })
+}
+
+fn drain_node(cluster: &mut Cluster, node: NodeId) -> Result<(), Refusal> {
+    let map = Arc::make_mut(&mut cluster.map);
+    let others = map
+        .with_role(node.role)
+        .filter(|(other, info)| *other != node && info.state == NodeState::Up)
+        .count();
+    let info = map.nodes.get_mut(&node).ok_or_else(|| no_such(node))?;
+    let needed = if matches!(node.role, Role::Gateway | Role::Relay) { 2 } else { 1 };
+    if others < needed {
+        let role = node.role.name();
+        return Err(Refusal::Conflict(format!(
+            "{node}'s work needs {needed} other {role}(s) up, and there are {others}"
+        )));
+    }
+    if info.state == NodeState::Up {
+        info.state = NodeState::Draining;
+    }
+    cluster.draining.insert(node);
+    Ok(())
+}
+
+fn remove_node(cluster: &mut Cluster, node: NodeId, voters: Vec<u16>) -> Result<(), Refusal> {
+    let map = Arc::make_mut(&mut cluster.map);
+    map.nodes.remove(&node).ok_or_else(|| no_such(node))?;
+    if !cluster.draining.remove(&node) {
+        return Err(Refusal::Conflict(format!("drain {node} before you remove it")));
+    }
+    let feeders = map.placements.iter().filter(|placement| match node.role {
+        Role::Gateway => [placement.owner, placement.copy].contains(&node.index),
+        Role::Relay => placement.relays.contains(&node.index),
+        _ => false,
+    });
+    match feeders.count() {
+        0 if node.role == Role::Coordinator && voters.contains(&node.index) => {
+            Err(Refusal::Conflict(format!("{node} still votes; try again in a moment")))
+        }
+        0 => {
+            cluster.stocked.retain(|&gateway| Role::Gateway.node(gateway) != node);
+            Ok(())
+        }
+        count => Err(Refusal::Conflict(format!(
+            "{node} still serves {count} feeders; try again once it has drained"
+        ))),
+    }
+}
+
+fn no_such(node: NodeId) -> Refusal {
+    Refusal::NotFound(format!("there is no {node}"))
+}

@@ -1,0 +1,124 @@
+//! What a coordinator observes of the other nodes, and the plan that the leader makes of it.
+//!
+//! Every coordinator watches, so a new leader knows at once what the old one knew.
+
+mod feeders;
+mod liveness;
+mod losses;
+mod symptoms;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use feeders::Feeders;
+pub use liveness::{Liveness, Opinion};
+use losses::Losses;
+use nordlicht_core::message::admin::Loss;
+use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
+use symptoms::Symptoms;
+
+use crate::placement::{self, Conditions, Fitness};
+use crate::state::{Cluster, Plan};
+
+/// How long a node that came up is given nothing.
+const ARRIVAL: Duration = Duration::from_millis(500);
+/// Devices have their second relay, and a change costs each of them a hello, so a relay gets time to restart.
+const RELAY_ABSENCE: Duration = Duration::from_millis(2500);
+/// How often the leader looks for grey failures, and for moves by choice.
+const REPAIR_ROUND: Duration = Duration::from_millis(250);
+const CHOICE_ROUND: Duration = Duration::from_millis(1000);
+
+#[derive(Debug, Default)]
+pub struct Watch {
+    pub liveness: Liveness,
+    symptoms: Symptoms,
+    feeders: Feeders,
+    losses: Losses,
+    /// Whether the map has each node running, and when that changed, if this coordinator saw it.
+    running: BTreeMap<NodeId, (bool, Option<Mono>)>,
+    next_repair: Mono,
+    next_choice: Mono,
+}
+
+impl Watch {
+    /// Call it with every new map.
+    pub fn on_cluster(&mut self, now: Mono, cluster: &Cluster) {
+        self.running.retain(|node, _| cluster.map.nodes.contains_key(node));
+        for (&node, info) in &cluster.map.nodes {
+            let running = info.state != NodeState::Down;
+            let known = self.running.entry(node).or_insert((running, None));
+            if known.0 != running {
+                *known = (running, Some(now));
+                self.next_repair = now;
+            }
+        }
+        self.feeders.on_map(now, &cluster.map);
+        self.losses.on_cluster(cluster);
+    }
+
+    pub fn on_report(&mut self, now: Mono, gateway: NodeId, report: GatewayReport, cluster: &Cluster) {
+        if cluster.map.nodes.contains_key(&gateway) {
+            self.feeders.on_report(now, gateway.index, &report, &cluster.map);
+            self.losses.on_report(now, gateway.index, &report, &cluster.map);
+            self.symptoms.on_report(now, gateway.index, report, &cluster.map);
+        }
+    }
+
+    /// How many feeders are not known to be on two disks.
+    pub fn short_of_a_copy(&self, now: Mono) -> usize {
+        self.feeders.short_of_a_copy(now)
+    }
+
+    /// What the leader should propose, given the nodes that a majority sees differently from the map.
+    pub fn plan(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        cluster: &Cluster,
+        running: Vec<(NodeId, bool)>,
+    ) -> Option<Plan> {
+        if running.is_empty() && now < self.next_repair {
+            return None;
+        }
+        self.next_repair = now + REPAIR_ROUND;
+        let by_choice = running.is_empty() && now >= self.next_choice;
+        if by_choice {
+            self.next_choice = now + CHOICE_ROUND;
+        }
+        let conditions = self.conditions(now, cluster, &running);
+        let lost = self.losses.lost(now);
+        let plan = Plan {
+            map_version: cluster.map.version,
+            running,
+            placements: placement::replan(&cluster.map, &cluster.roster, &conditions, by_choice),
+            stocked: self.losses.newly_stocked(cluster),
+            loss: (!lost.is_empty()).then_some(Loss { at: time, feeders: lost }),
+        };
+        (plan != Plan { map_version: plan.map_version, ..Plan::default() }).then_some(plan)
+    }
+
+    fn conditions(&self, now: Mono, cluster: &Cluster, changes: &[(NodeId, bool)]) -> Conditions {
+        let mut conditions = Conditions::nominal(&cluster.map, &cluster.roster);
+        let fitness = |node: NodeId, by_map: Fitness, absence: Duration| {
+            let change = changes.iter().find(|(changed, _)| *changed == node);
+            let state = change.map(|&(_, running)| (running, Some(now))).or(self.running.get(&node).copied());
+            match state {
+                Some((true, Some(since))) if now.since(since) < ARRIVAL => Fitness::Arriving,
+                Some((false, Some(since))) if now.since(since) < absence => Fitness::Arriving,
+                Some((false, _)) => Fitness::Gone,
+                _ if !self.liveness.has_heard(node) => Fitness::Arriving,
+                _ => by_map,
+            }
+        };
+        for (&index, condition) in &mut conditions.gateways {
+            condition.fitness = fitness(Role::Gateway.node(index), condition.fitness, Duration::ZERO);
+        }
+        for (&index, condition) in &mut conditions.relays {
+            *condition = fitness(Role::Relay.node(index), *condition, RELAY_ABSENCE);
+        }
+        self.feeders.describe(now, &mut conditions.feeders);
+        self.symptoms.describe(now, &mut conditions);
+        conditions
+    }
+}

@@ -1,0 +1,162 @@
+//! Grey failures: gateways that run, but can't do their work.
+//!
+//! A symptom counts only if it lasts, and only if other gateways are free of it. What ails them all is not
+//! cured by moving feeders.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::{ClusterMap, Mono, NodeState, Role};
+
+use super::feeders::REPORT_LIFE;
+use crate::placement::{Conditions, Fitness};
+
+const SLOW_COMMIT_MS: u32 = 250;
+const SATURATED: f32 = 0.9;
+/// A gateway that has given up its work shows no symptom, so it is tried again after this, doubled each time.
+const FIRST_PENALTY: Duration = Duration::from_secs(5);
+const MAX_DOUBLINGS: u32 = 6;
+/// A gateway that stays well for this long is forgiven its record.
+const FORGIVEN: Duration = Duration::from_secs(600);
+
+/// One ailment of one gateway.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ailment {
+    showing_since: Option<Mono>,
+    /// It has lasted long enough to count.
+    confirmed: bool,
+    penalty_until: Mono,
+    relapses: u32,
+}
+
+impl Ailment {
+    fn observe(&mut self, now: Mono, showing: bool, must_last_ms: u64) {
+        self.showing_since = showing.then(|| self.showing_since.unwrap_or(now));
+        let confirmed =
+            self.showing_since.is_some_and(|since| now.since(since) >= Duration::from_millis(must_last_ms));
+        if confirmed && now >= self.penalty_until {
+            let first = self.penalty_until == Mono(0) || now.since(self.penalty_until) > FORGIVEN;
+            self.relapses = if first { 0 } else { (self.relapses + 1).min(MAX_DOUBLINGS) };
+        }
+        if confirmed {
+            self.penalty_until = now + FIRST_PENALTY * (1 << self.relapses);
+        }
+        self.confirmed = confirmed;
+    }
+
+    fn lingers(&self, now: Mono) -> bool {
+        now < self.penalty_until
+    }
+}
+
+#[derive(Debug, Default)]
+struct Gateway {
+    report: GatewayReport,
+    reported: Mono,
+    failed_disk: Ailment,
+    slow_disk: Ailment,
+    saturated: Ailment,
+    no_aggregator: Ailment,
+    /// Its devices' frames don't reach it.
+    deaf: Ailment,
+    /// Its acks don't reach them.
+    mute: Ailment,
+    /// Whether devices of most of its feeders are looking for another gateway.
+    deserted: bool,
+    unreachable: BTreeMap<u16, Ailment>,
+}
+
+#[derive(Debug, Default)]
+pub struct Symptoms(BTreeMap<u16, Gateway>);
+
+impl Symptoms {
+    pub fn on_report(&mut self, now: Mono, index: u16, report: GatewayReport, map: &ClusterMap) {
+        let mut gateway = self.0.remove(&index).unwrap_or_default();
+        let others: Vec<&Gateway> =
+            self.0.values().filter(|other| now.since(other.reported) < REPORT_LIFE).collect();
+        let unlike_most = |ails: &dyn Fn(&Gateway) -> bool| {
+            2 * others.iter().filter(|other| !ails(other)).count() >= others.len().max(1)
+        };
+        // Without work, its last word on its disk may be stale for good.
+        let works =
+            map.placements.iter().any(|placement| placement.owner == index || placement.copy == index);
+
+        gateway.failed_disk.observe(now, works && report.disk_failed, 200);
+        let slow = report.commit_ms >= SLOW_COMMIT_MS
+            && unlike_most(&|other| other.report.commit_ms > report.commit_ms / 4);
+        gateway.slow_disk.observe(now, works && slow, 900);
+        gateway.saturated.observe(now, report.busy >= SATURATED, 900);
+
+        let cut_off = |report: &GatewayReport| {
+            let mut running =
+                map.with_role(Role::Aggregator).filter(|(_, info)| info.state != NodeState::Down);
+            running.all(|(aggregator, _)| report.unreachable.contains(&aggregator))
+        };
+        gateway.no_aggregator.observe(
+            now,
+            cut_off(&report) && unlike_most(&|other| cut_off(&other.report)),
+            900,
+        );
+
+        let strays: BTreeSet<_> = others
+            .iter()
+            .flat_map(|other| &other.report.strays)
+            .filter(|stray| stray.1 > 0)
+            .map(|stray| stray.0)
+            .collect();
+        let sought_elsewhere = report.owned.iter().filter(|owned| strays.contains(&owned.feeder));
+        gateway.deserted = 2 * sought_elsewhere.clone().count() > report.owned.len();
+        let unheard = sought_elsewhere.filter(|owned| owned.offered_per_s == 0).count();
+        gateway.deaf.observe(now, 2 * unheard > report.owned.len(), 400);
+        // Lost acks on the devices' own links look the same and pass, so this waits longer.
+        gateway.mute.observe(now, gateway.deserted && unlike_most(&|other| other.deserted), 4000);
+
+        for (other, info) in map.with_role(Role::Gateway) {
+            let showing = info.state != NodeState::Down && report.unreachable.contains(&other);
+            if showing || gateway.unreachable.contains_key(&other.index) {
+                gateway.unreachable.entry(other.index).or_default().observe(now, showing, 900);
+            }
+        }
+        (gateway.report, gateway.reported) = (report, now);
+        self.0.insert(index, gateway);
+    }
+
+    pub fn describe(&self, now: Mono, conditions: &mut Conditions) {
+        let well = |index: &u16, fitness| {
+            fitness == Fitness::Fit && self.0.get(index).is_some_and(|gateway| !gateway.has_bad_disk())
+        };
+        let able =
+            conditions.gateways.iter().filter(|(index, condition)| well(index, condition.fitness)).count();
+        let all_saturated = self.0.values().all(|gateway| gateway.report.busy >= SATURATED);
+        for (&index, condition) in &mut conditions.gateways {
+            let Some(gateway) = self.0.get(&index) else { continue };
+            let fresh = now.since(gateway.reported) < REPORT_LIFE;
+            // A slow copy is better than none.
+            if fresh && (gateway.failed_disk.confirmed || gateway.slow_disk.confirmed && able >= 2) {
+                condition.fitness = Fitness::Gone;
+            } else if !fresh || gateway.failed_disk.lingers(now) || gateway.slow_disk.lingers(now) {
+                condition.fitness = condition.fitness.max(Fitness::Wary);
+            }
+            condition.cannot_own =
+                [gateway.no_aggregator, gateway.deaf, gateway.mute].iter().any(|cut| cut.lingers(now));
+            condition.saturated = fresh && gateway.saturated.confirmed;
+            // Nothing moves back to a gateway just because its relief worked.
+            condition.busy = if gateway.saturated.lingers(now) { 1.0 } else { gateway.report.busy };
+            for (&other, ailment) in gateway.unreachable.iter().filter(|_| !all_saturated) {
+                // A slow or overworked gateway answers late too, and has its own remedy.
+                let excused =
+                    self.0.get(&other).is_some_and(|other| other.has_bad_disk() || other.saturated.confirmed);
+                if ailment.lingers(now) && !excused {
+                    conditions.apart.extend([(index, other), (other, index)]);
+                }
+            }
+        }
+    }
+}
+
+impl Gateway {
+    fn has_bad_disk(&self) -> bool {
+        self.failed_disk.confirmed || self.slow_disk.confirmed
+    }
+}
