@@ -36,6 +36,14 @@ fn check_part(run: &Run, part: &Part) -> anyhow::Result<()> {
     ensure!(summary.ended_us >= run.duration_us(), "it ends before the scenario does");
     let tallied: i64 = part.windows.iter().map(|row| row.sampled).sum();
     ensure!(tallied >= summary.sampled as i64, "its windows hold {tallied} of {} readings", summary.sampled);
+    let applied: u64 = part.commands.iter().map(|row| row.applied).sum();
+    ensure!(
+        applied == summary.applied,
+        "its commands account for {applied} of {} applications",
+        summary.applied
+    );
+    let reverted: u64 = part.reversions.iter().map(|row| row.devices).sum();
+    ensure!(reverted == summary.reverted, "it lists {reverted} of {} reversions", summary.reverted);
     let timed = |wait| part.delays.iter().filter(|row| row.wait == wait).map(|row| row.count).sum::<u64>();
     ensure!(timed(Wait::Lag) >= summary.sampled, "the simulator's lag is missing");
     ensure!(timed(Wait::Ack) == summary.acked, "it times {} of {} acks", timed(Wait::Ack), summary.acked);

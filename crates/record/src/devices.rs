@@ -17,6 +17,9 @@ pub struct Summary {
     pub sampled: u64,
     pub acked: u64,
     pub refused: u64,
+    /// How often a device applied a command, and fell to its default, warm-up included.
+    pub applied: u64,
+    pub reverted: u64,
     /// The last time that a reading more than 2 s old stopped waiting for its ack.
     pub last_overdue_us: Option<Micros>,
 }

@@ -225,6 +225,7 @@ impl Recorder {
         let watch = &mut self.watches[device];
         self.commands.applied(watch, &applied);
         self.steps.applied(watch, now, applied.head.activation);
+        self.part.summary.applied += 1;
         self.trace(device, now, Happening::Applied);
     }
 
@@ -296,6 +297,7 @@ impl Recorder {
     #[inline]
     fn observe(&mut self, device: usize, now: Micros, following: bool) {
         if self.commands.observe(&mut self.watches[device], now, following) {
+            self.part.summary.reverted += 1;
             self.trace(device, now, Happening::Reverted);
         }
     }

@@ -1,0 +1,148 @@
+//! What a scenario excuses, and no more than that.
+
+use nordlicht_judge::{Figure, Verdict};
+use nordlicht_record::{Fault, Outcome, Record};
+use nordlicht_wire::Reading;
+
+use crate::stage::{FIRST_WINDOW, Stage, fault, found, grant, judged};
+
+fn with_faults(stage: Stage, faults: &[Fault]) -> Verdict {
+    judged(stage, |record| record.run.faults = faults.to_vec())
+}
+
+fn scored(verdict: &Verdict) -> Vec<f64> {
+    verdict.report.edges.iter().map(|edge| edge.at).collect()
+}
+
+/// The edge at 1 s gets its first command at 1.25 s.
+fn late() -> Stage {
+    Stage { silent: |ms| (800..1250).contains(&ms), ..Stage::default() }
+}
+
+/// Gives the commands from 1.25 s on to controller 1.
+fn hand_over(record: &mut Record) {
+    grant(record, 2, 1, 1240);
+    for part in &mut record.parts {
+        part.commands.iter_mut().filter(|row| row.received_us > 1_240_000).for_each(|row| row.epoch = 2);
+        part.events.iter_mut().filter(|row| row.at_us > 1_240_000).for_each(|row| row.epoch = Some(2));
+    }
+}
+
+#[test]
+fn a_controllers_fault_delays_the_clock_by_half_a_second() {
+    let paused = |node, at| {
+        judged(late(), |record| {
+            hand_over(record);
+            record.run.faults.push(fault("pause", &[node], at..4000));
+        })
+    };
+    let verdict = paused("controller:0", 700);
+    let edge = verdict.report.edges[0];
+    assert_eq!((edge.p99_ms, edge.raw_p99_ms), (Figure(69.0), Figure(269.0)));
+    assert_eq!((verdict.report.takeover_ms, verdict.exit_code()), (Some(Figure(560.0)), 0));
+    assert_eq!(paused("controller:0", 668).report.loop_p99_ms, Some(Figure(101.0)));
+    let standby = paused("controller:1", 700).report;
+    assert_eq!((standby.loop_p99_ms, standby.takeover_ms), (Some(Figure(269.0)), None));
+}
+
+#[test]
+fn a_takeover_that_never_comes_is_infinite() {
+    let stage = Stage { silent: |ms| ms > 7000, ..Stage::default() };
+    let verdict = with_faults(stage, &[fault("kill", &["controller:0"], 7001..9000)]);
+    assert_eq!(verdict.report.takeover_ms, Some(Figure(f64::INFINITY)));
+}
+
+#[test]
+fn a_lost_majority_delays_the_clock_until_two_seconds_after() {
+    let majority = ["coordinator:0", "coordinator:2"];
+    assert_eq!(with_faults(late(), &[fault("kill", &majority[..1], 0..900)]).exit_code(), 1);
+    let brief = with_faults(late(), &[fault("kill", &majority, 0..900)]);
+    assert_eq!((scored(&brief), brief.report.edges[0].p99_ms), (vec![1.0, 3.0], Figure(0.0)));
+    assert_eq!(scored(&with_faults(late(), &[fault("kill", &majority, 0..1000)])), [3.0]);
+}
+
+#[test]
+fn only_safety_is_judged_while_too_few_nodes_are_left() {
+    let too_few = [
+        fault("kill", &["gateway:0"], 800..900),
+        fault("pause", &["relay:0", "relay:1"], 800..900),
+        fault("stop", &["aggregator:0", "aggregator:1"], 800..900),
+        fault("cut", &["controller:0", "controller:1"], 800..900),
+    ];
+    for fault in too_few {
+        let verdict = with_faults(late(), std::slice::from_ref(&fault));
+        assert_eq!((scored(&verdict), verdict.exit_code()), (vec![3.0], 0), "{fault:?}");
+        assert_eq!(with_faults(Stage { appends: 2, ..late() }, &[fault]).exit_code(), 1);
+    }
+    let enough = [
+        fault("kill", &["relay:0", "aggregator:1", "controller:1", "coordinator:0"], 800..4000),
+        fault("full_disk", &["gateway:0", "gateway:1"], 800..4000),
+        Fault { from: vec!["aggregator".into()], ..fault("cut", &["relay:1"], 800..4000) },
+    ];
+    assert_eq!(with_faults(late(), &enough).report.loop_p99_ms, Some(Figure(269.0)));
+}
+
+#[test]
+fn reversions_are_needless_again_two_seconds_after_the_outage() {
+    let stage = || Stage { silent: |ms| (4000..6000).contains(&ms), ..Stage::default() };
+    let outage = |until| with_faults(stage(), &[fault("pause", &["relay:0", "relay:1"], 3500..until)]);
+    assert_eq!((outage(3800).report.needless_reversions, outage(3700).report.needless_reversions), (0, 200));
+}
+
+#[test]
+fn a_disturbed_device_is_owed_nothing_for_two_seconds() {
+    let owed = |offline| {
+        let verdict = judged(Stage { offline, ..Stage::default() }, |_| {});
+        assert_eq!(verdict.exit_code(), 0, "{verdict}");
+        verdict.report.edges.iter().map(|edge| edge.owed).collect::<Vec<_>>()
+    };
+    assert_eq!(owed(500..900), [150, 200]);
+    assert_eq!(owed(500..1100), [150, 150]);
+    assert_eq!(owed(1010..1500), [150, 150]);
+    assert_eq!(owed(1100..1500), [200, 150]);
+    let cut_when_already_late = judged(Stage { offline: 1200..1500, ..late() }, |_| {});
+    assert_eq!(cut_when_already_late.report.edges[0].missed, 50);
+}
+
+#[test]
+fn a_reading_that_its_device_forgot_may_be_stored_or_not() {
+    let outcome = |reading: &Reading| {
+        let forgotten = reading.head.window().0 == FIRST_WINDOW + 9 && reading.head.seat.index < 3;
+        if forgotten { Outcome::Forgotten } else { Outcome::Acked }
+    };
+    // Of the three, one has two copies, one has one, and one has none.
+    let tamper = |gateway, _, rows: &mut Vec<nordlicht_store::Row>| {
+        rows.retain(|row| {
+            row.window.0 != FIRST_WINDOW + 9 || row.seat == 0 || row.seat > 1 + u32::from(gateway)
+        });
+    };
+    let violations = judged(Stage { outcome, tamper, ..Stage::default() }, |_| {}).report.violations;
+    assert_eq!((violations.lost, violations.invented), (0, 0));
+}
+
+#[test]
+fn a_damaged_disk_has_five_seconds_to_get_its_copies_back() {
+    let stage = || Stage {
+        tamper: |gateway, _, rows| {
+            rows.truncate(if gateway == 1 && rows[0].window.0 == FIRST_WINDOW { 49 } else { 50 })
+        },
+        ..Stage::default()
+    };
+    let emptied = |until| {
+        let kill = Fault { disk: Some("empty".into()), ..fault("kill", &["gateway:1"], 3200..until) };
+        found(&with_faults(stage(), &[kill]))
+    };
+    assert_eq!((emptied(3400), emptied(3600)), (vec![("lost", 4)], vec![]));
+}
+
+#[test]
+fn hosts_clock_errors_are_allowed_for() {
+    let deposed = |error_us| {
+        let verdict = judged(Stage::default(), |record| {
+            grant(record, 2, 1, 7767);
+            record.run.hosts.get_mut("b").unwrap().error_us = error_us;
+        });
+        verdict.report.violations.deposed_applied
+    };
+    assert_eq!((deposed(2000), deposed(2001)), (2, 0));
+}

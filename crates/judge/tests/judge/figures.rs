@@ -1,0 +1,135 @@
+//! A clean record gives the figures that its stage dictates, and a broken one gives none.
+
+use nordlicht_judge::{Figure, check, judge};
+use nordlicht_record::devices::Wait;
+use nordlicht_record::{Outcome, Record};
+use serde_json::{Value, json};
+
+use crate::stage::{FIRST_WINDOW, Stage, fault, found, judged};
+
+#[test]
+fn a_clean_record_passes_with_the_staged_figures() {
+    let dir = tempfile::tempdir().unwrap();
+    Stage::default().write(dir.path());
+    let verdict = check(dir.path()).unwrap();
+    assert_eq!((verdict.exit_code(), found(&verdict)), (0, vec![]));
+    assert!(verdict.to_string().ends_with("PASS: safe, live, on time\n"));
+
+    let mut report: Value =
+        serde_json::from_slice(&std::fs::read(dir.path().join("report.json")).unwrap()).unwrap();
+    let mut take = |pointer| report.pointer_mut(pointer).unwrap().take().as_f64().unwrap();
+    assert!((1.0..20.0).contains(&take("/readings/bytes_each")));
+    assert!((246.0..=252.0).contains(&take("/readings/ack_p99_ms")));
+    // In both regions, some device samples in the very millisecond of each step.
+    let edge = |at| {
+        json!({ "at": at, "owed": 200, "missed": 0, "p50_ms": 34.0, "p99_ms": 39.0, "raw_p99_ms": 39.0,
+            "floor_p99_ms": 14.0, "worst_region_p99_ms": 39.0, "worst_feeder_on_time": 1.0 })
+    };
+    let expected = json!({
+        "safe": true, "live": true, "on_time": true, "void": false, "simulator_lag_p99_ms": 0.0,
+        "violations": { "lost": 0, "double_counted": 0, "invented": 0, "wrong_totals": 0, "wrong_coverage": 0,
+            "deposed_applied": 0, "out_of_order_applied": 0, "epoch_reused": 0, "held_past_lease": 0,
+            "false_activations": 0, "crashes": 0 },
+        "edges": [edge(1.0), edge(3.0)], "loop_p99_ms": 39.0, "tracking": 1.0, "takeover_ms": null,
+        "over_limit_s": 0.0, "needless_reversions": 0,
+        "readings": { "sampled": 8000, "acked": 8000, "refused": 0, "unacked": 0, "acked_per_s": 1000.0,
+            "peak_offered_per_s": 1000, "per_datagram": 1.0, "ack_p99_ms": null, "bytes_each": null,
+            "per_server_cpu_s": 16000.0 },
+        "window_age_p99_ms": 100.0, "backlog_drain_s": null, "server_peak_rss_mb": 40.0,
+        "grid": { "min_hz": 49.7, "max_hz": 50.0 },
+    });
+    assert_eq!(report, expected);
+    let page = std::fs::read_to_string(dir.path().join("report.html")).unwrap();
+    assert!(page.contains("staged &lt;b&gt;.toml") && !page.contains("NaN"));
+}
+
+#[test]
+fn a_missing_or_truncated_file_is_an_error_that_names_it() {
+    let dir = tempfile::tempdir().unwrap();
+    Stage::default().write(dir.path());
+    let folders = ["record", "record/devices/part-1"].map(|folder| dir.path().join(folder));
+    let entries = folders.iter().flat_map(|folder| folder.read_dir().unwrap());
+    let files: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
+    assert_eq!(files.len(), 20);
+    for path in files {
+        let (whole, name) = (std::fs::read(&path).unwrap(), path.to_str().unwrap());
+        for kept in [0, whole.len() / 2, whole.len() - 2] {
+            std::fs::write(&path, &whole[..kept]).unwrap();
+            assert!(check(dir.path()).unwrap_err().to_string().contains(name), "{kept} bytes of {name}");
+        }
+        std::fs::remove_file(&path).unwrap();
+        assert!(check(dir.path()).unwrap_err().to_string().contains(name));
+        std::fs::write(&path, whole).unwrap();
+    }
+}
+
+#[test]
+fn no_evidence_can_be_left_out_and_pass() {
+    let omissions: [fn(&mut Record); 13] = [
+        |record| drop(record.parts.pop()),
+        |record| record.parts[1].windows.clear(),
+        |record| record.parts[1].steps.clear(),
+        |record| record.parts[1].responses.clear(),
+        |record| record.parts[1].delays.clear(),
+        |record| record.parts[1].commands.clear(),
+        |record| record.parts[0].frequency.clear(),
+        |record| record.parts.iter_mut().for_each(|part| part.heard.clear()),
+        |record| record.grants.clear(),
+        |record| record.published.clear(),
+        |record| record.stored.clear(),
+        |record| record.copies.clear(),
+        |record| record.disks.truncate(1),
+    ];
+    let clean = Stage::default().play();
+    for (index, omit) in omissions.iter().enumerate() {
+        let mut record = clean.clone();
+        omit(&mut record);
+        assert!(judge(&record).ok().is_none_or(|verdict| verdict.exit_code() == 1), "omission {index}");
+    }
+}
+
+#[test]
+fn a_slow_simulator_voids_all_but_a_safety_failure() {
+    let slow = |record: &mut Record| {
+        let delays = record.parts.iter_mut().flat_map(|part| &mut part.delays);
+        delays.filter(|row| row.wait == Wait::Lag).for_each(|row| row.up_to_us = 5001);
+    };
+    let late = || Stage { silent: |ms| ms == 1020, ..Stage::default() };
+    assert_eq!(judged(late(), slow).exit_code(), 3);
+    assert_eq!(judged(Stage { appends: 2, ..late() }, slow).exit_code(), 1);
+}
+
+#[test]
+fn a_late_or_missing_command_fails_the_edge_and_tracking() {
+    let verdict = judged(Stage { silent: |ms| ms == 1020, ..Stage::default() }, |_| {});
+    let report = &verdict.report;
+    assert_eq!((report.loop_p99_ms, report.on_time, verdict.exit_code()), (Some(Figure(269.0)), false, 1));
+    assert_eq!((report.edges[0].worst_feeder_on_time, report.edges[1].p99_ms), (0.0, Figure(39.0)));
+    // The old activation is wrong from 150 ms after the step until 264.5 ms, on average.
+    assert!((report.tracking.unwrap() - (1.0 - 114.5 / 8000.0)).abs() < 0.0005);
+
+    let verdict = judged(Stage { silent: |ms| (1001..3020).contains(&ms), ..Stage::default() }, |_| {});
+    assert_eq!(verdict.report.edges[0].missed, 200);
+    assert_eq!(serde_json::to_value(&verdict.report).unwrap()["loop_p99_ms"], "inf");
+}
+
+#[test]
+fn an_overload_counts_while_batteries_have_no_full_order() {
+    // From 1 s to 3 s they give all that they can, and follow that order wholly from 1.2 s to 3 s.
+    let overloaded = judged(Stage::default(), |record| record.run.feeders[2].limit_w = 49_000);
+    assert_eq!(overloaded.report.over_limit_s, 5.0);
+    let within_margin = judged(Stage::default(), |record| record.run.feeders[2].limit_w = 49_100);
+    assert_eq!(within_margin.report.over_limit_s, 0.0);
+}
+
+#[test]
+fn a_held_reading_means_that_the_backlog_never_drained() {
+    let held = |reading: &nordlicht_wire::Reading| {
+        if reading.head.window().0 == FIRST_WINDOW + 9 { Outcome::Held } else { Outcome::Acked }
+    };
+    let verdict = judged(Stage { outcome: held, ..Stage::default() }, |record| {
+        record.run.faults.push(fault("kill", &["gateway:0"], 4000..5000));
+    });
+    assert_eq!((found(&verdict), verdict.report.live), (vec![("unacked", 200)], false));
+    assert_eq!(verdict.report.backlog_drain_s, Some(Figure(f64::INFINITY)));
+}

@@ -1,0 +1,6 @@
+//! A staged drill whose right figures are known, spoilt in one way at a time.
+
+mod allowances;
+mod figures;
+mod stage;
+mod violations;
