@@ -140,7 +140,7 @@ impl Handle {
         }
     }
 
-    /// Adds the links' counters, and the gauge `pid`.
+    /// Adds the links' counters, the process id and the state of its keys.
     pub fn add_counters(&self, report: &mut Report) {
         self.links.add_counters(report);
         report.gauges.insert("pid".to_owned(), std::process::id().into());

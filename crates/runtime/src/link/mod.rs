@@ -132,6 +132,9 @@ impl Links {
     pub fn add_counters(&self, report: &mut Report) {
         self.counters.add_to(report, "link");
         self.socket.add_counters_as("link", report);
+        let (spoken, accepted) = lock(&self.sealer).generations();
+        report.gauges.insert("link_keys_spoken".to_owned(), spoken.into());
+        report.gauges.insert("link_keys_accepted".to_owned(), accepted as f64);
         if let Some(drill) = &self.drill {
             add_to(report, "link", "dropped_by_drill", drill.delayed.overflows.get());
         }

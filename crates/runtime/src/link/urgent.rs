@@ -49,6 +49,11 @@ impl Sealer {
         Opener { secrets: self.secrets.clone(), peers: FxHashMap::default(), plain: Vec::new() }
     }
 
+    /// The generation of keys that the node speaks, and how many it accepts.
+    pub fn generations(&self) -> (u16, usize) {
+        (self.secrets.speaks, self.secrets.accepts.len())
+    }
+
     pub fn seal(&mut self, to: NodeId, plain: &[u8]) -> &[u8] {
         let Self { me, secrets, session, peers, datagram } = self;
         let (key, counter) = peers.entry(to).or_insert_with(|| {
