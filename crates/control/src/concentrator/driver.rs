@@ -63,6 +63,7 @@ struct Pending {
 
 /// It keeps no state, so it runs until it is killed.
 pub fn run(config: &ConcentratorConfig) -> anyhow::Result<()> {
+    nordlicht_runtime::start_logging();
     let bind = |address| DeviceSocket::bind(address).with_context(|| format!("cannot listen on {address}"));
     let upstream = SocketAddr::new(upstream_ip(config), 0);
     let concentrator = Concentrator {

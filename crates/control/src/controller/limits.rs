@@ -9,11 +9,12 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, RegionId, Window};
 const FULL: f32 = FULL_ACTIVATION as f32;
 /// The load aimed at, as a share of the limit. The margin is for a load that moves between two commands.
 const TARGET: f32 = 0.97;
-/// What full activation is taken to give. A high guess only slows the approach; half the truth would ring.
-const BATTERY_W: f32 = 4000.0;
+/// What full activation is taken to give. A high guess only slows the approach; a low one rings.
+const BATTERY_W: f32 = 5000.0;
 const OTHER_DEVICE_W: f32 = 300.0;
 /// From a command to its effect in a reported load: links, the batteries' lag, and a window of readings.
-const RESPONSE: Duration = Duration::from_millis(300);
+/// It is taken as two lags of this length in a row, since much of it is dead time.
+const LAG: Duration = Duration::from_millis(160);
 /// A feeder that has been over its limit this long gets the full order, whatever the guess says.
 const PATIENCE: Duration = Duration::from_millis(900);
 /// A feeder that has gone unreported keeps its bounds this long, which outlasts a gateway's failover.
@@ -29,8 +30,9 @@ struct Feeder {
     swing_w: f32,
     low: f32,
     high: f32,
-    /// The order last given, and the part of past orders that reports show by now.
+    /// The order last given, and past orders after one lag and after both, which is what reports show.
     order: f32,
+    acting: f32,
     shown: f32,
     reported: Option<(Mono, u32)>,
     over_since: Option<Mono>,
@@ -64,6 +66,7 @@ impl Limiter {
                 low: -FULL,
                 high: FULL,
                 order: 0.0,
+                acting: 0.0,
                 shown: 0.0,
                 reported: None,
                 over_since: None,
@@ -110,9 +113,10 @@ impl Limiter {
     /// Lets time pass. Call it every 20 ms or so.
     pub fn follow(&mut self, now: Mono) {
         let elapsed = now.since(std::mem::replace(&mut self.followed, now));
-        let gain = 1.0 - (-elapsed.div_duration_f32(RESPONSE)).exp();
+        let gain = 1.0 - (-elapsed.div_duration_f32(LAG)).exp();
         for feeder in &mut self.feeders {
-            feeder.shown += gain * (feeder.order - feeder.shown);
+            feeder.shown += gain * (feeder.acting - feeder.shown);
+            feeder.acting += gain * (feeder.order - feeder.acting);
             if feeder.reported.take_if(|(at, _)| now.since(*at) > MEMORY).is_some() {
                 (feeder.low, feeder.high, feeder.over_since) = (-FULL, FULL, None);
             }

@@ -12,7 +12,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::Vote;
 use nordlicht_wire::WINDOW_MS;
 
-use self::evidence::{QUICK, STRICT, Sample};
+use self::evidence::Sample;
 use self::tally::{Count, Tally};
 use self::turnout::Turnout;
 use crate::votes::{MAX_LEAD_MS, NOMINAL_MHZ, gateway_share, sentinel_every};
@@ -134,6 +134,8 @@ impl Estimator {
 
     /// Finds the shortest span up to `last_ms` that moves the estimate, and returns where to, and its start.
     fn scan(&mut self, now: ClusterTime, path: usize, last_ms: u64, longest_ms: u64) -> Option<(i16, u64)> {
+        // A gateway hears whole feeders, so bad ones can have its path to themselves. Sentinels come mixed.
+        let may_be_quick = path == Path::Relays as usize && !self.turnout.contested();
         let path = &self.paths[path];
         let oldest_ms = self.since_ms.max(now.ms().saturating_sub(OLDEST_MS));
         let mut count = Count::default();
@@ -143,12 +145,20 @@ impl Estimator {
             if 2 * movers <= count.all {
                 continue;
             }
-            let expected = path.rate * self.turnout.alive * length_ms as f64;
-            let dissent = self.turnout.dissent;
-            let sample = Sample { heard: count.all, expected, length_ms, share: path.share, dissent };
-            let strict = sample.needed(STRICT);
-            let needed =
-                if movers >= strict || self.turnout.contested() { strict } else { sample.needed(QUICK) };
+            let is_homeward =
+                self.estimate.unsigned_abs() > JUMP_MHZ / 2 && (movers == count.above) == (self.estimate < 0);
+            let sample = |alive: f64| Sample {
+                heard: count.all,
+                expected: path.rate * alive * length_ms as f64,
+                length_ms,
+                share: path.share,
+                is_homeward,
+            };
+            // Bad meters close to the truth show as no dissent, so only a large step gets the lower bars.
+            let strict = sample(self.turnout.usual).strict();
+            let lately = sample(self.turnout.alive);
+            let for_step = lately.strict().min(if may_be_quick { lately.quick() } else { u32::MAX });
+            let needed = if movers >= strict { strict } else { for_step };
             if movers < needed {
                 continue;
             }
@@ -159,7 +169,7 @@ impl Estimator {
             let distance = proven.abs_diff(self.estimate);
             if movers >= strict || distance >= JUMP_MHZ {
                 // The median is more exact, but may be a bad meter's. So it may only add a little.
-                let reach = (1 + distance / 2).min(10) as i16;
+                let reach = (distance / 3).min(10) as i16;
                 let median = votes[votes.len() / 2];
                 return Some((
                     median.clamp(proven.saturating_sub(reach), proven.saturating_add(reach)),

@@ -19,13 +19,15 @@ const SLICE_MS: u64 = 10;
 pub struct Turnout {
     /// The share of enrolled meters that either path hears. One dead gateway or relay doesn't lower it.
     pub alive: f64,
+    /// The same, but it takes a second to fall.
+    pub usual: f64,
     pub dissent: f64,
     returned_ms: u64,
 }
 
 impl Turnout {
     pub fn new() -> Self {
-        Self { alive: 1.0, dissent: 0.0, returned_ms: 0 }
+        Self { alive: 1.0, usual: 1.0, dissent: 0.0, returned_ms: 0 }
     }
 
     pub fn contested(&self) -> bool {
@@ -59,9 +61,12 @@ impl Turnout {
         // If the honest meters fall silent, the bad ones look like a small region that agrees with itself.
         // So where bad meters are known, only survivors that back the estimate can lower the bar.
         let trusted = !self.contested() || median.is_some_and(|median| median.abs_diff(estimate) <= JUMP_MHZ);
-        if alive > self.alive || (trusted && now_us / 1000 >= self.returned_ms + RETURN_MS) {
+        if alive > self.alive {
             self.alive = alive;
+        } else if trusted && now_us / 1000 >= self.returned_ms + RETURN_MS {
+            self.alive += (alive - self.alive) * if self.contested() { 0.1 } else { 1.0 };
         }
+        self.usual = self.alive.max(self.usual + 0.01 * (self.alive - self.usual));
         if let Some(median) = median {
             let apart = scratch.iter().filter(|vote| vote.abs_diff(median) > JUMP_MHZ).count();
             let dissent = apart as f64 / scratch.len() as f64;

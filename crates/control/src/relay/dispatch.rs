@@ -31,6 +31,8 @@ struct Job {
     left: usize,
     /// Since when some listener has waited for this command, or for those that it replaced.
     owed_since: Mono,
+    /// The copies to go until that wait is over.
+    owed: usize,
 }
 
 impl Job {
@@ -94,12 +96,12 @@ impl Dispatch {
         while let Some(index) = self.jobs.iter().position(|old| job.covers(&old.head)) {
             let old = self.jobs.remove(index);
             self.replaced += 1;
-            job.owed_since = job.owed_since.min(old.owed_since);
+            (job.owed_since, job.owed) = (old.owed_since, old.owed);
             if !changed || now.since(old.owed_since) >= STARVED {
                 job.changed |= old.changed;
                 job.next = old.next % job.deliveries.len();
-                // Each listener has had its turn once the old command's rest is sent, and at worst waits a round.
-                job.owed_since = if old.left < old.deliveries.len() / 2 { now } else { job.owed_since };
+            } else {
+                job.owed = job.left;
             }
         }
         if self.jobs.len() == MAX_JOBS {
@@ -119,6 +121,10 @@ impl Dispatch {
         let (index, job) = self.jobs.iter_mut().enumerate().rev().max_by_key(|(_, job)| rank(job))?;
         let range = job.next..job.deliveries.len().min(job.next + BATCH.min(job.left));
         (job.next, job.left) = (range.end % job.deliveries.len(), job.left - range.len());
+        job.owed = job.owed.saturating_sub(range.len());
+        if job.owed == 0 {
+            (job.owed_since, job.owed) = (now, job.left);
+        }
         let batch = Batch {
             signed: job.signed.clone(),
             head: job.head,
@@ -156,6 +162,16 @@ impl Dispatch {
         let superseded = self.jobs.iter().any(|job| job.covers(&head) && job.head.fence >= head.fence);
         let (deliveries, left) = (Arc::clone(&region.deliveries), region.deliveries.len());
         let is_live = head.fence.epoch == region.epoch && !superseded && now < expires && left > 0;
-        is_live.then_some(Job { head, signed, changed, expires, deliveries, next: 0, left, owed_since: now })
+        is_live.then_some(Job {
+            head,
+            signed,
+            changed,
+            expires,
+            deliveries,
+            next: 0,
+            left,
+            owed_since: now,
+            owed: left,
+        })
     }
 }

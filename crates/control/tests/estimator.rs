@@ -1,0 +1,90 @@
+//! The estimator against a model of a region. Times here are virtual, so they are exact.
+
+mod model;
+
+use model::{Stuck, Who, World};
+
+fn stuck(share: f64, who: Who, deviation_mhz: i16) -> Option<Stuck> {
+    Some(Stuck { share, who, deviation_mhz, from_ms: 1000 })
+}
+
+/// The true frequency is 10 mHz inside the deadband.
+fn assert_unmoved(world: World) -> Vec<Option<i32>> {
+    let estimates = world.run(2500, |_| 10.0);
+    assert!(estimates[900].is_some());
+    assert_eq!(estimates.iter().flatten().find(|mhz| mhz.abs() > 20), None, "{} devices", world.devices);
+    estimates
+}
+
+#[test]
+fn sentinels_alone_see_a_step_within_ten_ms_of_the_links() {
+    for (seed, devices) in [(1, 2500), (2, 25_000), (3, 100_000)] {
+        let ms = World { dead_gateways: (1450, 3), ..World::new(seed, devices) }.step_ms(-250);
+        assert!(ms.is_some_and(|ms| ms <= 14), "{devices} devices: {ms:?}");
+    }
+}
+
+#[test]
+fn a_step_is_seen_in_time_with_much_of_the_region_lost() {
+    let world = World::new(4, 25_000);
+    let worlds = [
+        World { sentinels: false, dead_gateways: (1450, 1), ..world },
+        World { off: (1490, 0.7), ..world },
+        World { clock_error_ms: 30.0, ..world },
+        World { stuck: stuck(0.4, Who::Scattered, 0), ..world },
+        World { stuck: stuck(0.45, Who::Scattered, 300), ..world },
+        World::new(4, 300),
+    ];
+    for (index, world) in worlds.iter().enumerate() {
+        let ms = world.step_ms(-250);
+        assert!(ms.is_some_and(|ms| ms <= 55), "world {index}: {ms:?}");
+    }
+}
+
+#[test]
+fn regions_of_a_few_meters_are_followed_too() {
+    for devices in [1, 2, 7, 40] {
+        let ms = World::new(5, devices).step_ms(200);
+        assert!(ms.is_some_and(|ms| ms <= 260), "{devices} devices: {ms:?}");
+    }
+}
+
+#[test]
+fn a_large_minority_moves_nothing() {
+    for devices in [300, 2500, 25_000] {
+        for who in [Who::Scattered, Who::FastFeeders, Who::FeedersWhileOthersStall] {
+            for (seed, (share, deviation_mhz)) in (0..).zip([(0.3, -300), (0.4, 5000), (0.45, 25)]) {
+                assert_unmoved(World {
+                    stuck: stuck(share, who, deviation_mhz),
+                    ..World::new(seed, devices)
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn bad_meters_that_are_left_alone_blind_the_estimator() {
+    let world = World { stuck: stuck(0.3, Who::Scattered, -300), off: (1500, 1.0), ..World::new(6, 25_000) };
+    assert_eq!(assert_unmoved(world).last(), Some(&None));
+}
+
+#[test]
+fn no_estimate_outlives_its_votes_by_300_ms() {
+    let estimates = World { off: (1000, 1.0), ..World::new(7, 25_000) }.run(1400, |_| -300.0);
+    assert!(estimates[990].is_some_and(|mhz| mhz.abs_diff(-300) <= 2));
+    assert!(estimates[1300..].iter().all(Option::is_none));
+}
+
+#[test]
+fn noise_does_not_move_it_and_a_swing_is_followed() {
+    let steady = World::new(8, 25_000).run(3000, |_| -100.4);
+    assert!(steady[500..].windows(2).filter(|pair| pair[0] != pair[1]).count() <= 1);
+
+    let swing = |ms: f64| 300.0 * (ms * std::f64::consts::TAU / 1000.0).sin();
+    for (ms, estimate) in World::new(9, 25_000).run(3000, swing).into_iter().enumerate().skip(500) {
+        let is_recent =
+            (0..=45).any(|age| (swing((ms - age) as f64) - f64::from(estimate.unwrap())).abs() <= 5.0);
+        assert!(is_recent, "{estimate:?} at {ms}");
+    }
+}

@@ -1,0 +1,233 @@
+//! A relay's reception and dispatch, frame by frame.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nordlicht_control::relay::{Delivery, Dispatch, Reception};
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{
+    ClusterMap, ClusterTime, Lane, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster,
+    Settings,
+};
+use nordlicht_wire::{
+    Anchor, Command, CommandHead, Fence, Hello, Interval, MAX_DATAGRAM, MasterKey, ReadingHead, Seat,
+    Sentinel, SigningKey, Welcome, Window, phase_ms,
+};
+use proptest::prelude::*;
+
+const KEY: MasterKey = MasterKey([3; 32]);
+const BOOT: u64 = 77;
+const TIME: ClusterTime = ClusterTime(1_800_000_000_100_000);
+
+fn address(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+fn at(ms: u64) -> Mono {
+    Mono(10_000_000 + ms * 1000)
+}
+
+/// Relay `index` of three. Relays 0 and 1 serve the one feeder, in which each meter is a sentinel every other window.
+fn reception(index: u16) -> Reception {
+    let nodes = [Role::Gateway, Role::Relay, Role::Controller]
+        .into_iter()
+        .flat_map(|role| (0..3).map(move |n| role.node(n)));
+    let info =
+        NodeInfo { peer: address(1), public: Some(address(2)), site: String::new(), state: NodeState::Up };
+    let map = ClusterMap {
+        version: 1,
+        nodes: nodes.map(|node| (node, info.clone())).collect(),
+        placements: vec![Placement { epoch: 1, owner: 0, copy: 1, relays: [0, 1] }],
+        roster_version: 1,
+        settings: Settings::new(1, Droop::default()),
+    };
+    let mut reception = Reception::new(Role::Relay.node(index), BOOT, KEY);
+    reception.configure(at(0), &map, &Arc::new(Roster::numbered(&[4000], 1)));
+    reception
+}
+
+fn greet(
+    reception: &mut Reception,
+    device: u32,
+    counter: u32,
+    port: u16,
+    round_trip_ms: u8,
+) -> Option<Welcome> {
+    let (key, mut welcome) = (KEY.device_key(device), None);
+    let hello = Hello { device, boot: 1, counter, bundled: false, round_trip_ms }.seal(&key);
+    reception
+        .on_datagram(at(0), TIME, address(port), &hello, |frame| welcome = Welcome::open(frame, &key).ok());
+    welcome
+}
+
+fn listeners(reception: &mut Reception, ms: u64) -> Vec<u16> {
+    reception.relist(at(ms)).unwrap().1.iter().map(|delivery| delivery.address.port()).collect()
+}
+
+#[test]
+fn only_a_rising_hello_is_answered_and_it_moves_only_its_own_device() {
+    let mut relay = reception(0);
+    assert_eq!(greet(&mut relay, 5, 2, 100, 0).unwrap().place.unwrap().seat, Seat { feeder: 0, index: 5 });
+    greet(&mut relay, 6, 2, 100, 0).unwrap();
+    assert_eq!(greet(&mut relay, 5, 2, 666, 0), None);
+    assert_eq!(greet(&mut relay, 4000, 2, 666, 0).unwrap().place, None);
+    assert_eq!(listeners(&mut relay, 0), [100]);
+
+    for counter in 3..1000 {
+        greet(&mut relay, 6, counter, 1000 + counter as u16, 0).unwrap();
+    }
+    let mut ports = listeners(&mut relay, 2000);
+    ports.sort_unstable();
+    assert_eq!(ports, [100, 1999]);
+    assert_eq!(listeners(&mut relay, 99_000).len(), 2);
+    assert!(listeners(&mut relay, 101_000).is_empty());
+}
+
+#[test]
+fn a_relay_soon_forgets_devices_that_it_only_pointed_the_way() {
+    let mut relay = reception(2);
+    greet(&mut relay, 5, 2, 100, 0).unwrap();
+    assert_eq!(listeners(&mut relay, 0), [100]);
+    assert!(listeners(&mut relay, 4000).is_empty());
+}
+
+#[test]
+fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
+    let [first, second] = [0, 1].map(|index| {
+        let mut relay = reception(index);
+        for device in 0..40 {
+            greet(&mut relay, device, 2, device as u16, if device < 32 { 10 } else { 64 });
+        }
+        listeners(&mut relay, 0)
+    });
+    assert!(first[..8].iter().chain(&second[..8]).all(|port| *port >= 32));
+    assert!(first[..4].iter().all(|port| !second[..4].contains(port)));
+}
+
+#[test]
+fn a_meter_has_one_vote_in_its_turn_through_its_own_relay() {
+    let (mut relay, window, mut out) = (reception(0), TIME.window(), Outbox::default());
+    let mut expected = 0;
+    for index in 0..4000 {
+        let seat = Seat { feeder: 0, index };
+        let mut send = |window: Window, signer: u32| {
+            let head = ReadingHead {
+                seat,
+                time_ms: window.start_ms() + u64::from(phase_ms(seat)),
+                interval: Interval::Ms200,
+                boot: 1,
+            };
+            let frame = Sentinel { head, frequency_mhz: 40_000 }.seal(&KEY.device_key(signer));
+            relay.on_datagram(at(0), TIME, address(9), &frame, |_| panic!("sentinels get no answer"));
+        };
+        for (window, signer) in
+            [(window.minus(2), index), (window, index + 1), (window, index), (window, index)]
+        {
+            send(window, signer);
+        }
+        expected += usize::from(index % 2 == 0 && Sentinel::is_due(seat, window, 2) && phase_ms(seat) <= 150);
+    }
+    relay.tick(at(0), TIME, &mut out);
+    let mut votes = 0;
+    for (_, message) in out.0.iter().filter(|(to, _)| to.index == 0) {
+        assert!(postcard::to_stdvec(message).unwrap().len() <= Lane::URGENT_BYTES);
+        let Message::Control(ControlMessage::Digest(digest)) = message else { panic!("not a digest") };
+        votes += digest.regions.iter().map(|(_, votes)| votes.len()).sum::<usize>();
+    }
+    assert!(expected > 600);
+    assert_eq!(votes, expected);
+}
+
+fn command(region: u16, epoch: u64, seq: u64, issued: Mono) -> Bytes {
+    let fence = Fence { epoch, seq };
+    let head = CommandHead {
+        region,
+        first_feeder: 0,
+        last_feeder: 9,
+        fence,
+        activation: 0,
+        boost: 0,
+        classes: 1,
+        hold_ms: 2000,
+    };
+    let anchor = Anchor { relay_boot: BOOT, issued_us: issued.0, accept_us: 400_000 };
+    Bytes::copy_from_slice(Command::sign(
+        &head,
+        &[anchor],
+        &[],
+        &SigningKey::from_bytes(&[1; 32]),
+        &mut [0; MAX_DATAGRAM],
+    ))
+}
+
+/// Two regions of 320 listeners.
+fn dispatch() -> Dispatch {
+    let mut dispatch = Dispatch::new(BOOT);
+    for region in 0..2 {
+        dispatch.set_deliveries(
+            region,
+            (0..320).map(|port| Delivery { address: address(port), feeder: 0, urgency: 1 }).collect(),
+        );
+    }
+    dispatch
+}
+
+/// The next batch's sequence number and first port.
+fn next(dispatch: &mut Dispatch, ms: u64) -> Option<(u64, u16)> {
+    let batch = dispatch.next_batch(at(ms))?;
+    Some((Command::parse(&batch.signed).unwrap().head.fence.seq, batch.addresses().next().unwrap().port()))
+}
+
+#[test]
+fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
+    let mut dispatch = dispatch();
+    dispatch.push(at(0), command(0, 1, 1, at(0)), false);
+    dispatch.push(at(0), command(1, 1, 2, at(0)), false);
+    assert_eq!(next(&mut dispatch, 0), Some((1, 0)));
+    dispatch.push(at(1), command(1, 1, 3, at(1)), true);
+    let sent: Vec<u64> = std::iter::from_fn(|| next(&mut dispatch, 1)).map(|(seq, _)| seq).collect();
+    assert_eq!(sent, [[3; 10].as_slice(), &[1; 9]].concat());
+}
+
+#[test]
+fn stale_commands_are_not_sent() {
+    let mut dispatch = dispatch();
+    dispatch.push(at(0), command(0, 2, 5, at(0)), true);
+    dispatch.push(at(0), command(0, 2, 4, at(0)), true);
+    dispatch.push(at(0), command(0, 1, 9, at(0)), true);
+    assert_eq!(dispatch.backlog(), 320);
+    assert_eq!(next(&mut dispatch, 399), Some((5, 0)));
+    assert_eq!(next(&mut dispatch, 400), None);
+}
+
+#[test]
+fn commands_that_come_faster_than_they_can_be_sent_still_reach_everyone() {
+    for batches_per_command in [2, 4, 6, 9] {
+        let (mut dispatch, mut last_served) = (dispatch(), [0; 10]);
+        for seq in 1..200 {
+            let ms = seq * 40;
+            dispatch.push(at(ms), command(0, 1, seq, at(ms)), true);
+            for _ in 0..batches_per_command {
+                last_served[usize::from(next(&mut dispatch, ms).unwrap().1 / 32)] = ms;
+            }
+            assert!(
+                last_served.iter().all(|served| ms - served < 900),
+                "{batches_per_command}: {last_served:?}"
+            );
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn garbage_changes_nothing(kind in 0u8..16, rest in proptest::collection::vec(any::<u8>(), 0..200)) {
+        let bytes = [&[kind << 4], &rest[..]].concat();
+        let (mut relay, mut dispatch, mut out) = (reception(0), dispatch(), Outbox::default());
+        relay.on_datagram(at(0), TIME, address(9), &bytes, |_| panic!("garbage was answered"));
+        relay.tick(at(0), TIME, &mut out);
+        dispatch.push(at(0), bytes.into(), true);
+        prop_assert!(out.0.is_empty() && listeners(&mut relay, 0).is_empty() && dispatch.backlog() == 0);
+    }
+}
