@@ -1,0 +1,118 @@
+//! `nordlicht drill`: one host's part in a scenario, from the first process to the verdict.
+
+mod damage;
+mod faults;
+mod folders;
+mod island;
+mod ledger;
+mod read_back;
+mod resolve;
+mod run;
+mod servers;
+mod strikes;
+mod watch;
+mod witness;
+
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use nordlicht_core::NodeId;
+use nordlicht_runtime::{ClusterDir, ClusterSpec, provision};
+use nordlicht_scenario::Scenario;
+use nordlicht_wire::FeederId;
+use serde::{Deserialize, Serialize};
+
+pub use damage::empty as empty_disk;
+pub use folders::{Folders, earlier_records};
+pub use resolve::Resolved;
+
+use crate::cli::DrillOptions;
+use crate::hosts::crew::Crew;
+use crate::rig::{self, Interrupt};
+
+/// A scenario, with where it came from.
+#[derive(Serialize, Deserialize)]
+pub struct Script {
+    pub name: String,
+    pub text: String,
+    pub scenario: Scenario,
+}
+
+impl Script {
+    pub fn load(path: &Path) -> Result<Self> {
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        Ok(Self { name, scenario: Scenario::parse(&text, path)?, text })
+    }
+}
+
+/// What one host runs.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    pub host: String,
+    pub nodes: Vec<NodeId>,
+    /// The feeders of its simulator, if it has one.
+    pub feeders: Vec<FeederId>,
+}
+
+/// All that is settled before the first process starts.
+pub struct Setup<'a> {
+    pub script: &'a Script,
+    /// The first host leads the drill.
+    pub parts: &'a [Part],
+    pub me: usize,
+    pub crew: Crew,
+    pub cluster: ClusterDir,
+    pub folders: &'a Folders,
+    pub options: &'a DrillOptions,
+    pub interrupt: Interrupt,
+}
+
+pub fn on_this_machine(options: &DrillOptions) -> Result<ExitCode> {
+    let script = Script::load(&options.scenario)?;
+    let scenario = &script.scenario;
+    let interrupt = Interrupt::catch()?;
+    let folders = Folders::claim(options, "", false)?;
+    let part = Part {
+        host: "local".into(),
+        nodes: scenario.cluster.nodes().collect(),
+        feeders: scenario.fleet.feeder_ids().collect(),
+    };
+    let cluster = provision(&ClusterSpec { drill: true, ..rig::loopback_spec(scenario)? }, &folders.cluster)?;
+    play(&Setup {
+        script: &script,
+        parts: &[part],
+        me: 0,
+        crew: Crew::alone(),
+        cluster,
+        folders: &folders,
+        options,
+        interrupt,
+    })
+}
+
+/// From here on the input is known to be good, so a drill that can't be completed has failed.
+pub fn play(setup: &Setup) -> Result<ExitCode> {
+    let outcome = run::run(setup).and_then(|()| {
+        if setup.parts.len() == 1 {
+            return judge(&setup.folders.out);
+        }
+        println!(
+            "This host's part is in {}. Join the parts with `nordlicht collect`.",
+            setup.folders.out.display()
+        );
+        Ok(ExitCode::SUCCESS)
+    });
+    Ok(outcome.unwrap_or_else(|error| {
+        eprintln!("the drill failed: {error:#}\nThe logs are in {}", setup.folders.logs.display());
+        ExitCode::from(setup.interrupt.signal().map_or(1, |signal| 128 + signal))
+    }))
+}
+
+pub fn judge(out: &Path) -> Result<ExitCode> {
+    let verdict = nordlicht_judge::check(out)?;
+    println!("{verdict}");
+    Ok(verdict.exit_code().into())
+}

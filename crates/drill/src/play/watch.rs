@@ -1,0 +1,195 @@
+//! Watches every aggregator's public API while the drill runs, as a control room would.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::time::Duration;
+
+use anyhow::Result;
+use nordlicht_aggregator::client::{Client, Scope};
+use nordlicht_aggregator::reply::{Aggregate, Placements, Status};
+use nordlicht_record::servers::Published;
+use nordlicht_record::{Micros, SECOND, TableWriter};
+use nordlicht_scenario::Fleet;
+use nordlicht_wire::{FeederId, RegionId, Window};
+
+use super::Setup;
+use crate::now;
+use crate::rig::view::View;
+
+const PAUSE: Duration = Duration::from_millis(50);
+/// The servers pay for every answer, so only this many feeders are watched live. All are read afterwards.
+const WATCHED_FEEDERS: usize = 32;
+
+enum Heard {
+    Status(Status),
+    Placements(Placements),
+    Windows(Scope, Vec<Aggregate>),
+}
+
+pub struct Watch {
+    pub client: Client,
+    regions: RegionId,
+    heard: Receiver<(Micros, u16, Heard)>,
+    eager: Arc<AtomicBool>,
+    table: TableWriter<Published>,
+    /// The window in progress when the first and the latest status came, with the time of each.
+    pub windows_seen: Option<[(Micros, Window); 2]>,
+}
+
+impl Watch {
+    /// Its threads end soon after it is dropped. They wait while the queue is full.
+    pub fn start(setup: &Setup) -> Result<Self> {
+        let (client, fleet) = (Client::open(&setup.cluster.path)?, &setup.script.scenario.fleet);
+        let (sender, heard) = mpsc::sync_channel(1024);
+        let eager = Arc::new(AtomicBool::new(true));
+        for index in 0..client.urls().len() {
+            let watcher = Watcher {
+                client: client.only(index),
+                aggregator: index as u16,
+                sender: sender.clone(),
+                eager: eager.clone(),
+            };
+            let (twin, feeders) = (watcher.clone(), watched_feeders(fleet));
+            std::thread::spawn(move || twin.poll(&feeders));
+            std::thread::spawn(move || watcher.follow_regions());
+        }
+        let table = TableWriter::create(&setup.folders.record)?;
+        Ok(Self { client, regions: fleet.regions, heard, eager, table, windows_seen: None })
+    }
+
+    /// While eager, it asks for the cluster's state twenty times a second, and otherwise once.
+    pub fn set_eager(&self, eager: bool) {
+        self.eager.store(eager, Relaxed);
+    }
+
+    pub fn poll(&mut self, view: &mut View) -> Result<()> {
+        while let Ok((at, aggregator, heard)) = self.heard.try_recv() {
+            match heard {
+                Heard::Status(status) => {
+                    view.on_status(at, aggregator, &status);
+                    if let Some(region) =
+                        status.regions.first().filter(|region| region.window.window_start > 0)
+                    {
+                        let seen = (at, region.window.window());
+                        self.windows_seen.get_or_insert([seen; 2])[1] = seen;
+                    }
+                }
+                Heard::Placements(placements) => view.on_placements(placements),
+                Heard::Windows(scope, windows) => self.write(at, aggregator, scope, &windows, false)?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write(
+        &mut self,
+        at_us: Micros,
+        aggregator: u16,
+        scope: Scope,
+        windows: &[Aggregate],
+        afterwards: bool,
+    ) -> Result<()> {
+        for window in windows {
+            self.table.push(&Published {
+                at_us,
+                afterwards,
+                aggregator,
+                region: window.id % self.regions,
+                feeder: (scope == Scope::Feeders).then_some(window.id),
+                window: window.window().0,
+                readings: window.revision as i64,
+                devices: window.devices,
+                enrolled: window.enrolled,
+                coverage: window.coverage,
+                partial: window.partial,
+                stale: window.stale,
+                watt_eighths: window.watt_eighths,
+                frequency_sum_mhz: window.frequency_sum_mhz as i64,
+                power_w: window.power_w,
+                frequency_hz: window.frequency_hz,
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<()> {
+        Ok(self.table.finish()?)
+    }
+}
+
+fn watched_feeders(fleet: &Fleet) -> Vec<FeederId> {
+    // An odd stride reaches every region of an even number.
+    fleet.feeder_ids().step_by(fleet.feeders.len().div_ceil(WATCHED_FEEDERS) | 1).collect()
+}
+
+#[derive(Clone)]
+struct Watcher {
+    client: Client,
+    aggregator: u16,
+    sender: SyncSender<(Micros, u16, Heard)>,
+    eager: Arc<AtomicBool>,
+}
+
+/// An aggregator that doesn't answer is part of many drills, so errors only lead to another try.
+impl Watcher {
+    fn tell(&self, heard: Heard) -> Option<()> {
+        self.sender.send((now(), self.aggregator, heard)).ok()
+    }
+
+    fn poll(self, feeders: &[FeederId]) -> Option<()> {
+        let (mut polled_at, mut feeders_at) = (Micros::MIN, Micros::MIN);
+        let mut told: BTreeMap<(Window, FeederId), u64> = BTreeMap::new();
+        loop {
+            std::thread::sleep(PAUSE);
+            if !self.eager.load(Relaxed) && now() - SECOND < polled_at {
+                continue;
+            }
+            let Ok(status) = self.client.status() else {
+                self.tell(Heard::Windows(Scope::Feeders, Vec::new()))?;
+                continue;
+            };
+            polled_at = now();
+            let current = status.regions.first().map_or(Window(0), |region| region.window.window());
+            self.tell(Heard::Status(status))?;
+            if let Ok(placements) = self.client.placement() {
+                self.tell(Heard::Placements(placements))?;
+            }
+            if polled_at - SECOND >= feeders_at {
+                feeders_at = polled_at;
+                let mut windows = self
+                    .client
+                    .windows(Scope::Feeders, feeders, current.minus(10)..current.plus(1))
+                    .unwrap_or_default();
+                windows.retain(|window| {
+                    told.insert((window.window(), window.id), window.revision) != Some(window.revision)
+                });
+                told = told.split_off(&(current.minus(10), 0));
+                self.tell(Heard::Windows(Scope::Feeders, windows))?;
+            }
+        }
+    }
+
+    /// After a break in the stream it asks for the windows that it missed.
+    fn follow_regions(self) -> Option<()> {
+        let mut reached: Option<Window> = None;
+        loop {
+            std::thread::sleep(PAUSE);
+            self.tell(Heard::Windows(Scope::Regions, Vec::new()))?;
+            let Ok(events) = self.client.live(Scope::Regions, Duration::from_secs(3600)) else { continue };
+            let mut missed_from = reached;
+            for event in events.map_while(Result::ok) {
+                let end = Window::of_ms(event.window_end);
+                self.tell(Heard::Windows(Scope::Regions, event.windows))?;
+                reached = Some(end);
+                if let Some(Ok(missed)) =
+                    missed_from.map(|from| self.client.windows(Scope::Regions, &[], from.minus(10)..end))
+                {
+                    self.tell(Heard::Windows(Scope::Regions, missed))?;
+                    missed_from = None;
+                }
+            }
+        }
+    }
+}
