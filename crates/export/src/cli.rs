@@ -1,12 +1,144 @@
-//! This crate's subcommands.
+//! `nordlicht export`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use nordlicht_aggregator::cli::Target;
+use nordlicht_aggregator::client::{Client, Scope};
+use nordlicht_aggregator::reply::Step;
+use nordlicht_wire::{FeederId, RegionId};
+
+use crate::output::Output;
+use crate::selection::Selection;
+use crate::table::{self, Table};
+use crate::time::{self, Moment};
+use crate::{history, readings};
 
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Write a time range of a running cluster's data to a Parquet or CSV file
+    #[command(subcommand)]
+    Export(Export),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Export {
+    /// Every saved reading, once
+    Readings {
+        #[command(flatten)]
+        options: Options,
+        /// Write the file even if some published readings can't be found
+        #[arg(long)]
+        allow_missing: bool,
+    },
+    /// The published windows, with their coverage
+    Windows {
+        #[command(flatten)]
+        options: Options,
+        /// Whose windows to write
+        #[arg(long, default_value = "feeder")]
+        by: By,
+        /// The length of a window
+        #[arg(long, default_value = "200ms")]
+        step: Step,
+    },
+    /// The commands that the controllers signed
+    Commands(Options),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum By {
+    Feeder,
+    Region,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    cluster: Target,
+    /// The start: 2027-01-04T18:00:00Z, a time ago such as -10m, or milliseconds since 1970
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    from: Moment,
+    /// The end, which is not included
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true, default_value = "now")]
+    to: Moment,
+    /// Only these regions, separated by commas
+    #[arg(long, value_delimiter = ',', conflicts_with = "feeder")]
+    region: Vec<RegionId>,
+    /// Only these feeders, separated by commas
+    #[arg(long, value_delimiter = ',')]
+    feeder: Vec<FeederId>,
+    /// The file to write or replace: FILE.parquet or FILE.csv
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+}
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
-        match self {}
+    pub fn run(self) -> Result<ExitCode> {
+        let Self::Export(export) = self;
+        match export {
+            Export::Readings { options, allow_missing } => {
+                options.export("readings", table::READINGS, |client, selection, output, bar| {
+                    let missing = readings::export(client, selection, allow_missing, output, bar)?;
+                    if missing > 0 {
+                        bar.suspend(|| {
+                            eprintln!("warning: {} published readings are missing", HumanCount(missing))
+                        });
+                    }
+                    Ok(())
+                })
+            }
+            Export::Windows { options, by, step } => {
+                ensure!(
+                    by == By::Feeder || options.feeder.is_empty(),
+                    "--by region takes --region, not --feeder"
+                );
+                let (scope, table) = match by {
+                    By::Feeder => (Scope::Feeders, table::FEEDER_WINDOWS),
+                    By::Region => (Scope::Regions, table::REGION_WINDOWS),
+                };
+                options.export("windows", table, |client, selection, output, bar| {
+                    history::windows(client, selection, (scope, step), output, bar)
+                })
+            }
+            Export::Commands(options) => options.export("commands", table::COMMANDS, history::commands),
+        }?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Options {
+    fn export<T>(
+        &self,
+        what: &str,
+        table: Table<T>,
+        fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<()>,
+    ) -> Result<()> {
+        let output = Output::create(&self.out, table)?;
+        let client = self.cluster.client()?;
+        // The time first, so that the roster has every seat of the range.
+        let now_ms = client.nodes()?.time;
+        let selection =
+            Selection::new(client.roster()?, now_ms, self.from..self.to, &self.region, &self.feeder)?;
+
+        let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;
+        let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
+        bar.set_message(format!("Exporting {what}"));
+        bar.enable_steady_tick(Duration::from_millis(200));
+        fill(&client, &selection, &output, &bar)?;
+        let rows = output.finish()?;
+        bar.finish_and_clear();
+        println!(
+            "Wrote {} {what} from {} to {} to {} in {:.1} s",
+            HumanCount(rows),
+            time::text(selection.windows.start.start_ms()),
+            time::text(selection.windows.end.start_ms()),
+            self.out.display(),
+            bar.elapsed().as_secs_f64(),
+        );
+        Ok(())
     }
 }

@@ -1,3 +1,12 @@
-//! Export of readings, windows and commands.
+//! Export of readings, windows and commands, from the HTTP API to a Parquet or CSV file.
 
 pub mod cli;
+mod csv;
+mod history;
+mod output;
+mod parquet;
+mod readings;
+mod retry;
+mod selection;
+mod table;
+mod time;

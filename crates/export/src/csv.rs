@@ -1,0 +1,52 @@
+//! Records as lines of CSV. No field can hold a comma or a quote, so none is quoted.
+
+use std::io::Write;
+
+use anyhow::Result;
+
+use crate::table::{Getter, Table};
+use crate::time;
+
+pub fn header<T>(table: Table<T>) -> String {
+    table.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(",") + "\n"
+}
+
+pub fn encode<T>(table: Table<T>, records: &[T]) -> Result<Vec<u8>> {
+    let (mut out, mut digits, mut clock) = (Vec::new(), itoa::Buffer::new(), Clock::default());
+    for record in records {
+        for (_, getter) in table {
+            match getter {
+                Getter::Time(get) => clock.write(get(record), &mut out),
+                Getter::Int(get) => out.extend_from_slice(digits.format(get(record)).as_bytes()),
+                Getter::Long(get) => out.extend_from_slice(digits.format(get(record)).as_bytes()),
+                Getter::Real(get) => get(record).map_or(Ok(()), |value| write!(out, "{value:?}"))?,
+                Getter::Flag(get) => out.extend_from_slice(if get(record) { b"true" } else { b"false" }),
+                Getter::Word(get) => out.extend_from_slice(get(record).as_bytes()),
+            }
+            out.push(b',');
+        }
+        out.pop();
+        out.push(b'\n');
+    }
+    Ok(out)
+}
+
+/// Formats a second only when it differs from the last one.
+#[derive(Default)]
+struct Clock {
+    second: Option<u64>,
+    /// Up to and including the decimal point.
+    text: String,
+}
+
+impl Clock {
+    fn write(&mut self, ms: u64, out: &mut Vec<u8>) {
+        if self.second.replace(ms / 1000) != Some(ms / 1000) {
+            self.text = time::text(ms);
+            self.text.truncate(self.text.len() - "000Z".len());
+        }
+        out.extend_from_slice(self.text.as_bytes());
+        out.extend([100, 10, 1].map(|unit| b'0' + (ms / unit % 10) as u8));
+        out.push(b'Z');
+    }
+}

@@ -1,0 +1,112 @@
+//! Records as Parquet row groups. Any thread encodes one, and the file then only has to copy it.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer, get_typed_column_writer};
+use parquet::data_type::{BoolType, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
+use parquet::schema::parser::parse_message_type;
+use parquet::schema::types::SchemaDescriptor;
+
+use crate::table::{Getter, Table};
+
+pub struct Layout {
+    schema: SchemaDescriptor,
+    properties: Arc<WriterProperties>,
+}
+
+pub struct RowGroup(Vec<(Bytes, ColumnCloseResult)>);
+
+impl Layout {
+    pub fn new<T>(table: Table<T>) -> Result<Self> {
+        let mut properties = WriterProperties::builder()
+            .set_compression(Compression::ZSTD(ZstdLevel::try_new(1)?))
+            .set_dictionary_enabled(false)
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(true)
+            .set_data_page_row_count_limit(usize::MAX);
+        let mut fields = String::new();
+        for &(name, ref getter) in table {
+            fields += &match getter {
+                Getter::Time(_) => format!("required int64 {name} (TIMESTAMP(MILLIS,true));"),
+                Getter::Int(_) => format!("required int32 {name};"),
+                Getter::Long(_) => format!("required int64 {name};"),
+                Getter::Real(_) => format!("optional double {name};"),
+                Getter::Flag(_) => format!("required boolean {name};"),
+                Getter::Word(_) => format!("required binary {name} (STRING);"),
+            };
+            properties = match getter {
+                Getter::Word(_) => properties.set_column_dictionary_enabled(name.into(), true),
+                Getter::Time(_) | Getter::Long(_) => {
+                    properties.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED)
+                }
+                _ => properties,
+            };
+        }
+        let schema = parse_message_type(&format!("message nordlicht {{ {fields} }}"))?;
+        Ok(Self { schema: SchemaDescriptor::new(Arc::new(schema)), properties: Arc::new(properties.build()) })
+    }
+
+    pub fn start<W: Write + Send>(&self, file: W) -> Result<SerializedFileWriter<W>> {
+        Ok(SerializedFileWriter::new(file, self.schema.root_schema_ptr(), self.properties.clone())?)
+    }
+
+    pub fn encode<T>(&self, table: Table<T>, records: &[T]) -> Result<RowGroup> {
+        let mut columns = Vec::new();
+        for ((_, getter), column) in table.iter().zip(self.schema.columns()) {
+            let mut bytes = TrackedWrite::new(Vec::new());
+            let pages = Box::new(SerializedPageWriter::new(&mut bytes));
+            let writer = get_column_writer(column.clone(), self.properties.clone(), pages);
+            let closed = match getter {
+                Getter::Time(get) => required::<Int64Type, T>(writer, records, |record| get(record) as i64),
+                Getter::Int(get) => required::<Int32Type, T>(writer, records, get),
+                Getter::Long(get) => required::<Int64Type, T>(writer, records, get),
+                Getter::Flag(get) => required::<BoolType, T>(writer, records, get),
+                Getter::Word(get) => required::<ByteArrayType, T>(writer, records, |record| {
+                    Bytes::from_static(get(record).as_bytes()).into()
+                }),
+                Getter::Real(get) => optional(writer, records, *get),
+            }?;
+            columns.push((bytes.into_inner()?.into(), closed));
+        }
+        Ok(RowGroup(columns))
+    }
+}
+
+impl RowGroup {
+    pub fn append_to<W: Write + Send>(self, file: &mut SerializedFileWriter<W>) -> Result<()> {
+        let mut group = file.next_row_group()?;
+        for (bytes, closed) in self.0 {
+            group.append_column(&bytes, closed)?;
+        }
+        group.close()?;
+        Ok(())
+    }
+}
+
+fn required<D: DataType, T>(
+    writer: ColumnWriter,
+    records: &[T],
+    get: impl Fn(&T) -> D::T,
+) -> Result<ColumnCloseResult> {
+    let (mut writer, mut values) = (get_typed_column_writer::<D>(writer), Vec::new());
+    for records in records.chunks(1024) {
+        values.clear();
+        values.extend(records.iter().map(&get));
+        writer.write_batch(&values, None, None)?;
+    }
+    Ok(writer.close()?)
+}
+
+fn optional<T>(writer: ColumnWriter, records: &[T], get: fn(&T) -> Option<f64>) -> Result<ColumnCloseResult> {
+    let values: Vec<f64> = records.iter().filter_map(get).collect();
+    let present: Vec<i16> = records.iter().map(|record| get(record).is_some().into()).collect();
+    let mut writer = get_typed_column_writer::<DoubleType>(writer);
+    writer.write_batch(&values, Some(&present), None)?;
+    Ok(writer.close()?)
+}

@@ -1,0 +1,25 @@
+//! Outlasting a failover.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use nordlicht_aggregator::client::Error;
+
+const PATIENCE: Duration = Duration::from_secs(15);
+const PAUSE: Duration = Duration::from_millis(250);
+
+/// Repeats `attempt` while the cluster is unavailable. Its argument says whether it has failed before.
+pub fn retry<T>(mut attempt: impl FnMut(bool) -> Result<T>) -> Result<T> {
+    let mut failing_since: Option<Instant> = None;
+    loop {
+        match attempt(failing_since.is_some()) {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(Error::Unavailable(_)))
+                    && failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
+            {
+                std::thread::sleep(PAUSE);
+            }
+            outcome => return outcome,
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! The columns of the three tables. Both file formats are written from these lists.
+
+use nordlicht_aggregator::reply::{Aggregate, Command};
+use nordlicht_store::Row;
+use nordlicht_wire::{DeviceId, FeederId, RegionId};
+
+/// A column's type, and how to get it from a record.
+pub enum Getter<T> {
+    /// Milliseconds since 1970, UTC.
+    Time(fn(&T) -> u64),
+    Int(fn(&T) -> i32),
+    Long(fn(&T) -> i64),
+    Real(fn(&T) -> Option<f64>),
+    Flag(fn(&T) -> bool),
+    /// One of a few words, which need no quoting.
+    Word(fn(&T) -> &'static str),
+}
+
+use Getter::{Flag, Int, Long, Real, Time, Word};
+
+pub type Table<T> = &'static [(&'static str, Getter<T>)];
+
+pub struct Reading {
+    pub row: Row,
+    pub device: DeviceId,
+    pub feeder: FeederId,
+    pub region: RegionId,
+}
+
+pub const READINGS: Table<Reading> = &[
+    ("time", Time(|reading| reading.row.time_ms())),
+    ("window_start", Time(|reading| reading.row.window.start_ms())),
+    ("region", Int(|reading| reading.region.into())),
+    ("feeder", Int(|reading| reading.feeder.into())),
+    ("device", Long(|reading| reading.device.into())),
+    ("interval_ms", Int(|reading| reading.row.interval.ms().into())),
+    ("power_w", Int(|reading| reading.row.values.power_w)),
+    ("frequency_mhz", Int(|reading| reading.row.values.frequency_mhz.into())),
+    (
+        "class",
+        Word(|reading| {
+            ["battery", "heat_pump", "charger", "solar"][reading.row.values.state.class() as usize]
+        }),
+    ),
+    ("following", Flag(|reading| reading.row.values.state.following())),
+    ("charge", Int(|reading| reading.row.values.state.charge().into())),
+    ("fault", Flag(|reading| reading.row.values.state.0 & 0x80 != 0)),
+];
+
+pub struct Window {
+    pub aggregate: Aggregate,
+    pub region: RegionId,
+}
+
+pub const FEEDER_WINDOWS: Table<Window> = &[
+    ("feeder", Int(|window| window.aggregate.id.into())),
+    ("region", Int(|window| window.region.into())),
+    ("window_start", Time(|window| window.aggregate.window_start)),
+    ("window_end", Time(|window| window.aggregate.window_end)),
+    ("coverage", Real(|window| Some(window.aggregate.coverage))),
+    ("partial", Flag(|window| window.aggregate.partial)),
+    ("stale", Flag(|window| window.aggregate.stale)),
+    ("final", Flag(|window| window.aggregate.is_final)),
+    ("revision", Long(|window| window.aggregate.revision as i64)),
+    ("frequency_hz", Real(|window| window.aggregate.frequency_hz)),
+    ("power_w", Real(|window| Some(window.aggregate.power_w))),
+    ("devices", Long(|window| window.aggregate.devices as i64)),
+    ("enrolled", Long(|window| window.aggregate.enrolled as i64)),
+    ("watt_eighths", Long(|window| window.aggregate.watt_eighths)),
+    ("frequency_sum_mhz", Long(|window| window.aggregate.frequency_sum_mhz as i64)),
+];
+
+pub const REGION_WINDOWS: Table<Window> = FEEDER_WINDOWS.split_at(1).1;
+
+pub const COMMANDS: Table<Command> = &[
+    ("time", Time(|command| command.time)),
+    ("region", Int(|command| command.region.into())),
+    ("controller", Int(|command| command.controller.into())),
+    ("epoch", Long(|command| command.epoch as i64)),
+    ("seq", Long(|command| command.seq as i64)),
+    ("activation", Real(|command| Some(command.activation))),
+    ("boost", Real(|command| Some(command.boost))),
+    ("basis", Word(|command| command.basis.name())),
+    ("frequency_hz", Real(|command| Some(command.frequency_hz))),
+    ("first_feeder", Int(|command| command.first_feeder.into())),
+    ("last_feeder", Int(|command| command.last_feeder.into())),
+    ("limited_feeders", Long(|command| command.limited_feeders.into())),
+];

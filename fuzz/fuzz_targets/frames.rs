@@ -1,0 +1,53 @@
+//! Any datagram, as a stranger would send it and as the holder of a key would.
+
+#![no_main]
+
+use aegis::aegis128l::Aegis128L;
+use nordlicht_wire::*;
+
+const KEY: Key = Key([7; 16]);
+
+libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
+    if let Some((server, _)) = unwrap_envelope(datagram) {
+        assert_eq!(unwrap_envelope(&wrap_envelope(server)), Some((server, &[][..])));
+    }
+    for (kind, frame) in frames(datagram).flatten().filter(|(kind, _)| *kind != Kind::Command) {
+        let _ = (kind.seat(frame), kind.device(frame), Sentinel::peek(frame), Hello::peek(frame));
+        if let Ok(head) = Reading::peek(frame) {
+            assert!(head.slot() < 8 && u64::from(head.offset_ms()) < WINDOW_MS);
+            head.votes();
+        }
+        let mut sealed = seal(frame);
+        assert!(openers(&sealed) <= 1, "a frame is of one kind");
+        if let Ok(reading) = Reading::open(&sealed, &KEY) {
+            assert_eq!(Reading::peek(&sealed), Ok(reading.head));
+            assert_eq!(Reading::open(&reading.seal(&KEY), &KEY).map(|again| again.head), Ok(reading.head));
+        }
+        // The fuzzer has no use for the tag's bytes, so they choose a bit to flip.
+        let (at, bit) = (usize::from(frame[frame.len() - 1]) % frame.len(), frame[frame.len() - 2] % 8);
+        sealed[at] ^= 1 << bit;
+        assert_eq!(openers(&sealed), 0, "an altered frame was accepted");
+    }
+});
+
+/// Takes the body as plaintext, so that the fuzzer gets past the tag.
+fn seal(frame: &[u8]) -> Vec<u8> {
+    let mut sealed = frame.to_vec();
+    let (header, rest) = sealed.split_first_chunk_mut::<HEADER>().unwrap();
+    let (body, tag) = rest.split_last_chunk_mut::<TAG>().unwrap();
+    *tag = Aegis128L::<TAG>::new(&KEY.0, header).encrypt_in_place(body, &[]);
+    sealed
+}
+
+fn openers(frame: &[u8]) -> usize {
+    let opened = [
+        Reading::open(frame, &KEY).is_ok(),
+        Ack::open(frame, &KEY).is_ok(),
+        Join::open(frame, &KEY).is_ok(),
+        Route::open(frame, &KEY).is_ok(),
+        Hello::open(frame, &KEY).is_ok(),
+        Welcome::open(frame, &KEY).is_ok(),
+        Sentinel::open(frame, &KEY).is_ok(),
+    ];
+    opened.into_iter().filter(|&opened| opened).count()
+}

@@ -1,0 +1,12 @@
+//! Any bytes as a message between nodes: what decodes can be sent on unchanged.
+
+#![no_main]
+
+use nordlicht_core::Message;
+
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let Ok(message) = postcard::from_bytes::<Message>(bytes) else { return };
+    let encoded = postcard::to_stdvec(&message).unwrap();
+    let again: Message = postcard::from_bytes(&encoded).unwrap();
+    assert_eq!((again.lane(), postcard::to_stdvec(&again).unwrap()), (message.lane(), encoded));
+});

@@ -1,0 +1,30 @@
+//! What several targets share: getting the fuzzer's bytes past a checksum.
+
+use nordlicht_store::{Block, Encoder, Row};
+use nordlicht_wire::{Interval, State, Values, Window};
+
+/// A block's prefix, with the right length and checksum, and then `body`.
+pub fn sealed_block(body: &[u8]) -> Vec<u8> {
+    let checked = [&((Block::PREFIX + body.len()) as u32).to_le_bytes(), body].concat();
+    [b"\xD7NB\x01", &crc32c::crc32c(&checked).to_le_bytes(), &checked[..]].concat()
+}
+
+/// A good block of whatever rows `bytes` spell, and those rows.
+pub fn block_of(bytes: &[u8]) -> (Block, Vec<Row>) {
+    let row = |&[window, offset, interval, s0, s1, s2, p0, p1, p2, p3, f0, f1, state]: &[u8; 13]| Row {
+        window: Window(u64::from(window % 50)),
+        seat: u32::from_le_bytes([s0, s1, s2, 0]) >> (interval >> 3),
+        offset_ms: offset % 200,
+        interval: Interval::from_bits(interval),
+        values: Values {
+            power_w: i32::from_le_bytes([p0, p1, p2, p3]),
+            frequency_mhz: u16::from_le_bytes([f0, f1]),
+            state: State(state),
+        },
+    };
+    let mut rows: Vec<Row> = bytes.as_chunks().0.iter().map(row).collect();
+    let identity = |row: &Row| (row.window, row.slot(), row.seat);
+    rows.sort_by_key(identity);
+    rows.dedup_by_key(|row| identity(row));
+    (Encoder::default().encode(1, &rows), rows)
+}
