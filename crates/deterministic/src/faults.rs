@@ -1,0 +1,78 @@
+//! Carries out the faults that are not the network's.
+
+use nordlicht_core::disk::Snapshot;
+use nordlicht_core::{NodeId, Role};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::network::{End, Packet, Payload};
+use crate::plan::{Damage, Fault};
+use crate::world::World;
+
+impl World {
+    /// Brings power, pauses and disks in line with the faults in force.
+    pub fn follow_faults(&mut self) {
+        let now = self.network.now;
+        let active = self.plan.faults.iter().filter(|(during, _)| during.contains(&now));
+        let before = std::mem::replace(&mut self.network.faults, active.map(|(_, fault)| *fault).collect());
+        let faults = self.network.faults.clone();
+        for server in &mut self.servers {
+            let id = server.id;
+            let cuts = |fault: &Fault| {
+                matches!(*fault, Fault::PowerCut(node, _) if node == id) || *fault == Fault::Blackout
+            };
+            if faults.iter().any(cuts) && server.machine.take().is_some() {
+                server.inbox.clear();
+                server.disk.power_cut_keeping(|| self.network.rng.random());
+            }
+            server.paused = faults.contains(&Fault::Pause(id));
+            let gateway_has = |fault| id.role == Role::Gateway && faults.contains(&fault);
+            server.disk.set_full(gateway_has(Fault::FullDisk(id.index)));
+            server.disk.set_failing_syncs(gateway_has(Fault::FailingSyncs(id.index)));
+            server.has_power = !faults.iter().any(cuts);
+        }
+        for ended in before.into_iter().filter(|fault| !faults.contains(fault)) {
+            match ended {
+                Fault::PowerCut(node, damage) => self.damage(node, damage),
+                Fault::ReplayCommands(feeder) => {
+                    for home in self.homes.iter().filter(|home| home.feeder == feeder) {
+                        let (from, to) = (End::Node(Role::Relay.node(0)), End::Device(feeder, home.id));
+                        for command in &home.commands {
+                            self.network.deliver(
+                                now,
+                                Packet { from, to, payload: Payload::Datagram(command.clone()) },
+                            );
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        for home in &mut self.homes {
+            if faults.contains(&Fault::DevicesOff(home.feeder)) {
+                home.device = None;
+            } else if home.device.is_none() {
+                home.boot(&mut self.network);
+            }
+        }
+    }
+
+    fn damage(&mut self, node: NodeId, damage: Damage) {
+        let rng = &mut self.network.rng;
+        let Some(server) = self.servers.iter_mut().find(|server| server.id == node) else { return };
+        if node.role == Role::Coordinator && damage != Damage::Intact {
+            server.applied = rng.random_range(0..=server.applied);
+        }
+        let mut files = server.disk.files();
+        files.retain(|(_, size)| *size > 0);
+        match (damage, files.choose(rng)) {
+            (Damage::Empty, _) => server.disk.restore(&Snapshot::default()),
+            (Damage::Old, _) => server.disk.restore(&server.old_disk),
+            (Damage::Torn, Some((name, size))) => server.disk.tear(name, (*size).min(4096)),
+            (Damage::Corrupt, Some((name, size))) => {
+                (0..8).for_each(|_| server.disk.flip_bit(name, rng.random_range(0..size * 8)));
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! The production state machines of a whole cluster and its devices in one thread, under seeded faults.
+//!
+//! A run checks each promise while the faults last, then heals them and demands recovery. The seed decides
+//! everything, so it replays a failure exactly. Only Raft is a model: see `log`.
+
+mod clock;
+mod faults;
+mod fleet;
+mod log;
+mod network;
+mod oracle;
+mod plan;
+mod server;
+mod world;
+
+pub use oracle::Tally;
+pub use plan::Plan;
+
+/// Microseconds of true time since the run began.
+type Micros = u64;
+const MS: Micros = 1000;
+const SECOND: Micros = 1_000_000;
+
+/// Plays a seed. The error says which promise broke, and when.
+pub fn run(seed: u64) -> Result<Tally, String> {
+    world::World::new(seed).run()
+}

@@ -1,0 +1,46 @@
+//! A model of Raft: one agreed log, a leader that needs a majority, and elections that take time.
+//!
+//! It stands in for openraft and the guard on its disk, which run on a real runtime and are covered by drills.
+
+use std::sync::Arc;
+
+use nordlicht_coordinator::state::{Command, State};
+use rand::Rng;
+
+use crate::{MS, Micros};
+
+pub struct Log {
+    /// The state after each entry, from none on.
+    pub states: Vec<Arc<State>>,
+    pub term: u64,
+    pub leader: Option<u16>,
+    election_ends: Micros,
+}
+
+impl Log {
+    pub fn new(coordinators: u16) -> Self {
+        let mut first = State::default();
+        first.raft_voters = (0..coordinators).collect();
+        Self { states: vec![Arc::new(first)], term: 0, leader: None, election_ends: 0 }
+    }
+
+    /// `can_lead` holds for coordinators that are running and in touch with a majority.
+    pub fn elect(&mut self, now: Micros, can_lead: &[u16], rng: &mut impl Rng) {
+        if self.leader.is_some_and(|leader| can_lead.contains(&leader)) {
+            return;
+        }
+        if self.leader.take().is_some() || can_lead.is_empty() {
+            self.election_ends = now + rng.random_range(150 * MS..600 * MS);
+        } else if now >= self.election_ends {
+            (self.term, self.leader) = (self.term + 1, Some(can_lead[rng.random_range(0..can_lead.len())]));
+        }
+    }
+
+    pub fn propose(&mut self, by: u16, command: &Command) {
+        if self.leader == Some(by) {
+            let mut state = State::clone(&self.states[self.states.len() - 1]);
+            state.apply(self.states.len() as u64, command);
+            self.states.push(Arc::new(state));
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Everything in transit, and what the faults do to it.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use nordlicht_core::{Lane, Message, NodeId, Role};
+use nordlicht_wire::{DeviceId, FeederId};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::plan::Fault;
+use crate::{MS, Micros};
+
+/// A sender or receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum End {
+    Node(NodeId),
+    Device(FeederId, DeviceId),
+}
+
+impl End {
+    pub fn address(self) -> SocketAddr {
+        match self {
+            Self::Node(node) => (Ipv4Addr::new(127, 0, node.role as u8, node.index as u8), 0).into(),
+            Self::Device(feeder, id) => (Ipv4Addr::new(127, 1, 0, feeder as u8), id as u16).into(),
+        }
+    }
+
+    pub fn at(address: SocketAddr) -> Self {
+        let SocketAddr::V4(address) = address else { unreachable!("every address comes from `address`") };
+        match address.ip().octets() {
+            [_, 0, role, index] => Self::Node(Role::ALL[usize::from(role)].node(index.into())),
+            [.., feeder] => Self::Device(feeder.into(), address.port().into()),
+        }
+    }
+}
+
+/// One side of a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Party {
+    Node(NodeId),
+    Role(Role),
+    Feeder(FeederId),
+    Devices,
+}
+
+impl Party {
+    fn includes(self, end: End) -> bool {
+        match (self, end) {
+            (Self::Node(node), End::Node(end)) => node == end,
+            (Self::Role(role), End::Node(end)) => role == end.role,
+            (Self::Feeder(feeder), End::Device(end, _)) => feeder == end,
+            (party, end) => party == Self::Devices && matches!(end, End::Device(..)),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub enum Payload {
+    Message(Box<Message>),
+    Datagram(Vec<u8>),
+}
+
+pub struct Packet {
+    pub from: End,
+    pub to: End,
+    pub payload: Payload,
+}
+
+pub struct Network {
+    pub now: Micros,
+    pub rng: SmallRng,
+    /// The faults in force.
+    pub faults: Vec<Fault>,
+    transit: BTreeMap<(Micros, u64), Packet>,
+    sent: u64,
+    /// The last arrival on each stream, which nothing overtakes.
+    streams: BTreeMap<(End, End), Micros>,
+}
+
+impl Network {
+    pub fn new(rng: SmallRng) -> Self {
+        Self { now: 0, rng, faults: Vec::new(), transit: BTreeMap::new(), sent: 0, streams: BTreeMap::new() }
+    }
+
+    /// The delay that cuts add, or `None` if one loses everything.
+    pub fn cut(&self, from: End, to: End) -> Option<Micros> {
+        let includes = |party: Option<Party>, end| party.is_none_or(|party| party.includes(end));
+        self.faults.iter().try_fold(0, |sum, fault| match *fault {
+            Fault::Cut { from: a, to: b, delay } if includes(a, from) && includes(b, to) => {
+                Some(sum + delay?)
+            }
+            _ => Some(sum),
+        })
+    }
+
+    pub fn send(&mut self, from: End, to: End, payload: Payload) {
+        let Some(mut delay) = self.cut(from, to) else { return };
+        delay += match (from, to) {
+            (End::Device(_, id), _) | (_, End::Device(_, id)) if id % 10 == 0 => {
+                self.rng.random_range(24 * MS..40 * MS)
+            }
+            (End::Device(..), _) | (_, End::Device(..)) => self.rng.random_range(4 * MS..12 * MS),
+            _ => self.rng.random_range(100..3 * MS),
+        };
+        let weather =
+            self.faults.iter().find_map(|it| if let Fault::BadWeather(p) = it { Some(*p) } else { None });
+        let mut strikes =
+            |one_in: u32| weather.is_some_and(|percent| self.rng.random_ratio(percent, 100 * one_in));
+        if matches!(&payload, Payload::Message(message) if message.lane() == Lane::Bulk) {
+            if !strikes(4) {
+                let last = self.streams.entry((from, to)).or_default();
+                *last = (self.now + delay).max(*last);
+                let at = *last;
+                self.deliver(at, Packet { from, to, payload });
+            }
+            return;
+        }
+        let (lost, repeated, held) = (strikes(1), strikes(1), strikes(1));
+        for late in [repeated.then_some(true), (!lost).then_some(held)].into_iter().flatten() {
+            let extra = if late { self.rng.random_range(0..600 * MS) } else { 0 };
+            self.deliver(self.now + delay + extra, Packet { from, to, payload: payload.clone() });
+        }
+    }
+
+    pub fn deliver(&mut self, at: Micros, packet: Packet) {
+        self.sent += 1;
+        self.transit.insert((at, self.sent), packet);
+    }
+
+    /// The next packet that arrives by `until`. Time moves on to its arrival.
+    pub fn next(&mut self, until: Micros) -> Option<Packet> {
+        let ((at, _), packet) =
+            self.transit.first_entry().filter(|first| first.key().0 <= until)?.remove_entry();
+        self.now = self.now.max(at);
+        Some(packet)
+    }
+}

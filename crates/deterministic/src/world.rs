@@ -1,0 +1,241 @@
+//! The loop that moves time, and the demands at the end of a run.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use nordlicht_aggregator::client::Scope;
+use nordlicht_aggregator::reply::Aggregate;
+use nordlicht_coordinator::state::Founding;
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{Message, NodeId, NodeInfo, NodeState, Role, Roster, Settings};
+use nordlicht_store::{Block, Retention, Store};
+use nordlicht_wire::{Command, FULL_ACTIVATION, SigningKey, VerifyingKey, Window};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::fleet::{Home, Surroundings};
+use crate::log::Log;
+use crate::network::{End, Network, Packet, Payload};
+use crate::oracle::{Oracle, Tally};
+use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
+use crate::server::{COMMAND_SEED, Machine, Server};
+use crate::{MS, Micros, SECOND};
+
+const STEP: Micros = 2 * MS;
+/// From the last fault's end until every device must obey. Sampling stops then.
+const TO_OBEY: Micros = 4 * SECOND;
+/// From then until every reading must be acked, on two disks and published.
+const TO_DRAIN: Micros = 6 * SECOND;
+
+pub struct World {
+    pub plan: Plan,
+    pub network: Network,
+    pub servers: Vec<Server>,
+    pub homes: Vec<Home>,
+    founding: Arc<Founding>,
+    log: Log,
+    oracle: Oracle,
+    command_key: VerifyingKey,
+    verified: BTreeSet<Vec<u8>>,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let (plan, mut rng) = (Plan::draw(seed), SmallRng::seed_from_u64(!seed));
+        let info = |id: NodeId| {
+            let peer = End::Node(id).address();
+            (id, NodeInfo { peer, public: Some(peer), site: id.to_string(), state: NodeState::Up })
+        };
+        let (roster, settings) =
+            (Roster::numbered(&FEEDER_SIZES, REGIONS), Settings::new(REGIONS, Droop::default()));
+        let feeders = (0..).zip(FEEDER_SIZES).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
+        let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator).count();
+        let mut oracle = Oracle::default();
+        oracle.majority = coordinators / 2 + 1;
+        Self {
+            servers: plan.nodes.iter().map(|id| Server::new(*id, &mut rng)).collect(),
+            homes: feeders.zip(0..).map(|(feeder, id)| Home::new(feeder, id, &mut rng)).collect(),
+            founding: Arc::new(Founding {
+                nodes: plan.nodes.iter().copied().map(info).collect(),
+                roster,
+                settings,
+            }),
+            log: Log::new(coordinators as u16),
+            network: Network::new(rng),
+            command_key: SigningKey::from_bytes(&COMMAND_SEED).verifying_key(),
+            verified: BTreeSet::new(),
+            oracle,
+            plan,
+        }
+    }
+
+    pub fn run(mut self) -> Result<Tally, String> {
+        let changes = self.plan.faults.iter().flat_map(|(during, _)| [during.start, during.end]);
+        let changes: BTreeSet<Micros> = changes.chain([0]).map(|at| at.next_multiple_of(STEP)).collect();
+        let obeying = self.plan.healed + TO_OBEY;
+        for now in (0..=obeying + TO_DRAIN).step_by(STEP as usize) {
+            let frequency_mhz = (now <= obeying).then(|| self.plan.frequency_mhz(now));
+            while let Some(packet) = self.network.next(now) {
+                self.deliver(packet);
+            }
+            self.network.now = now;
+            if changes.contains(&now) {
+                self.follow_faults();
+            }
+            if now == 2 * SECOND {
+                self.servers.iter_mut().for_each(|server| server.old_disk = server.disk.snapshot());
+            }
+            self.step(frequency_mhz);
+            if now.is_multiple_of(SECOND / 2) {
+                self.shown(|current| current.minus(4))
+                    .iter()
+                    .flatten()
+                    .for_each(|it| self.oracle.on_shown(now, it));
+            }
+            if now == obeying {
+                self.demand_obedience();
+            }
+            self.oracle.failure.take().map_or(Ok(()), Err)?;
+        }
+        self.demand_recovery();
+        self.oracle.failure.map_or(Ok(self.oracle.tally), Err)
+    }
+
+    fn with_homes(
+        &mut self,
+        frequency_mhz: Option<u16>,
+        act: impl FnOnce(&mut [Home], &mut Surroundings<'_>),
+    ) {
+        let Self { network, oracle, command_key, verified, homes, .. } = self;
+        act(homes, &mut Surroundings { network, oracle, frequency_mhz, command_key, verified });
+    }
+
+    fn deliver(&mut self, packet: Packet) {
+        match (packet.to, &packet.payload) {
+            (End::Device(_, id), Payload::Datagram(bytes)) => {
+                self.with_homes(None, |homes, around| homes[id as usize].receive(bytes, around));
+            }
+            (to, _) => {
+                if let Some(index) = self.servers.iter().position(|server| End::Node(server.id) == to) {
+                    self.servers[index].receive(packet, &mut self.network);
+                    self.flush(index);
+                }
+            }
+        }
+    }
+
+    fn step(&mut self, frequency_mhz: Option<u16>) {
+        if self.network.now.is_multiple_of(10 * MS) {
+            self.replicate();
+        }
+        for index in 0..self.servers.len() {
+            let server = &mut self.servers[index];
+            if server.has_power && server.machine.is_none() {
+                server.start(&self.founding, &mut self.network);
+            }
+            while let Some(packet) = server.inbox.pop_front_if(|_| !server.paused) {
+                server.receive(packet, &mut self.network);
+            }
+            server.tick(&mut self.network, &mut self.oracle);
+            self.flush(index);
+        }
+        self.with_homes(frequency_mhz, |homes, around| homes.iter_mut().for_each(|home| home.tick(around)));
+    }
+
+    fn flush(&mut self, index: usize) {
+        let (server, now) = (&mut self.servers[index], self.network.now);
+        if let Some(Machine::Coordinator(coordinator)) = &mut server.machine {
+            coordinator.grants.drain(..).for_each(|grant| self.oracle.on_grant(now, server.id.index, &grant));
+            coordinator.proposals.drain(..).for_each(|command| self.log.propose(server.id.index, &command));
+        }
+        for (to, message) in server.out.0.drain(..) {
+            if let Message::Control(ControlMessage::Command { signed, .. }) = &message {
+                self.oracle.on_issued(now, &Command::parse(signed).expect("a command").head, &self.plan);
+            }
+            self.network.send(End::Node(server.id), End::Node(to), Payload::Message(Box::new(message)));
+        }
+    }
+
+    /// Elects a leader, and gives the log to the coordinators that it reaches.
+    fn replicate(&mut self) {
+        let running = |server: &&Server| server.id.role == Role::Coordinator && server.is_running();
+        let running: Vec<u16> = self.servers.iter().filter(running).map(|server| server.id.index).collect();
+        let network = &self.network;
+        let hears = |a: u16, b: u16| {
+            let [a, b] = [a, b].map(|index| End::Node(Role::Coordinator.node(index)));
+            a == b
+                || [network.cut(a, b), network.cut(b, a)]
+                    .iter()
+                    .all(|cut| cut.is_some_and(|it| it < 100 * MS))
+        };
+        let reached = |from: u16| running.iter().copied().filter(|to| hears(from, *to)).collect::<Vec<u16>>();
+        let can_lead: Vec<u16> =
+            running.iter().copied().filter(|it| reached(*it).len() >= self.oracle.majority).collect();
+        let followers =
+            self.log.leader.filter(|leader| can_lead.contains(leader)).map(reached).unwrap_or_default();
+        self.log.elect(network.now, &can_lead, &mut self.network.rng);
+        for server in self.servers.iter_mut().filter(|server| server.is_running()) {
+            let (now, follows) = (server.now(self.network.now), followers.contains(&server.id.index));
+            let Some(Machine::Coordinator(coordinator)) = &mut server.machine else { continue };
+            coordinator.on_leader(self.log.term, self.log.leader.filter(|_| follows));
+            if follows {
+                server.applied = self.log.states.len() - 1;
+            }
+            if server.told.replace(server.applied) != Some(server.applied) {
+                coordinator.on_state(now, self.log.states[server.applied].clone(), &mut server.out);
+            }
+        }
+    }
+
+    /// For each running aggregator, what it knows of every feeder from some window to the current one.
+    fn shown(&self, first: impl Fn(Window) -> Window) -> Vec<Vec<Aggregate>> {
+        let views = self.servers.iter().filter(|server| server.is_running()).filter_map(|server| {
+            let Some(Machine::Aggregator(aggregator)) = &server.machine else { return None };
+            let (view, current) = (aggregator.view(server.now(self.network.now))?, aggregator.current()?);
+            let all = view.select(Scope::Feeders, &[]).ok()?;
+            Some(
+                (first(current).0..=current.0)
+                    .flat_map(|it| view.window(&all, Window(it)))
+                    .flatten()
+                    .collect(),
+            )
+        });
+        views.collect()
+    }
+
+    fn demand_obedience(&mut self) {
+        let now = self.network.now;
+        let idle =
+            self.homes.iter().find(|home| home.order(now).is_none_or(|it| it.activation != FULL_ACTIVATION));
+        self.oracle.require(idle.is_none(), now, || {
+            format!("a device has {:?}", idle.map(|it| (it.id, it.order(now))))
+        });
+    }
+
+    fn demand_recovery(&mut self) {
+        let now = self.network.now;
+        let unacked = self.homes.iter().find_map(|home| home.device.as_ref()?.unacked().next());
+        self.oracle.require(unacked.is_none(), now, || format!("still unacked: {unacked:?}"));
+        let shown = self.shown(|current| current.minus(200));
+        let gateways = self.servers.iter_mut().filter(|server| server.id.role == Role::Gateway);
+        let logs: Vec<Vec<Block>> = gateways.map(read_after_power_cut).collect();
+        let stored = self.oracle.on_stored(now, &logs);
+        let whole = shown.len() == 2 && shown.iter().all(|all| all.len() == 201 * FEEDER_SIZES.len());
+        self.oracle.require(whole, now, || "an aggregator lacks windows".to_owned());
+        for shown in shown.iter().flatten() {
+            let it = stored.get(&(shown.id, shown.window())).copied().unwrap_or_default();
+            let exact = (shown.revision, shown.devices, shown.watt_eighths, shown.frequency_sum_mhz)
+                == (it.readings.into(), it.devices.into(), it.watt_eighths, it.frequency_sum_mhz);
+            self.oracle
+                .require(exact && !shown.stale, now, || format!("{it:?} is stored, but it shows {shown:?}"));
+        }
+    }
+}
+
+fn read_after_power_cut(server: &mut Server) -> Vec<Block> {
+    server.machine = None;
+    server.disk.power_cut();
+    let store = Store::open(Arc::new(server.disk.clone()), Retention::FOREVER).expect("a healthy disk opens");
+    store.reader().scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).expect("a healthy disk reads").blocks
+}

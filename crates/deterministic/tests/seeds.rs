@@ -1,0 +1,20 @@
+use nordlicht_deterministic::run;
+use rayon::prelude::*;
+
+/// Each of these once found a bug, or is one of the long runs.
+const KEPT: &[u64] = &[499];
+
+#[test]
+fn every_promise_holds_under_a_fixed_set_of_seeds() {
+    (0..96).into_par_iter().chain(KEPT.par_iter().copied()).for_each(|seed| {
+        let tally = run(seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        assert!(tally.acked > 3000 && tally.applied > 1000 && tally.epochs >= 2, "seed {seed}: {tally:?}");
+    });
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in [3, 4, 5] {
+        assert_eq!(run(seed), run(seed));
+    }
+}
