@@ -46,7 +46,9 @@ pub fn check(
     clock_error: Micros,
     findings: &mut Findings,
 ) {
-    let ended = crate::throughput::ended(record);
+    // The gateways ran at least until the API's last answer.
+    let ended =
+        record.published.iter().map(|row| row.at_us).fold(crate::throughput::ended(record), Micros::max);
     let damaged = health.gateway_disks_damaged();
     let restorable = |at: &Micros| at + RESTORE <= ended && !health.no_saving.touches(ended - RESTORE, ended);
     let storage = Storage {

@@ -132,7 +132,7 @@ fn a_damaged_disk_has_five_seconds_to_get_its_copies_back() {
         let kill = Fault { disk: Some("empty".into()), ..fault("kill", &["gateway:1"], 3200..until) };
         found(&with_faults(stage(), &[kill]))
     };
-    assert_eq!((emptied(3400), emptied(3600)), (vec![("lost", 4)], vec![]));
+    assert_eq!((emptied(3400), emptied(3700)), (vec![("lost", 4)], vec![]));
 }
 
 #[test]

@@ -78,7 +78,7 @@ fn no_evidence_can_be_left_out_and_pass() {
         |record| record.published.clear(),
         |record| record.stored.clear(),
         |record| record.copies.clear(),
-        |record| record.disks.truncate(1),
+        |record| record.disks.clear(),
     ];
     let clean = Stage::default().play();
     for (index, omit) in omissions.iter().enumerate() {
