@@ -1,6 +1,6 @@
 //! The aggregator's state machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,20 +11,22 @@ use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
 
 use crate::census::Census;
 use crate::chunk::{Chunk, Logged};
 use crate::cluster::Cluster;
-use crate::feed::{Feed, Touch};
+use crate::feed::{Feed, LAST_PIECE_MS, Touch};
 use crate::recent::Recent;
 use crate::view::{View, is_partial};
 
-/// A window becomes the current one this long after its end at the latest, however little has arrived.
+/// A window becomes the current one this long after its end, however little has arrived.
 const SETTLE_MS: u64 = 700;
 /// How far a gateway's or controller's cluster time may be ahead of this node's.
 const AHEAD_WINDOWS: u64 = 25;
 const SEEN_EVERY: Duration = Duration::from_millis(200);
+/// A gateway sends what it has to publish within this.
+const PUBLISHED_WITHIN: Duration = Duration::from_millis(250);
 /// Chunks that wait for the driver. Beyond it the oldest are dropped, and repaired from other aggregators.
 const MAX_DUE_CHUNKS: usize = 256;
 
@@ -45,8 +47,23 @@ struct Serving {
     started: Window,
     /// From here on, memory holds all that any earlier life can have published.
     known_from: Window,
+    /// Feeders that no owner has yet called equal to their copy. A restarted gateway publishes nothing
+    /// before that, so its refill would pass for silence.
+    uncompared: BTreeSet<FeederId>,
+    /// When the last of them was compared. Its windows follow with the owner's next message.
+    compared: Mono,
     current: Window,
     next_seen: Mono,
+}
+
+impl Serving {
+    /// Extends `known_from` if it may, and returns the part of `touch` that it covers.
+    fn vouch(&mut self, touch: Touch, now: Mono) -> Touch {
+        if self.uncompared.is_empty() && now.since(self.compared) >= PUBLISHED_WITHIN {
+            self.known_from = self.known_from.min(touch.from.max(self.started.minus(HORIZON_WINDOWS)));
+        }
+        Touch { from: touch.from.max(self.known_from), ..touch }
+    }
 }
 
 pub struct Aggregator {
@@ -85,7 +102,7 @@ impl Aggregator {
     /// [`Message::History`] is for the [`crate::history::Keeper`], and replies are for whoever asked.
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
         match (from.role, message) {
-            (_, Message::Member(MemberMessage::Report(report))) => self.cluster.on_report(now, from, report),
+            (_, Message::Member(MemberMessage::Report(report))) => self.on_report(now, from, report),
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Coordinator, Message::Admin(AdminMessage::Overview(overview))) => {
                 self.cluster.on_overview(now, from, overview);
@@ -127,6 +144,8 @@ impl Aggregator {
             census: Arc::new(Census::new(roster.clone())),
             started: window,
             known_from: window,
+            uncompared: (0..=FeederId::MAX).take(map.placements.len()).collect(),
+            compared: now,
             current: Window(0),
             next_seen: now,
         });
@@ -134,8 +153,14 @@ impl Aggregator {
             serving.census = Arc::new(Census::new(roster.clone()));
         }
 
-        serving.current = serving.current.max(Window::of_ms(time.ms().saturating_sub(SETTLE_MS + WINDOW_MS)));
-        while serving.current.plus(1) < window && is_in(&self.recent, &serving.census, serving.current.plus(1)) {
+        // A gateway that has not spoken since a window's last piece was due holds that window back, until
+        // it speaks or counts as silent. Otherwise a lost piece would pass for silent devices.
+        let pause = self.feeds.values().filter_map(|feed| feed.pause(now)).max().unwrap_or_default();
+        let settle_ms = SETTLE_MS.max(LAST_PIECE_MS + pause.as_millis() as u64);
+        serving.current = serving.current.max(Window::of_ms(time.ms().saturating_sub(settle_ms + WINDOW_MS)));
+        while serving.current.plus(1) < window
+            && is_in(&self.recent, &serving.census, serving.current.plus(1))
+        {
             serving.current = serving.current.plus(1);
         }
 
@@ -150,7 +175,7 @@ impl Aggregator {
             self.feeds.retain(|gateway, _| map.nodes.contains_key(&Role::Gateway.node(*gateway)));
             self.cluster.forget_strangers(map);
             let touch = touch_of_owners(&self.feeds, map, now, window);
-            serving.known_from = serving.known_from.min(touch.from.max(serving.started.minus(HORIZON_WINDOWS)));
+            let touch = serving.vouch(touch, now);
             self.recent.pass_on(now, window, touch, &mut self.due);
             let excess = self.due.len().saturating_sub(MAX_DUE_CHUNKS);
             self.counters.chunks_dropped += self.due.drain(..excess).count() as u64;
@@ -205,11 +230,25 @@ impl Aggregator {
     /// Says goodbye, and returns every chunk that history doesn't have yet.
     pub fn stop(mut self, now: Mono, out: &mut Outbox) -> Vec<Chunk> {
         self.member.leave(out);
-        if let (Some(time), Some(map)) = (self.member.time(now), self.member.map()) {
-            let touch = touch_of_owners(&self.feeds, map, now, time.window());
+        if let (Some(time), Some(map), Some(serving)) =
+            (self.member.time(now), self.member.map(), &mut self.serving)
+        {
+            let touch = serving.vouch(touch_of_owners(&self.feeds, map, now, time.window()), now);
             self.due.extend(self.recent.changed(time.window(), touch));
         }
         self.due
+    }
+
+    fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
+        if let (Role::Gateway, Some(gateway), Some(serving)) = (from.role, &report.gateway, &mut self.serving)
+        {
+            for owned in gateway.owned.iter().filter(|owned| owned.two_copies) {
+                if serving.uncompared.remove(&owned.feeder) {
+                    serving.compared = now;
+                }
+            }
+        }
+        self.cluster.on_report(now, from, report);
     }
 
     /// The window of `now`, with room made for it: after a pause, messages come before the next tick.

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::windows::WindowsMessage;
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
 
-/// A gateway speaks five times a second, so this is three missed in a row.
-const SILENT_AFTER: Duration = Duration::from_millis(700);
+/// A gateway speaks ten times a second, so this is three missed in a row.
+const SILENT_AFTER: Duration = Duration::from_millis(300);
+/// A healthy gateway has published all of a window this long after its end.
+pub const LAST_PIECE_MS: u64 = 600;
 /// Windows that were still being published when a gateway fell silent.
-const UNSETTLED_WINDOWS: u64 = 4;
+const UNSETTLED_WINDOWS: u64 = LAST_PIECE_MS / WINDOW_MS + 1;
 /// A refill first covers only these, so that live views don't wait for ten minutes of windows.
 const FIRST_REFILL_WINDOWS: u64 = 50;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -83,7 +85,7 @@ impl Feed {
                 self.whole_from = self.lost_until;
             } else {
                 self.whole_from = done.from;
-                self.ask(window.minus(crate::recent::KEPT_WINDOWS), true);
+                self.ask(Window(0), true);
             }
         }
         if self.refill.is_none() {
@@ -111,6 +113,11 @@ impl Feed {
 
     pub fn seen(&self) -> Option<WindowsMessage> {
         self.newest.map(|(boot, seq)| WindowsMessage::Seen { boot, seq })
+    }
+
+    /// How long ago it spoke, unless that is long enough to count as silence.
+    pub fn pause(&self, now: Mono) -> Option<Duration> {
+        Some(now.since(self.heard)).filter(|pause| *pause < SILENT_AFTER)
     }
 
     pub fn touch(&self, now: Mono, window: Window) -> Touch {

@@ -21,6 +21,10 @@ const WRITE_AFTER_WINDOWS: u64 = 10;
 /// Late readings have it written again at most this often.
 const REWRITE_EVERY: Duration = Duration::from_secs(30);
 
+const OVERDUE_EVERY: Duration = Duration::from_secs(5);
+/// More than one horizon's worth. What finds no room is counted, and left to the other aggregators.
+const MAX_OVERDUE: usize = 100;
+
 /// The grade, at `now`, of a window in memory whose gateways have this `touch`.
 pub fn grade(touch: Touch, window: Window, now: Window) -> Grade {
     if !(touch.from..touch.until).contains(&window) {
@@ -43,13 +47,17 @@ struct Held {
 pub struct Recent {
     /// Consecutive chunks.
     held: BTreeMap<u64, Held>,
+    /// Windows that are older than those, on their way to history. Gateways publish them after a long outage.
+    overdue: BTreeMap<ChunkKey, Chunk>,
+    next_overdue: Mono,
 }
 
 impl Recent {
     /// Makes room for every window from the horizon up to `last`. Empty rows take no memory.
     pub fn reach(&mut self, now: Window, last: Window) {
         let number = |window| ChunkKey::containing(Step::Window, window).number;
-        let next = self.held.last_key_value().map_or(number(now.minus(HORIZON_WINDOWS)), |(last, _)| last + 1);
+        let next =
+            self.held.last_key_value().map_or(number(now.minus(HORIZON_WINDOWS)), |(last, _)| last + 1);
         for number in next.max(number(now.minus(KEPT_WINDOWS)))..=number(last) {
             let chunk = Arc::new(Chunk::empty(ChunkKey { step: Step::Window, number }));
             self.held.insert(number, Held { chunk, changed: true, rewrite: Mono(0) });
@@ -68,15 +76,32 @@ impl Recent {
         Some(Arc::make_mut(&mut Arc::make_mut(&mut held.chunk).rows[key.row_of(window)].1))
     }
 
-    /// Keeps the revision with more readings. Returns false if the window is not in memory.
+    /// Keeps the revision with more readings. Returns false if there is no room for the window.
     pub fn revise(&mut self, new: &FeederWindow, feeders: usize) -> bool {
         let feeder = usize::from(new.feeder);
-        let Some(row) = self.row(new.window) else { return false };
+        let Some(row) = self.row(new.window) else { return self.revise_overdue(new) };
         if new.totals.readings > row.cell(feeder).readings
             && let Some(row) = self.row_mut(new.window)
         {
             row.widen(feeders.max(feeder + 1));
             row.cells[feeder] = new.totals;
+        }
+        true
+    }
+
+    fn revise_overdue(&mut self, new: &FeederWindow) -> bool {
+        let (key, feeder) = (ChunkKey::containing(Step::Window, new.window), usize::from(new.feeder));
+        let is_old = self.held.first_key_value().is_some_and(|(first, _)| key.number < *first);
+        if !is_old || (self.overdue.len() == MAX_OVERDUE && !self.overdue.contains_key(&key)) {
+            return false;
+        }
+        let chunk = self.overdue.entry(key).or_insert_with(|| Chunk::empty(key));
+        let (grade, row) = &mut chunk.rows[key.row_of(new.window)];
+        let row = Arc::make_mut(row);
+        row.widen(feeder + 1);
+        if new.totals.readings > row.cells[feeder].readings {
+            // Nothing says that the row's other feeders are whole, unless history knows it already.
+            (*grade, row.cells[feeder]) = (Grade::Stale, new.totals);
         }
         true
     }
@@ -92,6 +117,10 @@ impl Recent {
 
     /// Adds to `due` the chunks that history should have now, and forgets those that it has had for good.
     pub fn pass_on(&mut self, now: Mono, window: Window, touch: Touch, due: &mut Vec<Chunk>) {
+        if now >= self.next_overdue {
+            self.next_overdue = now + OVERDUE_EVERY;
+            due.extend(std::mem::take(&mut self.overdue).into_values());
+        }
         self.held.retain(|_, held| {
             let windows = held.chunk.key.windows();
             let last_chance = windows.end.plus(KEPT_WINDOWS) <= window.plus(WRITE_AFTER_WINDOWS);
@@ -113,8 +142,9 @@ impl Recent {
     /// Every chunk that has changed since history last had it, for an orderly stop.
     pub fn changed(&self, window: Window, touch: Touch) -> Vec<Chunk> {
         let touch = touch.and(Touch { from: Window(0), until: window });
-        let begun = self.held.values().filter(|held| held.changed && held.chunk.key.windows().start <= window);
-        begun.map(|held| graded(&held.chunk, touch, window)).collect()
+        let begun =
+            self.held.values().filter(|held| held.changed && held.chunk.key.windows().start <= window);
+        begun.map(|held| graded(&held.chunk, touch, window)).chain(self.overdue.values().cloned()).collect()
     }
 }
 

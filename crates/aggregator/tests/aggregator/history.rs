@@ -1,0 +1,187 @@
+//! Windows that have left memory.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use nordlicht_aggregator::chunk::ChunkKey;
+use nordlicht_aggregator::history::Retention;
+use nordlicht_aggregator::reply::Step;
+use nordlicht_aggregator::{Reader, Unknown};
+use nordlicht_core::disk::Snapshot;
+use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
+use nordlicht_core::{Message, Role};
+use nordlicht_wire::{Fence, Window};
+
+use crate::world::World;
+
+fn world_after(seconds: f64) -> World {
+    let mut world = World::new(Retention::default());
+    world.run_s(seconds - 2.0);
+    world
+}
+
+fn file(step: Step, at_s: u64) -> String {
+    ChunkKey::containing(step, World::span(at_s, at_s).start).file_name()
+}
+
+fn assert_final(world: &World, index: usize, step: Step, from_s: u64, to_s: u64) {
+    let read = world.assert_exact(index, step, World::span(from_s, to_s));
+    assert_eq!(read.iter().find(|window| !window.is_final || window.stale), None);
+}
+
+#[test]
+fn every_step_is_exact_across_disk_and_memory_and_only_old_windows_are_final() {
+    let mut world = World::new(Retention::default());
+    world.reporting[1] = 7;
+    world.run_s(598.0);
+    world.publish(1, World::span(70, 70).start, 10);
+    world.run_s(301.0);
+    for step in Step::ALL {
+        assert_final(&world, 0, step, 60, 240);
+        let recent = world.assert_exact(0, step, World::span(300, 900));
+        assert!(recent.iter().all(|window| !window.is_final && !window.stale));
+    }
+    assert!(world.disks[0].files().iter().any(|(name, _)| *name == file(Step::Second, 60)));
+}
+
+#[test]
+fn any_disk_is_made_whole_from_the_other_aggregator_and_never_answers_wrongly_meanwhile() {
+    let damages: [fn(&World, &Snapshot, &Snapshot); 4] = [
+        |world, empty, _| world.disks[0].restore(empty),
+        |world, _, old| world.disks[0].restore(old),
+        |world, _, _| world.disks[0].tear(&file(Step::Window, 100), 100),
+        |world, _, _| world.disks[0].flip_bit(&file(Step::Window, 100), 5000),
+    ];
+    let empty = nordlicht_core::disk::MemoryDisk::new().snapshot();
+    for damage in damages {
+        let mut world = world_after(90.0);
+        let old = world.disks[0].snapshot();
+        world.run_s(810.0);
+        world.kill(0);
+        damage(&world, &empty, &old);
+        world.start(0);
+        world.run_s(0.2);
+        for _ in 0..200 {
+            world.run_s(0.1);
+            if world.read(0, Step::Window, World::span(80, 120)).is_ok() {
+                world.assert_exact(0, Step::Window, World::span(80, 120));
+            }
+        }
+        assert_final(&world, 0, Step::Window, 1, 240);
+        world.assert_exact(0, Step::Window, World::span(240, 915));
+        assert!(world.replica(0).shelf.repaired.load(Relaxed) > 0);
+    }
+}
+
+#[test]
+fn damage_that_nobody_can_repair_is_left_out() {
+    let mut world = world_after(800.0);
+    world.kill(1);
+    world.disks[0].flip_bit(&file(Step::Window, 50), 5000);
+    assert!(matches!(world.read(0, Step::Window, World::span(40, 70)), Err(Unknown::Unreadable(_))));
+    world.run_s(10.0);
+    let read = world.read(0, Step::Window, World::span(40, 70)).unwrap();
+    assert_eq!(read.len(), 4 * 100);
+    assert!(read.iter().all(|window| !World::span(50, 60).contains(&window.window())));
+    assert_eq!(world.replica(0).shelf.damaged.load(Relaxed), 1);
+}
+
+#[test]
+fn a_full_disk_holds_up_no_window_and_is_filled_in_afterwards() {
+    let mut world = world_after(30.0);
+    world.disks[0].set_full(true);
+    world.run_s(2400.0);
+    world.assert_exact(0, Step::Window, World::span(2400, 2429));
+    assert!(world.replica(0).shelf.dropped.load(Relaxed) > 0);
+    world.disks[0].set_full(false);
+    world.run_s(130.0);
+    assert_final(&world, 0, Step::Window, 1, 1800);
+    assert_final(&world, 0, Step::Second, 60, 1800);
+}
+
+#[test]
+fn a_cut_that_outlasts_the_gateways_memory_is_repaired_from_the_other_aggregator() {
+    let mut world = world_after(30.0);
+    world.cuts.push((0, 0));
+    world.run_s(800.0);
+    world.cuts.clear();
+    world.run_s(200.0);
+    assert_final(&world, 0, Step::Window, 1, 300);
+    assert_final(&world, 0, Step::Second, 60, 240);
+}
+
+#[test]
+fn after_a_long_outage_of_all_nodes_the_last_windows_come_from_the_gateways_and_the_gap_is_skipped() {
+    let mut world = world_after(45.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.now = world.now + Duration::from_secs(86_400);
+    world.kept_windows = u64::MAX;
+    (0..2).for_each(|index| world.start(index));
+    world.run_s(8.0);
+    let last = world.assert_exact(0, Step::Window, World::span(1, 44));
+    assert!(last.iter().all(|window| !window.is_final));
+    assert!(world.read(0, Step::Window, World::span(50, 80_000)).unwrap().is_empty());
+}
+
+#[test]
+fn coarse_windows_outlive_fine_ones() {
+    let age = [600, 1200, 100_000].map(|seconds| Some(Duration::from_secs(seconds)));
+    let mut world = World::new(Retention { age, bytes: None });
+    world.run_s(5000.0);
+    assert!(world.read(0, Step::Window, World::span(0, 4200)).unwrap().is_empty());
+    assert!(world.read(0, Step::Second, World::span(0, 3600)).unwrap().is_empty());
+    assert_final(&world, 0, Step::Second, 3900, 4300);
+    assert_final(&world, 0, Step::Minute, 60, 4200);
+    assert!(world.disks[0].files().len() < 100);
+}
+
+#[test]
+fn a_size_limit_removes_the_oldest_fine_windows_first() {
+    let mut world = World::new(Retention { bytes: Some(150_000), ..Retention::default() });
+    world.run_s(1800.0);
+    assert!(world.disks[0].files().iter().map(|(_, size)| size).sum::<u64>() <= 150_000);
+    assert!(world.read(0, Step::Window, Window(0)..World::span(0, 300).end).unwrap().is_empty());
+    assert_final(&world, 0, Step::Second, 60, 1100);
+    assert_eq!(world.replica(0).shelf.repaired.load(Relaxed), 0);
+}
+
+#[test]
+fn the_command_log_has_each_command_once_even_those_missed_while_down() {
+    let mut world = world_after(10.0);
+    for seq in 0..40 {
+        match seq {
+            15 => world.kill(0),
+            25 => world.start(0),
+            _ => {}
+        }
+        world.run_s(1.0);
+        let issued = Issued {
+            region: 1,
+            first_feeder: 0,
+            last_feeder: 3,
+            fence: Fence { epoch: 3, seq },
+            time: world.view(1).time,
+            frequency_mhz: 49_890,
+            activation: 500,
+            boost: 0,
+            classes: 1,
+            limits: Vec::new(),
+            basis: Basis::Droop,
+            changed: true,
+        };
+        for index in [0, 1, 0] {
+            world.deliver(
+                Role::Controller.node(0),
+                index,
+                Message::Control(ControlMessage::Issued(issued.clone())),
+            );
+        }
+    }
+    world.run_s(15.0);
+    let (view, shelf) = (world.view(0), world.replica(0).shelf.clone());
+    let page = Reader::new(&shelf, &view)
+        .commands(None, World::span(0, 0).start.start_ms()..u64::MAX, 1000)
+        .unwrap();
+    assert_eq!(page.commands.iter().map(|command| command.seq).collect::<Vec<_>>(), Vec::from_iter(0..40));
+    assert!(!page.stale);
+}

@@ -1,0 +1,135 @@
+//! Windows that are still in memory.
+
+use nordlicht_aggregator::Unknown;
+use nordlicht_aggregator::client::Scope;
+use nordlicht_aggregator::history::Retention;
+use nordlicht_aggregator::reply::Step;
+use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
+use nordlicht_core::{Message, Role, Totals};
+
+use crate::world::World;
+
+fn world() -> World {
+    World::new(Retention::default())
+}
+
+#[test]
+fn the_current_window_is_whole_as_soon_as_its_last_piece_is_in() {
+    let mut world = world();
+    for _ in 0..20 {
+        world.run_s(0.1);
+        for region in world.current(0, Scope::Regions).unwrap() {
+            assert_eq!(
+                (region.coverage, region.partial, region.stale, region.is_final),
+                (1.0, false, false, false)
+            );
+            assert_eq!(region.window(), world.window().minus(3));
+        }
+    }
+}
+
+#[test]
+fn silent_feeders_are_published_on_time_and_count_in_their_region() {
+    let mut world = world();
+    world.reporting[2] = 0;
+    world.run_s(2.0);
+    let region = world.current(0, Scope::Regions).unwrap()[0];
+    assert_eq!((region.devices, region.enrolled, region.coverage, region.partial), (10, 30, 0.333333, true));
+
+    world.reporting = [0; 4];
+    world.run_s(2.0);
+    for _ in 0..10 {
+        world.run_s(0.1);
+        let view = world.view(0);
+        assert!(view.time.ms() - view.current.end_ms() < 900);
+        for feeder in world.current(0, Scope::Feeders).unwrap() {
+            assert_eq!((feeder.coverage, feeder.partial, feeder.stale), (0.0, true, false));
+            assert_eq!(feeder.frequency_hz, None);
+        }
+    }
+}
+
+#[test]
+fn coverage_is_never_rounded_up() {
+    let mut world = world();
+    for (devices, coverage, partial) in [(2999, 0.999666, false), (2700, 0.9, false), (2699, 0.899666, true)]
+    {
+        world.reporting[3] = devices;
+        world.run_s(2.0);
+        let feeder = world.current(0, Scope::Feeders).unwrap()[3];
+        assert_eq!((feeder.coverage, feeder.partial), (coverage, partial));
+    }
+}
+
+#[test]
+fn the_revision_with_more_readings_stands_and_live_streams_repeat_it() {
+    let mut world = world();
+    world.reporting[0] = 4;
+    world.run_s(3.0);
+    let (before, window) = (world.view(0), world.window().minus(8));
+    world.publish(0, window, 9);
+    world.publish(0, window, 7);
+    world.run_s(0.2);
+    assert_eq!(world.assert_exact(0, Step::Window, window..window.plus(1))[0].revision, 9);
+
+    let (after, feeder) = (world.view(0), before.select(Scope::Feeders, &[0]).unwrap());
+    let news = after.news(&feeder, Some((&before, &feeder))).windows;
+    let news: Vec<_> = news.iter().map(|told| (told.window(), told.revision)).collect();
+    assert_eq!(news, [(window, 9), (after.current, 4)]);
+}
+
+#[test]
+fn only_gateways_publish() {
+    let mut world = world();
+    let window = world.window().minus(5);
+    let totals = Totals { readings: 99, ..Totals::default() };
+    let windows = vec![FeederWindow { feeder: 0, window, totals }];
+    let publish = WindowsMessage::Publish { boot: 1, seq: 1, refilled: 0, windows };
+    world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
+    world.assert_exact(0, Step::Window, window..window.plus(1));
+}
+
+#[test]
+fn a_cut_off_aggregator_marks_only_what_it_cannot_know_and_then_refills() {
+    let mut world = world();
+    world.reporting[2] = 5;
+    world.run_s(60.0);
+    world.cuts.push((1, 0));
+    world.publish(2, World::span(10, 11).start, 20);
+    for _ in 0..30 {
+        world.run_s(0.1);
+        let (mine, truth) = (world.current(0, Scope::Feeders).unwrap(), &world.saved);
+        for feeder in mine {
+            let whole = feeder.revision == u64::from(truth[&(feeder.window(), feeder.id)].readings);
+            assert!(if feeder.id < 2 { whole && !feeder.stale } else { whole || feeder.stale }, "{feeder:?}");
+        }
+    }
+    assert!(world.current(1, Scope::Regions).unwrap().iter().all(|region| !region.stale));
+
+    world.cuts.clear();
+    world.run_s(1.0);
+    assert!(world.assert_exact(0, Step::Window, World::span(1, 65)).iter().all(|feeder| !feeder.stale));
+}
+
+#[test]
+fn a_restarted_aggregator_refuses_until_it_knows_what_it_published_before() {
+    let mut world = world();
+    world.run_s(30.0);
+    world.kill(0);
+    world.compared = false;
+    world.start(0);
+    world.run_s(0.3);
+    assert!(matches!(world.current(0, Scope::Regions), Err(Unknown::Refilling)));
+
+    // The gateways have answered its refill, but with nothing, since they have restarted too.
+    world.run_s(3.0);
+    assert!(matches!(world.read(0, Step::Window, World::span(5, 30)), Err(Unknown::Refilling)));
+    assert_eq!(world.current(0, Scope::Regions).unwrap()[0].coverage, 1.0);
+
+    world.compared = true;
+    for ((window, feeder), totals) in world.saved.clone() {
+        world.publish(feeder, window, totals.devices);
+    }
+    world.run_s(1.0);
+    assert!(world.assert_exact(0, Step::Window, World::span(1, 35)).iter().all(|feeder| !feeder.stale));
+}

@@ -1,0 +1,274 @@
+//! Aggregators with their keepers, between a scripted coordinator and two scripted gateways.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_aggregator::client::Scope;
+use nordlicht_aggregator::history::{Keeper, Retention, Shelf};
+use nordlicht_aggregator::reply::{Aggregate, Step};
+use nordlicht_aggregator::{Aggregator, Reader, Unknown, View};
+use nordlicht_core::disk::MemoryDisk;
+use nordlicht_core::message::member::{Echo, FeederReport, GatewayReport, MemberMessage, Report};
+use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
+use nordlicht_core::settings::Droop;
+use nordlicht_core::*;
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
+
+/// Feeder `f` has this many devices, is in region `f % 2`, and is owned by gateway `f / 2`.
+pub const SIZES: [u32; 4] = [10, 10, 20, 3000];
+const TICK: Duration = Duration::from_millis(100);
+/// A whole hour, so that coarse windows begin with the test.
+const EPOCH_US: u64 = 1_800_000_000_000_000;
+
+pub struct Replica {
+    pub aggregator: Aggregator,
+    pub shelf: Arc<Shelf>,
+    keeper: Keeper,
+}
+
+#[derive(Default)]
+struct Stream {
+    seq: u64,
+    refilled: u64,
+    pending: Vec<FeederWindow>,
+}
+
+pub struct World {
+    pub now: Mono,
+    pub replicas: [Option<Replica>; 2],
+    pub disks: [Arc<MemoryDisk>; 2],
+    pub retention: Retention,
+    /// How many of each feeder's devices report.
+    pub reporting: [u32; 4],
+    /// Pairs of (gateway, aggregator) whose messages are lost.
+    pub cuts: Vec<(u16, usize)>,
+    /// False while gateways have restarted, and not yet compared their copies.
+    pub compared: bool,
+    /// How far back gateways publish again.
+    pub kept_windows: u64,
+    /// Everything that gateways have saved.
+    pub saved: BTreeMap<(Window, u16), Totals>,
+    streams: BTreeMap<(u16, usize), Stream>,
+    map: Arc<ClusterMap>,
+    roster: Roster,
+    boots: u64,
+}
+
+impl World {
+    pub fn new(retention: Retention) -> Self {
+        let info = NodeInfo {
+            peer: ([127, 0, 0, 1], 1).into(),
+            public: None,
+            site: "a".into(),
+            state: NodeState::Up,
+        };
+        let nodes =
+            [Role::Gateway, Role::Aggregator].into_iter().flat_map(|role| [role.node(0), role.node(1)]);
+        let placement =
+            |feeder: u16| Placement { epoch: 1, owner: feeder / 2, copy: 1 - feeder / 2, relays: [0; 2] };
+        let map = ClusterMap {
+            version: 1,
+            nodes: nodes.chain([Role::Coordinator.node(0)]).map(|node| (node, info.clone())).collect(),
+            placements: (0..4).map(placement).collect(),
+            roster_version: 1,
+            settings: Settings::new(2, Droop::default()),
+        };
+        let mut world = Self {
+            now: Mono(0),
+            replicas: [None, None],
+            disks: [(); 2].map(|()| Arc::new(MemoryDisk::new())),
+            retention,
+            reporting: SIZES,
+            cuts: Vec::new(),
+            compared: true,
+            kept_windows: HORIZON_WINDOWS + 50,
+            saved: BTreeMap::new(),
+            streams: BTreeMap::new(),
+            map: Arc::new(map),
+            roster: Roster::numbered(&SIZES, 2),
+            boots: 0,
+        };
+        (0..2).for_each(|index| world.start(index));
+        world.run_s(2.0);
+        world
+    }
+
+    pub fn window(&self) -> Window {
+        ClusterTime(EPOCH_US + self.now.0).window()
+    }
+
+    /// The windows between two times, in seconds since the test began.
+    pub fn span(from_s: u64, to_s: u64) -> Range<Window> {
+        let start = ClusterTime(EPOCH_US).window();
+        start.plus(from_s * 5)..start.plus(to_s * 5)
+    }
+
+    pub fn kill(&mut self, index: usize) {
+        self.replicas[index] = None;
+        self.disks[index].power_cut();
+    }
+
+    pub fn start(&mut self, index: usize) {
+        self.boots += 1_000_000;
+        let shelf = Arc::new(Shelf::new(self.disks[index].clone()));
+        let me = Role::Aggregator.node(index as u16);
+        let aggregator = Aggregator::new(me, vec![Role::Coordinator.node(0)], self.boots);
+        self.replicas[index] =
+            Some(Replica { aggregator, keeper: Keeper::new(shelf.clone(), self.retention), shelf });
+    }
+
+    pub fn replica(&mut self, index: usize) -> &mut Replica {
+        self.replicas[index].as_mut().unwrap()
+    }
+
+    pub fn view(&self, index: usize) -> View {
+        self.replicas[index].as_ref().unwrap().aggregator.view(self.now).unwrap()
+    }
+
+    pub fn current(&self, index: usize, scope: Scope) -> Result<Vec<Aggregate>, Unknown> {
+        let view = self.view(index);
+        view.window(&view.select(scope, &[]).unwrap(), view.current)
+    }
+
+    /// Every feeder's windows, read in small pages.
+    pub fn read(&self, index: usize, step: Step, range: Range<Window>) -> Result<Vec<Aggregate>, Unknown> {
+        let (view, shelf) = (self.view(index), &self.replicas[index].as_ref().unwrap().shelf);
+        let selection = view.select(Scope::Feeders, &[]).unwrap();
+        let (mut all, mut next) = (Vec::new(), Some(range.start));
+        while let Some(from) = next {
+            let page = Reader::new(shelf, &view).windows(&selection, step, from..range.end, 100)?;
+            all.extend(page.windows);
+            next = page.next.map(Window::of_ms);
+        }
+        Ok(all)
+    }
+
+    /// Asserts that an aggregator has every window of `range`, with exactly the totals that were saved.
+    pub fn assert_exact(&self, index: usize, step: Step, range: Range<Window>) -> Vec<Aggregate> {
+        let read = self.read(index, step, range.clone()).unwrap();
+        assert_eq!(read.len() as u64, 4 * (range.end.0 - range.start.0) / step.windows());
+        for got in &read {
+            let mut sum = Totals::default();
+            let parts = self.saved.range((got.window(), 0)..(Window::of_ms(got.window_end), 0));
+            parts.filter(|((_, feeder), _)| *feeder == got.id).for_each(|(_, totals)| sum += *totals);
+            assert_eq!(
+                (got.revision, got.devices, got.watt_eighths, got.frequency_sum_mhz),
+                (sum.readings.into(), sum.devices.into(), sum.watt_eighths, sum.frequency_sum_mhz),
+                "{got:?}"
+            );
+            assert_eq!(got.enrolled, u64::from(SIZES[usize::from(got.id)]) * step.windows());
+        }
+        read
+    }
+
+    /// Has a gateway publish that `devices` have reported.
+    pub fn publish(&mut self, feeder: u16, window: Window, devices: u32) {
+        let totals = Totals {
+            readings: devices,
+            devices,
+            watt_eighths: i64::from(devices) * 8 * ((window.0 % 997) as i64 - 300),
+            frequency_sum_mhz: u64::from(devices) * (49_900 + window.0 % 211),
+        };
+        let saved = self.saved.entry((window, feeder)).or_default();
+        *saved = if devices > saved.readings { totals } else { *saved };
+        for index in 0..2 {
+            let stream = self.streams.entry((feeder / 2, index)).or_default();
+            stream.pending.push(FeederWindow { feeder, window, totals });
+        }
+    }
+
+    pub fn run_s(&mut self, seconds: f64) {
+        for _ in 0..(seconds * 10.0).round() as u32 {
+            self.now = self.now + TICK;
+            // Half of a window's readings are published 200 ms after its end, and the rest 200 ms later.
+            let begins_window = self.now.0.is_multiple_of(200_000);
+            for (feeder, devices) in (0..).zip(self.reporting).filter(|_| begins_window) {
+                self.publish(feeder, self.window().minus(2), devices / 2);
+                self.publish(feeder, self.window().minus(3), devices);
+            }
+            for (gateway, index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+                self.speak(gateway, index);
+            }
+            (0..2).for_each(|index| self.tick(index));
+        }
+    }
+
+    fn speak(&mut self, gateway: u16, index: usize) {
+        let stream = self.streams.entry((gateway, index)).or_default();
+        stream.seq += 1;
+        let (seq, refilled, windows) = (stream.seq, stream.refilled, std::mem::take(&mut stream.pending));
+        let owned = [0, 1].map(|half| FeederReport {
+            feeder: gateway * 2 + half,
+            epoch: 1,
+            two_copies: self.compared,
+            ..FeederReport::default()
+        });
+        let report = GatewayReport { owned: owned.into(), ..GatewayReport::default() };
+        let report = MemberMessage::Report(Report { gateway: Some(report), ..Report::default() });
+        if !self.cuts.contains(&(gateway, index)) {
+            let publish = WindowsMessage::Publish { boot: 1, seq, refilled, windows };
+            self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));
+            self.deliver(Role::Gateway.node(gateway), index, Message::Member(report));
+        }
+    }
+
+    fn tick(&mut self, index: usize) {
+        let (now, window, mut out) = (self.now, self.window(), Outbox::default());
+        let Some(Replica { aggregator, keeper, .. }) = &mut self.replicas[index] else { return };
+        aggregator.tick(now, &mut out);
+        aggregator.take_chunks().into_iter().for_each(|chunk| keeper.save(chunk));
+        while keeper.tick(now, window, &[Role::Aggregator.node(1 - index as u16)], &mut out) {}
+        self.route(index, out);
+    }
+
+    pub fn deliver(&mut self, from: NodeId, index: usize, message: Message) {
+        let (Some(replica), mut out) = (&mut self.replicas[index], Outbox::default()) else { return };
+        match message {
+            Message::History(message) => replica.keeper.on_message(from, message, &mut out),
+            message => replica.aggregator.on_message(self.now, from, message, &mut out),
+        }
+        self.route(index, out);
+    }
+
+    fn route(&mut self, index: usize, out: Outbox) {
+        for (to, message) in out.0 {
+            let answer = match message {
+                Message::Member(MemberMessage::Heartbeat(beat)) => {
+                    let time = Some(ClusterTime(EPOCH_US + self.now.0));
+                    MemberMessage::Echo(Echo { boot: beat.boot, sent: beat.sent, time, map_version: 1 })
+                }
+                Message::Member(MemberMessage::FetchMap) => MemberMessage::Map(self.map.clone()),
+                Message::Member(MemberMessage::FetchRoster { cursor, .. }) => {
+                    MemberMessage::Roster(self.roster.page(cursor))
+                }
+                Message::Windows(WindowsMessage::Refill { id, from })
+                    if !self.cuts.contains(&(to.index, index)) =>
+                {
+                    self.refill(to.index, index, id, from);
+                    continue;
+                }
+                Message::History(_) => {
+                    self.deliver(Role::Aggregator.node(index as u16), to.index.into(), message);
+                    continue;
+                }
+                _ => continue,
+            };
+            self.deliver(to, index, Message::Member(answer));
+        }
+    }
+
+    fn refill(&mut self, gateway: u16, index: usize, id: u64, from: Window) {
+        let from = from.max(self.window().minus(self.kept_windows));
+        let stream = self.streams.entry((gateway, index)).or_default();
+        let saved =
+            self.saved.range((from, 0)..).filter(|((_, feeder), _)| feeder / 2 == gateway && self.compared);
+        stream.pending.extend(saved.map(|(&(window, feeder), &totals)| FeederWindow {
+            feeder,
+            window,
+            totals,
+        }));
+        stream.refilled = id;
+    }
+}
