@@ -1,0 +1,267 @@
+//! Real coordinators on loopback, each on threads of this process, with stand-ins for the other roles.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use nordlicht_coordinator::driver::Driver;
+use nordlicht_core::member::Member;
+use nordlicht_core::message::admin::{AdminMessage, Order, Overview, Refusal, Reply, Request};
+use nordlicht_core::token::{Token, TokenRole};
+use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role, Roster};
+use nordlicht_lease::Holder;
+use nordlicht_runtime::{
+    ClusterDir, ClusterSpec, Counts, Faults, Fleet, Handle, Node, NodeConfig, provision, random,
+};
+
+const DEADLINE: Duration = Duration::from_secs(60);
+
+/// Polls until `check` gives something.
+#[track_caller]
+pub fn until<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(found) = check() {
+            return found;
+        }
+        assert!(start.elapsed() < DEADLINE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// When a controller held region 0.
+#[derive(Clone, Copy, Debug)]
+pub struct Tenure {
+    pub holder: u16,
+    pub epoch: u64,
+    pub from: Instant,
+    pub until: Instant,
+}
+
+#[derive(Default)]
+pub struct Seen {
+    pub map: Option<Arc<ClusterMap>>,
+    pub roster: Option<Arc<Roster>>,
+    pub tenures: Vec<Tenure>,
+    pub overview: Overview,
+    replies: BTreeMap<u64, Result<Reply, Refusal>>,
+}
+
+struct Running(Handle, Option<JoinHandle<()>>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.stop();
+        self.1.take().map(JoinHandle::join);
+    }
+}
+
+pub struct Cluster {
+    running: BTreeMap<NodeId, Running>,
+    seen: Arc<Mutex<Seen>>,
+    paused: Arc<[AtomicBool; 2]>,
+    pub dir: ClusterDir,
+    folder: tempfile::TempDir,
+}
+
+impl Cluster {
+    /// Three coordinators, two controllers and an aggregator. The gateways and relays never start.
+    pub fn start() -> Self {
+        let counts = Counts { gateways: 2, aggregators: 1, controllers: 2, relays: 2, coordinators: 3 };
+        let spec = ClusterSpec {
+            drill: true,
+            ..ClusterSpec::loopback(counts, Fleet::numbered(vec![100; 4], 2)).unwrap()
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let dir = provision(&spec, folder.path()).unwrap();
+        let mut cluster =
+            Self { running: BTreeMap::new(), seen: Arc::default(), paused: Arc::default(), dir, folder };
+        (0..3).for_each(|index| cluster.start_coordinator(index));
+        cluster.start_members();
+        cluster
+    }
+
+    pub fn provision(&mut self, spec: &ClusterSpec) {
+        self.dir = provision(spec, self.folder.path()).unwrap();
+    }
+
+    pub fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.seen.lock().unwrap()
+    }
+
+    pub fn start_coordinator(&mut self, index: u16) {
+        let id = Role::Coordinator.node(index);
+        let config = NodeConfig::load(&self.dir.config_path(id)).unwrap();
+        // The threads of its last boot let go of the folder and the port a moment after it stops.
+        let driver = until("the coordinator starts", || Driver::start(&config, false).ok());
+        self.running.insert(id, Running(driver.node.handle(), Some(std::thread::spawn(|| driver.run()))));
+    }
+
+    pub fn stop_coordinator(&mut self, index: u16) {
+        let id = Role::Coordinator.node(index);
+        self.running.remove(&id);
+        until("its folder is free", || nordlicht_runtime::RealDisk::open(&self.dir.data_path(id)).ok());
+    }
+
+    pub fn start_members(&mut self) {
+        for id in [Role::Controller.node(0), Role::Controller.node(1), Role::Aggregator.node(0)] {
+            let config = NodeConfig::load(&self.dir.config_path(id)).unwrap();
+            let node = until("the node starts", || Node::start(&config).ok());
+            let (handle, seen, paused) = (node.handle(), self.seen.clone(), self.paused.clone());
+            let thread = std::thread::spawn(move || stand_in(node, &config, &seen, &paused));
+            self.running.insert(id, Running(handle, Some(thread)));
+        }
+    }
+
+    pub fn stop_members(&mut self) {
+        self.running.retain(|id, _| id.role == Role::Coordinator);
+        let seen = &mut *self.seen();
+        (seen.map, seen.overview) = (None, Overview::default());
+    }
+
+    pub fn log_path(&self, index: u16) -> PathBuf {
+        self.dir.data_path(Role::Coordinator.node(index)).join("raft.log")
+    }
+
+    pub fn set_faults(&self, index: u16, faults: &Faults) {
+        self.dir.drill_control(Role::Coordinator.node(index)).set(faults).unwrap();
+    }
+
+    pub fn leader(&self) -> u16 {
+        until("Raft has a leader", || {
+            self.seen().overview.leader.filter(|leader| self.running.contains_key(leader))
+        })
+        .index
+    }
+
+    /// The lease on region 0, once there is one above `epoch`.
+    pub fn lease_above(&self, epoch: u64) -> Tenure {
+        until("a controller holds the lease", || {
+            self.seen()
+                .tenures
+                .last()
+                .copied()
+                .filter(|last| last.epoch > epoch && last.until > Instant::now())
+        })
+    }
+
+    /// Pauses the holder until the other controller has the lease, and returns how long that took.
+    pub fn force_takeover(&self) -> Duration {
+        let old = self.lease_above(0);
+        self.paused[usize::from(old.holder)].store(true, Ordering::Relaxed);
+        let start = Instant::now();
+        let new = self.lease_above(old.epoch);
+        self.paused[usize::from(old.holder)].store(false, Ordering::Relaxed);
+        new.from - start
+    }
+
+    #[track_caller]
+    pub fn assert_leases_were_exclusive(&self) {
+        for pair in self.seen().tenures.windows(2) {
+            assert!(pair[0].epoch < pair[1].epoch && pair[0].until <= pair[1].from, "{pair:?}");
+        }
+    }
+
+    pub fn token(&self, id: u64, role: TokenRole) -> String {
+        Token { id, name: "Ingrid".into(), role }.mint(&self.dir.token_signing_key()).unwrap()
+    }
+
+    /// Asks the running coordinators in turn, as an aggregator does.
+    pub fn ask(&self, id: u64, token: &str, request: Request) -> Result<Reply, Refusal> {
+        let message = Message::Admin(AdminMessage::Request { id, token: token.into(), request });
+        let mut coordinators = self.running.keys().filter(|node| node.role == Role::Coordinator).cycle();
+        let mut due = Instant::now();
+        until("a coordinator answers", || {
+            if Instant::now() >= due {
+                due = Instant::now() + Duration::from_millis(500);
+                self.running[&Role::Aggregator.node(0)].0.send(*coordinators.next()?, &message);
+            }
+            self.seen().replies.remove(&id).filter(|reply| *reply != Err(Refusal::Unavailable))
+        })
+    }
+
+    pub fn request(&self, request: Request) -> Result<Reply, Refusal> {
+        self.ask(u64::from_le_bytes(random()), &self.token(1, TokenRole::Admin), request)
+    }
+
+    /// Gives an order, and waits until the aggregator has the map that shows it.
+    pub fn order(&self, order: Order) -> Arc<ClusterMap> {
+        let Ok(Reply::Done { map_version }) = self.request(Request::Order(order)) else {
+            panic!("an order was refused")
+        };
+        until("the map shows the order", || self.seen().map.clone().filter(|map| map.version >= map_version))
+    }
+
+    pub fn audit(&self) -> Vec<Order> {
+        // An order makes sure that whoever answers has applied all before it.
+        self.order(Order::ClearManual { region: None });
+        let Ok(Reply::Audit { entries, .. }) = self.request(Request::Audit { after: 0, limit: 1000 }) else {
+            panic!("no audit")
+        };
+        entries
+            .into_iter()
+            .map(|entry| entry.order)
+            .filter(|order| !matches!(order, Order::ClearManual { .. }))
+            .collect()
+    }
+}
+
+fn stand_in(mut node: Node, config: &NodeConfig, seen: &Mutex<Seen>, paused: &[AtomicBool; 2]) {
+    let (me, mut out) = (node.id, Outbox::default());
+    let (mut member, mut holder) =
+        (Member::new(me, config.coordinator_ids(), node.boot), Holder::new(me, node.boot));
+    while !node.stopping() {
+        if me.role == Role::Controller && paused[usize::from(me.index)].load(Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_millis(5));
+            continue;
+        }
+        while let Some((from, message)) = node.try_recv() {
+            match message {
+                Message::Member(message) => member.on_message(node.now(), from, message, &mut out),
+                Message::Lease(message) => holder.on_message(node.now(), from, message, &mut out),
+                Message::Admin(AdminMessage::Reply { id, reply }) => {
+                    drop(seen.lock().unwrap().replies.insert(id, reply))
+                }
+                Message::Admin(AdminMessage::Overview(overview)) => {
+                    let known = &mut seen.lock().unwrap().overview;
+                    if overview.term >= known.term {
+                        *known = overview;
+                    }
+                }
+                _ => {}
+            }
+        }
+        member.tick(node.now(), &mut out);
+        if let Some(map) = member.map() {
+            node.set_peers(map);
+            let mut seen = seen.lock().unwrap();
+            if me.role == Role::Controller {
+                let (instant, now) = (Instant::now(), node.now());
+                holder.tick(now, map, |_| true, &mut out);
+                if let Some(lease) = holder.held(0, now) {
+                    let until = instant + lease.until.since(now);
+                    match seen
+                        .tenures
+                        .last_mut()
+                        .filter(|last| (last.holder, last.epoch) == (me.index, lease.epoch))
+                    {
+                        Some(last) => last.until = until,
+                        None => seen.tenures.push(Tenure {
+                            holder: me.index,
+                            epoch: lease.epoch,
+                            from: Instant::now(),
+                            until,
+                        }),
+                    }
+                }
+            } else {
+                (seen.map, seen.roster) = (Some(map.clone()), member.roster().cloned());
+            }
+        }
+        node.flush(&mut out);
+        node.wait(Duration::from_millis(5), &[]);
+    }
+}
