@@ -8,7 +8,7 @@ use nordlicht_runtime::{Node, NodeConfig};
 use super::Controller;
 
 /// Digests come by the thousand each second. Taking them in rounds saves a wake-up for each.
-const HOLDER_ROUND: Duration = Duration::from_micros(700);
+const HOLDER_ROUND: Duration = Duration::from_micros(900);
 const STANDBY_ROUND: Duration = Duration::from_millis(4);
 /// Messages in one round, so that no backlog holds up a tick.
 const ROUND_MESSAGES: usize = 1024;

@@ -141,7 +141,12 @@ impl Controller {
             ("votes_dropped".into(), sum(|region| region.estimator.dropped_votes())),
         ]);
         let held =
-            (0..self.regions.len()).filter(|&region| self.holder.held(region as RegionId, now).is_some());
+            (0..=RegionId::MAX).zip(&self.regions).filter(|(id, _)| self.holder.held(*id, now).is_some());
+        let delays_ms =
+            held.clone().filter_map(|(_, region)| region.estimator.delay_ms(self.member.time(now)?));
+        if let Some(delay_ms) = delays_ms.reduce(f32::max) {
+            report.gauges.insert("loop_sense_seconds".into(), f64::from(delay_ms) / 1000.0);
+        }
         let dissent = self.regions.iter().map(|region| region.estimator.dissent());
         report.gauges.extend([
             ("regions_held".into(), held.count() as f64),

@@ -170,3 +170,6 @@ impl Region {
         groups
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -128,6 +128,11 @@ impl Estimator {
         self.turnout.dissent
     }
 
+    /// The usual age of a vote when it arrives by the quicker path.
+    pub fn delay_ms(&self, now: ClusterTime) -> Option<f32> {
+        self.paths.iter().filter_map(|path| path.delay_ms(now.0)).reduce(f32::min)
+    }
+
     pub fn dropped_votes(&self) -> u64 {
         self.paths.iter().map(|path| path.dropped).sum()
     }

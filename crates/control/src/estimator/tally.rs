@@ -107,6 +107,11 @@ impl Tally {
         Self::bucket_at(now_us, self.delays[1].ms)
     }
 
+    /// The usual age of a vote on arrival, if this path has votes.
+    pub fn delay_ms(&self, now_us: u64) -> Option<f32> {
+        (self.heard(self.ripe_ms(now_us), WINDOW_MS) > 0).then_some(self.delays[0].ms.max(0.0))
+    }
+
     fn bucket_at(now_us: u64, age_ms: f32) -> u64 {
         now_us.saturating_add_signed((-age_ms * 1000.0) as i64) / 1000
     }

@@ -8,7 +8,7 @@ use nordlicht_wire::{Class, FeederId, Reading, RegionId, WINDOW_MS};
 
 use crate::votes::{Digester, gateway_share, region_sizes};
 
-const DIGEST_INTERVAL: Duration = Duration::from_millis(4);
+const DIGEST_INTERVAL: Duration = Duration::from_millis(10);
 /// Half a window. Each load covers two of these, and so every device once.
 const LOAD_INTERVAL: Duration = Duration::from_millis(WINDOW_MS / 2);
 

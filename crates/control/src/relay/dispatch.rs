@@ -24,6 +24,7 @@ struct Job {
     head: CommandHead,
     signed: Bytes,
     changed: bool,
+    arrived: Mono,
     /// On this relay's clock. From then on no device would accept it.
     expires: Mono,
     deliveries: Arc<[Delivery]>,
@@ -72,6 +73,8 @@ pub struct Dispatch {
     finished: u64,
     replaced: u64,
     dropped: u64,
+    /// The longest fan-out that ended in the last second or so, and when it did.
+    slowest: (Duration, Mono),
 }
 
 impl Dispatch {
@@ -132,7 +135,10 @@ impl Dispatch {
             range,
         };
         if job.left == 0 {
-            self.jobs.remove(index);
+            let took = now.since(self.jobs.remove(index).arrived);
+            if took > self.slowest.0 || now.since(self.slowest.1) > Duration::from_secs(1) {
+                self.slowest = (took, now);
+            }
             self.finished += 1;
         }
         Some(batch)
@@ -144,6 +150,7 @@ impl Dispatch {
     }
 
     pub fn add_counters(&self, report: &mut Report) {
+        report.gauges.insert("loop_fan_out_seconds".into(), self.slowest.0.as_secs_f64());
         report.counters.extend([
             ("relay_commands_sent".into(), self.finished),
             ("relay_commands_replaced".into(), self.replaced),
@@ -166,6 +173,7 @@ impl Dispatch {
             head,
             signed,
             changed,
+            arrived: now,
             expires,
             deliveries,
             next: 0,

@@ -19,7 +19,7 @@ const MAX_SENDERS: usize = 4;
 /// Another sender wakes while more copies than this are waiting.
 const COPIES_PER_SENDER: usize = 256;
 /// Sentinels come by the ten thousand each second. Taking them in rounds saves a wake-up for each.
-const RECEPTION_ROUND: Duration = Duration::from_micros(900);
+const RECEPTION_ROUND: Duration = Duration::from_micros(1800);
 const RECEPTION_SLOTS: usize = 128;
 const IDLE: Duration = Duration::from_millis(10);
 const COUNTING: Duration = Duration::from_millis(200);

@@ -13,7 +13,7 @@ use nordlicht_wire::{
 use super::subscriptions::{Delivery, Greeting, Subscriptions};
 use crate::votes::{Digester, is_fresh, region_sizes, sentinel_every};
 
-const DIGEST_INTERVAL: Duration = Duration::from_millis(1);
+const DIGEST_INTERVAL: Duration = Duration::from_millis(2);
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
 const RELIST: Duration = Duration::from_secs(1);
 /// Devices learn of a new `sentinel_every` with their next greeting. Until then the old one counts too.
@@ -55,6 +55,27 @@ struct Counters {
     stray_sentinels: u64,
 }
 
+/// How many recent hellos stated each round trip, in milliseconds.
+struct RoundTrips([u16; 256]);
+
+impl RoundTrips {
+    fn add(&mut self, ms: u8) {
+        self.0[usize::from(ms)] += 1;
+        if self.0[usize::from(ms)] == u16::MAX {
+            self.0.iter_mut().for_each(|count| *count /= 2);
+        }
+    }
+
+    /// A round trip of 0 is unknown.
+    fn p99_ms(&self) -> Option<u8> {
+        let mut beyond = self.0[1..].iter().map(|&count| i64::from(count)).sum::<i64>() / 100;
+        (1..=u8::MAX).rev().find(|&ms| {
+            beyond -= i64::from(self.0[usize::from(ms)]);
+            beyond < 0
+        })
+    }
+}
+
 pub struct Reception {
     me: NodeId,
     boot: u64,
@@ -69,6 +90,7 @@ pub struct Reception {
     /// The current second, and the refusals sent in it.
     refusals: (u64, u32),
     counters: Counters,
+    round_trips: RoundTrips,
 }
 
 impl Reception {
@@ -85,6 +107,7 @@ impl Reception {
             unique: u128::from(boot) << 24,
             refusals: (0, 0),
             counters: Counters::default(),
+            round_trips: RoundTrips([0; 256]),
         }
     }
 
@@ -177,6 +200,9 @@ impl Reception {
             ("votes_dropped", self.digester.dropped),
         ];
         report.counters.extend(counters.map(|(name, count)| (name.into(), count)));
+        if let Some(ms) = self.round_trips.p99_ms() {
+            report.gauges.insert("loop_downlink_seconds".into(), f64::from(ms) / 2000.0);
+        }
         let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
         report.gauges.insert("relay_listeners".into(), listeners as f64);
     }
@@ -204,6 +230,7 @@ impl Reception {
             }
             region.changed |= greeting == Greeting::Subscribed;
             self.counters.hellos += 1;
+            self.round_trips.add(hello.round_trip_ms);
             Some(Place {
                 seat,
                 region: feeder.region,

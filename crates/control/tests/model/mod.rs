@@ -58,7 +58,7 @@ impl World {
             dead_gateways,
             sentinels: true,
             clock_error_ms: 0.0,
-            digest_ms: [4, 1],
+            digest_ms: [10, 2],
         }
     }
 

@@ -1,0 +1,143 @@
+use std::time::Duration;
+
+use nordlicht_core::message::control::{Load, Vote};
+use nordlicht_core::settings::{Droop, Manual};
+use nordlicht_core::{Lane, Placement, Roster};
+
+use super::*;
+use crate::estimator::Path;
+
+const FEEDERS: u16 = 300;
+const START_MS: u64 = 1_000_000;
+
+/// A region that holds its lease, with 300 feeders of 10 meters.
+struct Bench {
+    ms: u64,
+    map: ClusterMap,
+    relay_count: u16,
+    relays: Relays,
+    region: Region,
+}
+
+impl Bench {
+    fn new(relay_count: u16) -> Self {
+        let placement = |feeder| Placement {
+            epoch: 1,
+            owner: 0,
+            copy: 1,
+            relays: [feeder % relay_count, (feeder + 1) % relay_count],
+        };
+        let map = ClusterMap {
+            version: 1,
+            nodes: Default::default(),
+            placements: (0..FEEDERS).map(placement).collect(),
+            roster_version: 1,
+            settings: Settings::new(1, Droop::default()),
+        };
+        let mut region = Region::new(0);
+        region.estimator.set_enrolled(3000);
+        region.limiter.configure(0, &Roster::numbered(&[10; FEEDERS as usize], 1), &map.settings);
+        Self { ms: START_MS, map, relay_count, relays: Relays::new(1), region }
+    }
+
+    /// Runs with every meter at `deviation_mhz`, or silent. Returns the commands, with the relay of each.
+    fn run(&mut self, duration_ms: u64, deviation_mhz: Option<i16>) -> Vec<(u16, Bytes)> {
+        let (key, mut out) = (SigningKey::from_bytes(&[1; 32]), Outbox::default());
+        for _ in 0..duration_ms {
+            self.ms += 1;
+            let (now, time) = (Mono(self.ms * 1000), ClusterTime(self.ms * 1000));
+            for relay in 0..self.relay_count {
+                let clock = ControlMessage::Clock {
+                    probe_boot: 1,
+                    probe_sent: now,
+                    relay_boot: relay.into(),
+                    clock: now,
+                };
+                self.relays.on_message(now, relay, &clock);
+            }
+            if let Some(deviation_mhz) = deviation_mhz {
+                self.region.estimator.on_votes(
+                    time,
+                    Path::Gateways,
+                    time,
+                    &[Vote { age_ms: 5, deviation_mhz }; 15],
+                );
+            }
+            self.region.estimator.update(time);
+            let context = Context { now, time, map: &self.map, relays: &self.relays, key: &key };
+            self.region.follow(&context, true);
+            self.region.command(
+                &context,
+                Lease { epoch: 4, until: now + Duration::from_millis(380) },
+                &mut out,
+            );
+        }
+        let commands = out.0.into_iter().map(|(relay, message)| {
+            assert!(postcard::to_stdvec(&message).unwrap().len() <= Lane::URGENT_BYTES);
+            let Message::Control(ControlMessage::Command { signed, .. }) = message else {
+                panic!("not a command")
+            };
+            (relay.index, signed)
+        });
+        commands.collect()
+    }
+
+    /// The (activation, classes) of the last command in this time, at 49.7 Hz.
+    fn order_within(&mut self, duration_ms: u64) -> (i16, u8) {
+        let head = Command::parse(&self.run(duration_ms, Some(-300)).last().unwrap().1).unwrap().head;
+        (head.activation, head.classes)
+    }
+}
+
+#[test]
+fn operators_override_the_law_at_once() {
+    let mut bench = Bench::new(2);
+    assert_eq!(bench.order_within(200), (1000, 15));
+    let until = ClusterTime((bench.ms + 500) * 1000);
+    bench.map.settings.regions[0].manual = Some(Manual { activation: -400, until });
+    assert_eq!(bench.order_within(1), (-400, 15));
+    bench.map.settings.emergency_stop = true;
+    assert_eq!(bench.order_within(1), (0, 0));
+    bench.map.settings.emergency_stop = false;
+    assert_eq!(bench.order_within(497), (-400, 15));
+    assert_eq!(bench.order_within(1), (1000, 15));
+    bench.map.settings.regions[0].armed = false;
+    assert_eq!(bench.order_within(1), (0, 0));
+}
+
+#[test]
+fn renewals_stop_without_fresh_readings() {
+    let mut bench = Bench::new(2);
+    assert!(bench.run(100, None).is_empty());
+    bench.run(500, Some(-300));
+    assert_eq!(bench.run(2700, Some(-300)).len(), 2 * 10);
+    bench.run(270, None);
+    assert!(bench.run(3000, None).is_empty());
+}
+
+#[test]
+fn many_limits_and_many_relays_are_split_over_commands_that_reach_each_feeder_once() {
+    for relay_count in [2, 16, 40] {
+        let mut bench = Bench::new(relay_count);
+        for feeder in 0..FEEDERS {
+            let load = Load { feeder, devices: 10, batteries: 3, power_w: 100_000 };
+            bench.region.limiter.on_load(Mono(START_MS * 1000), &load);
+        }
+        let sent = bench.run(150, Some(0));
+        for feeder in 0..FEEDERS {
+            for relay in bench.map.placements[usize::from(feeder)].relays {
+                let commands = sent
+                    .iter()
+                    .filter(|(to, _)| *to == relay)
+                    .map(|(_, signed)| Command::parse(signed).unwrap());
+                let [command] =
+                    commands.filter(|command| command.addresses(0, feeder)).collect::<Vec<_>>()[..]
+                else {
+                    panic!("feeder {feeder} did not get one command through relay {relay}");
+                };
+                assert_eq!(command.order_for(feeder), 1000);
+                assert!(command.anchors().any(|anchor| anchor.relay_boot == u64::from(relay)));
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The real concentrator process, between a real cluster and devices that each have a socket of their own.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::Path as FilePath;
+use std::process::{Child, Command as Process, Stdio};
+use std::time::{Duration, Instant};
+
+use nordlicht_device::{Device, DeviceTime, Event, Held, Host, Path, Provision};
+use nordlicht_runtime::{ClusterDir, ClusterSpec, ConcentratorConfig, Counts, Fleet, free_port, provision};
+use nordlicht_wire::{Command, MAX_DATAGRAM, Values, VerifyingKey, wrap_envelope};
+
+const DEVICES: u32 = 60;
+const PATIENCE: Duration = Duration::from_secs(90);
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn start(role: &str, config: &FilePath) -> Running {
+    let mut process = Process::new(env!("CARGO_BIN_EXE_nordlicht"));
+    Running(process.arg(role).arg("--config").arg(config).stderr(Stdio::null()).spawn().unwrap())
+}
+
+/// The firmware around one device.
+struct Firmware {
+    socket: UdpSocket,
+    concentrator: SocketAddr,
+    key: VerifyingKey,
+    frequency_mhz: u16,
+    may_go_direct: bool,
+    acked: u32,
+}
+
+impl Host for Firmware {
+    fn measure(&mut self) -> Option<Values> {
+        Some(Values { power_w: 500, frequency_mhz: self.frequency_mhz, ..Values::default() })
+    }
+
+    fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        if path.bundled {
+            self.socket.send_to(&[&wrap_envelope(*path.server), frame].concat(), self.concentrator).unwrap();
+        } else if self.may_go_direct {
+            self.socket.send_to(frame, path.server).unwrap();
+        }
+    }
+
+    fn is_signed(&mut self, command: &Command<'_>) -> bool {
+        command.verify(&self.key).is_ok()
+    }
+
+    fn note(&mut self, event: Event) {
+        self.acked += u32::from(matches!(event, Event::Acked(_)));
+    }
+}
+
+struct Street {
+    started: Instant,
+    homes: Vec<(Device<VecDeque<Held>>, Firmware)>,
+}
+
+impl Street {
+    fn new(cluster: &ClusterDir, concentrator: SocketAddr) -> Self {
+        let home = |id| {
+            let provision = Provision {
+                id,
+                telemetry_key: cluster.telemetry_key().device_key(id),
+                control_key: cluster.control_key().device_key(id),
+                relays: cluster.relay_addresses().try_into().unwrap(),
+                has_concentrator: true,
+            };
+            let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+            socket.set_nonblocking(true).unwrap();
+            let key = cluster.command_public_key();
+            let firmware =
+                Firmware { socket, concentrator, key, frequency_mhz: 0, may_go_direct: false, acked: 0 };
+            (Device::boot(&provision, 1, DeviceTime(0), VecDeque::new()), firmware)
+        };
+        Self { started: Instant::now(), homes: (0..DEVICES).map(home).collect() }
+    }
+
+    /// Runs until every device has this activation and ten more acks.
+    fn await_order(&mut self, frequency_mhz: u16, may_go_direct: bool, activation: i16) {
+        for (_, firmware) in &mut self.homes {
+            (firmware.frequency_mhz, firmware.may_go_direct, firmware.acked) =
+                (frequency_mhz, may_go_direct, 0);
+        }
+        let (deadline, mut buffer) = (Instant::now() + PATIENCE, [0; MAX_DATAGRAM]);
+        let now = || DeviceTime(self.started.elapsed().as_micros() as u64);
+        loop {
+            let mut done = 0;
+            for (device, firmware) in &mut self.homes {
+                device.wake(now(), firmware);
+                while let Ok((len, from)) = firmware.socket.recv_from(&mut buffer) {
+                    assert!(may_go_direct || from == firmware.concentrator);
+                    device.receive(now(), &buffer[..len], firmware);
+                }
+                let obeys = device.order(now()).is_some_and(|order| order.activation == activation);
+                done += u32::from(obeys && firmware.acked >= 10);
+            }
+            if done == DEVICES {
+                return;
+            }
+            assert!(Instant::now() < deadline, "only {done} devices got {activation} and their acks");
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+}
+
+#[test]
+fn devices_are_acked_and_commanded_through_it_after_its_restart_and_without_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let counts = Counts { gateways: 2, aggregators: 1, controllers: 1, relays: 2, coordinators: 3 };
+    let mut spec = ClusterSpec::loopback(counts, Fleet::numbered(vec![DEVICES], 1)).unwrap();
+    let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, free_port().unwrap()));
+    let servers = vec!["127.0.0.1/32".parse().unwrap()];
+    spec.concentrators.push(ConcentratorConfig { name: "street".into(), listen, feeders: vec![0], servers });
+    let cluster = provision(&spec, &dir.path().join("cluster")).unwrap();
+    let _nodes: Vec<_> =
+        spec.nodes.iter().map(|node| start(node.id.role.name(), &cluster.config_path(node.id))).collect();
+    let start_concentrator = || start("concentrator", &cluster.concentrator_path("street"));
+
+    let concentrator = start_concentrator();
+    let mut street = Street::new(&cluster, listen);
+    street.await_order(49_700, false, 1000);
+
+    // It forwards nothing to an address outside `servers`, and garbage does it no harm.
+    let stranger = UdpSocket::bind((Ipv4Addr::new(127, 0, 0, 2), 0)).unwrap();
+    stranger.set_nonblocking(true).unwrap();
+    let outside = [&wrap_envelope(stranger.local_addr().unwrap())[..], &[0x50; 32]].concat();
+    for datagram in [&outside[..], &[], &[0xFF; 40], &outside[..30]] {
+        stranger.send_to(datagram, listen).unwrap();
+    }
+    street.await_order(50_300, false, -1000);
+    assert!(stranger.recv(&mut [0; 64]).is_err());
+
+    drop(concentrator);
+    let concentrator = start_concentrator();
+    street.await_order(50_000, false, 0);
+
+    drop(concentrator);
+    street.await_order(49_700, true, 1000);
+}
