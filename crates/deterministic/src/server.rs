@@ -15,8 +15,8 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::{Mono, NodeId, Outbox, Role};
 use nordlicht_gateway::storage::{Write, Writer};
 use nordlicht_gateway::{Gateway, Ledgers, Replies};
-use nordlicht_store::{Reader, Retention, Store};
-use nordlicht_wire::{MasterKey, SigningKey};
+use nordlicht_store::{Block, Reader, Retention, Store};
+use nordlicht_wire::{MasterKey, SigningKey, Window};
 use rand::Rng;
 
 use crate::clock::Clock;
@@ -48,7 +48,7 @@ pub struct GatewayProcess {
     queued: Vec<Write>,
     disk_free: Micros,
     /// Writes that the log has been given, and has not yet fsynced.
-    unsynced: Vec<nordlicht_store::Block>,
+    unsynced: Vec<Block>,
 }
 
 pub struct Server {
@@ -108,6 +108,18 @@ impl Server {
 
     pub fn now(&self, now: Micros) -> Mono {
         Mono(self.clock.read(now))
+    }
+
+    /// The blocks that a power cut would leave.
+    pub fn durable_blocks(&self) -> Vec<Block> {
+        let disk = MemoryDisk::new();
+        disk.restore(&self.disk.snapshot());
+        let store = Store::open(Arc::new(disk), Retention::FOREVER).expect("a healthy disk opens");
+        store
+            .reader()
+            .scan(&[], Window(0)..Window::NEVER, 0, usize::MAX)
+            .expect("a healthy disk reads")
+            .blocks
     }
 
     pub fn is_running(&self) -> bool {

@@ -9,7 +9,7 @@ use nordlicht_coordinator::state::Founding;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{Message, NodeId, NodeInfo, NodeState, Role, Roster, Settings};
-use nordlicht_store::{Block, Retention, Store};
+use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -133,6 +133,8 @@ impl World {
             let server = &mut self.servers[index];
             if server.has_power && server.machine.is_none() {
                 server.start(&self.founding, &mut self.network);
+                // A power cut may have kept a write that was never fsynced.
+                server.durable_blocks().iter().for_each(|block| self.oracle.fsynced(server.id.index, block));
             }
             while let Some(packet) = server.inbox.pop_front_if(|_| !server.paused) {
                 server.receive(packet, &mut self.network);
@@ -218,8 +220,8 @@ impl World {
         let unacked = self.homes.iter().find_map(|home| home.device.as_ref()?.unacked().next());
         self.oracle.require(unacked.is_none(), now, || format!("still unacked: {unacked:?}"));
         let shown = self.shown(|current| current.minus(200));
-        let gateways = self.servers.iter_mut().filter(|server| server.id.role == Role::Gateway);
-        let logs: Vec<Vec<Block>> = gateways.map(read_after_power_cut).collect();
+        let gateways = self.servers.iter().filter(|server| server.id.role == Role::Gateway);
+        let logs: Vec<Vec<Block>> = gateways.map(Server::durable_blocks).collect();
         let stored = self.oracle.on_stored(now, &logs);
         let whole = shown.len() == 2 && shown.iter().all(|all| all.len() == 201 * FEEDER_SIZES.len());
         self.oracle.require(whole, now, || "an aggregator lacks windows".to_owned());
@@ -231,11 +233,4 @@ impl World {
                 .require(exact && !shown.stale, now, || format!("{it:?} is stored, but it shows {shown:?}"));
         }
     }
-}
-
-fn read_after_power_cut(server: &mut Server) -> Vec<Block> {
-    server.machine = None;
-    server.disk.power_cut();
-    let store = Store::open(Arc::new(server.disk.clone()), Retention::FOREVER).expect("a healthy disk opens");
-    store.reader().scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).expect("a healthy disk reads").blocks
 }

@@ -42,7 +42,6 @@ struct Answer {
 }
 
 pub struct Flights {
-    boot: u64,
     next_id: u64,
     boarding: BTreeMap<u16, (Vec<Parcel>, Vec<Cargo>)>,
     flying: VecDeque<Flight>,
@@ -55,7 +54,7 @@ impl Flights {
     pub fn new(boot: u64) -> Self {
         let (boarding, flying, answers, silent_since) = Default::default();
         // Ids start at random, so that an answer to an earlier boot matches nothing.
-        Self { boot, next_id: boot, boarding, flying, answers, silent_since }
+        Self { next_id: boot, boarding, flying, answers, silent_since }
     }
 
     pub fn board(&mut self, peer: u16, parcel: Parcel, cargo: Cargo) {
@@ -69,10 +68,7 @@ impl Flights {
         for (peer, (parcels, cargo)) in std::mem::take(&mut self.boarding) {
             self.next_id = self.next_id.wrapping_add(1);
             let id = self.next_id;
-            out.send(
-                Role::Gateway.node(peer),
-                Message::Copy(CopyMessage::Copy { boot: self.boot, id, parcels }),
-            );
+            out.send(Role::Gateway.node(peer), Message::Copy(CopyMessage::Copy { id, parcels }));
             self.flying.push_back(Flight { id, peer, left: now, ticket, cargo, differing: None });
             self.silent_since.entry(peer).or_insert(now);
         }
@@ -96,7 +92,7 @@ impl Flights {
     }
 
     pub fn answer_after(&mut self, ticket: Ticket, to: NodeId, id: u64, differing: Vec<(FeederId, Mark)>) {
-        let message = CopyMessage::Copied { boot: self.boot, id, differing };
+        let message = CopyMessage::Copied { id, differing };
         self.answers.push_back(Answer { ticket, to, message });
     }
 

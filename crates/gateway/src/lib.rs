@@ -7,6 +7,7 @@
 pub mod cli;
 mod counters;
 mod credit;
+mod doubt;
 mod driver;
 mod flights;
 mod gateway;

@@ -7,15 +7,34 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CopyMessage {
     /// Owner to copy: save these, and compare.
-    Copy { boot: u64, id: u64, parcels: Vec<Parcel> },
+    Copy {
+        id: u64,
+        parcels: Vec<Parcel>,
+    },
     /// Everything in that `Copy` is fsynced. `differing` has the copy's marks where they are not the owner's.
-    Copied { boot: u64, id: u64, differing: Vec<(FeederId, Mark)> },
+    Copied {
+        id: u64,
+        differing: Vec<(FeederId, Mark)>,
+    },
     /// "This is what my disk holds; fetch what you lack."
-    Offer { id: u64, spans: Vec<SpanMark> },
+    Offer {
+        id: u64,
+        spans: Vec<SpanMark>,
+    },
     /// Whether the receiver of that offer has nothing left to fetch.
-    Taken { id: u64, all: bool },
-    /// The sender has found damage on its disk, and wants an offer of everything.
-    Damaged,
+    Taken {
+        id: u64,
+        all: bool,
+    },
+    /// "I may have lost readings: compare and offer again." Sent to every gateway after a start, and when
+    /// `damaged` blocks are found, until it is answered.
+    Doubt {
+        id: u64,
+        damaged: bool,
+    },
+    Doubted {
+        id: u64,
+    },
 }
 
 /// One feeder's part of a `Copy`.

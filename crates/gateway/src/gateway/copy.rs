@@ -12,23 +12,29 @@ use crate::offers::Depth;
 use crate::storage::Read;
 
 impl Gateway {
-    pub(super) fn on_copy_message(&mut self, now: Mono, from: NodeId, message: CopyMessage) {
+    pub(super) fn on_copy_message(
+        &mut self,
+        now: Mono,
+        from: NodeId,
+        message: CopyMessage,
+        out: &mut Outbox,
+    ) {
         match message {
-            CopyMessage::Copy { boot, id, parcels } => {
-                self.meet(from.index, boot);
-                match self.save_parcels(now, from.index, parcels) {
-                    Some(differing) => self.flights.answer_after(self.log.barrier(), from, id, differing),
-                    None => self.counters.copies_rejected += 1,
-                }
-            }
-            CopyMessage::Copied { boot, id, differing } => {
-                self.meet(from.index, boot);
+            CopyMessage::Copy { id, parcels } => match self.save_parcels(now, from.index, parcels) {
+                Some(differing) => self.flights.answer_after(self.log.barrier(), from, id, differing),
+                None => self.counters.copies_rejected += 1,
+            },
+            CopyMessage::Copied { id, differing } => {
                 self.flights.on_copied(from.index, id, differing);
             }
             CopyMessage::Offer { id, spans } => self.reads.push(Read::Compare { from, id, spans }),
             CopyMessage::Taken { id, all: true } => self.offers.on_taken(now, from.index, id),
             CopyMessage::Taken { .. } => {}
-            CopyMessage::Damaged => self.offer_all(Some((from.index, Depth::Everything))),
+            CopyMessage::Doubt { id, damaged } => {
+                self.compare_again(from.index, if damaged { Depth::Everything } else { Depth::History });
+                out.send(from, Message::Copy(CopyMessage::Doubted { id }));
+            }
+            CopyMessage::Doubted { id } => self.doubt.on_answer(from.index, id),
         }
     }
 
@@ -127,16 +133,6 @@ impl Gateway {
         out.send(from, Message::Copy(CopyMessage::Taken { id, all }));
         if !self.log.is_behind() {
             self.mender.ask(now, out);
-        }
-    }
-
-    pub(super) fn on_damage(&mut self, out: &mut Outbox) {
-        tracing::error!("found damaged blocks in the log; fetching them from their other copies");
-        self.mender.forget();
-        for (peer, _) in self.view.iter().flat_map(|(map, _)| map.with_role(Role::Gateway)) {
-            if peer != self.me {
-                out.send(peer, Message::Copy(CopyMessage::Damaged));
-            }
         }
     }
 }

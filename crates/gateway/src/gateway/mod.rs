@@ -6,7 +6,7 @@ mod frames;
 mod placement;
 mod report;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use nordlicht_wire::{FeederId, MasterKey};
 
 use crate::counters::Counters;
 use crate::credit::Credit;
+use crate::doubt::Doubt;
 use crate::flights::Flights;
 use crate::ledger::Ledgers;
 use crate::log::Log;
@@ -65,7 +66,7 @@ pub struct Gateway {
     to_enrol: VecDeque<FeederId>,
     to_commit: VecDeque<FeederId>,
     departure_due: bool,
-    peer_boots: BTreeMap<u16, u64>,
+    doubt: Doubt,
     /// Counts up from a random number: nonces of routes, and names of comparisons.
     unique: u128,
     started: Option<Mono>,
@@ -110,7 +111,7 @@ impl Gateway {
             to_enrol: VecDeque::new(),
             to_commit: VecDeque::new(),
             departure_due: false,
-            peer_boots: BTreeMap::new(),
+            doubt: Doubt::new(me, boot),
             unique: random,
             started: None,
             ticks: 0,
@@ -129,7 +130,7 @@ impl Gateway {
         match (from.role, message) {
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
-            (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message),
+            (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
             (Role::Gateway | Role::Aggregator, Message::Query(message)) => {
                 self.on_query(now, from, message, out)
             }
@@ -143,7 +144,9 @@ impl Gateway {
         match done {
             Done::Written(state) => {
                 if state.damaged > self.log.state.damaged {
-                    self.on_damage(out);
+                    tracing::error!("found damaged blocks in the log; fetching them from their other copies");
+                    self.mender.forget();
+                    self.doubt.on_damage();
                 }
                 self.log.on_written(now, state);
                 self.land(now, out);
@@ -225,6 +228,9 @@ impl Gateway {
         self.busy += (busy - self.busy) / 6.0;
         self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.desk.seats()).sum(), self.busy);
         self.strays.tick();
+        if let Some((map, _)) = &self.view {
+            self.doubt.tick(now, map, out);
+        }
         self.land(now, out);
         self.publisher.tick(now, &self.ledgers, out);
         if !self.log.is_behind() {

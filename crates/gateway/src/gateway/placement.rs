@@ -92,16 +92,13 @@ impl Gateway {
         }
     }
 
-    /// A peer that has restarted may have lost anything, so all that is shared with it is compared again.
-    pub(super) fn meet(&mut self, peer: u16, boot: u64) {
-        if self.peer_boots.insert(peer, boot).is_none_or(|known| known == boot) {
-            return;
-        }
+    /// The peer may have lost anything, so all that is shared with it is compared again.
+    pub(super) fn compare_again(&mut self, peer: u16, depth: Depth) {
         let pairing = self.next_unique() as u64;
         for owned in self.owned.iter_mut().flatten().filter(|owned| owned.placement.copy == peer) {
             owned.compare_all = Some(pairing);
         }
-        self.offer_all(Some((peer, Depth::History)));
+        self.offer_all(Some((peer, depth)));
     }
 
     /// Offers every feeder to its partner, or those of one partner at least as deeply as given.

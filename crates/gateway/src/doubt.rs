@@ -1,0 +1,47 @@
+//! Tells every other gateway that this one may have lost readings, until each has heard.
+//!
+//! It has to be all of them: one that handed a feeder over may be the last to hold its readings.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use nordlicht_core::message::copy::CopyMessage;
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
+
+const REPEAT: Duration = Duration::from_millis(400);
+
+pub struct Doubt {
+    me: NodeId,
+    id: u64,
+    damaged: bool,
+    heard: BTreeSet<u16>,
+    due: Mono,
+}
+
+impl Doubt {
+    pub fn new(me: NodeId, boot: u64) -> Self {
+        Self { me, id: boot, damaged: false, heard: BTreeSet::new(), due: Mono(0) }
+    }
+
+    pub fn on_damage(&mut self) {
+        *self = Self { damaged: true, ..Self::new(self.me, self.id.wrapping_add(1)) };
+    }
+
+    pub fn on_answer(&mut self, peer: u16, id: u64) {
+        if id == self.id {
+            self.heard.insert(peer);
+        }
+    }
+
+    pub fn tick(&mut self, now: Mono, map: &ClusterMap, out: &mut Outbox) {
+        if now < self.due {
+            return;
+        }
+        self.due = now + REPEAT;
+        for (peer, _) in map.with_role(Role::Gateway) {
+            if peer != self.me && !self.heard.contains(&peer.index) {
+                out.send(peer, Message::Copy(CopyMessage::Doubt { id: self.id, damaged: self.damaged }));
+            }
+        }
+    }
+}
