@@ -44,6 +44,8 @@ pub struct Device<B> {
     sentinel_every: u16,
     credit: u8,
     bundled: bool,
+    /// A newer reading than the oldest has been acked, so the oldest or its ack was lost.
+    overtaken: bool,
     last_ack: DeviceTime,
     last_command: DeviceTime,
     greet_at: DeviceTime,
@@ -74,6 +76,7 @@ impl<B: Backlog> Device<B> {
             sentinel_every: 0,
             credit: 0,
             bundled: provision.has_concentrator,
+            overtaken: false,
             last_ack: now,
             last_command: now,
             greet_at: now,
@@ -129,7 +132,9 @@ impl<B: Backlog> Device<B> {
         if self.backlog.count() == 0 {
             // Nothing is awaited, so silence means nothing.
             self.last_ack = now;
-        } else if slot.time_ms.saturating_sub(self.backlog.at(0).time_ms) >= u64::from(RESEND_MS) {
+        } else if self.overtaken
+            || slot.time_ms.saturating_sub(self.backlog.at(0).time_ms) >= u64::from(RESEND_MS)
+        {
             self.tend_backlog(now, &slot, host);
         }
         if self.schedule.may_sample(&slot) {
@@ -246,7 +251,7 @@ impl<B: Backlog> Device<B> {
         // hear of new credit.
         let credit = if now.ms_since(self.last_ack) < ACK_SILENCE_MS { self.credit } else { 0 };
         let mut credit = credit.max(u8::from(slot.leads));
-        let now_ms = (now.0 / 1000) as u32;
+        let (now_ms, all_credit) = ((now.0 / 1000) as u32, credit);
         for index in 0..self.backlog.count() {
             if credit == 0 {
                 break;
@@ -258,6 +263,14 @@ impl<B: Backlog> Device<B> {
                 host.send(self.path(&self.owner), &reading.seal(&self.telemetry_key));
                 credit -= 1;
             }
+        }
+        // Losing the same reading twice is common enough in a fleet, so a lone gap is resent every window.
+        if self.overtaken
+            && slot.leads
+            && credit == all_credit
+            && let Some(oldest) = self.unacked().next()
+        {
+            host.send(self.path(&self.owner), &oldest.seal(&self.telemetry_key));
         }
     }
 
@@ -299,7 +312,7 @@ impl<B: Backlog> Device<B> {
         if ack.seat != self.seat || !self.schedule.synced {
             return;
         }
-        let end_ms = ack.first.plus(Ack::WINDOWS).start_ms();
+        let (end_ms, mut newest_ms) = (ack.first.plus(Ack::WINDOWS).start_ms(), None);
         for index in first_from(&self.backlog, ack.first.start_ms())..self.backlog.count() {
             let held = *self.backlog.at(index);
             if held.time_ms >= end_ms {
@@ -310,7 +323,7 @@ impl<B: Backlog> Device<B> {
                 continue;
             }
             // Only news counts as a sign of life, so a replayed ack changes nothing.
-            (self.last_ack, self.credit) = (now, ack.credit);
+            (self.last_ack, self.credit, newest_ms) = (now, ack.credit, Some(held.time_ms));
             self.backlog.at_mut(index).status = Status::Settled;
             match ack.verdict {
                 Verdict::Saved => host.note(Event::Acked(reading)),
@@ -327,6 +340,9 @@ impl<B: Backlog> Device<B> {
             }
         }
         self.drop_settled();
+        if let Some(newest_ms) = newest_ms {
+            self.overtaken = self.backlog.count() > 0 && self.backlog.at(0).time_ms < newest_ms;
+        }
     }
 
     fn on_route(&mut self, route: &Route) {

@@ -19,10 +19,8 @@ use crate::credit::Credit;
 use crate::ledger::Ledger;
 use crate::receipts::{Receipt, Receipts, Replies};
 
-/// A younger reading is live: it needs no credit, and it counts for control.
+/// A younger reading is live: it needs no credit, it counts for control, and its ack is not yet due.
 const LIVE_MS: u64 = 400;
-/// No device that keeps to the protocol sends a reading again sooner than this.
-const FIRST_RETRY_MS: u64 = 800;
 /// A reading further ahead is refused. One between this and `MAX_AHEAD_MS` is left for its retry.
 const FUTURE_MS: u64 = 5000;
 /// Refusals and routes for one seat in one commit.
@@ -178,7 +176,7 @@ impl Desk {
         // A commit spans two windows of eight eighths each.
         let allowance = context.credit.per_reading * 16;
         if context.ledger.get(window).is_some_and(|entry| entry.holds(head.slot(), head.seat.index)) {
-            let allowed = age_ms >= FIRST_RETRY_MS && chair.repeated < allowance;
+            let allowed = age_ms >= LIVE_MS && chair.repeated < allowance;
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
         } else if age_ms < LIVE_MS {
             Some(Sort::Live)
