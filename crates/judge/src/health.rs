@@ -70,6 +70,10 @@ fn hampers_disk(fault: &Fault, node: Node) -> bool {
     matches!(fault.action.as_str(), "slow_disk" | "full_disk") && node.is_among(&fault.nodes)
 }
 
+fn damages_disk(fault: &Fault, node: Node) -> bool {
+    fault.disk.as_ref().is_some_and(|disk| disk != "intact") && node.is_among(&fault.nodes)
+}
+
 /// Whether it is a cut placed on `node` that takes in `other`.
 fn cuts_off(fault: &Fault, node: Node, other: Node) -> bool {
     fault.action == "cut"
@@ -173,8 +177,20 @@ impl<'a> Health<'a> {
             let in_the_way = bad_disk.iter().filter_map(|(from, until)| {
                 takeovers.touching(from, until).map(|takeover| (from.max(takeover.0), until))
             });
-            self.disabled(node).or(&in_the_way.collect())
+            self.disabled(node).or(&in_the_way.collect()).or(&self.catching_up(node, majority))
         })
+    }
+
+    /// A coordinator that is back with a damaged disk may not vote until the others have had a majority.
+    fn catching_up(&self, node: Node, majority: usize) -> Spans {
+        let others = Role::Coordinator.nodes(self.run).filter(|other| *other != node);
+        let others: Vec<_> = others.map(|other| self.disabled(other).not()).collect();
+        if others.len() < majority {
+            return Spans::default();
+        }
+        let teachers = Spans::in_at_least(majority, others);
+        let returns = self.faults().filter(|fault| damages_disk(fault, node)).map(|fault| span(fault).1);
+        returns.map(|back| (back, teachers.touching(back, NEVER).map_or(NEVER, |(from, _)| from))).collect()
     }
 
     fn find_no_saving(&self) -> Spans {
@@ -229,11 +245,7 @@ impl<'a> Health<'a> {
 
     /// When each gateway that came back with a damaged disk did so.
     pub fn gateway_disks_damaged(&self) -> Vec<Micros> {
-        let damaging = self.faults().filter(|fault| fault.disk.as_ref().is_some_and(|disk| disk != "intact"));
-        let times = |fault: &'a Fault| {
-            let struck = Role::Gateway.nodes(self.run).filter(|node| node.is_among(&fault.nodes));
-            struck.map(|_| span(fault).1)
-        };
-        damaging.flat_map(times).collect()
+        let damaging = |node| self.faults().filter(move |fault| damages_disk(fault, node));
+        Role::Gateway.nodes(self.run).flat_map(damaging).map(|fault| span(fault).1).collect()
     }
 }

@@ -8,6 +8,7 @@ use nordlicht_record::{Micros, Record, SECOND};
 use crate::findings::{Findings, Kind};
 use crate::health::Health;
 use crate::percentile::Times;
+use crate::spans::Spans;
 use crate::storage::place;
 use crate::windows::{Account, Windows};
 use crate::{Figure, Readings};
@@ -80,6 +81,9 @@ fn peak_offered(record: &Record) -> u64 {
 /// ends when it starts.
 pub fn backlog_drain(record: &Record, health: &Health, unacked: u64) -> Option<Micros> {
     let last_fault = health.faults().map(|fault| fault.until_us.unwrap_or(fault.at_us)).max()?;
-    let drained = record.parts.iter().filter_map(|part| part.summary.last_overdue_us).max();
-    Some(if unacked > 0 { Micros::MAX } else { drained.map_or(0, |drained| (drained - last_fault).max(0)) })
+    let rows = record.parts.iter().flat_map(|part| &part.overdue);
+    let overdue: Spans = rows.map(|row| (row.from_us, row.until_us)).collect();
+    // What the fault held up may not be 2 s old yet. Stretches that start later are the links' ordinary losses.
+    let drained = overdue.iter().filter(|(from, _)| *from <= last_fault + 2 * SECOND).map(|(_, until)| until);
+    Some(if unacked > 0 { Micros::MAX } else { drained.fold(last_fault, Micros::max) - last_fault })
 }

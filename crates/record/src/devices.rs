@@ -20,8 +20,6 @@ pub struct Summary {
     /// How often a device applied a command, and fell to its default, warm-up included.
     pub applied: u64,
     pub reverted: u64,
-    /// The last time that a reading more than 2 s old stopped waiting for its ack.
-    pub last_overdue_us: Option<Micros>,
 }
 
 /// What became of a reading.
@@ -256,6 +254,14 @@ pub struct Heard {
     pub until_us: Micros,
 }
 table!(Heard, "heard", from_us, until_us);
+
+/// A stretch in which some reading more than 2 s old was waiting for its ack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Overdue {
+    pub from_us: Micros,
+    pub until_us: Micros,
+}
+table!(Overdue, "overdue", from_us, until_us);
 
 /// A region's true frequency, until its next row.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

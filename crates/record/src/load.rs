@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use crate::devices::{
-    Command, Delay, Event, FeederWindow, Frequency, Heard, Listed, Offered, Response, Reversion, Shift, Step,
-    Summary, Trip,
+    Command, Delay, Event, FeederWindow, Frequency, Heard, Listed, Offered, Overdue, Response, Reversion,
+    Shift, Step, Summary, Trip,
 };
 use crate::file::{read_json, write_json};
 use crate::servers::{Copy, Disk, Grant, Published, Stored};
@@ -38,7 +38,6 @@ macro_rules! part {
             fn shift(&mut self, by: Micros) {
                 $(shift_all(&mut self.$field, by);)*
                 self.summary.ended_us = self.summary.ended_us.saturating_add(by);
-                self.summary.last_overdue_us = self.summary.last_overdue_us.map(|at| at.saturating_add(by));
             }
         }
     };
@@ -55,6 +54,7 @@ part! {
     shifts: Shift,
     reversions: Reversion,
     heard: Heard,
+    overdue: Overdue,
     frequency: Frequency,
     offered: Offered,
     delays: Delay,

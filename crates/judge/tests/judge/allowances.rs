@@ -146,3 +146,14 @@ fn hosts_clock_errors_are_allowed_for() {
     };
     assert_eq!((deposed(2000), deposed(2001)), (2, 0));
 }
+
+#[test]
+fn a_coordinator_with_a_damaged_disk_is_no_voter_until_the_others_have_had_a_majority() {
+    let scored_with = |disk: &str, other_stops| {
+        let kill = Fault { disk: Some(disk.into()), ..fault("kill", &["coordinator:1"], -3000..-2000) };
+        scored(&with_faults(late(), &[kill, fault("stop", &["coordinator:0"], other_stops..1000)]))
+    };
+    assert_eq!(scored_with("empty", -2500), [3.0]);
+    assert_eq!(scored_with("intact", -2500), [1.0, 3.0]);
+    assert_eq!(scored_with("empty", -1000), [1.0, 3.0]);
+}

@@ -1,7 +1,7 @@
 //! A clean record gives the figures that its stage dictates, and a broken one gives none.
 
 use nordlicht_judge::{Figure, check, judge};
-use nordlicht_record::devices::Wait;
+use nordlicht_record::devices::{Overdue, Wait};
 use nordlicht_record::{Outcome, Record};
 use serde_json::{Value, json};
 
@@ -50,7 +50,7 @@ fn a_missing_or_truncated_file_is_an_error_that_names_it() {
     let folders = ["record", "record/devices/part-1"].map(|folder| dir.path().join(folder));
     let entries = folders.iter().flat_map(|folder| folder.read_dir().unwrap());
     let files: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
-    assert_eq!(files.len(), 20);
+    assert_eq!(files.len(), 21);
     for path in files {
         let (whole, name) = (std::fs::read(&path).unwrap(), path.to_str().unwrap());
         for kept in [0, whole.len() / 2, whole.len() - 2] {
@@ -132,4 +132,15 @@ fn a_held_reading_means_that_the_backlog_never_drained() {
     });
     assert_eq!((found(&verdict), verdict.report.live), (vec![("unacked", 200)], false));
     assert_eq!(verdict.report.backlog_drain_s, Some(Figure(f64::INFINITY)));
+}
+
+#[test]
+fn the_backlog_has_drained_when_nothing_from_the_fault_is_overdue() {
+    let verdict = judged(Stage::default(), |record| {
+        record.run.faults.push(fault("drop_acks", &[], 1000..2000));
+        let overdue = |from_us, until_us| Overdue { from_us, until_us };
+        record.parts[0].overdue = vec![overdue(3_000_000, 4_200_000), overdue(7_000_000, 7_400_000)];
+        record.parts[1].overdue = vec![overdue(4_100_000, 4_500_000)];
+    });
+    assert_eq!(verdict.report.backlog_drain_s, Some(Figure(2.5)));
 }

@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 
 use super::Watch;
 use super::histogram::Histogram;
-use crate::devices::{FeederWindow, Listed, Wait};
+use crate::devices::{FeederWindow, Listed, Overdue, Wait};
 use crate::{Entry, MILLISECOND, Micros, Outcome, Part, SECOND, Tally};
 
 /// Unacked readings beyond this many are only counted, and the judge then has only bounds for their windows.
@@ -47,7 +47,7 @@ pub struct Readings {
     sampled: u64,
     acked: u64,
     refused: u64,
-    last_overdue: Option<Micros>,
+    overdue: Vec<Overdue>,
 }
 
 impl Readings {
@@ -86,7 +86,7 @@ impl Readings {
         let age = now - sampled_us;
         let counted = reading.head.time_ms >= watch.clock.counted_from_ms;
         if age > OVERDUE && outcome != Outcome::Unreachable {
-            self.last_overdue = Some(now);
+            self.note_overdue(sampled_us + OVERDUE, now);
         }
         let cell = self.cell(reading);
         let row = &mut cell.row;
@@ -113,6 +113,14 @@ impl Readings {
             self.unacked_listed += usize::from(unacked);
             self.list(reading, sampled_us, outcome, now);
         }
+    }
+
+    /// Readings settle in the order of time, so a new stretch can only swallow the last few.
+    fn note_overdue(&mut self, mut from_us: Micros, mut until_us: Micros) {
+        while let Some(last) = self.overdue.pop_if(|last| last.until_us >= from_us) {
+            (from_us, until_us) = (from_us.min(last.from_us), until_us.max(last.until_us));
+        }
+        self.overdue.push(Overdue { from_us, until_us });
     }
 
     fn list(
@@ -158,6 +166,6 @@ impl Readings {
         part.delays.extend(self.acks.rows(Wait::Ack));
         let summary = &mut part.summary;
         (summary.sampled, summary.acked, summary.refused) = (self.sampled, self.acked, self.refused);
-        summary.last_overdue_us = self.last_overdue;
+        part.overdue = self.overdue;
     }
 }
