@@ -66,7 +66,7 @@ fn main() {
     }
     step("0.4 stuck at 50.3 Hz", -250, |world| World { stuck: stuck(0.4, Who::Scattered, 300), ..world });
     step("0.4 stuck at 49 Hz", -250, |world| World { stuck: stuck(0.4, Who::Scattered, -1000), ..world });
-    for digest_ms in [[1, 1], [2, 1], [4, 1], [10, 1], [20, 1], [4, 2], [4, 4], [10, 10]] {
+    for digest_ms in [[1, 1], [10, 1], [10, 2], [10, 4], [10, 10], [20, 2]] {
         step(&format!("digests every {digest_ms:?} ms"), -250, |world| World { digest_ms, ..world });
     }
     header(&format!("runs of {SEEDS} with a false activation"));
@@ -82,8 +82,12 @@ fn main() {
             });
         }
     }
-    let near = stuck(0.45, Who::Scattered, 25);
-    false_activations("0.45 at 50.025 Hz", |world| World { stuck: near, ..world });
+    for (name, who) in [("scattered", Who::Scattered), ("others stall", Who::FeedersWhileOthersStall)] {
+        false_activations(&format!("0.45 at 50.025 Hz, {name}"), |world| World {
+            stuck: stuck(0.45, who, 25),
+            ..world
+        });
+    }
     let stuck = stuck(0.4, Who::Scattered, -300);
     false_activations("0.4, then all honest meters off", |world| World { stuck, off: (2000, 1.0), ..world });
     false_activations("0.4, all gateways dead", |world| World { stuck, dead_gateways: (0, 3), ..world });

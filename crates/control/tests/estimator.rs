@@ -12,7 +12,7 @@ fn stuck(share: f64, who: Who, deviation_mhz: i16) -> Option<Stuck> {
 fn assert_unmoved(world: World) -> Vec<Option<i32>> {
     let estimates = world.run(2500, |_| 10.0);
     assert!(estimates[900].is_some());
-    assert_eq!(estimates.iter().flatten().find(|mhz| mhz.abs() > 20), None, "{} devices", world.devices);
+    assert_eq!(estimates.iter().flatten().find(|mhz| mhz.abs() > 20), None, "{world:?}");
     estimates
 }
 

@@ -27,6 +27,8 @@ pub struct Sample {
     pub share: f64,
     /// The move would be towards 50 Hz.
     pub is_homeward: bool,
+    /// The move must be a large step, so the bad meters that could cause it would show as dissent.
+    pub is_step: bool,
 }
 
 impl Sample {
@@ -43,9 +45,10 @@ impl Sample {
         let shrink = (1.0 - self.length_ms as f64 / WINDOW_MS as f64).max(least).sqrt();
         let (heard, bad) = (f64::from(self.heard), BAD_SHARE * self.expected);
         let deviation = shrink * heard.sqrt() / 2.0;
+        let bad_variance = if self.is_step { bad * (1.0 - self.share).max(0.25) } else { bad };
         let needed = (BAD_SHARE * heard + ABOVE_BAD_SHARE * deviation)
             .max(0.5 * heard + ABOVE_HALF * deviation)
-            .max(bad + ABOVE_BAD_EXPECTED * shrink * (bad * (1.0 - self.share).max(0.25)).sqrt());
+            .max(bad + ABOVE_BAD_EXPECTED * shrink * bad_variance.sqrt());
         needed as u32 + 1
     }
 

@@ -152,16 +152,17 @@ impl Estimator {
             }
             let is_homeward =
                 self.estimate.unsigned_abs() > JUMP_MHZ / 2 && (movers == count.above) == (self.estimate < 0);
-            let sample = |alive: f64| Sample {
+            let sample = |alive: f64, is_step| Sample {
                 heard: count.all,
                 expected: path.rate * alive * length_ms as f64,
                 length_ms,
                 share: path.share,
                 is_homeward,
+                is_step,
             };
             // Bad meters close to the truth show as no dissent, so only a large step gets the lower bars.
-            let strict = sample(self.turnout.usual).strict();
-            let lately = sample(self.turnout.alive);
+            let strict = sample(self.turnout.usual, false).strict();
+            let lately = sample(self.turnout.alive, true);
             let for_step = lately.strict().min(if may_be_quick { lately.quick() } else { u32::MAX });
             let needed = if movers >= strict { strict } else { for_step };
             if movers < needed {

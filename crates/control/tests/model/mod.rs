@@ -14,7 +14,7 @@ const START_MS: u64 = 1_800_000_000_000;
 const GATEWAYS: u16 = 3;
 const FEEDERS: u32 = 20;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Who {
     Scattered,
     /// Whole feeders, on links without delay: their votes are the freshest of all.
@@ -23,7 +23,7 @@ pub enum Who {
     FeedersWhileOthersStall,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Stuck {
     pub share: f64,
     pub who: Who,
@@ -31,7 +31,7 @@ pub struct Stuck {
     pub from_ms: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct World {
     pub seed: u64,
     pub devices: u32,
