@@ -134,7 +134,7 @@ impl<'a> Aggregates<'a> {
                 });
             }
         }
-        for window in self.windows.within(self.record.run.duration_us()) {
+        for window in self.windows.judged.iter().copied() {
             let required = window >= self.record.run.retained_from_window;
             for scope in
                 self.enrolled.keys().filter(|scope| required && !answered.contains(&(**scope, window)))
@@ -148,7 +148,7 @@ impl<'a> Aggregates<'a> {
 
     fn check_live(&self, health: &Health, findings: &mut Findings) {
         let live = self.first_live(|_| true);
-        for window in self.windows.within(self.record.run.duration_us()) {
+        for window in self.windows.judged.iter().copied() {
             let start = self.windows.start(window);
             if health.short.touches(start, start + WINDOW + DUE) {
                 continue;
@@ -184,7 +184,7 @@ impl<'a> Aggregates<'a> {
     /// From each region window's end to its first publication at 90% or more, for those that got there.
     pub fn ages(&self) -> Times {
         let first = self.first(|row| !is_partial(row.devices, row.enrolled));
-        let judged = self.windows.within(self.record.run.duration_us());
+        let judged = self.windows.judged.iter().copied();
         let cells =
             judged.flat_map(|window| (0..self.record.run.regions).map(move |region| (region, window)));
         let age = |(region, window)| {
@@ -212,7 +212,7 @@ impl<'a> Aggregates<'a> {
                 stored: stored.sum::<u64>() as f64 / enrolled,
             }
         };
-        self.windows.within(self.record.run.duration_us()).map(of_window).collect()
+        self.windows.judged.iter().copied().map(of_window).collect()
     }
 }
 

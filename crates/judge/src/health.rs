@@ -66,6 +66,13 @@ fn halts(fault: &Fault, node: Node) -> bool {
     matches!(fault.action.as_str(), "kill" | "stop" | "pause") && node.is_among(&fault.nodes)
 }
 
+/// The gateways that the scenario halted for good, and when.
+pub fn gateways_gone(run: &Run) -> impl Iterator<Item = (u16, Micros)> {
+    let lasting = || run.faults.iter().filter(|fault| fault.failed.is_none() && fault.until_us.is_none());
+    let gone = move |node: Node| Some((node.1, lasting().find(|fault| halts(fault, node))?.at_us));
+    Role::Gateway.nodes(run).filter_map(gone)
+}
+
 fn hampers_disk(fault: &Fault, node: Node) -> bool {
     matches!(fault.action.as_str(), "slow_disk" | "full_disk") && node.is_among(&fault.nodes)
 }

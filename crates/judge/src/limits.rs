@@ -9,11 +9,10 @@ const MARGIN: f64 = 1.02;
 const ORDERED: f64 = 0.9;
 
 pub fn longest_overload(record: &Record, windows: &Windows) -> Micros {
-    let judged = windows.within(record.run.duration_us());
     let (mut longest, mut length, mut next) = (0, 0, None);
     for (&(feeder, window), account) in &windows.accounts {
         let limit_w = record.run.feeders[usize::from(feeder)].limit_w;
-        if judged.contains(&window) && overloaded_unhelped(account, limit_w as f64) {
+        if overloaded_unhelped(account, limit_w as f64) && windows.judged.binary_search(&window).is_ok() {
             length = WINDOW + if next == Some((feeder, window)) { length } else { 0 };
             longest = longest.max(length);
             next = Some((feeder, window + 1));

@@ -9,7 +9,7 @@ use nordlicht_wire::{FeederId, Interval, SeatId, State, Values};
 use rustc_hash::FxHashMap;
 
 use crate::findings::{Findings, Kind, clock};
-use crate::health::Health;
+use crate::health::{Health, gateways_gone};
 use crate::windows::{Account, Windows};
 
 /// The time that the cluster has to restore a lost copy.
@@ -34,8 +34,10 @@ struct Storage {
     clock_error: Micros,
     /// When gateways came back with damaged disks.
     damaged: Vec<Micros>,
-    /// False if the drill ended before a damaged copy had to be restored.
+    /// False if the drill ended before the copies on a damaged disk had to be restored.
     copies_due: bool,
+    /// The same for those on a gateway that never came back.
+    restored_due: bool,
     witnessed: bool,
 }
 
@@ -54,6 +56,7 @@ pub fn check(
     let storage = Storage {
         clock_error,
         copies_due: damaged.iter().all(restorable),
+        restored_due: gateways_gone(&record.run).all(|(_, at)| restorable(&at)),
         damaged,
         witnessed: record.disks.iter().all(|disk| disk.witnessed),
     };
@@ -161,15 +164,16 @@ impl Storage {
         findings.add(Kind::Invented, extra + u64::from(altered), at, counts);
 
         let single = stored.single.saturating_sub(listing.unacked.single + unlisted.unsigned_abs());
-        let single = if self.copies_due { single } else { 0 };
-        let all_acked = listing.unacked.stored.readings + unlisted == 0;
-        let early = if all_acked { self.acked_early(account, stored) } else { 0 };
+        let unacked_stored = (listing.unacked.stored.readings + unlisted).unsigned_abs();
+        let unrestored = if self.restored_due { stored.unrestored.saturating_sub(unacked_stored) } else { 0 };
+        let single = if self.copies_due { single + unrestored } else { 0 };
+        let early = if unacked_stored == 0 { self.acked_early(account, stored) } else { 0 };
         let lost = (missing + u64::from(altered) + single + early).saturating_sub(listing.lost);
         // A listed reading is the better evidence, so it must not look later than its window.
         let at = if listing.lost > 0 { Micros::MAX } else { at };
         findings.add(Kind::Lost, lost, at, || match (single, early) {
             (0, 0) => counts(),
-            (_, 0) => format!("{}: {single} acked readings are on only one gateway", name()),
+            (_, 0) => format!("{}: {single} acked readings are on only one running gateway", name()),
             _ => format!("{}: its last ack came before two gateways had fsynced all of it", name()),
         });
     }

@@ -1,7 +1,6 @@
 //! The devices' account of each feeder and window over all parts, and when each window was.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use nordlicht_record::{MILLISECOND, Micros, Record, Tally};
 use nordlicht_wire::FeederId;
@@ -25,6 +24,8 @@ pub struct Account {
 
 pub struct Windows {
     pub accounts: BTreeMap<(FeederId, u64), Account>,
+    /// The windows of the scenario proper, in order.
+    pub judged: Vec<u64>,
     /// The starts of the windows that the cluster acked, which shows that its own time agreed with them.
     starts: BTreeMap<u64, Micros>,
 }
@@ -56,7 +57,8 @@ impl Windows {
             }
         }
         let starts = starts.into_iter().map(|(window, (sum, weights))| (window, (sum / weights) as Micros));
-        Self { accounts, starts: starts.collect() }
+        let starts = starts.collect();
+        Self { accounts, judged: within(&starts, record.run.duration_us()), starts }
     }
 
     pub fn start(&self, window: u64) -> Micros {
@@ -64,16 +66,44 @@ impl Windows {
         let apart = |known: u64| (window.wrapping_sub(known).cast_signed()).clamp(-1 << 40, 1 << 40);
         known.map_or(0, |(&known, &start)| start + apart(known) * WINDOW)
     }
+}
 
-    /// The windows that lie wholly from time 0 to `duration`.
-    pub fn within(&self, duration: Micros) -> Range<u64> {
-        let nearest = |time: Micros| self.starts.iter().min_by_key(|(_, start)| (*start - time).abs());
-        let (Some((&first, &first_start)), Some((&last, &last_start))) = (nearest(0), nearest(duration))
-        else {
-            return 0..0;
-        };
-        let from = first.saturating_add_signed(-first_start.div_euclid(WINDOW));
-        let until = last.saturating_add_signed((duration - last_start).div_euclid(WINDOW));
-        from..until
+/// The windows that lie wholly from time 0 to `duration`. Silent ones are counted off from their neighbours,
+/// and those that cluster time leapt over after a power cut never took place.
+fn within(starts: &BTreeMap<u64, Micros>, duration: Micros) -> Vec<u64> {
+    let earlier = starts.first_key_value().map(|(&window, &start)| {
+        let count = (start.clamp(0, duration) / WINDOW).min(window as Micros);
+        (window - count as u64, start - count * WINDOW)
+    });
+    let known: Vec<_> =
+        earlier.into_iter().chain(starts.iter().map(|(&window, &start)| (window, start))).collect();
+    let mut windows = Vec::new();
+    for (index, &(first, first_start)) in known.iter().enumerate() {
+        let (next, next_start) = known.get(index + 1).copied().unwrap_or((u64::MAX, duration));
+        let run = (first..next).zip((first_start..).step_by(WINDOW as usize));
+        let run = run.take_while(|&(window, start)| {
+            start + WINDOW <= duration && (window == first || start < next_start)
+        });
+        windows.extend(run.filter(|(_, start)| *start >= 0).map(|(window, _)| window));
+    }
+    windows
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn windows(starts_ms: &[(u64, Micros)], duration_ms: Micros) -> Vec<u64> {
+        within(
+            &starts_ms.iter().map(|&(window, ms)| (window, ms * MILLISECOND)).collect(),
+            duration_ms * MILLISECOND,
+        )
+    }
+
+    #[test]
+    fn silent_windows_count_but_a_leap_of_cluster_time_does_not() {
+        assert_eq!(windows(&[(10, -50), (11, 150), (14, 750)], 1400), [11, 12, 13, 14, 15, 16]);
+        assert_eq!(windows(&[(10, 450)], 900), [8, 9, 10, 11]);
+        assert_eq!(windows(&[(10, 0), (18_000, 600)], 1000), [10, 11, 12, 18_000, 18_001]);
     }
 }

@@ -59,6 +59,8 @@ pub struct Stored {
     pub devices: u64,
     /// Readings that only one gateway held.
     pub single: u64,
+    /// Readings that several gateways held, but fewer than two that the scenario had left running.
+    pub unrestored: u64,
     /// Readings that several gateways held, but fewer than two were seen to fsync.
     pub unsynced: u64,
     /// Rows that repeat a reading within one gateway's log.

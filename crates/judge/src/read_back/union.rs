@@ -28,6 +28,8 @@ struct Held {
 
 #[derive(Default)]
 pub struct Union {
+    /// The gateways that the scenario halted for good.
+    gone: Vec<u16>,
     feeder: FeederId,
     first_window: u64,
     /// By window and slot, then by seat.
@@ -39,6 +41,10 @@ pub struct Union {
 }
 
 impl Union {
+    pub fn new(gone: Vec<u16>) -> Self {
+        Self { gone, ..Self::default() }
+    }
+
     /// Empties it, and keeps its memory.
     pub fn restart(&mut self, feeder: FeederId, span: Span) {
         (self.feeder, self.first_window) = (feeder, span.windows().start.0);
@@ -117,6 +123,8 @@ impl Union {
             times.sort_unstable();
             stored.repeats += readings * (holders.len() - gateways.len()) as u64;
             stored.single += readings * u64::from(gateways.len() == 1);
+            let running = gateways.iter().filter(|holder| !self.gone.contains(&holder.gateway)).count();
+            stored.unrestored += readings * u64::from(gateways.len() > 1 && running < 2);
             stored.unsynced += readings * u64::from(gateways.len() > 1 && times.len() < 2);
             stored.synced_us = stored.synced_us.max(times.get(1).copied());
             all_gateways.extend(gateways.iter().map(|holder| holder.gateway));

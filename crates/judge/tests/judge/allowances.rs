@@ -157,3 +157,9 @@ fn a_coordinator_with_a_damaged_disk_is_no_voter_until_the_others_have_had_a_maj
     assert_eq!(scored_with("intact", -2500), [1.0, 3.0]);
     assert_eq!(scored_with("empty", -1000), [1.0, 3.0]);
 }
+
+#[test]
+fn the_copies_of_a_gateway_that_never_comes_back_are_restored_within_five_seconds() {
+    let gone = |ms| found(&judged(Stage { gateway_gone_ms: Some(ms), ..Stage::default() }, |_| {}));
+    assert_eq!((gone(3400), gone(3700)), (vec![("lost", 43 * 200)], vec![]));
+}

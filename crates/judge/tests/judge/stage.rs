@@ -38,6 +38,8 @@ pub struct Stage {
     pub appends: usize,
     /// From a window's end to gateway 1's fsync, if there is one. The acks come at 50 ms.
     pub copy_fsync_ms: Option<i64>,
+    /// When gateway 1 is killed for good. A third gateway then exists, but holds nothing.
+    pub gateway_gone_ms: Option<i64>,
 }
 
 impl Default for Stage {
@@ -52,6 +54,7 @@ impl Default for Stage {
             tamper: |_, _, _| {},
             appends: 1,
             copy_fsync_ms: Some(20),
+            gateway_gone_ms: None,
         }
     }
 }
@@ -115,7 +118,16 @@ impl Stage {
             let row = Row { window, seat: head.seat.index, offset_ms: head.offset_ms(), interval, values };
             blocks.entry((window.0, head.seat.feeder)).or_default().push(row);
         }
-        run().write(&record).unwrap();
+        let mut run = run();
+        if let Some(ms) = self.gateway_gone_ms {
+            run.cluster.gateways = 3;
+            run.faults.push(Fault {
+                at_us: on_host(0, ms),
+                until_us: None,
+                ..fault("kill", &["gateway:1"], 0..0)
+            });
+        }
+        run.write(&record).unwrap();
         write_table(&record, &grants(1, 0, -900)).unwrap();
         write_table(&record, &published(&blocks)).unwrap();
         read_back(&record, &[0, 1].map(|gateway| self.store(dir, gateway, &blocks))).unwrap();
