@@ -10,7 +10,7 @@ use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Role};
 use nordlicht_wire::{FeederId, RegionId};
 
 use crate::chunk::Logged;
-use crate::reply::{self, Aggregate, FeederPlacement, Placements, Region, Status};
+use crate::reply::{self, Aggregate, FeederPlacement, LoopTime, Placements, Region, Status};
 use crate::view::View;
 
 /// What a node said longer ago than this is no longer believed.
@@ -169,6 +169,16 @@ impl View {
         self.placements().feeders.iter().filter(|feeder| !feeder.two_copies).map(|one| one.feeder).collect()
     }
 
+    pub fn loop_time(&self) -> Option<LoopTime> {
+        let worst_ms = |gauge| {
+            let all = self.map.nodes.keys().filter_map(|node| self.report(*node)?.gauges.get(gauge));
+            all.map(|seconds| seconds * 1000.0).reduce(f64::max)
+        };
+        let sense_ms = worst_ms("loop_sense_seconds")?;
+        let (fan_out_ms, downlink_ms) = (worst_ms("loop_fan_out_seconds")?, worst_ms("loop_downlink_seconds")?);
+        Some(LoopTime { total_ms: sense_ms + fan_out_ms + downlink_ms, sense_ms, fan_out_ms, downlink_ms })
+    }
+
     pub fn status(&self, api: String, regions: Vec<Region>) -> Status {
         Status {
             api,
@@ -177,6 +187,7 @@ impl View {
             one_copy: self.one_copy(),
             emergency_stop: self.map.settings.emergency_stop,
             losses: self.losses(),
+            loop_time: self.loop_time(),
         }
     }
 }

@@ -222,6 +222,20 @@ pub struct Status {
     pub one_copy: Vec<u16>,
     pub emergency_stop: bool,
     pub losses: Vec<Loss>,
+    /// Null until controllers and relays have timed their parts.
+    pub loop_time: Option<LoopTime>,
+}
+
+/// The servers' estimate of the time from a reading to its command. Only a drill measures it at the devices.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LoopTime {
+    pub total_ms: f64,
+    /// From the sample of the median vote to the signed command, at the slowest controller.
+    pub sense_ms: f64,
+    /// From a command's arrival to its last copy, at the slowest relay.
+    pub fan_out_ms: f64,
+    /// Half of the 99th percentile of the devices' round trips.
+    pub downlink_ms: f64,
 }
 
 /// Both holders of these feeders lost their disks, so acked readings from before `at` may be gone.

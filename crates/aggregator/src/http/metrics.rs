@@ -66,6 +66,9 @@ fn of_nodes(view: &View, out: &mut Families) {
             out.add("gateway_feeders", "Feeders that it owns.", at, node.feeders);
         }
     }
+    if let Some(time) = view.loop_time() {
+        out.add("loop_estimate_seconds", "From a reading to its command.", "", time.total_ms / 1000.0);
+    }
     out.flag("raft_has_leader", "The coordinators have a leader.", "", view.leader().is_some());
     out.flag("emergency_stop", "The emergency stop is set.", "", view.map.settings.emergency_stop);
     out.add("feeders_with_one_copy", "Feeders not known to be on two gateways.", "", view.one_copy().len());

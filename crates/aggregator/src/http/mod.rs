@@ -2,6 +2,7 @@
 
 mod auth;
 mod calls;
+mod console;
 mod enrol;
 mod failure;
 mod metrics;
@@ -144,6 +145,7 @@ fn router(api: Arc<Api>) -> Router {
     let unknown = || async { Failure::new(StatusCode::NOT_FOUND, "no such path; /openapi.json lists them") };
     router
         .route("/openapi.json", get(|| async { Json(document) }))
+        .merge(console::routes())
         .fallback(unknown)
         .layer(axum::middleware::map_response(failure::as_problem))
         .with_state(api)

@@ -1,0 +1,54 @@
+// Making elements, and writing numbers. Text from the API only ever becomes text nodes.
+
+/** @param {string} id */
+export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/** @param {string} tag @param {string} className @param {...(Node | string)} children */
+export function make(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Replaces children only if they differ, so that focus, selections and half-made clicks survive a redraw.
+ * @param {Element} parent @param {...(Node | string)} children
+ */
+export function fill(parent, ...children) {
+  const draft = make("div", "", ...children);
+  if (draft.innerHTML !== parent.innerHTML) parent.replaceChildren(...draft.childNodes);
+}
+
+/** @param {number} ms */
+export const clock = (ms) => new Date(ms).toISOString().slice(11, 21);
+
+/** @param {number} number */
+export const count = (number) => number.toLocaleString("en");
+
+/** @param {number} number @param {number} digits */
+export function signed(number, digits) {
+  const size = Math.abs(number).toFixed(digits);
+  return Number(size) === 0 ? size : `${number < 0 ? "−" : "+"}${size}`;
+}
+
+/** Never rounded up. @param {Aggregate} window */
+export const coverage = ({ devices, enrolled }) =>
+  `${(enrolled ? Math.min(1000, Math.floor((devices * 1000) / enrolled)) / 10 : 0).toFixed(1)}%`;
+
+/** Why a window is not to be taken at face value, or "". Also its CSS class. @param {Aggregate} window */
+export const doubt = (window) => (window.stale ? "stale" : window.partial ? "partial" : "");
+
+/** @param {string} word */
+export const mark = (word) => (word ? make("span", "mark", word.toUpperCase()) : "");
+
+/** Lines for a partial window, and crossed lines for a stale one. @param {CanvasRenderingContext2D} canvas @param {string} kind */
+export function hatching(canvas, kind) {
+  const size = Math.round(7 * devicePixelRatio);
+  const tile = new OffscreenCanvas(size, size);
+  const pen = /** @type {OffscreenCanvasRenderingContext2D} */ (tile.getContext("2d"));
+  pen.strokeStyle = kind === "stale" ? "#ff7b72" : "#ffc34d";
+  pen.lineWidth = devicePixelRatio;
+  pen.stroke(new Path2D(`M0 ${size}L${size} 0${kind === "stale" ? `M0 0L${size} ${size}` : ""}`));
+  return /** @type {CanvasPattern} */ (canvas.createPattern(tile, "repeat"));
+}

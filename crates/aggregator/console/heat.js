@@ -1,0 +1,115 @@
+// The feeders as a heat map.
+
+import { byId, clock, count, coverage, doubt, hatching, signed } from "./dom.js";
+
+const LABEL = 28;
+const NARROWEST = 5;
+/** Up to this many feeders, the map fits beside the charts. */
+const FEW = 240;
+const [EXPORT, IDLE, IMPORT] = [
+  [74, 168, 255],
+  [34, 48, 63],
+  [255, 154, 61],
+];
+
+export class Heat {
+  #canvas = /** @type {HTMLCanvasElement} */ (byId("heat"));
+  /** @type {{ x: number, y: number, width: number, height: number, window: Aggregate, placement: Placement }[]} */
+  #cells = [];
+  /** @type {MouseEvent | null} */
+  #pointer = null;
+
+  constructor() {
+    for (const name of /** @type {const} */ (["pointermove", "pointerleave"])) {
+      this.#canvas.addEventListener(name, (event) => {
+        this.#pointer = name === "pointermove" ? event : null;
+        this.#describe();
+      });
+    }
+  }
+
+  /** @param {Aggregate[]} feeders @param {Placement[]} placements by feeder */
+  draw(feeders, placements) {
+    const placed = feeders.filter((feeder) => placements[feeder.id]);
+    const regions = [...Map.groupBy(placed, (feeder) => placements[feeder.id].region)].sort(
+      ([a], [b]) => a - b,
+    );
+    const home = placed.length <= FEW ? byId("side") : byId("side").parentElement;
+    if (byId("feeders").parentElement !== home) home?.append(byId("feeders"));
+    const room = this.#canvas.clientWidth - LABEL;
+    const longest = Math.max(1, ...regions.map(([, row]) => row.length));
+    const columns = Math.max(1, Math.min(longest, Math.floor(room / NARROWEST)));
+    const width = room / columns;
+    const height = width > 60 ? 30 : 14;
+    const rows = regions.reduce((rows, [, row]) => rows + Math.ceil(row.length / columns), 0);
+
+    this.#canvas.width = this.#canvas.clientWidth * devicePixelRatio;
+    this.#canvas.height = rows * height * devicePixelRatio;
+    const pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));
+    const patterns = { partial: hatching(pen, "partial"), stale: hatching(pen, "stale") };
+    for (const pattern of Object.values(patterns))
+      pattern.setTransform(new DOMMatrix().scale(1 / devicePixelRatio));
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    [pen.font, pen.textBaseline, pen.textAlign] = ["12px system-ui", "middle", "center"];
+
+    this.#cells = [];
+    let top = 0;
+    for (const [region, row] of regions) {
+      pen.fillStyle = "#93a4b8";
+      pen.fillText(String(region), LABEL / 2 - 4, top + height / 2);
+      row.forEach((window, index) => {
+        const [x, y] = [LABEL + (index % columns) * width, top + Math.floor(index / columns) * height];
+        this.#cells.push({ x, y, width, height, window, placement: placements[window.id] });
+      });
+      top += Math.ceil(row.length / columns) * height;
+    }
+    for (const { x, y, window, placement } of this.#cells) {
+      const [load, kind] = [share(window, placement), doubt(window)];
+      const over = Math.abs(load) > 1;
+      // A doubtful load gets no colour, which would pass for a measurement of the whole feeder.
+      pen.fillStyle = over ? "#fff" : kind ? patterns[window.stale ? "stale" : "partial"] : colour(load);
+      pen.fillRect(Math.round(x), y, Math.round(x + width) - Math.round(x) - 1, height - 1);
+      const label = width > 110 ? `${window.id}: ${kind.toUpperCase() || `${signed(load * 100, 0)}%`}` : "";
+      pen.fillStyle = over || (!kind && Math.abs(load) > 0.6) ? "#000" : "#fff";
+      pen.fillText(over ? `! ${label}`.trim() : label, x + (width - 1) / 2, y + height / 2);
+    }
+    this.#describe();
+  }
+
+  #describe() {
+    const [left, top] = [this.#pointer?.offsetX ?? -1, this.#pointer?.offsetY ?? -1];
+    const cell = this.#cells.find(
+      ({ x, y, width, height }) => left >= x && left < x + width && top >= y && top < y + height,
+    );
+    const { window, placement } = cell ?? this.#cells[0] ?? {};
+    if (!window) return;
+    const when = `window ${clock(window.window_start)} to ${clock(window.window_end)}`;
+    /** @param {string} kind */
+    const marked = (kind) => count(this.#cells.filter(({ window }) => doubt(window) === kind).length);
+    const facts = cell
+      ? [
+          `Feeder ${window.id}`,
+          `${signed(window.power_w / 1e6, 3)} of ${(placement.limit_w / 1e6).toFixed(3)} MW`,
+          `coverage ${coverage(window)} ${doubt(window).toUpperCase()}`,
+          when,
+          `revision ${count(window.revision)}`,
+          `gateways ${placement.owner} and ${placement.copy}`,
+        ]
+      : [
+          `${count(this.#cells.length)} feeders`,
+          `${marked("partial")} partial`,
+          `${marked("stale")} stale`,
+          when,
+        ];
+    byId("feeder").textContent = facts.join(" · ");
+  }
+}
+
+/** @param {Aggregate} window @param {Placement} placement */
+const share = (window, placement) => window.power_w / Math.max(1, placement.limit_w);
+
+/** @param {number} load from -1 to 1 */
+function colour(load) {
+  const far = load < 0 ? EXPORT : IMPORT;
+  return `rgb(${IDLE.map((idle, channel) => idle + (far[channel] - idle) * Math.abs(load)).join(" ")})`;
+}

@@ -1,0 +1,31 @@
+//! The web console's files, which are part of the binary. They hold no data, so they need no token.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+/// The page may load and call nothing but this aggregator, and no other page may frame its buttons.
+const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
+
+macro_rules! files {
+    ($($name:literal),*) => { [$((concat!("/console/", $name), include_str!(concat!("../../console/", $name)))),*] };
+}
+
+pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    let scripts = files!("main.js", "api.js", "charts.js", "dom.js", "heat.js", "panels.js", "timeline.js");
+    let others = files!("console.css", "vendor/uPlot.min.css", "vendor/uPlot.iife.min.js");
+    let page = ("/", include_str!("../../console/index.html"));
+    scripts.into_iter().chain(others).chain([page]).fold(Router::new(), |router, (path, text)| {
+        let media_type = match path.rsplit_once('.') {
+            Some((_, "js")) => "text/javascript; charset=utf-8",
+            Some((_, "css")) => "text/css; charset=utf-8",
+            _ => "text/html; charset=utf-8",
+        };
+        let headers = [
+            (header::CONTENT_TYPE, media_type),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        router.route(path, get(move || async move { (headers, text) }))
+    })
+}
