@@ -62,7 +62,7 @@ impl Tally {
             votes: vec![Vec::new(); RING],
             share: 1.0,
             rate: 0.0,
-            delays: [Delay { share: 0.48, ms: 8.0 }, Delay { share: 0.88, ms: 20.0 }],
+            delays: [Delay { share: 0.51, ms: 8.0 }, Delay { share: 0.88, ms: 20.0 }],
             dropped: 0,
         }
     }
