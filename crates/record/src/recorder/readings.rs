@@ -9,7 +9,9 @@ use crate::devices::{FeederWindow, Listed, Overdue, Wait};
 use crate::{Entry, MILLISECOND, Micros, Outcome, Part, SECOND, Tally};
 
 /// Unacked readings beyond this many are only counted, and the judge then has only bounds for their windows.
-const MAX_UNACKED_LISTED: usize = 2_000_000;
+const MAX_UNACKED_LISTED: usize = 1_000_000;
+/// A drill that ends with readings held has failed anyway, and may hold hundreds of millions.
+const MAX_HELD_LISTED: usize = 100_000;
 const OVERDUE: Micros = 2 * SECOND;
 /// A reading may rightly be refused from a second before the horizon, as clocks and links differ.
 const SURELY_IN_TIME: Micros = (HORIZON_WINDOWS * WINDOW_MS) as Micros * MILLISECOND - SECOND;
@@ -109,7 +111,8 @@ impl Readings {
             }
         }
         let unacked = outcome != Outcome::Acked;
-        if watch.traced || unacked && self.unacked_listed < MAX_UNACKED_LISTED {
+        let most = if outcome == Outcome::Held { MAX_HELD_LISTED } else { MAX_UNACKED_LISTED };
+        if watch.traced || unacked && self.unacked_listed < most {
             self.unacked_listed += usize::from(unacked);
             self.list(reading, sampled_us, outcome, now);
         }
