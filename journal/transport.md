@@ -24,7 +24,7 @@ Nanoseconds of CPU for each datagram, two runs. One thread sends 960 and then re
 | runs of 16 | 101, 68 | 33, 24 | 314, 269 | 138, 120 |
 | runs of 48 | 35, 28 | 14, 11 | 226, 230 | 107, 100 |
 
-I expected `sendmmsg` to save a third. It saves nothing that can be told from noise, and at 1,200 bytes it was
+`sendmmsg` saves nothing that can be told from noise, and at 1,200 bytes it was
 slower. (That row copies each datagram into the batch and touches 1.1 MB, while the plain loop reuses one hot
 buffer.) The cost is the trip through the stack, not the system call. Segmentation removes trips: a run makes
 one, and with GRO on the receiving socket it stays one buffer to the end.
@@ -60,6 +60,10 @@ it does anything. What follows from that:
 - `flush` encodes all its bulk messages before it queues any, so the link thread wakes once.
 - `Waker` keeps a word that says whether its thread sleeps. Waking a busy driver is one atomic swap.
 - Dead connections are found by the kernel (keepalive and `TCP_USER_TIMEOUT`), not by pings, so idle links wake nobody.
+
+In one run of the 28 nodes of `fleet.toml` with 60,000 devices (void: the machine was overloaded), the link
+threads woke 3,700 times a second and took 0.32 of the servers' 2.2 cores. Running TLS on each driver's own thread
+would remove those wake-ups, but would put a 128 MiB message in front of a lease. I did not build it.
 
 ## Two lanes
 

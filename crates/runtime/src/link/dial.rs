@@ -85,17 +85,17 @@ impl Queue {
             self.not_empty().await;
             let Some(address) = links.address_of(peer) else { return };
             let dialled = Instant::now();
-            let error = match connect(&links, peer, address).await {
+            match connect(&links, peer, address).await {
                 Ok(stream) => {
                     links.counters.connects.add(1);
                     if std::mem::take(&mut lock(&self.waiting).unreachable) {
                         tracing::info!(%peer, "reached again");
                     }
-                    self.pump(&links, peer, address, stream).await
+                    let error = self.pump(&links, peer, address, stream).await;
+                    tracing::debug!(%peer, "the connection ended: {error}");
                 }
-                Err(error) => error,
-            };
-            self.note_failure(&links, peer, &error);
+                Err(error) => self.note_failure(&links, peer, &error),
+            }
             sleep(REDIAL_AFTER.saturating_sub(dialled.elapsed())).await;
         }
     }
@@ -131,10 +131,7 @@ impl Queue {
             tokio::select! {
                 // The peer sends nothing, so a read ends only with the connection.
                 biased;
-                read = stream.read_u8() => return match read {
-                    Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => error,
-                    _ => io::Error::other("it closed the connection"),
-                },
+                read = stream.read_u8() => return read.err().unwrap_or(io::ErrorKind::InvalidData.into()),
                 () = self.not_empty() => {}
             }
             if links.address_of(peer) != Some(address) {
