@@ -11,16 +11,16 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
     if let Some((server, _)) = unwrap_envelope(datagram) {
         assert_eq!(unwrap_envelope(&wrap_envelope(server)), Some((server, &[][..])));
     }
+    for head in Reading::run(datagram).iter().map(Reading::head_of) {
+        assert!(head.slot() < 8 && u64::from(head.offset_ms()) < WINDOW_MS);
+        assert_eq!(Some(head.seat.feeder), Kind::Reading.seat(datagram).map(|seat| seat.feeder));
+    }
     for (kind, frame) in frames(datagram).flatten().filter(|(kind, _)| *kind != Kind::Command) {
         let _ = (kind.seat(frame), kind.device(frame), Sentinel::peek(frame), Hello::peek(frame));
-        if let Ok(head) = Reading::peek(frame) {
-            assert!(head.slot() < 8 && u64::from(head.offset_ms()) < WINDOW_MS);
-            head.votes();
-        }
         let mut sealed = seal(frame);
         assert!(openers(&sealed) <= 1, "a frame is of one kind");
         if let Ok(reading) = Reading::open(&sealed, &KEY) {
-            assert_eq!(Reading::peek(&sealed), Ok(reading.head));
+            assert_eq!(Reading::head_of(&Reading::run(&sealed)[0]), reading.head);
             assert_eq!(Reading::open(&reading.seal(&KEY), &KEY).map(|again| again.head), Ok(reading.head));
         }
         // The fuzzer has no use for the tag's bytes, so they choose a bit to flip.

@@ -1,0 +1,21 @@
+# Export
+
+## The problem
+
+An analyst should get 10 million readings a second, and sums over them must equal the published windows. The
+servers have no CPU to spare for it, and a short file that looks whole is the worst outcome.
+
+## Choices
+
+These were reasoned; only the result was measured (`docs/export.md`).
+
+- **The client decodes.** A block is 3 bytes a reading and a CSV line is 97, so the servers only pass blocks on.
+  Decoding and making Parquet cost about 210 ns of CPU a reading, nearly the servers' whole budget for saving it.
+- **Small parts, fetched whole before any row is written.** A gateway's cursor means nothing to another gateway, so
+  a stream could not resume after a failover without repeating rows. A part is some feeders for some spans, about 2
+  million readings, and is simply fetched again.
+- **Each part is counted against the published windows.** A gateway that has just dropped a damaged block, or come
+  back empty, answers without error. The windows are read first; they only grow, and count only what is on two disks,
+  so fewer readings than they state is proof of a gap. The end-to-end test empties every gateway, and demands the error.
+- **Parquet without Arrow.** Each thread encodes whole row groups with the column writers, and the file only appends
+  them. That keeps the Arrow crates out of the build.
