@@ -24,6 +24,11 @@ These were reasoned, not measured against each other.
 - **Retention spares the horizon, whatever the limits say.** Deduplication is rebuilt from the log, so a trimmed log
   would accept a resent reading again.
 
+An index is a plain list in the order of the log, and a query filters all of it. Sorting it by feeder was left out, and
+`cargo bench -p nordlicht-store --bench queries` shows no need so far. With 340 feeders and stragglers in every
+segment, summaries take 0.05 ms for the last span, 9 ms for the horizon and 114 ms for an hour. One feeder's blocks of
+an old span take 15 ms the first time, and then 2. That is one run, on a disk in memory.
+
 ## What the model found
 
 `tests/model.rs` runs a log against a plain set, with crashes inside commits, torn sectors, full disks, failed syncs

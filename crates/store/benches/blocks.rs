@@ -1,4 +1,4 @@
-//! The size and cost of blocks, on traffic of several shapes: `cargo bench -p nordlicht-store`.
+//! The size and cost of blocks, on traffic of several shapes.
 
 use std::hint::black_box;
 use std::sync::Arc;
