@@ -36,6 +36,12 @@ fan-out and direct devices' acks, where every address differs: about 1.2 µs eac
 nix's `sendmmsg` takes one set of control messages for the whole call, so all runs would share one segment size
 and one source address. That is why `udp/sys.rs` calls libc.
 
+A profile of a relay's fan-out showed 28% in `skb_set_owner_w`: four threads updating one socket's count of
+queued bytes. Commands must leave from the address that devices greeted, so `DeviceSocket::sender` binds more
+sockets to that port, with a filter that keeps all arrivals on the first. With four threads, sending and receiving
+a datagram took 3.10, 2.04 and 2.38 µs on a shared socket, and 2.24, 1.94 and 2.30 µs on their own, run
+alternately on a busy machine. That is better each time, but by much less than the profile suggested.
+
 A buffer that GRO has coalesced is dropped as one, and the kernel counts it as one. The drop counter is therefore
 a lower bound on datagrams.
 

@@ -37,6 +37,9 @@ fn main() -> Result<()> {
             batched(size, run)?;
         }
     }
+    for own_sockets in [false, true, false, true, false, true] {
+        fan_out(own_sockets)?;
+    }
     let (waker, wakes) = (Waker::new()?, 1000);
     let used = cpu(|| (0..wakes).for_each(|_| waker.wait(Duration::from_millis(1), &[])));
     println!("a timed wake-up: {:.1?} of CPU", used / wakes);
@@ -129,6 +132,28 @@ fn batched(size: usize, run: usize) -> Result<()> {
         assert_eq!(count, BURST);
     };
     bursts(size, &format!("batched, runs of {run}"), send, receive);
+    Ok(())
+}
+
+/// Four threads send from one address, each to a receiver of its own.
+fn fan_out(own_sockets: bool) -> Result<()> {
+    let bind = || DeviceSocket::bind(SocketAddr::from(([127, 0, 0, 1], 0)));
+    let (relay, rounds) = (bind()?, 100);
+    let pair = |_| Ok((if own_sockets { relay.sender()? } else { relay.clone() }, bind()?));
+    let pairs = (0..4).map(pair).collect::<Result<Vec<_>>>()?;
+    let run = |(sender, receiver): &(DeviceSocket, DeviceSocket)| {
+        let mut arrived = RecvBatch::new(64);
+        for _ in 0..rounds {
+            sender.send_to_many(&[0; 150], [receiver.local_addr(); BURST]);
+            while receiver.recv(&mut arrived) > 0 {}
+        }
+    };
+    let used =
+        cpu(|| std::thread::scope(|scope| pairs.iter().for_each(|pair| drop(scope.spawn(|| run(pair))))));
+    println!(
+        "four senders, own sockets {own_sockets}: {:?} to send and receive",
+        used / (4 * rounds * BURST as u32)
+    );
     Ok(())
 }
 

@@ -40,13 +40,14 @@ counters!(Counters {
 /// A UDP socket that moves many datagrams in one system call. Clones share it.
 #[derive(Clone)]
 pub struct DeviceSocket {
+    socket: Arc<Socket>,
     shared: Arc<Shared>,
     drill: Option<Arc<Drill>>,
     patience: Duration,
 }
 
+/// Common to a socket and its senders.
 struct Shared {
-    socket: Socket,
     local: SocketAddr,
     /// Cleared when the network device turns out not to segment.
     segments: AtomicBool,
@@ -56,29 +57,40 @@ struct Shared {
 impl DeviceSocket {
     /// `[::]` serves IPv4 too.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
+        let socket = unbound(address)?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
-        socket.set_send_buffer_size(BUFFER_BYTES)?;
         setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
         socket.bind(&address.into())?;
         let local = socket.local_addr()?.as_socket().expect("an IP socket has an IP address");
-        let shared = Shared { socket, local, segments: AtomicBool::new(true), counters: Counters::default() };
-        Ok(Self { shared: Arc::new(shared), drill: None, patience: PATIENCE })
+        let shared = Shared { local, segments: AtomicBool::new(true), counters: Counters::default() };
+        Ok(Self { socket: Arc::new(socket), shared: Arc::new(shared), drill: None, patience: PATIENCE })
+    }
+
+    /// Another socket on the same address, with a send buffer of its own. It receives nothing, and must not
+    /// outlive this one. Threads that send on one socket fight over its accounting.
+    pub fn sender(&self) -> io::Result<Self> {
+        // Set only after the first bind, so a second process on this port still fails.
+        self.socket.set_reuse_port(true)?;
+        let socket = unbound(self.shared.local)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&self.shared.local.into())?;
+        // This filter hands every arrival to the port's first socket.
+        let mut first = libc::sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: 0 };
+        let program = libc::sock_fprog { len: 1, filter: &raw mut first };
+        setsockopt(&socket, sockopt::AttachReusePortCbpf, &program)?;
+        Ok(Self { socket: Arc::new(socket), ..self.clone() })
     }
 
     /// Makes [`RecvBatch::iter_with_local_ip`] tell the address that each IPv4 datagram was sent to. So one
     /// socket on `0.0.0.0` can stand for many hosts in 127.0.0.0/8.
     pub fn with_local_ips(self) -> io::Result<Self> {
-        setsockopt(&self.shared.socket, sockopt::Ipv4PacketInfo, &true)?;
+        setsockopt(&*self.socket, sockopt::Ipv4PacketInfo, &true)?;
         Ok(self)
     }
 
     /// Keeps a socket on `0.0.0.0` from sending or receiving on any interface but loopback.
     pub fn loopback_only(self) -> io::Result<Self> {
-        self.shared.socket.bind_device(Some(b"lo"))?;
+        self.socket.bind_device(Some(b"lo"))?;
         Ok(self)
     }
 
@@ -200,14 +212,23 @@ impl DeviceSocket {
     }
 }
 
+fn unbound(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_send_buffer_size(BUFFER_BYTES)?;
+    Ok(socket)
+}
+
 impl AsFd for DeviceSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.shared.socket.as_fd()
+        self.socket.as_fd()
     }
 }
 
 impl std::os::fd::AsRawFd for DeviceSocket {
     fn as_raw_fd(&self) -> std::os::fd::RawFd {
-        self.shared.socket.as_raw_fd()
+        self.socket.as_raw_fd()
     }
 }

@@ -93,3 +93,19 @@ fn the_kernels_drops_are_counted() {
     });
     assert!(received < count);
 }
+
+#[test]
+fn senders_share_the_address_and_take_no_arrivals() {
+    for address in ["127.0.0.1:0", "[::1]:0"] {
+        let relay = bind(address);
+        let senders = [(); 3].map(|()| relay.sender().unwrap());
+        for sender in senders.iter().cycle().take(30) {
+            let device = bind(address);
+            device.send_to(relay.local_addr(), b"hello");
+            sender.send_to(device.local_addr(), b"command");
+            assert_eq!(receive(&device, 1, 1)[0].0, relay.local_addr());
+        }
+        assert_eq!(receive(&relay, 8, 30).len(), 30);
+        assert!(DeviceSocket::bind(relay.local_addr()).is_err());
+    }
+}
