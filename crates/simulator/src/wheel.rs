@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use nordlicht_runtime::prefetch_bytes;
+
 /// Microseconds of true time, divided by [`TICK_US`].
 pub type Tick = u64;
 pub const TICK_US: u64 = 500;
@@ -35,7 +37,7 @@ impl<T: Copy> Wheel<T> {
     }
 
     /// An entry for a tick that is over comes out with the next one.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, tick: Tick, entry: T) {
         if self.len >= MAX_BYTES / size_of::<T>() {
             self.overflows += 1;
@@ -43,19 +45,26 @@ impl<T: Copy> Wheel<T> {
         }
         self.len += 1;
         let index = tick.saturating_sub(self.first) as usize;
-        match self.slots.get_mut(index) {
-            Some(slot) if slot.capacity() != 0 => slot.push(entry),
-            _ => self.open(index).push(entry),
-        }
+        let slot = match self.slots.get_mut(index) {
+            Some(slot) if slot.len() < slot.capacity() => slot,
+            _ => self.make_room(index),
+        };
+        slot.push(entry);
+        // Slots fill slowly and side by side, which the processor's own prefetcher doesn't follow.
+        prefetch_bytes(&slot[slot.len() - 1], size_of::<T>() + 64..size_of::<T>() + 65);
     }
 
     #[cold]
-    fn open(&mut self, index: usize) -> &mut Vec<T> {
+    fn make_room(&mut self, index: usize) -> &mut Vec<T> {
         if index >= self.slots.len() {
             self.slots.resize_with(index + 1, Vec::new);
         }
-        self.slots[index] = self.spare.pop().unwrap_or_default();
-        &mut self.slots[index]
+        let slot = &mut self.slots[index];
+        if slot.capacity() == 0 {
+            *slot = self.spare.pop().unwrap_or_default();
+        }
+        slot.reserve(1);
+        slot
     }
 
     /// Up to `most` entries of the earliest tick that is due, in the order of their pushes, and how late

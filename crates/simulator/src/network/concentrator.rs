@@ -37,8 +37,6 @@ pub struct Concentrator {
     pub directory: Directory,
     pub bundler: Bundler,
     pub fan_out: FanOut,
-    /// By link: the address from which the device was last heard.
-    pub heard_at: Vec<Option<u8>>,
     /// The command to fan out next, and when it came. A newer one replaces it.
     pub queued: Option<(CommandId, u64)>,
     pub busy_until_us: u64,
@@ -51,7 +49,6 @@ impl Concentrator {
         Self {
             bundler: Bundler::new(),
             fan_out: FanOut::new(directory.homes.len() as u16),
-            heard_at: vec![None; directory.homes.len()],
             queued: None,
             busy_until_us: 0,
             faults: Vec::new(),

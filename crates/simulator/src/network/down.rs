@@ -84,8 +84,8 @@ impl Downlinks {
             } else if let (Some(home), Some(sent_us)) =
                 (concentrator.directory.addressee(kind, bytes), sent_us)
             {
-                let (line, link) = (&mut lines[home as usize], home - concentrator.directory.homes.start);
-                if concentrator.heard_at[link as usize] == Some(line.address) {
+                let line = &mut lines[home as usize];
+                if line.heard_at == Some(line.address) {
                     self.frame(sent_us, home, line, (kind, bytes), trips);
                 }
             }
@@ -182,7 +182,7 @@ impl Network {
             for &link in concentrator.fan_out.order() {
                 let line = &mut lines[usize::from(link)];
                 sent_us += FAN_OUT_US;
-                if concentrator.heard_at[usize::from(link)] == Some(line.address) {
+                if line.heard_at == Some(line.address) {
                     down.command(sent_us, homes.start + u32::from(link), line, id, &mut self.trips);
                 }
             }

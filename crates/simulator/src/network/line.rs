@@ -39,6 +39,9 @@ pub struct Line {
     pub interval: Interval,
     /// Which of its addresses it has now.
     pub address: u8,
+    /// The address from which its concentrator last heard it. It is the concentrator's knowledge, kept
+    /// here because this is in the cache whenever it is needed.
+    pub heard_at: Option<u8>,
     /// Whether its last hello went past its concentrator, so that relays send it commands themselves.
     pub greeted_directly: bool,
     pub floods: bool,
@@ -58,6 +61,7 @@ impl Line {
             faults: 0,
             interval: Interval::default(),
             address: 0,
+            heard_at: None,
             greeted_directly: false,
             floods: false,
         }
@@ -90,7 +94,7 @@ impl Trips {
 
     /// Sends a frame across, and calls `arrive` for each copy that will get there. `last` is the line's
     /// last arrival in this direction. Returns when the first copy arrives, before rounding up to a tick.
-    #[inline]
+    #[inline(always)]
     pub fn cross(
         &mut self,
         link: Link,
@@ -98,19 +102,37 @@ impl Trips {
         sent_us: u64,
         mut arrive: impl FnMut(Tick),
     ) -> Option<u64> {
-        let (mut copies, mut held_us) = (1, 0);
         if self.duplicate | self.reorder != 0 {
-            copies += u8::from(u64::from(self.rng.u32(..)) < self.duplicate);
-            held_us = u64::from(u64::from(self.rng.u32(..)) < self.reorder) * u64::from(Fleet::REORDER_US);
+            return self.cross_disorderly(link, last, sent_us, arrive);
         }
+        let (tick, arrives_us) = self.queue(link, last, sent_us)?;
+        arrive(tick);
+        Some(arrives_us)
+    }
+
+    #[inline(always)]
+    fn queue(&mut self, link: Link, last: &mut u32, sent_us: u64) -> Option<(Tick, u64)> {
+        let drawn_us = sent_us + self.delay_us(link)?;
+        let queued = last.wrapping_sub(tick_after(drawn_us) as u32).cast_signed().max(0) as u64;
+        let tick = tick_after(drawn_us) + queued;
+        *last = tick as u32;
+        Some((tick, drawn_us + queued * TICK_US))
+    }
+
+    #[inline(never)]
+    fn cross_disorderly(
+        &mut self,
+        link: Link,
+        last: &mut u32,
+        sent_us: u64,
+        mut arrive: impl FnMut(Tick),
+    ) -> Option<u64> {
+        let copies = 1 + u8::from(u64::from(self.rng.u32(..)) < self.duplicate);
+        let held_us = u64::from(u64::from(self.rng.u32(..)) < self.reorder) * u64::from(Fleet::REORDER_US);
         let mut first_us = None;
-        for _ in 0..copies {
-            let Some(delay_us) = self.delay_us(link) else { continue };
-            let drawn = tick_after(sent_us + delay_us);
-            let queued = last.wrapping_sub(drawn as u32).cast_signed().max(0) as u64;
-            *last = (drawn + queued) as u32;
-            arrive(drawn + queued + tick_after(held_us));
-            first_us = first_us.or(Some(sent_us + delay_us + queued * TICK_US + held_us));
+        for (tick, arrives_us) in (0..copies).filter_map(|_| self.queue(link, last, sent_us)) {
+            arrive(tick + tick_after(held_us));
+            first_us = first_us.or(Some(arrives_us + held_us));
         }
         first_us
     }

@@ -33,26 +33,37 @@ const MAX_DELAYED: usize = 1 << 20;
 
 /// A frame on a device's link.
 #[derive(Clone, Copy)]
+#[repr(C)]
 pub struct Frame<const N: usize> {
+    bytes: [u8; N],
     pub home: u32,
     /// On the way up: an index into the servers, and the concentrator if it goes through one.
     server: u16,
     concentrator: u16,
     /// Which of the device's addresses it is from, or for.
     pub address: u8,
+    /// Its concentrator may not know that address.
+    news: bool,
     len: u8,
-    bytes: [u8; N],
 }
 
 impl<const N: usize> Frame<N> {
-    #[inline]
+    #[inline(always)]
     fn new(home: u32, address: u8, frame: &[u8]) -> Self {
         let mut bytes = [0; N];
         match frame.as_array() {
             Some(whole) => bytes = *whole,
             None => bytes[..frame.len()].copy_from_slice(frame),
         }
-        Self { home, server: 0, concentrator: NO_CONCENTRATOR, address, len: frame.len() as u8, bytes }
+        Self {
+            home,
+            server: 0,
+            concentrator: NO_CONCENTRATOR,
+            address,
+            news: false,
+            len: frame.len() as u8,
+            bytes,
+        }
     }
 
     #[inline]
@@ -141,6 +152,7 @@ impl Network {
         concentrator.faults.push((id, fault.clone()));
         if *fault == ConcentratorFault::Down {
             concentrator.crash();
+            concentrator.directory.homes.clone().for_each(|home| self.lines[home as usize].heard_at = None);
         }
         concentrator.directory.homes.clone()
     }
@@ -168,7 +180,7 @@ impl Network {
                     let fate = concentrator::fate(&concentrator.faults, concentrator::Peer::Devices, false);
                     exchange.hold_up(now_us, index, fate, || packet);
                 }
-                Packet::FromDevice(frame) => exchange.bundle(now_us, &frame, up.server(&frame), ports),
+                Packet::FromDevice(frame) => exchange.bundle(now_us, &frame, up.server(&frame), lines, ports),
                 Packet::FromServer(datagram) => {
                     down.through(
                         now_us,

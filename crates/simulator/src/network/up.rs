@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 
 use nordlicht_core::Mono;
 use nordlicht_device::Path;
-use nordlicht_wire::{Hello, Kind, frames};
+use nordlicht_wire::{Hello, Kind, Reading, frames};
 
 use super::concentrator::{Fate, Packet, Peer, fate};
 use super::ports::Ports;
-use super::{Exchange, Frame, NO_CONCENTRATOR, Network, UP_BYTES, fault};
+use super::{Exchange, Frame, Line, NO_CONCENTRATOR, Network, UP_BYTES, fault};
 use crate::wheel::Wheel;
 
 /// What has been sent to gateways.
@@ -22,7 +22,8 @@ impl Offered {
     #[inline]
     pub(super) fn count(&mut self, datagram: &[u8]) {
         if datagram.first().is_some_and(|&first| is_for_gateway(first)) {
-            self.frames += frames(datagram).count() as u64;
+            let readings = Reading::run(datagram).len();
+            self.frames += (readings + frames(&datagram[readings * Reading::LEN..]).count()) as u64;
             self.datagrams += 1;
         }
     }
@@ -46,8 +47,8 @@ impl Uplinks {
         Self { wheel: Wheel::new(now_us), servers: Vec::new(), gateways: Vec::new() }
     }
 
-    pub(super) fn server(&self, frame: &Frame<UP_BYTES>) -> SocketAddr {
-        self.servers[usize::from(frame.server)]
+    pub(super) fn server(&self, frame: &Frame<UP_BYTES>) -> &SocketAddr {
+        &self.servers[usize::from(frame.server)]
     }
 
     pub(super) fn overflows(&self) -> u64 {
@@ -66,7 +67,7 @@ impl Uplinks {
 
 impl Network {
     /// Puts a frame on a device's link, and returns when it will have crossed.
-    #[inline]
+    #[inline(always)]
     pub fn send(&mut self, sent_us: u64, home: u32, path: Path<'_>, bytes: &[u8]) -> Option<u64> {
         let line = &mut self.lines[home as usize];
         if line.faults & fault::OFFLINE_OUT != 0 {
@@ -79,22 +80,26 @@ impl Network {
             line.greeted_directly = !path.bundled;
         }
         let concentrator = if path.bundled { line.concentrator } else { NO_CONCENTRATOR };
-        let frame = Frame { server: line.server, concentrator, ..Frame::new(home, line.address, bytes) };
-        self.trips.cross(line.link, &mut line.last_up, sent_us, |tick| self.up.wheel.push(tick, frame))
+        let (server, address, news) = (line.server, line.address, line.heard_at != Some(line.address));
+        self.trips.cross(line.link, &mut line.last_up, sent_us, |tick| {
+            self.up
+                .wheel
+                .push(tick, Frame { server, concentrator, news, ..Frame::new(home, address, bytes) });
+        })
     }
 
     /// Takes up to `most` frames off the links. Returns how late they were, and how many.
     pub fn carry_up(&mut self, now_us: u64, most: usize) -> Option<(u64, usize)> {
-        let Self { up: Uplinks { wheel, servers, .. }, exchange, ports, .. } = self;
+        let Self { up: Uplinks { wheel, servers, .. }, exchange, ports, lines, .. } = self;
         let (late_us, arrived) = wheel.take(now_us, most)?;
         for frame in arrived {
-            let server = servers[usize::from(frame.server)];
+            let server = &servers[usize::from(frame.server)];
             let Some(concentrator) = exchange.concentrators.get(usize::from(frame.concentrator)) else {
-                exchange.send_directly(frame, server, ports);
+                exchange.send_directly(frame, *server, ports);
                 continue;
             };
             match fate(&concentrator.faults, Peer::Devices, false) {
-                Fate::Passes => exchange.bundle(now_us, frame, server, ports),
+                Fate::Passes => exchange.bundle(now_us, frame, server, lines, ports),
                 fate => exchange.hold_up(now_us, frame.concentrator, fate, || Packet::FromDevice(*frame)),
             }
         }
@@ -130,35 +135,42 @@ impl Exchange {
     }
 
     /// A frame has reached its concentrator.
-    #[inline]
+    #[inline(always)]
     pub(super) fn bundle(
         &mut self,
         now_us: u64,
         frame: &Frame<UP_BYTES>,
-        server: SocketAddr,
+        server: &SocketAddr,
+        lines: &mut [Line],
         ports: &mut Ports,
     ) {
         // A broken frame would take the rest of its bundle with it.
         let Some(Ok((kind, bytes))) = frames(frame.bytes()).next() else { return };
         let concentrator = &mut self.concentrators[usize::from(frame.concentrator)];
         let link = frame.home - concentrator.directory.homes.start;
-        concentrator.heard_at[link as usize] = Some(frame.address);
+        if frame.news {
+            lines[frame.home as usize].heard_at = Some(frame.address);
+        }
         concentrator.directory.learn(frame.home, kind, bytes);
         if kind == Kind::Hello
             && let Ok(hello) = Hello::peek(bytes)
         {
             concentrator.fan_out.on_hello(link as u16, hello.round_trip_ms);
         }
-        self.with_bundler(now_us, frame.concentrator, Some((server, bytes)), ports);
+        // The same call twice, so that a reading is copied by code that knows its length.
+        match bytes.as_array::<UP_BYTES>() {
+            Some(reading) => self.with_bundler(now_us, frame.concentrator, Some((server, reading)), ports),
+            None => self.with_bundler(now_us, frame.concentrator, Some((server, bytes)), ports),
+        }
     }
 
     /// Gives a concentrator's bundler a frame, or else only the time, and sends what comes out.
-    #[inline]
+    #[inline(always)]
     fn with_bundler(
         &mut self,
         now_us: u64,
         index: u16,
-        frame: Option<(SocketAddr, &[u8])>,
+        frame: Option<(&SocketAddr, &[u8])>,
         ports: &mut Ports,
     ) {
         let concentrator = &mut self.concentrators[usize::from(index)];
@@ -172,7 +184,7 @@ impl Exchange {
             fate => held_up.push((fate, Packet::ToServer(to, datagram.into()))),
         };
         match frame {
-            Some((server, bytes)) => concentrator.bundler.push(Mono(now_us), server, bytes, send),
+            Some((server, bytes)) => concentrator.bundler.push(Mono(now_us), *server, bytes, send),
             None => concentrator.bundler.flush(Mono(now_us), send),
         }
         if !held_up.is_empty() {
