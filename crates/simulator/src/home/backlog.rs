@@ -63,7 +63,9 @@ impl Backlog for ShortBacklog {
             (self.head, self.len) = (self.head.wrapping_add(1), self.len - 1);
         } else {
             self.spill.pop_front();
-            if self.spill.is_empty() {
+            if self.spill.len() <= INLINE / 2 {
+                (self.head, self.len) = (0, self.spill.len() as u8);
+                self.ring.iter_mut().zip(self.spill.drain(..)).for_each(|(place, held)| *place = held);
                 self.spill.shrink_to(16 * INLINE);
             }
         }

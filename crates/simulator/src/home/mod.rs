@@ -153,7 +153,7 @@ const _: () = assert!(size_of::<Household>() == 64);
 const BACKLOG_END: usize = offset_of!(Home, device) + 120 + size_of::<ShortBacklog>();
 pub const FOR_SAMPLE: Range<usize> = 0..BACKLOG_END + 128;
 pub const FOR_ACK: Range<usize> = 0..BACKLOG_END;
-pub const FOR_COMMAND: [Range<usize>; 2] = [0..192, BACKLOG_END..BACKLOG_END + 128];
+pub const FOR_COMMAND: [Range<usize>; 3] = [0..64, 128..192, BACKLOG_END..BACKLOG_END + 128];
 
 impl Home {
     /// It starts without power.

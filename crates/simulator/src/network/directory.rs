@@ -1,39 +1,44 @@
 //! Which of the devices behind one address a reply is for.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use nordlicht_wire::{DeviceId, Kind, Seat};
+use nordlicht_wire::{DeviceId, FeederId, Kind, Seat};
 use rustc_hash::FxHashMap;
 
-/// Consecutive devices of one feeder. They start on consecutive seats, but an operator may move them.
+/// Some devices of one feeder. Each starts on the seat that its id gives, but an operator may move it.
 #[derive(Clone)]
 pub struct Directory {
     /// Their indices in the shard.
     pub homes: Range<u32>,
+    pub feeder: FeederId,
     first_id: DeviceId,
-    first_seat: Seat,
+    /// For each seat of the whole feeder, the index of its first holder.
+    by_seat: Arc<[u32]>,
     /// The other seats that they have named. It starts again if there are more than two for each device.
     moved: FxHashMap<Seat, u32>,
 }
 
 impl Directory {
-    pub fn new(homes: Range<u32>, first_id: DeviceId, first_seat: Seat) -> Self {
-        Self { homes, first_id, first_seat, moved: FxHashMap::default() }
+    /// A whole feeder.
+    pub fn new(homes: Range<u32>, feeder: FeederId, first_id: DeviceId, by_seat: Arc<[u32]>) -> Self {
+        Self { homes, feeder, first_id, by_seat, moved: FxHashMap::default() }
+    }
+
+    pub fn part(&self, homes: Range<u32>) -> Self {
+        Self { homes, ..self.clone() }
     }
 
     /// The same devices, in runs of at most `size`.
     pub fn split(&self, size: u32) -> impl Iterator<Item = Self> {
-        self.homes.clone().step_by(size as usize).map(move |first| {
-            let (skipped, end) = (first - self.homes.start, self.homes.end.min(first + size));
-            let seat = Seat { index: self.first_seat.index + skipped, ..self.first_seat };
-            Self::new(first..end, self.first_id + skipped, seat)
-        })
+        let starts = self.homes.clone().step_by(size as usize);
+        starts.map(move |first| self.part(first..self.homes.end.min(first + size)))
     }
 
     /// Notes the seat in a frame that `home` sent.
     #[inline]
     pub fn learn(&mut self, home: u32, kind: Kind, frame: &[u8]) {
-        let Some(seat) = kind.seat(frame).filter(|&seat| self.first_holder(seat).is_none()) else { return };
+        let Some(seat) = kind.seat(frame).filter(|&seat| !self.is_original(seat)) else { return };
         if self.moved.len() > 2 * self.homes.len() {
             self.moved.clear();
         }
@@ -43,19 +48,24 @@ impl Directory {
     #[inline]
     pub fn addressee(&self, kind: Kind, frame: &[u8]) -> Option<u32> {
         match kind.seat(frame) {
-            Some(seat) => self.first_holder(seat).or_else(|| self.moved.get(&seat).copied()),
-            None => self.nth(kind.device(frame)?.wrapping_sub(self.first_id)),
+            Some(seat) if self.is_original(seat) => self.first_holder(seat.index),
+            Some(seat) => self.moved.get(&seat).copied(),
+            None => self.home(kind.device(frame)?),
         }
     }
 
     #[inline]
-    fn first_holder(&self, seat: Seat) -> Option<u32> {
-        self.nth(seat.index.wrapping_sub(self.first_seat.index))
-            .filter(|_| seat.feeder == self.first_seat.feeder)
+    pub fn home(&self, device: DeviceId) -> Option<u32> {
+        self.first_holder(device.wrapping_sub(self.first_id))
     }
 
     #[inline]
-    fn nth(&self, n: u32) -> Option<u32> {
-        (n < self.homes.end - self.homes.start).then(|| self.homes.start + n)
+    fn is_original(&self, seat: Seat) -> bool {
+        seat.feeder == self.feeder && (seat.index as usize) < self.by_seat.len()
+    }
+
+    #[inline]
+    fn first_holder(&self, seat: u32) -> Option<u32> {
+        self.by_seat.get(seat as usize).copied().filter(|home| self.homes.contains(home))
     }
 }

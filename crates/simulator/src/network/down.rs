@@ -128,7 +128,7 @@ impl Network {
         ports.receive(inbox, |addressee, from, datagram| {
             let now_us = clock();
             if let Addressee::Concentrator(index) = addressee {
-                let concentrator = &mut exchange.concentrators[usize::from(index)];
+                let Some(concentrator) = exchange.concentrators.get_mut(usize::from(index)) else { return };
                 return match fate(&concentrator.faults, Peer::Server(from), false) {
                     Fate::Passes => down.through(now_us, concentrator, datagram, lines, trips),
                     fate => exchange.hold_up(now_us, index, fate, || Packet::FromServer(datagram.into())),

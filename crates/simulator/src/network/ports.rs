@@ -1,8 +1,8 @@
 //! A shard's sockets.
 //!
-//! Each concentrator has its own. There are too few file descriptors for every device to have one, so
-//! devices share them: on loopback each has its own 127.x.y.z on a shared port, and elsewhere neighbours
-//! share an address, as behind a NAT.
+//! There are too few file descriptors for every device to have one. On loopback each device and concentrator
+//! has its own 127.x.y.z on a shared port. Elsewhere a concentrator has its own socket, and neighbouring
+//! devices share an address, as behind a NAT.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
@@ -13,11 +13,14 @@ use nordlicht_runtime::{DeviceSocket, RecvBatch, SendBatch};
 
 /// A device that is readdressed goes round this many addresses.
 pub const ADDRESSES: u8 = 3;
-/// The low bits of a device's loopback address are its index. The two above them are never both 0.
+/// The low bits of a device's loopback address are its index. The two above them are 0 for concentrators.
 const INDEX_BITS: u32 = 22;
 pub const MAX_DEVICES: u32 = (1 << INDEX_BITS) - 1;
 /// Sockets for devices on loopback. Each has room for a command from two relays to a few thousand.
 const LOOPBACK_SOCKETS: u32 = 16;
+/// The address of the first concentrator on loopback, and how many share a port there.
+const FIRST_CONCENTRATOR: u32 = Ipv4Addr::new(127, 1, 0, 0).to_bits();
+const CONCENTRATORS_PER_PORT: usize = 32;
 /// A process leaves most of the machine's ephemeral ports to others.
 const MAX_SOCKETS: u64 = 16_000;
 const OTHER_FILES: u64 = 256;
@@ -49,7 +52,7 @@ pub enum Addressee {
 struct Port {
     socket: DeviceSocket,
     batch: SendBatch,
-    /// `None` if the destination's address names the device.
+    /// `None` if the destination's address names it.
     addressee: Option<Addressee>,
 }
 
@@ -61,7 +64,7 @@ pub struct Ports {
     epoll: Epoll,
     /// What to bind to.
     local: SocketAddr,
-    concentrators: usize,
+    concentrator_ports: usize,
     /// On loopback: this many consecutive devices share a port.
     per_port: u32,
     /// Off loopback: by group and address, the port, which is opened at its first use.
@@ -83,7 +86,7 @@ impl Default for Inbox {
 }
 
 impl Ports {
-    /// `groups` is 0 if each of the `devices` is to have its own loopback address.
+    /// `groups` is 0 if each concentrator and device is to have its own loopback address.
     pub fn open(
         relays: &[SocketAddr],
         concentrators: usize,
@@ -100,17 +103,25 @@ impl Ports {
             waiting: Vec::new(),
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             local: SocketAddr::new(ip, 0),
-            concentrators,
+            concentrator_ports: if groups == 0 {
+                concentrators.div_ceil(CONCENTRATORS_PER_PORT)
+            } else {
+                concentrators
+            },
             per_port: devices.div_ceil(LOOPBACK_SOCKETS).max(1024),
             shared: vec![[None; ADDRESSES as usize]; groups],
             unsent: 0,
         };
         let no_socket = "cannot open the simulator's sockets; is the limit on open files high enough?";
-        for concentrator in 0..concentrators {
+        for concentrator in 0..if groups == 0 { 0 } else { concentrators } {
             let addressee = Addressee::Concentrator(concentrator as u16);
             ports.add(DeviceSocket::bind(ports.local), Some(addressee)).context(no_socket)?;
         }
-        for _ in 0..if groups == 0 { devices.div_ceil(ports.per_port) } else { 0 } {
+        for _ in 0..if groups == 0 {
+            ports.concentrator_ports + devices.div_ceil(ports.per_port) as usize
+        } else {
+            0
+        } {
             let socket = DeviceSocket::bind((Ipv4Addr::UNSPECIFIED, 0).into());
             ports
                 .add(socket.and_then(|socket| socket.loopback_only()?.with_local_ips()), None)
@@ -141,13 +152,18 @@ impl Ports {
 
     #[inline]
     pub fn send_as_concentrator(&mut self, concentrator: u16, to: SocketAddr, datagram: &[u8]) {
-        self.batch(concentrator.into()).push(to, datagram);
+        if self.shared.is_empty() {
+            let source = Ipv4Addr::from_bits(FIRST_CONCENTRATOR + u32::from(concentrator));
+            self.batch(usize::from(concentrator) / CONCENTRATORS_PER_PORT).push_from(source, to, datagram);
+        } else {
+            self.batch(concentrator.into()).push(to, datagram);
+        }
     }
 
     #[inline]
     pub fn send_as_device(&mut self, home: u32, address: u8, to: SocketAddr, datagram: &[u8]) {
         let source = Ipv4Addr::from_bits(127 << 24 | u32::from(address + 1) << INDEX_BITS | home);
-        self.batch(self.concentrators + (home / self.per_port) as usize).push_from(source, to, datagram);
+        self.batch(self.concentrator_ports + (home / self.per_port) as usize).push_from(source, to, datagram);
     }
 
     pub fn send_as_neighbour(&mut self, group: u32, address: u8, to: SocketAddr, datagram: &[u8]) {
@@ -178,7 +194,7 @@ impl Ports {
             more |= (0..READS_PER_PASS).all(|_| {
                 port.socket.recv(&mut inbox.batch);
                 for (from, to, datagram) in inbox.batch.iter_with_local_ip() {
-                    arrived(port.addressee.unwrap_or_else(|| device_at(to)), from, datagram);
+                    arrived(port.addressee.unwrap_or_else(|| addressee_at(to)), from, datagram);
                 }
                 inbox.batch.is_full()
             });
@@ -192,7 +208,9 @@ impl Ports {
     }
 }
 
-fn device_at(ip: Ipv4Addr) -> Addressee {
-    let address = ((ip.to_bits() >> INDEX_BITS & 3) as u8).wrapping_sub(1);
-    Addressee::Device { home: ip.to_bits() & MAX_DEVICES, address }
+fn addressee_at(ip: Ipv4Addr) -> Addressee {
+    match (ip.to_bits() >> INDEX_BITS & 3) as u8 {
+        0 => Addressee::Concentrator(ip.to_bits().wrapping_sub(FIRST_CONCENTRATOR) as u16),
+        address => Addressee::Device { home: ip.to_bits() & MAX_DEVICES, address: address - 1 },
+    }
 }

@@ -2,13 +2,12 @@
 
 use std::collections::VecDeque;
 use std::f64::consts::TAU;
-use std::ops::Range;
 
 use nordlicht_runtime::true_monotonic_us;
 use nordlicht_scenario::{DeviceEffect, DeviceSet};
 use nordlicht_wire::Interval;
 
-use super::{Shard, visit};
+use super::{Feeder, Shard, visit};
 use crate::home::{Home, World};
 use crate::network::{ADDRESSES, CommandId, Commands, fault};
 use crate::protocol::Fault;
@@ -84,7 +83,7 @@ impl Shard {
         let mut active = Active { id, since_us: now_us, homes, effect: None, concentrators, bursts: 0 };
         match fault {
             Fault::Devices { devices, effect } => {
-                active.homes = self.homes_of(devices).flatten().collect();
+                active.homes = self.homes_of(devices);
                 active.effect = Some(*effect);
             }
             Fault::Concentrators { concentrators, effect } => {
@@ -134,11 +133,20 @@ impl Shard {
         }
     }
 
-    fn homes_of<'a>(&'a self, devices: &'a DeviceSet) -> impl Iterator<Item = Range<u32>> {
-        self.feeders.iter().flat_map(move |feeder| {
-            let all = self.plan.scenario.fleet.devices_on(feeder.id);
-            devices.within(all).map(|range| feeder.homes_of(&range))
-        })
+    /// In order.
+    fn homes_of(&self, devices: &DeviceSet) -> Vec<u32> {
+        let mut homes = Vec::new();
+        for Feeder { directory, .. } in &self.feeders {
+            for range in devices.within(self.plan.scenario.fleet.devices_on(directory.feeder)) {
+                if range.len() == directory.homes.len() {
+                    homes.extend(directory.homes.clone());
+                } else {
+                    homes.extend(range.filter_map(|device| directory.home(device)));
+                }
+            }
+        }
+        homes.sort_unstable();
+        homes
     }
 
     /// Brings `homes` in line with the faults now in force, after one with `effect` has begun or ended.
@@ -204,9 +212,10 @@ impl Shard {
             let seconds = (now_us - fault.since_us) as f64 / 1e6;
             for (feeder, extra_w) in feeders.iter().zip(&mut world.overload_w) {
                 let before = |bound| fault.homes.partition_point(|&home| home < bound);
-                let struck = before(feeder.homes.end) - before(feeder.homes.start);
+                let struck = before(feeder.directory.homes.end) - before(feeder.directory.homes.start);
                 if struck > 0 {
-                    let wave = |period_s: f64| (TAU * seconds / period_s + f64::from(feeder.id)).sin();
+                    let wave =
+                        |period_s: f64| (TAU * seconds / period_s + f64::from(feeder.directory.feeder)).sin();
                     let load_w =
                         factor * f64::from(feeder.limit_w) * (1.0 + 0.04 * wave(5.3) + 0.015 * wave(1.7));
                     let risen = (seconds / OVERLOAD_RISES_S).min(1.0);
@@ -233,7 +242,7 @@ impl Shard {
         let (mut done, mut theirs) = (0, (None, Vec::new()));
         while let Some(home) = homes.pop_if(|_| done < REPLAY_TURN) {
             let household = &self.homes[home as usize].household;
-            let group = (household.region, self.feeders[usize::from(household.feeder)].id);
+            let group = (household.region, self.feeders[usize::from(household.feeder)].directory.feeder);
             if theirs.0 != Some(group) {
                 let addressed = |&id: &_| {
                     self.down.known.get(id).is_some_and(|known| known.command().addresses(group.0, group.1))

@@ -9,12 +9,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nordlicht_runtime::{prefetch, prefetch_bytes, true_monotonic_us};
-use nordlicht_wire::{Class, DeviceId, FeederId};
+use nordlicht_wire::Class;
 
 use self::faults::Faults;
 use crate::grid::law;
 use crate::home::{self, Home, LAG_US, World};
-use crate::network::Downlinks;
+use crate::network::{Directory, Downlinks};
 use crate::plan::Plan;
 use crate::protocol::Order;
 use crate::status::{Edge, Status};
@@ -28,10 +28,9 @@ const FRAMES_UP: usize = 4096;
 const NOTICES: usize = 1024;
 const ACKS: usize = 1024;
 const BOOTS: usize = 256;
-/// Acks go on at this pace while anything else is behind.
-const ACKS_WHEN_BUSY: usize = 64;
 /// How many homes ahead the loop fetches, and how many share one reading of the clock.
 const AHEAD: usize = 8;
+const PER_CLOCK_READING: usize = 32;
 const PUBLISH_US: u64 = 50_000;
 const COUNT_OVERFLOWS_US: u64 = 1_000_000;
 
@@ -54,18 +53,10 @@ pub enum Report {
 }
 
 struct Feeder {
-    id: FeederId,
-    first_id: DeviceId,
-    homes: Range<u32>,
+    directory: Directory,
     limit_w: f32,
     /// Its load when left alone.
     normal_w: f32,
-}
-
-impl Feeder {
-    fn homes_of(&self, devices: &Range<DeviceId>) -> Range<u32> {
-        devices.start - self.first_id + self.homes.start..devices.end - self.first_id + self.homes.start
-    }
 }
 
 pub struct Shard {
@@ -104,7 +95,7 @@ fn visit<T>(
     entries.iter().take(AHEAD).for_each(|entry| fetch(homes, world, entry));
     let mut now_us = 0;
     for (place, entry) in entries.iter().enumerate() {
-        if place % (4 * AHEAD) == 0 {
+        if place % PER_CLOCK_READING == 0 {
             now_us = true_monotonic_us();
         }
         if let Some(next) = entries.get(place + AHEAD) {
@@ -223,9 +214,10 @@ impl Shard {
     fn take_steps(&mut self, now_us: u64) {
         let Self { plan, world, feeders, .. } = self;
         while let Some((at_us, step)) = world.grid.take_step(now_us) {
-            let in_region =
-                feeders.iter().filter(|feeder| plan.scenario.fleet.region(feeder.id) == step.region);
-            let devices = in_region.map(|feeder| feeder.homes.len() as u64).sum();
+            let in_region = feeders
+                .iter()
+                .filter(|feeder| plan.scenario.fleet.region(feeder.directory.feeder) == step.region);
+            let devices = in_region.map(|feeder| feeder.directory.homes.len() as u64).sum();
             Edge::step(
                 &mut world.status.edge,
                 at_us,
@@ -258,9 +250,7 @@ impl Shard {
         busy |= turn(COMMANDS, |now_us, most| {
             self.release_held(now_us, most).or_else(|| self.deliver_commands(now_us, most))
         });
-        let behind = busy;
-        busy |=
-            turn(if behind { ACKS_WHEN_BUSY } else { ACKS }, |now_us, most| self.deliver_acks(now_us, most));
+        busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
         busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
         busy || self.replay_commands() | self.flood()
     }

@@ -1,6 +1,7 @@
 //! Builds a shard's homes and network from the plan.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -9,7 +10,7 @@ use nordlicht_core::Settings;
 use nordlicht_record::{Recorder, Setup, trace_one_in};
 use nordlicht_runtime::{advise_huge_pages, true_monotonic_us};
 use nordlicht_scenario::{Draws, Fleet};
-use nordlicht_wire::{Class, FeederId, MasterKey, Seat, VerifyingKey};
+use nordlicht_wire::{Class, DeviceId, FeederId, MasterKey, Seat, VerifyingKey, phase_ms};
 
 use super::faults::Faults;
 use super::{Feeder, Shard};
@@ -48,20 +49,33 @@ impl Shard {
         let factory = Factory { telemetry, control, relays: plan.relays.clone(), boot };
         let count = ids.iter().map(|&id| fleet.devices_on(id).len()).sum();
 
-        let mut homes = huge(count);
-        let feeders: Vec<_> =
-            (0..).zip(ids).map(|(local, &id)| build(fleet, (id, local), &factory, &mut homes)).collect();
+        let (mut homes, mut lines, built_us) = (huge(count), huge(count), true_monotonic_us());
+        let (all_concentrators, mut concentrators, mut directories) =
+            (fleet.concentrators(), Vec::new(), Vec::new());
+        let (mut feeders, mut seats) = (Vec::new(), Vec::with_capacity(count));
+        for (local, &id) in (0..).zip(ids) {
+            let own = (0..).zip(&all_concentrators).filter(|(_, concentrator)| concentrator.feeder == id);
+            let (indices, runs): (Vec<usize>, Vec<_>) =
+                own.map(|(index, it)| (index, it.devices.clone())).unzip();
+            let devices = by_phase(fleet, id, &runs);
+            let feeder = build(fleet, (id, local), &devices, &factory, &mut homes);
+            lines.extend(
+                devices.iter().map(|&device| Line::new(fleet.link(device), NO_CONCENTRATOR, built_us)),
+            );
+            seats.extend(devices.iter().map(|&device| fleet.seat(device)));
+            let mut first = feeder.directory.homes.start;
+            for run in runs {
+                let behind = first..first + run.len() as u32;
+                behind.clone().for_each(|home| lines[home as usize].concentrator = directories.len() as u16);
+                first = behind.end;
+                directories.push(feeder.directory.part(behind));
+            }
+            concentrators.extend(indices);
+            feeders.push(feeder);
+        }
         let mut batteries = vec![Batteries::default(); fleet.regions.into()];
         for home in homes.iter().filter(|home| home.household.appliance.class == Class::Battery) {
             batteries[usize::from(home.household.region)].count += 1;
-        }
-        let (concentrators, directories): (Vec<_>, Vec<_>) = concentrators(fleet, &feeders).unzip();
-        let mut lines = huge(count);
-        let devices = || feeders.iter().flat_map(|feeder| fleet.devices_on(feeder.id));
-        let built_us = true_monotonic_us();
-        lines.extend(devices().map(|device| Line::new(fleet.link(device), NO_CONCENTRATOR, built_us)));
-        for (concentrator, directory) in (0..).zip(&directories) {
-            directory.homes.clone().for_each(|home| lines[home as usize].concentrator = concentrator);
         }
 
         let mut trips = Trips::new(rng.fork(), fleet.duplicate, fleet.reorder);
@@ -69,7 +83,7 @@ impl Shard {
         let recorder = plan.record.is_some().then(|| {
             let mut trip_us =
                 |line: &Line| std::iter::repeat_with(|| trips.delay_us(line.link)).flatten().next();
-            let watched = |(device, line)| (fleet.seat(device), trip_us(line).unwrap_or(0) as u32);
+            let watched = |(seat, line)| (seat, trip_us(line).unwrap_or(0) as u32);
             let mut recorder = Recorder::new(Setup {
                 name: name.clone(),
                 host: plan.host.clone(),
@@ -77,15 +91,13 @@ impl Shard {
                 regions: fleet.regions,
                 trace_one_in: trace_one_in(fleet.devices.into(), scenario.duration_s),
                 keeps_frequency: plan.index == 0 && number == 0,
-                devices: devices().zip(&lines).map(watched).collect(),
+                devices: seats.into_iter().zip(&lines).map(watched).collect(),
             });
             (0..fleet.regions).for_each(|region| recorder.set_law(region, law(scenario, region)));
             recorder
         });
-        let whole = |feeder: &Feeder| {
-            Directory::new(feeder.homes.clone(), feeder.first_id, Seat { feeder: feeder.id, index: 0 })
-        };
-        let groups = (&feeders.iter().map(whole).collect::<Vec<_>>()[..], directories);
+        let whole: Vec<_> = feeders.iter().map(|feeder| feeder.directory.clone()).collect();
+        let groups = (&whole[..], directories);
         let network = Network::open(built_us, lines, trips, groups, &plan.relays, sockets)?;
         let world = World {
             network,
@@ -116,34 +128,38 @@ impl Shard {
     }
 }
 
+/// A feeder's devices in the order of their homes: by concentrator (`runs`), then by when they sample.
+///
+/// Sampling then walks through memory, while a command still stays within one concentrator's pages.
+fn by_phase(fleet: &Fleet, feeder: FeederId, runs: &[Range<DeviceId>]) -> Vec<DeviceId> {
+    let all = fleet.devices_on(feeder);
+    let mut devices: Vec<_> = all.clone().collect();
+    devices.sort_by_cached_key(|&device| {
+        (runs.partition_point(|run| run.end <= device), phase_ms(Seat { feeder, index: device - all.start }))
+    });
+    devices
+}
+
 /// Adds a feeder's homes. `feeder` is its number in the fleet, and in the shard.
-fn build(fleet: &Fleet, feeder: (FeederId, u16), factory: &Factory, homes: &mut Vec<Home>) -> Feeder {
-    let (devices, first) = (fleet.devices_on(feeder.0), homes.len());
-    let draws = Draws::new(fleet.seed, "appliance");
-    homes.extend(devices.clone().map(|id| {
+fn build(
+    fleet: &Fleet,
+    feeder: (FeederId, u16),
+    devices: &[DeviceId],
+    factory: &Factory,
+    homes: &mut Vec<Home>,
+) -> Feeder {
+    let (first_id, first) = (fleet.devices_on(feeder.0).start, homes.len());
+    let (draws, mut by_seat) = (Draws::new(fleet.seed, "appliance"), vec![0; devices.len()]);
+    for &id in devices {
         let appliance = Appliance::new(fleet.class(id), &mut Rng::with_seed(draws.bits(id.into())));
-        Home::new(id, feeder, fleet.region(feeder.0), appliance, factory)
-    }));
+        by_seat[(id - first_id) as usize] = homes.len() as u32;
+        homes.push(Home::new(id, feeder, fleet.region(feeder.0), appliance, factory));
+    }
     let limit_w = Settings::DEFAULT_LIMIT_W_PER_DEVICE as f32 * devices.len() as f32;
     let load_w =
         homes[first..].iter().map(|home| f64::from(home.household.appliance.schedule_w)).sum::<f64>() as f32;
     let share = (NORMAL_LOAD * limit_w / load_w.abs()).min(1.0);
     homes[first..].iter_mut().for_each(|home| home.household.appliance.scale(share));
-    let homes = first as u32..homes.len() as u32;
-    Feeder { id: feeder.0, first_id: devices.start, homes, limit_w, normal_w: load_w * share }
-}
-
-/// The concentrators of these feeders: each one's index in the fleet, and its devices.
-fn concentrators<'a>(
-    fleet: &Fleet,
-    feeders: &'a [Feeder],
-) -> impl Iterator<Item = (usize, Directory)> + use<'a> {
-    fleet.concentrators().into_iter().enumerate().filter_map(|(index, concentrator)| {
-        let feeder = &feeders[feeders.binary_search_by_key(&concentrator.feeder, |feeder| feeder.id).ok()?];
-        let seat = Seat { feeder: feeder.id, index: concentrator.devices.start - feeder.first_id };
-        Some((
-            index,
-            Directory::new(feeder.homes_of(&concentrator.devices), concentrator.devices.start, seat),
-        ))
-    })
+    let directory = Directory::new(first as u32..homes.len() as u32, feeder.0, first_id, by_seat.into());
+    Feeder { directory, limit_w, normal_w: load_w * share }
 }
