@@ -86,6 +86,18 @@ fn only_a_rising_hello_is_answered_and_it_moves_only_its_own_device() {
 }
 
 #[test]
+fn hellos_are_shed_only_while_a_backlog_lasts() {
+    let mut relay = reception(0);
+    relay.on_batch(Mono(at(0).0 - 39_000), true);
+    assert!(greet(&mut relay, 5, 2, 100, 0).is_some());
+    relay.on_batch(at(0), false);
+    relay.on_batch(Mono(at(0).0 - 40_000), true);
+    assert!(greet(&mut relay, 5, 3, 100, 0).is_none());
+    relay.on_batch(at(0), false);
+    assert!(greet(&mut relay, 5, 3, 100, 0).is_some());
+}
+
+#[test]
 fn a_relay_soon_forgets_devices_that_it_only_pointed_the_way() {
     let mut relay = reception(2);
     greet(&mut relay, 5, 2, 100, 0).unwrap();

@@ -193,7 +193,7 @@ impl Controller {
         let contact = |relay: u16| contacts.get(usize::from(relay)).copied().unwrap_or(Contact::None);
         let rivals = || self.rivals.values().filter(|(heard, _)| now.since(*heard) < RECENT);
         let mut prompt_reach = Vec::new();
-        self.able.clear();
+        self.able.resize(self.regions.len(), false);
         for (index, region) in self.regions.iter().enumerate() {
             let (mut reached, mut prompt) = (false, 0);
             for (feeder, enrolled) in region.limiter.feeders() {
@@ -205,7 +205,13 @@ impl Controller {
             }
             let sighted = region.estimator.is_sighted(time);
             let outdone = rivals().any(|(_, reach)| reach.get(index) > Some(&prompt));
-            self.able.push(sighted && reached && !outdone);
+            let able = sighted && reached && !outdone;
+            if std::mem::replace(&mut self.able[index], able) != able
+                && self.holder.held(index as RegionId, now).is_some()
+            {
+                let change = if able { "renewing its lease" } else { "letting its lease run out" };
+                tracing::info!(region = index, sighted, reached, outdone, "{change}");
+            }
             prompt_reach.push(if sighted { prompt } else { 0 });
         }
         // A controller that could not take a lease must not make another give it up.

@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
-use nordlicht_core::Mono;
+use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_lease::Lease;
 
 /// Devices look for another relay after 900 ms without a command, so they can miss two in a row.
 const RENEWAL: Duration = Duration::from_millis(270);
-/// The same while a feeder is limited: its order follows its load six times a second.
+/// Each region renews at its own point of that period, so that the fleet's deliveries don't come in bursts.
+/// A turn that comes sooner than this after a command is skipped,
+const TOO_SOON: Duration = SMALL_CHANGE_GAP;
+/// and the renewal then goes at this age.
+const OVERDUE: Duration = Duration::from_millis(300);
+/// The period while a feeder is limited: its order follows its load six times a second.
 const LIMITED_RENEWAL: Duration = Duration::from_millis(150);
 /// Between changes, while the frequency keeps moving.
 const CHANGE_GAP: Duration = Duration::from_millis(40);
@@ -36,12 +41,20 @@ struct Sent {
 
 #[derive(Default)]
 pub struct Pace {
+    turn_began: Mono,
     last: Option<Sent>,
     /// When the activation last changed, and by how much in all since it last stood still.
     changed: (Mono, u16),
 }
 
 impl Pace {
+    /// `place` is the region's point in the period, from 0 to 1.
+    pub fn advance(&mut self, now: Mono, time: ClusterTime, place: f32) {
+        let (shifted, period) =
+            (time.0 + RENEWAL.mul_f32(place).as_micros() as u64, RENEWAL.as_micros() as u64);
+        self.turn_began = Mono(now.0.saturating_sub(shifted % period));
+    }
+
     /// `binds` says whether a limit would bind now.
     pub fn due(&self, now: Mono, lease: Lease, wanted: Wanted, binds: bool) -> Option<Reason> {
         let Some(last) = self.last.as_ref().filter(|last| last.epoch == lease.epoch) else {
@@ -62,8 +75,12 @@ impl Pace {
         if last.short_lived && lease.until.since(now) >= AMPLE_LEASE {
             return Some(Reason::Change);
         }
-        (now.since(last.at) >= if binds || last.limited { LIMITED_RENEWAL } else { RENEWAL })
-            .then_some(Reason::Renewal)
+        let is_due = if binds || last.limited {
+            now.since(last.at) >= LIMITED_RENEWAL
+        } else {
+            now.since(last.at) >= OVERDUE || self.turn_began.since(last.at) >= TOO_SOON
+        };
+        is_due.then_some(Reason::Renewal)
     }
 
     pub fn on_sent(&mut self, now: Mono, lease: Lease, wanted: Wanted, limited: bool, reason: Reason) {
@@ -87,6 +104,7 @@ mod tests {
         let mut pace = Pace::default();
         let sends = |&ms: &u64| {
             let (now, wanted) = (Mono(1_000_000 + ms * 1000), Some(activation(ms)));
+            pace.advance(now, ClusterTime(ms * 1000), 0.0);
             let lease = Lease { epoch: 1, until: now + Duration::from_millis(380) };
             pace.due(now, lease, wanted, false)
                 .map(|reason| pace.on_sent(now, lease, wanted, false, reason))
@@ -98,7 +116,13 @@ mod tests {
     #[test]
     fn a_step_goes_at_once_even_just_after_a_renewal_or_its_own_first_stage() {
         let sent = commands(|ms| [(274, 700), (272, 30), (0, 0)].iter().find(|step| ms >= step.0).unwrap().1);
-        assert_eq!(sent[..5], [0, 270, 272, 274, 544]);
+        assert_eq!(sent[..5], [0, 270, 272, 274, 540]);
+    }
+
+    #[test]
+    fn renewals_find_their_turn_again_after_a_change() {
+        let sent = commands(|ms| if ms < 200 { 0 } else { 700 });
+        assert_eq!(sent, [0, 200, 500, 800, 1080, 1350, 1620, 1890]);
     }
 
     #[test]

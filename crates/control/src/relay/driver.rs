@@ -1,7 +1,7 @@
 //! Runs a relay: one thread for other nodes, one for what devices send, and a few that send commands.
 //!
-//! All use the one public socket, because a device behind NAT hears only the address that it greeted.
-//! Commands only ever leave by it, so they never wait in its receive queue.
+//! Each sender has a socket and send buffer of its own. They share the public address, because a device
+//! behind NAT hears only the address that it greeted.
 
 use std::os::fd::AsFd;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
@@ -56,10 +56,12 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let reception = Reception::new(node.id, node.boot, key);
     let relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
     let senders = thread::available_parallelism().map_or(1, usize::from).min(MAX_SENDERS);
+    let senders = (0..senders).map(|_| shared.socket.sender()).collect::<Result<Vec<_>, _>>()?;
     thread::scope(|scope| {
-        let started = (0..senders)
-            .try_for_each(|_| {
-                Builder::new().name("commands".into()).spawn_scoped(scope, || shared.send()).map(drop)
+        let started = senders
+            .iter()
+            .try_for_each(|socket| {
+                Builder::new().name("commands".into()).spawn_scoped(scope, || shared.send(socket)).map(drop)
             })
             .and_then(|()| {
                 Builder::new().name("reception".into()).spawn_scoped(scope, || shared.receive(reception))
@@ -108,7 +110,7 @@ impl Shared {
         node.flush(&mut out);
     }
 
-    fn send(&self) {
+    fn send(&self, socket: &DeviceSocket) {
         let mut dispatch = lock(&self.dispatch);
         while !self.node.stopping() {
             let Some(batch) = dispatch.next_batch(self.node.now()) else {
@@ -120,7 +122,7 @@ impl Shared {
             if wants_help {
                 self.has_commands.notify_one();
             }
-            self.socket.send_to_many(&batch.signed, batch.addresses());
+            socket.send_to_many(&batch.signed, batch.addresses());
             dispatch = lock(&self.dispatch);
         }
     }
@@ -135,6 +137,7 @@ impl Shared {
                 let now = self.node.now();
                 let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
                 reception.configure(now, &map, &roster);
+                reception.on_batch(now, arrived.is_full());
                 for (from, datagram) in arrived.iter() {
                     reception.on_datagram(now, time, from, datagram, |frame| replies.bundle(from, frame));
                 }

@@ -18,6 +18,9 @@ const DIGEST_INTERVAL: Duration = Duration::from_millis(2);
 const RELIST: Duration = Duration::from_secs(1);
 /// Devices learn of a new `sentinel_every` with their next greeting. Until then the old one counts too.
 const CHANGEOVER: Duration = Duration::from_secs(35);
+/// After this long without an empty receive queue, hellos are shed until there is one. A hello that waits
+/// gives its device a loose clock, and makes the sentinels behind it stale.
+const BACKLOG: Duration = Duration::from_millis(40);
 /// Hellos of devices that are not enrolled leave no state, so they can be replayed. This bounds the answers.
 const REFUSALS_PER_S: u32 = 10_000;
 
@@ -47,6 +50,7 @@ struct Region {
 #[derive(Default)]
 struct Counters {
     hellos: u64,
+    shed_hellos: u64,
     sentinels: u64,
     malformed: u64,
     forged: u64,
@@ -91,6 +95,7 @@ pub struct Reception {
     refusals: (u64, u32),
     counters: Counters,
     round_trips: RoundTrips,
+    behind_since: Option<Mono>,
 }
 
 impl Reception {
@@ -108,6 +113,7 @@ impl Reception {
             refusals: (0, 0),
             counters: Counters::default(),
             round_trips: RoundTrips([0; 256]),
+            behind_since: None,
         }
     }
 
@@ -140,6 +146,11 @@ impl Reception {
         }
     }
 
+    /// Says whether more datagrams wait behind those that come next.
+    pub fn on_batch(&mut self, now: Mono, more_waiting: bool) {
+        self.behind_since = more_waiting.then(|| self.behind_since.unwrap_or(now));
+    }
+
     /// `now` must be read after the datagram arrived. `reply` gets each frame that goes back to `from`.
     pub fn on_datagram(
         &mut self,
@@ -150,8 +161,13 @@ impl Reception {
         mut reply: impl FnMut(&[u8]),
     ) {
         let Some(version) = self.map_version else { return };
+        let is_behind = self.behind_since.is_some_and(|since| now.since(since) >= BACKLOG);
         for frame in frames(datagram) {
             let outcome = frame.and_then(|(kind, frame)| match kind {
+                Kind::Hello if is_behind => {
+                    self.counters.shed_hellos += 1;
+                    Ok(())
+                }
                 Kind::Hello => self.on_hello(now, time, version, from, frame, &mut reply),
                 Kind::Sentinel => self.on_sentinel(now, time, frame),
                 _ => Err(Rejected::Malformed),
@@ -187,10 +203,19 @@ impl Reception {
     }
 
     pub fn add_counters(&self, report: &mut Report) {
-        let Counters { hellos, sentinels, malformed, forged, replayed, not_enrolled, stray_sentinels } =
-            self.counters;
+        let Counters {
+            hellos,
+            shed_hellos,
+            sentinels,
+            malformed,
+            forged,
+            replayed,
+            not_enrolled,
+            stray_sentinels,
+        } = self.counters;
         let counters = [
             ("relay_hellos", hellos),
+            ("relay_shed_hellos", shed_hellos),
             ("relay_sentinels", sentinels),
             ("relay_refused_malformed", malformed),
             ("relay_refused_forged", forged),
