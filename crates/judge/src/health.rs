@@ -8,7 +8,7 @@ use crate::spans::{NEVER, Spans};
 /// How long the system has to recover once the scenario leaves it enough again.
 pub const RECOVERY: Micros = 2 * SECOND;
 /// No lease, and so no command's life in transit, is longer than this.
-const LONGEST_TRANSIT: Micros = 500 * MILLISECOND;
+pub const LONGEST_TRANSIT: Micros = 500 * MILLISECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -247,7 +247,7 @@ impl<'a> Health<'a> {
             ("pause", _) if at >= span(fault).1 - 10 * MILLISECOND => at - fault.at_us,
             _ => 0,
         };
-        self.faults().filter(|fault| on_the_way(fault)).map(delay).sum::<Micros>().min(LONGEST_TRANSIT)
+        self.faults().filter(|fault| on_the_way(fault)).map(delay).sum()
     }
 
     /// When each gateway that came back with a damaged disk did so.

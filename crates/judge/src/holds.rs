@@ -5,7 +5,7 @@ use nordlicht_record::{Law, MILLISECOND, Micros, Record, SECOND};
 
 use crate::findings::{Findings, Kind, clock};
 use crate::frequency::TrueFrequency;
-use crate::health::{Health, RECOVERY};
+use crate::health::{Health, LONGEST_TRANSIT, RECOVERY};
 use crate::leases::{Leases, name};
 use crate::spans::Spans;
 
@@ -15,11 +15,13 @@ const LEASE_TOLERANCE: Micros = 50 * MILLISECOND;
 const FRESH: Micros = SECOND;
 const QUIET: Micros = 300 * MILLISECOND;
 
+/// A command may have waited for up to `stall` before the simulator read it.
 pub fn check(
     record: &Record,
     health: &Health,
     leases: &Leases,
     truth: &TrueFrequency,
+    stall: Micros,
     findings: &mut Findings,
 ) {
     let controllers = record.run.cluster.controllers;
@@ -28,7 +30,8 @@ pub fn check(
         .collect();
     for command in &leases.commands {
         // It was issued at some time from `earliest` until it was received.
-        let earliest = command.received_us - health.command_delay(command.received_us);
+        let earliest =
+            command.received_us - (health.command_delay(command.received_us) + stall).min(LONGEST_TRANSIT);
         let issuer = leases.issuer(command).map(|lease| usize::from(lease.controller));
         check_hold(command, findings);
         if let Some(blind) = issuer.and_then(|issuer| blind[usize::from(command.region)].get(issuer)) {

@@ -18,9 +18,9 @@ pub fn ended(record: &Record) -> Micros {
     record.parts.iter().map(|part| part.summary.ended_us).max().unwrap_or(0)
 }
 
-pub fn p99(record: &Record, wait: Wait) -> Option<Figure> {
+pub fn waits(record: &Record, wait: Wait) -> Times {
     let rows = record.parts.iter().flat_map(|part| &part.delays).filter(|row| row.wait == wait);
-    rows.map(|row| (row.up_to_us, row.count)).collect::<Times>().percentile(99).map(Figure::ms)
+    rows.map(|row| (row.up_to_us, row.count)).collect()
 }
 
 /// Counts a reading that vanished from its device with no verdict, as well as one still held.
@@ -56,7 +56,7 @@ pub fn readings(record: &Record, windows: &Windows) -> Readings {
         acked_per_s: acked as f64 / record.run.duration_s,
         peak_offered_per_s: peak_offered(record),
         per_datagram: ratio(frames as f64, datagrams as f64),
-        ack_p99_ms: p99(record, Wait::Ack),
+        ack_p99_ms: waits(record, Wait::Ack).percentile(99).map(Figure::ms),
         bytes_each: ratio(bytes as f64, rows as f64),
         per_server_cpu_s: ratio(acked as f64, record.run.processes.iter().map(|process| process.cpu_s).sum()),
     }

@@ -1,7 +1,7 @@
 //! Runs every check, and puts the results together.
 
 use nordlicht_record::devices::Wait;
-use nordlicht_record::{Micros, Record};
+use nordlicht_record::{MILLISECOND, Micros, Record};
 
 use crate::aggregates::{Aggregates, Coverage};
 use crate::edges::{DEADLINE, Unscored};
@@ -14,7 +14,7 @@ use crate::tracking::Following;
 use crate::windows::Windows;
 use crate::{Figure, Grid, Report, complete, edges, holds, limits, storage, throughput, tracking};
 
-const VOID_ABOVE: Figure = Figure(5.0);
+const VOID_ABOVE: Micros = 5 * MILLISECOND;
 /// How many equal stretches the charts divide the scenario into.
 const STRETCHES: Micros = 1000;
 
@@ -63,11 +63,16 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     let aggregates = Aggregates::of(record, &windows);
     let clock_error = clock_error(record);
 
+    let lag = throughput::waits(record, Wait::Lag);
+    let void = lag.percentile(99).is_some_and(|p99| p99 > VOID_ABOVE);
+    // A simulator that stalls reads commands late, which must not make a void drill look unsafe.
+    let stall = lag.percentile(100).filter(|_| void).unwrap_or(0);
+
     let mut findings = Findings::default();
     storage::check(record, &windows, &health, clock_error, &mut findings);
     aggregates.check(&health, &mut findings);
     leases.check(record, clock_error, &mut findings);
-    holds::check(record, &health, &leases, &truth, &mut findings);
+    holds::check(record, &health, &leases, &truth, stall, &mut findings);
     throughput::check(record, &windows, &health, &mut findings);
     check_run(record, &mut findings);
 
@@ -75,14 +80,14 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     let loop_p99_ms = edges.iter().map(|edge| edge.p99_ms.0).reduce(f64::max).map(Figure);
     let following = tracking::follow(record, &truth, STRETCHES as usize);
     let readings = throughput::readings(record, &windows);
-    let lag = throughput::p99(record, Wait::Lag);
+
     let report = Report {
         safe: findings.iter().all(|(kind, _)| !kind.breaks_safety()),
         violations: findings.violations(),
         live: findings.iter().all(|(kind, _)| kind.breaks_safety()),
         on_time: loop_p99_ms.is_none_or(|p99| p99 <= Figure::ms(DEADLINE)),
-        void: lag.is_some_and(|lag| lag > VOID_ABOVE),
-        simulator_lag_p99_ms: lag,
+        void,
+        simulator_lag_p99_ms: lag.percentile(99).map(Figure::ms),
         edges,
         loop_p99_ms,
         tracking: tracking::share(&following),

@@ -1,6 +1,7 @@
 //! Each broken promise is caught, under its own name.
 
 use nordlicht_judge::Verdict;
+use nordlicht_record::devices::Wait;
 use nordlicht_record::servers::Published;
 use nordlicht_record::{Crash, Outcome, Record};
 use nordlicht_store::Row;
@@ -191,16 +192,21 @@ fn a_blind_controller_that_keeps_renewing() {
 
 #[test]
 fn a_false_activation() {
-    let activate = |sent_ms: i64| {
+    let activate = |sent_ms: i64, lag_us| {
         judged(Stage::default(), |record| {
+            let delays = record.parts.iter_mut().flat_map(|part| &mut part.delays);
+            delays.filter(|row| row.wait == Wait::Lag).for_each(|row| row.up_to_us = lag_us);
             let commands = record.parts.iter_mut().flat_map(|part| &mut part.commands);
             commands
                 .filter(|row| (row.region, row.received_us) == (0, sent_ms * 1000))
                 .for_each(|row| row.activation = 1);
         })
     };
-    assert_eq!(found(&activate(3250)), []);
-    assert_unsafe(&activate(3500), &[("false_activations", 1)]);
+    assert_eq!(found(&activate(3250, 0)), []);
+    assert_unsafe(&activate(3500, 0), &[("false_activations", 1)]);
+    // A stalled simulator may have read it late, but no command lives for a whole second.
+    assert_eq!(activate(3500, 250_000).exit_code(), 3);
+    assert_unsafe(&activate(4000, 9_000_000), &[("false_activations", 1)]);
 }
 
 #[test]
