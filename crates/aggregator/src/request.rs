@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[group(skip)]
 #[serde(deny_unknown_fields)]
 pub struct Setpoint {
     /// From -1 to 1. Positive raises the frequency: less load, more injection.
@@ -17,6 +18,7 @@ pub struct Setpoint {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[group(skip)]
 #[serde(deny_unknown_fields)]
 pub struct Droop {
     /// No response within this of 50 Hz.
@@ -36,6 +38,7 @@ pub struct FeederLimit {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[group(skip)]
 #[serde(deny_unknown_fields)]
 pub struct DefaultLimit {
     /// The load limit of a feeder without one of its own, for each enrolled device.

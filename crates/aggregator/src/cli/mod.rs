@@ -102,3 +102,13 @@ impl Command {
 fn time(ms: u64) -> String {
     jiff::Timestamp::from_millisecond(ms.cast_signed()).map_or_else(|_| ms.to_string(), |time| format!("{time:.3}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::Subcommand;
+
+    #[test]
+    fn the_subcommands_are_well_formed() {
+        super::Command::augment_subcommands(clap::Command::new("nordlicht")).debug_assert();
+    }
+}

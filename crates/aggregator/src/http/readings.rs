@@ -11,7 +11,7 @@ use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::roster::Run;
 use nordlicht_core::{Message, Role, Roster};
 use nordlicht_store::{Block, Row};
-use nordlicht_wire::{DeviceId, FeederId, Window};
+use nordlicht_wire::{DeviceId, FeederId, SeatId, Window};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -68,27 +68,29 @@ async fn readings(
     let seats = aside(move || seats_of(&roster, device)).await;
     let largest = seats.iter().filter_map(|(feeder, _)| Some(view.census.roster.roll(*feeder)?.seats())).max();
     let largest = largest.ok_or_else(|| Failure::not_found(format!("device {device} was never enrolled")))?;
+    let placements = view.placements().feeders;
+    let mut sources = Vec::new();
+    for (feeder, run) in seats {
+        let (seat, held) = (run.first_seat + (device - run.first_device), run.from..run.until);
+        let gateways = placements.get(usize::from(feeder)).into_iter().flat_map(|placed| &placed.read_from);
+        sources.extend(gateways.map(|&gateway| Source { gateway, feeder, seat, held: held.clone() }));
+    }
 
     let asked = params::windows_of(&range);
     let end = asked.end.min(view.time.window().plus(1));
     let span = (FEEDER_READINGS_PER_PAGE / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
-    let page = asked.start..end.min(asked.start.plus(span));
-    let placements = view.placements().feeders;
+    let start = skip_empty(&api, &sources, asked.start..end, span).await?;
+    let page = start..end.min(start.plus(span));
     // By window and slot, so that what both owner and copy hold counts once.
     let mut found = BTreeMap::new();
-    for (feeder, run) in seats {
-        let windows = page.start.max(run.from)..page.end.min(run.until);
-        let seat = run.first_seat + (device - run.first_device);
-        let Some(placement) = placements.get(usize::from(feeder)).filter(|_| !windows.is_empty()) else { continue };
-        for &gateway in &placement.read_from {
-            let mut next = Some(0);
-            while let Some(cursor) = next {
-                let page = fetch(&api, gateway, vec![feeder], windows.clone(), cursor).await?;
-                next = page.next;
-                let mut rows = aside(move || rows_of(page, seat)).await?;
-                rows.retain(|row| windows.contains(&row.window) && range.contains(&row.time_ms()));
-                found.extend(rows.iter().map(|row| ((row.window, row.slot()), reading(feeder, row))));
-            }
+    for source in &sources {
+        let mut next = Some(0);
+        while let Some(cursor) = next {
+            let (blocks, seat) = (source.fetch(&api, &page, cursor).await?, source.seat);
+            next = blocks.next;
+            let mut rows = aside(move || rows_of(blocks, seat)).await?;
+            rows.retain(|row| page.contains(&row.window) && range.contains(&row.time_ms()));
+            found.extend(rows.iter().map(|row| ((row.window, row.slot()), reading(source.feeder, row))));
         }
     }
     let next = (page.end < end).then(|| page.end.start_ms());
@@ -118,6 +120,48 @@ async fn roster(caller: Viewer, headers: HeaderMap) -> Result<Response, Failure>
     caller.api.query(&headers, || Ok(roster)).await
 }
 
+/// One gateway that may have readings from one of a device's seats.
+struct Source {
+    gateway: u16,
+    feeder: FeederId,
+    seat: SeatId,
+    held: Range<Window>,
+}
+
+impl Source {
+    async fn fetch(&self, api: &Api, windows: &Range<Window>, cursor: u64) -> Result<BlockPage, Failure> {
+        let windows = windows.start.max(self.held.start)..windows.end.min(self.held.end);
+        if windows.is_empty() {
+            return Ok(BlockPage::default());
+        }
+        fetch(api, self.gateway, vec![self.feeder], windows, cursor).await
+    }
+}
+
+async fn has_blocks(api: &Api, sources: &[Source], windows: Range<Window>) -> Result<bool, Failure> {
+    for source in sources {
+        let mut next = Some(0);
+        while let Some(cursor) = next {
+            let page = source.fetch(api, &windows, cursor).await?;
+            if !page.blocks.is_empty() {
+                return Ok(true);
+            }
+            next = page.next;
+        }
+    }
+    Ok(false)
+}
+
+/// A start within `span` of the first stored block, so that `from=0` doesn't mean decades of empty pages.
+async fn skip_empty(api: &Api, sources: &[Source], mut rest: Range<Window>, span: u64) -> Result<Window, Failure> {
+    let mut middle = rest.start.plus(span);
+    while rest.start.plus(span) < rest.end {
+        rest = if has_blocks(api, sources, rest.start..middle).await? { rest.start..middle } else { middle..rest.end };
+        middle = Window(rest.start.0.midpoint(rest.end.0));
+    }
+    Ok(rest.start)
+}
+
 async fn fetch(
     api: &Api,
     gateway: u16,
@@ -143,7 +187,7 @@ fn seats_of(roster: &Roster, device: DeviceId) -> Vec<(FeederId, Run)> {
     runs.filter(|(_, run)| device.checked_sub(run.first_device).is_some_and(|place| place < run.count)).collect()
 }
 
-fn rows_of(page: BlockPage, seat: u32) -> Result<Vec<Row>, Failure> {
+fn rows_of(page: BlockPage, seat: SeatId) -> Result<Vec<Row>, Failure> {
     let (mut all, mut mine) = (Vec::new(), Vec::new());
     for bytes in page.blocks {
         let decoded = Block::parse(bytes).and_then(|block| block.rows(&mut all));

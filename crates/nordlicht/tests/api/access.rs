@@ -1,0 +1,76 @@
+//! Tokens, TLS and the bounds on clients.
+
+use std::io::Read;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use nordlicht_aggregator::client::{Client, Error, Scope};
+use nordlicht_core::Role;
+use nordlicht_runtime::{ClusterSpec, Counts, Fleet, provision};
+use serde_json::Value;
+
+use crate::cluster::{Cluster, Running, eventually, nordlicht};
+
+#[test]
+fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody() {
+    let cluster = Cluster::start();
+    let [viewer, operator] = ["viewer", "operator"].map(|role| cluster.token(role));
+    let document: Value = serde_json::from_str(&cluster.http("GET /openapi.json", "").1).unwrap();
+    let paths = document["paths"].as_object().unwrap();
+    assert!(paths.len() > 30);
+    for (path, operations) in paths {
+        for (method, operation) in operations.as_object().unwrap() {
+            let request = format!("{} {}", method.to_uppercase(), path.replace("{id}", "0"));
+            for bad in ["", "nonsense", &viewer[..viewer.len() - 4]] {
+                let (status, body) = cluster.http(&request, bad);
+                assert!(status == 401 && body.starts_with("{\"error\":"), "{request}: {status} {body}");
+            }
+            if method == "post" {
+                let admins = operation["summary"].as_str().unwrap().ends_with("Admin.");
+                assert_eq!(cluster.http(&request, if admins { &operator } else { &viewer }).0, 403, "{request}");
+            }
+        }
+    }
+    assert!(cluster.http("GET /metrics", &viewer).1.contains("\nnordlicht_region_coverage_ratio{region=\"0\"} "));
+    assert!(cluster.http("GET /", "").1.contains("<title>Nordlicht</title>"));
+
+    // More streams than there is room for, of which only the status line is ever read.
+    let mut stuck: Vec<_> = (0..70).map(|_| cluster.send("GET /v1/feeders/live", &viewer)).collect();
+    let turned_away = stuck.iter_mut().map(|stream| {
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).unwrap();
+        usize::from(status.ends_with(b"503"))
+    });
+    assert_eq!(turned_away.sum::<usize>(), 6);
+    assert_eq!(cluster.http("POST /v1/regions/0/disarm", &operator).0, 200);
+
+    // Revoking ends the token's streams too.
+    cluster.run(&format!("revoke-token {viewer}"));
+    eventually("the token to be refused", || (cluster.http("GET /v1/regions", &viewer).0 == 401).then_some(()));
+    for mut stream in stuck {
+        stream.read_to_end(&mut Vec::new()).unwrap();
+    }
+    let events = eventually("room", || cluster.client.only(0).live(Scope::Regions, Duration::from_secs(60)).ok());
+    let ends: Vec<_> = events.take(3).map(|event| event.unwrap().window_end).collect();
+    assert!(ends.len() == 3 && ends.is_sorted_by(|earlier, later| earlier < later));
+}
+
+#[test]
+fn an_address_that_is_not_loopback_speaks_only_tls() {
+    let counts = Counts { gateways: 2, aggregators: 1, controllers: 1, relays: 1, coordinators: 1 };
+    let mut spec = ClusterSpec::loopback(counts, Fleet::numbered(vec![1], 1)).unwrap();
+    let node = spec.nodes.iter_mut().find(|node| node.id.role == Role::Aggregator).unwrap();
+    node.listen = Some((Ipv4Addr::UNSPECIFIED, node.public.unwrap().port()).into());
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [ours, other] = dirs.each_ref().map(|dir| provision(&spec, dir.path()).unwrap());
+    let config = ours.config_path(Role::Aggregator.node(0));
+    let _aggregator = Running(nordlicht().arg("aggregator").arg("--config").arg(config).spawn().unwrap());
+
+    // A refusal of the token shows that a request got through.
+    let reaches = |urls, ca| matches!(Client::new(urls, "none", ca).unwrap().regions(), Err(Error::Refused { status: 401, .. }));
+    eventually("TLS", || reaches(ours.api_urls(), Some(ours.api_ca_pem())).then_some(()));
+    assert!(!reaches(ours.api_urls(), Some(other.api_ca_pem())));
+    assert!(!reaches(vec![ours.api_urls()[0].replace("https", "http")], None));
+    let starting = Client::open(&ours.path).unwrap().regions().unwrap_err().to_string();
+    assert!(starting.contains("has not yet heard from the coordinators"), "{starting}");
+}

@@ -1,0 +1,125 @@
+//! A cluster from `nordlicht up`, and ways to talk to it as a user does.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use nordlicht_aggregator::client::Client;
+use nordlicht_core::NodeId;
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const DEVICES: u32 = 600;
+const DEADLINE: Duration = Duration::from_secs(60);
+
+pub fn nordlicht() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_nordlicht"))
+}
+
+/// Polls until `check` has a value.
+pub fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + DEADLINE;
+    loop {
+        if let Some(value) = check() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timed out waiting for {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A process that is asked to stop, and waited for, when it is dropped.
+pub struct Running(pub Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = kill(Pid::from_raw(self.0.id().cast_signed()), Signal::SIGINT);
+        _ = self.0.wait();
+    }
+}
+
+pub struct Cluster {
+    pub client: Client,
+    _up: Running,
+    dir: TempDir,
+    /// One cluster at a time, since two cores can't carry more.
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Cluster {
+    /// Returns when every region is controlled and covered.
+    pub fn start() -> Self {
+        static TURN: Mutex<()> = Mutex::new(());
+        let (turn, dir) = (TURN.lock().unwrap_or_else(PoisonError::into_inner), TempDir::new().unwrap());
+        let mut up = nordlicht();
+        up.args(["up", "--devices", &DEVICES.to_string(), "--dir"]).arg(dir.path()).stdout(Stdio::null());
+        let up = Running(up.spawn().unwrap());
+        let client = eventually("the cluster's files", || Client::open(dir.path()).ok());
+        for index in 0..client.urls().len() {
+            eventually("a healthy cluster", || {
+                let status = client.only(index).status().ok()?;
+                let well = status.regions.iter().all(|r| !r.window.partial && r.activation.is_some());
+                (well && status.one_copy.is_empty()).then_some(())
+            });
+        }
+        Self { client, _up: up, dir, _turn: turn }
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn try_run(&self, line: &str) -> Output {
+        nordlicht().args(line.split(' ')).args(["--dir", "."]).current_dir(self.dir()).output().unwrap()
+    }
+
+    /// Runs a subcommand that must succeed, and returns what it printed.
+    pub fn run(&self, line: &str) -> String {
+        let output = self.try_run(line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Runs a subcommand that must exit 2, and returns its complaint.
+    pub fn refused(&self, line: &str) -> String {
+        let output = self.try_run(line);
+        assert_eq!(output.status.code(), Some(2), "{line}");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    pub fn json(&self, line: &str) -> Value {
+        serde_json::from_str(&self.run(line)).unwrap()
+    }
+
+    pub fn token(&self, role: &str) -> String {
+        self.run(&format!("token --role {role} --name {role}")).trim_end().to_owned()
+    }
+
+    pub fn kill(&self, node: NodeId) {
+        let pid = eventually("a node's pid", || {
+            self.client.nodes().ok()?.nodes.into_iter().find(|found| found.node_id() == node)?.pid
+        });
+        kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL).unwrap();
+    }
+
+    /// Sends `request`, such as `GET /v1/nodes`, to the first aggregator, and leaves the reply unread.
+    pub fn send(&self, request: &str, token: &str) -> TcpStream {
+        let mut stream = TcpStream::connect(self.client.urls()[0].trim_start_matches("http://")).unwrap();
+        let bearer = if token.is_empty() { String::new() } else { format!("Authorization: Bearer {token}\r\n") };
+        write!(stream, "{request} HTTP/1.0\r\n{bearer}\r\n").unwrap();
+        stream.set_read_timeout(Some(DEADLINE)).unwrap();
+        stream
+    }
+
+    /// The status and body of a reply.
+    pub fn http(&self, request: &str, token: &str) -> (u16, String) {
+        let mut reply = String::new();
+        self.send(request, token).read_to_string(&mut reply).unwrap();
+        (reply[9..12].parse().unwrap(), reply.split_once("\r\n\r\n").unwrap().1.to_owned())
+    }
+}

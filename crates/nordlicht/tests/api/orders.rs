@@ -1,0 +1,69 @@
+//! Orders, enrolment and changes of nodes, from the command line.
+
+use nordlicht_aggregator::client::Scope;
+use nordlicht_aggregator::reply::{Basis, Region};
+use nordlicht_core::Role;
+use nordlicht_wire::Window;
+
+use crate::cluster::{Cluster, DEVICES, eventually};
+
+fn await_region(cluster: &Cluster, what: &str, holds: impl Fn(&Region) -> bool) -> Region {
+    eventually(what, || Some(cluster.client.regions().ok()?.swap_remove(1)).filter(&holds))
+}
+
+#[test]
+fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
+    let cluster = Cluster::start();
+    cluster.run("setpoint 1 --activation -0.25 --for-s 3");
+    await_region(&cluster, "the setpoint", |r| (r.basis, r.activation) == (Some(Basis::Manual), Some(-0.25)));
+    await_region(&cluster, "its expiry", |region| region.basis == Some(Basis::Droop));
+
+    cluster.run("disarm 1");
+    let before = await_region(&cluster, "disarming", |r| r.basis == Some(Basis::Disarmed) && r.controller.is_some());
+    cluster.kill(Role::Controller.node(before.controller.unwrap()));
+    let killed_at = cluster.client.nodes().unwrap().time;
+    let successors = eventually("a successor's command", || {
+        let page = cluster.client.command_pages(Window::of_ms(killed_at)..Window::NEVER).next()?;
+        page.ok()?.commands.into_iter().find(|command| command.region == 1 && command.epoch > before.epoch)
+    });
+    assert_eq!(successors.basis, Basis::Disarmed);
+
+    cluster.kill(Role::Aggregator.node(0));
+    for order in ["arm all", "droop 1 --deadband-mhz 10 --full-mhz 100", "feeder-limit 3 --watts 5000", "emergency-stop"] {
+        cluster.run(order);
+    }
+    await_region(&cluster, "the stop", |region| region.basis == Some(Basis::EmergencyStop) && !region.armed);
+    assert!(cluster.refused("disarm 9").contains("no region 9"));
+    assert!(cluster.refused("setpoint 0 --activation 7 --for-s 1").contains("from -1 to 1"));
+
+    let audit = cluster.json("audit --json");
+    let orders: Vec<_> = audit.as_array().unwrap().iter().map(|entry| entry["order"].as_str().unwrap()).collect();
+    let given = [
+        "setpoint -0.25 for 3 s in region 1",
+        "disarm region 1",
+        "arm all regions",
+        "droop from 10 to 100 mHz in region 1",
+        "limit feeder 3 to 5000 W",
+        "emergency stop",
+    ];
+    assert_eq!(orders, given);
+}
+
+#[test]
+fn an_enrolment_is_all_or_nothing_and_coverage_follows_it_from_its_window_on() {
+    let cluster = Cluster::start();
+    let rows: String = (DEVICES..DEVICES + 100).map(|device| format!("{device};0\r\n")).collect();
+    let write = |last: &str| std::fs::write(cluster.dir().join("new.csv"), format!("May\r\nDevice;Feeder\r\n{rows}{last}"));
+    write("0;5\r\n").unwrap();
+    assert!(cluster.refused("enrol new.csv").contains("line 103: "));
+
+    let before = cluster.client.feeders().unwrap()[0];
+    write("").unwrap();
+    assert!(cluster.run("enrol new.csv").starts_with("100 enrolled, 0 moved"));
+    let after = eventually("the new devices", || {
+        Some(cluster.client.feeders().ok()?[0]).filter(|feeder| feeder.enrolled != before.enrolled)
+    });
+    assert!(after.partial && after.enrolled == before.enrolled + 100);
+    let earlier = cluster.client.windows(Scope::Feeders, &[0], before.window()..before.window().plus(1));
+    assert_eq!(earlier.unwrap()[0].enrolled, before.enrolled);
+}

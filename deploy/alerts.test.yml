@@ -1,0 +1,177 @@
+# Run with `promtool test rules alerts.test.yml`. Each fault starts after 10 minutes of health.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+tests:
+  - interval: 5s
+    input_series:
+      - { series: 'up{job="nordlicht",instance="a"}', values: 1x119 0x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="NoAggregator"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="NoAggregator"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="NoAggregator",alertstate="firing",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_leased{region="3"}', values: 1x119 0x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="RegionUncontrolled"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="RegionUncontrolled"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="RegionUncontrolled",alertstate="firing",region="3",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_cluster_time_seconds', values: 90000+5x240 }
+      - { series: 'nordlicht_last_loss_timestamp_seconds', values: 0x119 90600x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="ReadingsLost"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="ReadingsLost"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="ReadingsLost",alertstate="firing",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_feeders_with_one_copy', values: 0x119 7x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FeedersWithOneCopy"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="FeedersWithOneCopy"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="FeedersWithOneCopy",alertstate="firing",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_gateway_disk_failed{node="gateway:1",role="gateway"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="GatewayDiskFailed"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="GatewayDiskFailed"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="GatewayDiskFailed",alertstate="firing",node="gateway:1",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_raft_has_leader', values: 1x119 0x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="NoRaftLeader"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="NoRaftLeader"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="NoRaftLeader",alertstate="firing",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_loop_estimate_seconds', values: 0.05x119 0.15x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="LoopSlow"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="LoopSlow"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="LoopSlow",alertstate="firing",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_node_up{node="gateway:1",role="gateway"}', values: 1x119 0x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="NodeDown"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="NodeDown"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="NodeDown",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_partial{region="3"}', values: 0x119 1x120 }
+      - { series: 'nordlicht_region_enrolled_devices{region="3"}', values: 9x240 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="RegionPartial"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="RegionPartial"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="RegionPartial",alertstate="firing",region="3",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_stale{region="3",instance="a"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="AggregatorStale"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="AggregatorStale"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="AggregatorStale",alertstate="firing",instance="a",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_gateway_busy_ratio{node="gateway:1",role="gateway"}', values: 0.3x119 0.95x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="GatewayOverloaded"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="GatewayOverloaded"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="GatewayOverloaded",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_gateway_refused_too_old_total{node="gateway:1",role="gateway"}', values: 0x119 10+10x120 }
+      - { series: 'nordlicht_gateway_refused_future_dated_total{node="gateway:1",role="gateway"}', values: 0x240 }
+      - { series: 'nordlicht_gateway_refused_invalid_total{node="gateway:1",role="gateway"}', values: 0x240 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="ReadingsRefused"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="ReadingsRefused"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="ReadingsRefused",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_relay_refused_forged_total{node="relay:0",role="relay"}', values: 0x119 10+10x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="ForgedFrames"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="ForgedFrames"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="ForgedFrames",alertstate="firing",node="relay:0",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_meter_dissent', values: 0x119 0.3x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="MetersDisagree"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="MetersDisagree"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="MetersDisagree",alertstate="firing",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_history_damaged_chunks_total{node="aggregator:0",role="aggregator"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="StorageDamaged"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="StorageDamaged"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="StorageDamaged",alertstate="firing",node="aggregator:0",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_history_write_failures_total{node="aggregator:0",role="aggregator"}', values: 0x119 10+10x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="HistoryNotSaved"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="HistoryNotSaved"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="HistoryNotSaved",alertstate="firing",node="aggregator:0",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_emergency_stop', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="EmergencyStop"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="EmergencyStop"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="EmergencyStop",alertstate="firing",severity="warning"}', value: 1 }

@@ -1,0 +1,147 @@
+# Prometheus alert rules. docs/runbook.md has an entry for each, and alerts.test.yml a test.
+# Every aggregator reports the whole cluster, so the rules merge their answers.
+groups:
+  - name: nordlicht
+    interval: 5s
+    rules:
+      - alert: NoAggregator
+        expr: absent(up{job="nordlicht"} == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "No aggregator answers Prometheus"
+          runbook: docs/runbook.md#noaggregator
+
+      - alert: RegionUncontrolled
+        expr: max by (region) (nordlicht_region_leased) == 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "No controller holds region {{ $labels.region }}"
+          runbook: docs/runbook.md#regionuncontrolled
+
+      - alert: ReadingsLost
+        expr: max(nordlicht_cluster_time_seconds - nordlicht_last_loss_timestamp_seconds) < 3600
+        labels: { severity: critical }
+        annotations:
+          summary: "Both copies of some feeders were lost in the last hour"
+          runbook: docs/runbook.md#readingslost
+
+      - alert: FeedersWithOneCopy
+        expr: min(nordlicht_feeders_with_one_copy) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Some feeders have only one copy"
+          runbook: docs/runbook.md#feederswithonecopy
+
+      - alert: GatewayDiskFailed
+        expr: max by (node) (nordlicht_gateway_disk_failed) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} can't write to its disk"
+          runbook: docs/runbook.md#gatewaydiskfailed
+
+      - alert: NoRaftLeader
+        expr: max(nordlicht_raft_has_leader) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The coordinators have no leader"
+          runbook: docs/runbook.md#noraftleader
+
+      - alert: LoopSlow
+        expr: max(nordlicht_loop_estimate_seconds) > 0.1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Commands take over 100 ms to reach devices"
+          runbook: docs/runbook.md#loopslow
+
+      - alert: NodeDown
+        expr: max by (node) (nordlicht_node_up) == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is down"
+          runbook: docs/runbook.md#nodedown
+
+      - alert: RegionPartial
+        expr: min by (region) (nordlicht_region_partial and nordlicht_region_enrolled_devices > 0) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Under 90% of region {{ $labels.region }} is reporting"
+          runbook: docs/runbook.md#regionpartial
+
+      - alert: AggregatorStale
+        expr: max by (instance) (nordlicht_region_stale) == 1
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The aggregator at {{ $labels.instance }} is out of touch with a gateway"
+          runbook: docs/runbook.md#aggregatorstale
+
+      - alert: GatewayOverloaded
+        expr: >-
+          max by (node) (rate(nordlicht_gateway_shed_disk_behind_total[1m]) > 0 or
+          nordlicht_gateway_busy_ratio > 0.9)
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is at its limit"
+          runbook: docs/runbook.md#gatewayoverloaded
+
+      - alert: ReadingsRefused
+        expr: >-
+          max by (node) (rate(nordlicht_gateway_refused_too_old_total[1m]) +
+          rate(nordlicht_gateway_refused_future_dated_total[1m]) +
+          rate(nordlicht_gateway_refused_invalid_total[1m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} is refusing readings"
+          runbook: docs/runbook.md#readingsrefused
+
+      - alert: ForgedFrames
+        expr: >-
+          max by (node) (rate(nordlicht_gateway_rejected_forged_total[1m]) or
+          rate(nordlicht_relay_refused_forged_total[1m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} gets frames with a wrong key"
+          runbook: docs/runbook.md#forgedframes
+
+      - alert: MetersDisagree
+        expr: max(nordlicht_meter_dissent) > 0.2
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over a fifth of a region's meters disagree with the rest"
+          runbook: docs/runbook.md#metersdisagree
+
+      - alert: StorageDamaged
+        expr: >-
+          max by (node) (increase(nordlicht_gateway_damaged_blocks_total[15m]) or
+          increase(nordlicht_history_damaged_chunks_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} found damaged data on its disk"
+          runbook: docs/runbook.md#storagedamaged
+
+      - alert: HistoryNotSaved
+        expr: max by (node) (rate(nordlicht_history_write_failures_total[1m])) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} can't write its history"
+          runbook: docs/runbook.md#historynotsaved
+
+      - alert: EmergencyStop
+        expr: max(nordlicht_emergency_stop) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The emergency stop is set"
+          runbook: docs/runbook.md#emergencystop
