@@ -187,7 +187,7 @@ impl Server {
                 }
             },
             (from, Payload::Datagram(bytes), Machine::Gateway(process)) => {
-                process.gateway.on_datagrams(now, [(from.address(), bytes.as_slice())], replies);
+                process.gateway.on_datagrams(now, [(from.address(), bytes.as_slice())].into_iter(), replies);
             }
             (from, Payload::Datagram(bytes), Machine::Relay(parts)) => {
                 let (relay, reception, _) = &mut **parts;

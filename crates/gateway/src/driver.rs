@@ -16,8 +16,10 @@ use nordlicht_store::{Reader, Retention, Store};
 use crate::storage::{Done, Read, Write, Writer};
 use crate::{Gateway, Ledgers, Replies};
 
-/// While readings flow the gateway sleeps this long and takes them in batches, rather than wake for each.
-const NAP: Duration = Duration::from_millis(1);
+/// A wake-up costs as much as 200 readings. So while they flow, the gateway sleeps and takes them in batches:
+/// for as long as its socket takes to fill by a quarter, within these limits.
+const SHORTEST_NAP: Duration = Duration::from_micros(200);
+const LONGEST_NAP: Duration = Duration::from_micros(3000);
 const IDLE_WAIT: Duration = Duration::from_millis(10);
 /// The longest that deferred work keeps the socket waiting. Under a flood it is also what that work gets,
 /// after as long on the socket.
@@ -41,10 +43,16 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         max_age: config.retention.readings_age_s.map_or(Duration::MAX, Duration::from_secs),
         max_bytes: config.retention.readings_bytes.unwrap_or(u64::MAX),
     };
-    let store = Store::open(node.disk(), retention).context("can't open the log")?;
-    let reader = store.reader();
-    let ledgers = Ledgers::load(&reader).context("can't read the log")?;
-    let writer = Writer::new(store);
+    let open = || Store::open(node.disk(), retention).and_then(|it| Ok((Ledgers::load(&it.reader())?, it)));
+    let (ledgers, store) = loop {
+        match open() {
+            Ok(opened) => break opened,
+            Err(_) if node.stopping() => return Ok(()),
+            Err(error) => tracing::error!("can't open the log, and will try again: {error}"),
+        }
+        thread::sleep(Duration::from_secs(1));
+    };
+    let (reader, writer) = (store.reader(), Writer::new(store));
     let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
     let mut gateway =
         Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.state());
@@ -53,8 +61,9 @@ pub fn run(config: &NodeConfig) -> Result<()> {
 
     let (mut received, mut replies) = (RecvBatch::new(RECEIVE_SLOTS), SendBatch::default());
     let (mut out, mut map_version, mut leave_by, mut dropped_reads) = (Outbox::default(), 0, None, 0);
+    let (mut flowing, mut nap) = (false, SHORTEST_NAP);
     loop {
-        let (start, mut flowing) = (node.now(), false);
+        let start = node.now();
         let mut now = start;
         while socket.recv(&mut received) > 0 {
             gateway.on_datagrams(now, received.iter(), &mut replies);
@@ -63,7 +72,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
                 break;
             }
         }
-        let mut more = flowing && received.is_full();
+        let mut more = received.is_full();
         let add_counters = |report: &mut Report| {
             node.add_counters(report);
             socket.add_counters(report);
@@ -106,10 +115,14 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         dropped_reads += disk.submit(gateway.take_disk_work())?;
 
         if !more {
-            if flowing {
-                thread::sleep(NAP)
+            if std::mem::take(&mut flowing) {
+                thread::sleep(nap);
+                let (waiting, room) = socket.receive_queue();
+                nap = nap
+                    .mul_f64((room as f64 / (4 * waiting + 1) as f64).min(1.2))
+                    .clamp(SHORTEST_NAP, LONGEST_NAP);
             } else {
-                node.wait(IDLE_WAIT, &[socket.as_fd()])
+                node.wait(IDLE_WAIT, &[socket.as_fd()]);
             }
             gateway.rested(node.now().since(now));
         }

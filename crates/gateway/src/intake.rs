@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use nordlicht_control::live::LiveView;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::Roll;
+use nordlicht_runtime::prefetch;
 use nordlicht_store::Row;
 use nordlicht_wire::{
     Ack, FeederId, HORIZON_WINDOWS, Join, Key, MAX_AHEAD_MS, MasterKey, Reading, ReadingHead, Refusal, Seat,
@@ -27,6 +28,8 @@ const FUTURE_MS: u64 = 5000;
 const MOST_ANSWERS: u8 = 32;
 /// How far back a bundle's source is looked for among those already noted.
 const SOURCES_SEARCHED: usize = 64;
+/// A seat is loaded from memory while this many frames before it are opened.
+const LOOK_AHEAD: usize = 6;
 
 /// One device's state. Its counts run from one commit to the next.
 #[derive(Clone, Copy)]
@@ -115,16 +118,30 @@ impl Desk {
         self.chairs.len()
     }
 
+    /// Starts loading what [`Self::take`] will need first. Feeders interleave, so little of it is in a cache.
+    #[inline]
+    pub fn warm(&self, frames: &[[u8; Reading::LEN]], ledger: &Ledger) {
+        frames.iter().take(LOOK_AHEAD).for_each(|frame| self.warm_chair(frame));
+        let Some(head) = frames.first().map(Reading::head_of) else { return };
+        if let Some(entry) = ledger.get(head.window()) {
+            entry.warm(head.slot());
+        }
+        self.sources.last().into_iter().for_each(prefetch);
+        self.rows.last().into_iter().for_each(prefetch);
+    }
+
+    #[inline]
+    fn warm_chair(&self, frame: &[u8; Reading::LEN]) {
+        self.chairs.get(Reading::head_of(frame).seat.index as usize).into_iter().for_each(prefetch);
+    }
+
     /// Takes consecutive reading frames of this feeder from one datagram.
     pub fn take(&mut self, frames: &[[u8; Reading::LEN]], context: &mut Context<'_, impl Replies>) {
-        // Seats are scattered over megabytes. Asking for all of them first overlaps the waits for memory.
-        for frame in frames {
-            if let Some(chair) = self.chairs.get(Reading::head_of(frame).seat.index as usize) {
-                nordlicht_runtime::prefetch(chair);
-            }
-        }
         let (mut source, before) = (None, self.rows.len());
-        for frame in frames {
+        for (index, frame) in frames.iter().enumerate() {
+            if let Some(later) = frames.get(index + LOOK_AHEAD) {
+                self.warm_chair(later);
+            }
             let head = Reading::head_of(frame);
             let Some(sort) = self.sort(&head, context) else { continue };
             let Ok(reading) = Reading::open(frame, &self.chairs[head.seat.index as usize].key) else {

@@ -4,6 +4,7 @@ use std::io;
 
 use nordlicht_core::Totals;
 use nordlicht_core::message::copy::Mark;
+use nordlicht_runtime::prefetch;
 use nordlicht_store::{Block, Reader, Row, Span};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, SeatId, Window};
 
@@ -27,6 +28,13 @@ impl Entry {
     #[inline]
     pub fn holds(&self, slot: u8, seat: SeatId) -> bool {
         self.word(slot, seat as usize / 64) >> (seat % 64) & 1 != 0
+    }
+
+    /// Starts loading a slot's bits, unless they are too many for one datagram to touch.
+    #[inline]
+    pub fn warm(&self, slot: u8) {
+        let words = self.slots.get(usize::from(slot)).filter(|words| words.len() <= 128);
+        words.into_iter().flat_map(|words| words.iter().step_by(8).chain(words.last())).for_each(prefetch);
     }
 
     /// Sets a reading's bit, unless it is set. Its sums follow with [`Ledger::add_own`].

@@ -36,14 +36,13 @@ impl Owned {
 
     /// Turns the desk's readings into blocks, one for each span.
     pub fn encode(&mut self, encoder: &mut Encoder) -> Vec<Block> {
-        let rows = &mut self.desk.rows;
-        let Some(first) = rows.first().map(|row| Span::of(row.window).windows()) else { return Vec::new() };
-        if rows.iter().all(|row| first.contains(&row.window)) {
-            return vec![encoder.encode(self.feeder, rows)];
+        let (mut rows, mut blocks) = (&mut self.desk.rows[..], Vec::new());
+        while let Some(windows) = rows.last().map(|row| Span::of(row.window).windows()) {
+            let others = itertools::partition(&mut *rows, |row| !windows.contains(&row.window));
+            blocks.push(encoder.encode(self.feeder, &rows[others..]));
+            rows = &mut rows[..others];
         }
-        rows.sort_by_key(|row| Span::of(row.window));
-        let spans = rows.chunk_by(|a, b| Span::of(a.window) == Span::of(b.window));
-        spans.map(|rows| encoder.encode(self.feeder, rows)).collect()
+        blocks
     }
 
     /// Closes the desk's commit. `ledger` must have counted `blocks`.

@@ -9,20 +9,26 @@ use super::Gateway;
 use crate::intake::Context;
 use crate::receipts::Replies;
 
+/// The waits for memory of this many datagrams overlap.
+const WARMED_TOGETHER: usize = 8;
+
 impl Gateway {
     /// Takes datagrams from devices and concentrators.
     pub fn on_datagrams<'a>(
         &mut self,
         now: Mono,
-        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
+        datagrams: impl Iterator<Item = (SocketAddr, &'a [u8])> + Clone,
         replies: &mut impl Replies,
     ) {
         let Some(time) = self.member.time(now).filter(|_| self.view.is_some()) else {
-            self.counters.shed_not_ready +=
-                datagrams.into_iter().map(|(_, it)| frames(it).count() as u64).sum::<u64>();
+            self.counters.shed_not_ready += datagrams.map(|(_, it)| frames(it).count() as u64).sum::<u64>();
             return;
         };
-        for (from, mut rest) in datagrams {
+        let mut ahead = datagrams.clone();
+        for (index, (from, mut rest)) in datagrams.enumerate() {
+            if index % WARMED_TOGETHER == 0 {
+                ahead.by_ref().take(WARMED_TOGETHER).for_each(|(_, datagram)| self.warm(datagram));
+            }
             while let Some(frame) = frames(rest).next() {
                 let taken = match frame {
                     Ok((Kind::Reading, _)) => self.on_readings(time, from, Reading::run(rest), replies),
@@ -32,6 +38,18 @@ impl Gateway {
                 };
                 rest = &rest[taken..];
             }
+        }
+    }
+
+    /// Only a hint, so it takes the datagram for one feeder's readings without checking.
+    #[inline]
+    fn warm(&self, datagram: &[u8]) {
+        let frames = datagram.as_chunks().0;
+        let Some(feeder) = frames.first().map(|it| usize::from(Reading::head_of(it).seat.feeder)) else {
+            return;
+        };
+        if let (Some(Some(owned)), Some(ledger)) = (self.owned.get(feeder), self.ledgers.all().get(feeder)) {
+            owned.desk.warm(frames, ledger);
         }
     }
 

@@ -157,7 +157,7 @@ impl Gateway {
         }
     }
 
-    /// Call it about every millisecond while readings arrive, and at least every 20 ms.
+    /// Call it every few milliseconds while readings arrive, and at least every 20 ms.
     /// `add_counters` completes a report with what only the driver knows.
     pub fn tick(&mut self, now: Mono, add_counters: impl FnOnce(&mut Report), out: &mut Outbox) {
         self.member.tick(now, out);
