@@ -1,6 +1,8 @@
 //! One device: it samples, sends, resends, finds its gateway and obeys.
 
+use core::mem::offset_of;
 use core::net::SocketAddr;
+use core::ops::Range;
 
 use nordlicht_wire::{
     Ack, Command, DeviceId, HORIZON_WINDOWS, Hello, Interval, Join, Key, Kind, Place, Reading, ReadingHead,
@@ -34,9 +36,12 @@ pub struct Provision {
     pub has_concentrator: bool,
 }
 
-/// The fields are in the order of their use: sampling and acks, then commands, then greetings.
+/// The fields are in the order of their use: commands, then sampling and acks, then greetings.
 #[repr(C)]
 pub struct Device<B> {
+    orders: Orders,
+    last_command: DeviceTime,
+    greet_at: DeviceTime,
     telemetry_key: Key,
     schedule: Schedule,
     seat: Seat,
@@ -47,11 +52,8 @@ pub struct Device<B> {
     /// A newer reading than the oldest has been acked, so the oldest or its ack was lost.
     overtaken: bool,
     last_ack: DeviceTime,
-    last_command: DeviceTime,
-    greet_at: DeviceTime,
     owner: SocketAddr,
     backlog: B,
-    orders: Orders,
     control_key: Key,
     relays: [SocketAddr; 2],
     fallback: SocketAddr,
@@ -66,6 +68,12 @@ pub struct Device<B> {
 }
 
 impl<B: Backlog> Device<B> {
+    /// The bytes that a command, a sample with [`Self::order`], and an ack usually touch. A host of many
+    /// devices can prefetch them.
+    pub const COMMAND_BYTES: Range<usize> = 0..offset_of!(Self, telemetry_key);
+    pub const SAMPLE_BYTES: Range<usize> = Self::ACK_BYTES.start - size_of::<Order>()..Self::ACK_BYTES.end;
+    pub const ACK_BYTES: Range<usize> = offset_of!(Self, last_command)..offset_of!(Self, control_key);
+
     /// Starts in the safe default. `boot` must be higher than at any earlier start, and `backlog` empty.
     pub fn boot(provision: &Provision, boot: u32, now: DeviceTime, backlog: B) -> Self {
         Self {
@@ -116,6 +124,10 @@ impl<B: Backlog> Device<B> {
     /// The device's seat and gateway, once a relay has named them.
     pub fn attachment(&self) -> Option<(Seat, Path<'_>)> {
         self.schedule.synced.then(|| (self.seat, self.path(&self.owner)))
+    }
+
+    pub fn backlog(&self) -> &B {
+        &self.backlog
     }
 
     /// The readings that have a sample time and no verdict, oldest first.

@@ -57,12 +57,14 @@ impl Bound {
 }
 
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub(crate) struct Orders {
-    order: Order,
     bounds: [Option<Bound>; 2],
     group: Option<(RegionId, FeederId)>,
     /// A digest of the relays that the last command named.
     relays_named: u64,
+    /// Last, beside what sampling uses.
+    order: Order,
 }
 
 impl Orders {

@@ -5,6 +5,8 @@
 use nix::libc;
 
 const CACHE_LINE: usize = 64;
+/// The libc crate has it only for glibc.
+const MADV_COLLAPSE: libc::c_int = 25;
 const HUGE_PAGE: usize = 2 << 20;
 
 /// Starts loading the cache line in which `value` begins.
@@ -35,14 +37,14 @@ fn prefetch_line(address: *const i8) {
     }
 }
 
-/// Asks for huge pages under a table. It works at once on memory not yet written, such as a new vector's
-/// `spare_capacity_mut()`. The kernel converts other memory later, if at all.
+/// Asks for huge pages under a table, best before it is written, as with a new vector's
+/// `spare_capacity_mut()`. Pages already written are copied, or before Linux 6.1 converted later if at all.
 pub fn advise_huge_pages<T>(table: &[T]) {
     let start = table.as_ptr().cast::<libc::c_void>();
     let skipped = start.addr().next_multiple_of(HUGE_PAGE) - start.addr();
     let len = size_of_val(table).saturating_sub(skipped) / HUGE_PAGE * HUGE_PAGE;
-    if len > 0 {
+    for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE].into_iter().filter(|_| len > 0) {
         // SAFETY: the range lies within the table, and this advice keeps its contents.
-        unsafe { libc::madvise(start.byte_add(skipped).cast_mut(), len, libc::MADV_HUGEPAGE) };
+        unsafe { libc::madvise(start.byte_add(skipped).cast_mut(), len, advice) };
     }
 }

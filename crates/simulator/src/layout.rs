@@ -10,7 +10,7 @@ use crate::plan::Plan;
 /// What one thread carries with room for an edge, in bundled devices that report every 200 ms.
 const DEVICES_PER_THREAD: f64 = 30_000.0;
 /// A direct device costs as much as this many bundled ones, nearly all of it in the kernel.
-const DIRECT_COST: f64 = 5.0;
+const DIRECT_COST: f64 = 10.0;
 /// What a flood's frame costs, as a share of a reading with its ack.
 const FLOOD_COST: f64 = 0.15;
 

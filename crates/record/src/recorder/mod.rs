@@ -138,10 +138,10 @@ impl Recorder {
         self.steps.laws[usize::from(region)] = law;
     }
 
-    /// The one cache line that any call for this device touches, for prefetching.
+    /// By device: the one cache line that any call for it touches, for prefetching.
     #[inline]
-    pub fn state(&self, device: usize) -> &impl Sized {
-        &self.watches[device]
+    pub fn states(&self) -> &[impl Sized] {
+        &self.watches
     }
 
     /// Names the scenario's time 0, before it comes. Record from the first sample on all the same.

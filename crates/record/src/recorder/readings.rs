@@ -12,6 +12,7 @@ use crate::{Entry, MILLISECOND, Micros, Outcome, Part, SECOND, Tally};
 const MAX_UNACKED_LISTED: usize = 1_000_000;
 /// A drill that ends with readings held has failed anyway, and may hold hundreds of millions.
 const MAX_HELD_LISTED: usize = 100_000;
+const RECENT: usize = 8;
 const OVERDUE: Micros = 2 * SECOND;
 /// A reading may rightly be refused from a second before the horizon, as clocks and links differ.
 const SURELY_IN_TIME: Micros = (HORIZON_WINDOWS * WINDOW_MS) as Micros * MILLISECOND - SECOND;
@@ -42,7 +43,10 @@ struct Cell {
 
 #[derive(Default)]
 pub struct Readings {
-    cells: FxHashMap<(u16, u64), Cell>,
+    cells: Vec<Cell>,
+    index: FxHashMap<(u16, u64), u32>,
+    /// By feeder: the low bits of some recent windows, each with its cell. The index is too large to stay cached.
+    recent: Vec<[(u32, u32); RECENT]>,
     listed: Vec<Listed>,
     unacked_listed: usize,
     acks: Histogram,
@@ -55,14 +59,34 @@ pub struct Readings {
 impl Readings {
     #[inline]
     fn cell(&mut self, reading: &Reading) -> &mut Cell {
-        self.cells.entry((reading.head.seat.feeder, reading.head.window().0)).or_default()
+        let (feeder, window) = (reading.head.seat.feeder, reading.head.window().0);
+        let cell = match self.recent.get(usize::from(feeder)).map(|recent| recent[window as usize % RECENT]) {
+            Some((known, cell)) if known == window as u32 && cell != u32::MAX => cell,
+            _ => self.look_up(feeder, window),
+        };
+        &mut self.cells[cell as usize]
+    }
+
+    #[cold]
+    fn look_up(&mut self, feeder: u16, window: u64) -> u32 {
+        let cell = *self.index.entry((feeder, window)).or_insert_with(|| {
+            self.cells.push(Cell {
+                row: FeederWindow { feeder, window, ..FeederWindow::default() },
+                ..Cell::default()
+            });
+            self.cells.len() as u32 - 1
+        });
+        self.recent.resize(self.recent.len().max(usize::from(feeder) + 1), [(0, u32::MAX); RECENT]);
+        self.recent[usize::from(feeder)][window as usize % RECENT] = (window as u32, cell);
+        cell
     }
 
     #[inline]
     pub fn sampled(&mut self, watch: &mut Watch, reading: &Reading, at: Micros, counted: bool, true_w: i32) {
         let head = &reading.head;
         watch.clock.skew = at - head.time_ms as Micros * MILLISECOND;
-        if counted {
+        // A correction of its clock may schedule a sample before the last one.
+        if counted || head.time_ms >= watch.clock.counted_from_ms {
             self.sampled += 1;
             watch.clock.counted_from_ms = watch.clock.counted_from_ms.min(head.time_ms);
         }
@@ -149,9 +173,7 @@ impl Readings {
     }
 
     pub fn finish(self, part: &mut Part) {
-        part.windows.extend(self.cells.into_iter().map(|((feeder, window), cell)| FeederWindow {
-            feeder,
-            window,
+        part.windows.extend(self.cells.into_iter().map(|cell| FeederWindow {
             start_us: cell.row.start_us + cell.start_sum / cell.sampled.readings.max(1),
             sampled: cell.sampled.readings,
             sampled_watt_eighths: cell.sampled.watt_eighths,

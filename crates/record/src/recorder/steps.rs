@@ -29,10 +29,20 @@ struct Open {
 #[derive(Default)]
 struct Answers {
     owed: FxHashMap<FeederId, u64>,
-    /// By feeder, answer, and time since the step in units of [`FINE`].
-    given: FxHashMap<(FeederId, Answer, u32), u32>,
+    /// Runs of devices with the same feeder, answer, and time since the step in units of [`FINE`].
+    given: Vec<((FeederId, Answer, u32), u32)>,
     /// By time in units of [`FINE`].
     trips: Vec<u64>,
+}
+
+impl Answers {
+    #[inline]
+    fn give(&mut self, given: (FeederId, Answer, u32)) {
+        match self.given.last_mut() {
+            Some((last, devices)) if *last == given => *devices += 1,
+            _ => self.given.push((given, 1)),
+        }
+    }
 }
 
 pub struct Steps {
@@ -134,9 +144,9 @@ impl Steps {
         for edge in self.open[usize::from(watch.region)].iter().filter(|edge| watch.pending & edge.bit != 0) {
             if now >= edge.at && answers(edge) {
                 let after = ((now - edge.at) as u64).div_ceil(FINE as u64) as u32;
-                *self.answers[edge.step].given.entry((watch.seat.feeder, answer, after)).or_default() += 1;
+                self.answers[edge.step].give((watch.seat.feeder, answer, after));
             } else if answer == Answer::Excused {
-                *self.answers[edge.step].given.entry((watch.seat.feeder, answer, 0)).or_default() += 1;
+                self.answers[edge.step].give((watch.seat.feeder, answer, 0));
             } else {
                 pending |= edge.bit;
             }

@@ -3,23 +3,55 @@
 use std::collections::VecDeque;
 
 use nordlicht_device::{Backlog, Held};
+use nordlicht_runtime::prefetch;
 
 const INLINE: usize = 4;
 
-/// The readings are all in `ring`, or all in `spill`.
-#[derive(Default)]
-#[repr(C)]
-pub struct ShortBacklog {
-    spill: VecDeque<Held>,
-    head: u8,
-    len: u8,
-    ring: [Held; INLINE],
+pub enum ShortBacklog {
+    Ring {
+        head: u32,
+        len: u32,
+        ring: [Held; INLINE],
+    },
+    /// It goes back to a ring once it would fill only half of one.
+    Spilled(VecDeque<Held>),
+}
+
+impl Default for ShortBacklog {
+    fn default() -> Self {
+        Self::of([].iter())
+    }
+}
+
+impl ShortBacklog {
+    fn of<'a>(held: impl ExactSizeIterator<Item = &'a Held>) -> Self {
+        let (len, mut ring) = (held.len() as u32, [Held::default(); INLINE]);
+        ring.iter_mut().zip(held).for_each(|(place, held)| *place = *held);
+        Self::Ring { head: 0, len, ring }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Self::Spilled(all) = self {
+            all.front().into_iter().chain(all.back()).for_each(prefetch);
+        }
+    }
+
+    #[cold]
+    fn spill(&mut self, newest: Held) {
+        let mut all = VecDeque::with_capacity(4 * INLINE);
+        all.extend((0..self.count()).map(|index| *self.at(index)).chain([newest]));
+        *self = Self::Spilled(all);
+    }
 }
 
 impl Backlog for ShortBacklog {
     #[inline]
     fn count(&self) -> usize {
-        usize::from(self.len) + self.spill.len()
+        match self {
+            Self::Ring { len, .. } => *len as usize,
+            Self::Spilled(all) => all.len(),
+        }
     }
 
     /// The device itself forgets what is beyond the horizon.
@@ -30,44 +62,38 @@ impl Backlog for ShortBacklog {
 
     #[inline]
     fn at(&self, index: usize) -> &Held {
-        if self.len == 0 { &self.spill[index] } else { &self.ring[(usize::from(self.head) + index) % INLINE] }
+        match self {
+            Self::Ring { head, ring, .. } => &ring[(*head as usize + index) % INLINE],
+            Self::Spilled(all) => &all[index],
+        }
     }
 
     #[inline]
     fn at_mut(&mut self, index: usize) -> &mut Held {
-        match self.len {
-            0 => &mut self.spill[index],
-            _ => &mut self.ring[(usize::from(self.head) + index) % INLINE],
+        match self {
+            Self::Ring { head, ring, .. } => &mut ring[(*head as usize + index) % INLINE],
+            Self::Spilled(all) => &mut all[index],
         }
     }
 
     #[inline]
     fn push_newest(&mut self, held: Held) {
-        if usize::from(self.len) == INLINE {
-            self.ring.rotate_left(usize::from(self.head) % INLINE);
-            self.spill.reserve(4 * INLINE);
-            self.spill.extend(self.ring);
-            self.len = 0;
-        }
-        if self.spill.is_empty() {
-            self.len += 1;
-            *self.at_mut(usize::from(self.len) - 1) = held;
-        } else {
-            self.spill.push_back(held);
+        match self {
+            Self::Ring { head, len, ring } if (*len as usize) < INLINE => {
+                ring[head.wrapping_add(*len) as usize % INLINE] = held;
+                *len += 1;
+            }
+            Self::Ring { .. } => self.spill(held),
+            Self::Spilled(all) => all.push_back(held),
         }
     }
 
     #[inline]
     fn drop_oldest(&mut self) {
-        if self.len > 0 {
-            (self.head, self.len) = (self.head.wrapping_add(1), self.len - 1);
-        } else {
-            self.spill.pop_front();
-            if self.spill.len() <= INLINE / 2 {
-                (self.head, self.len) = (0, self.spill.len() as u8);
-                self.ring.iter_mut().zip(self.spill.drain(..)).for_each(|(place, held)| *place = held);
-                self.spill.shrink_to(16 * INLINE);
-            }
+        match self {
+            Self::Ring { head, len, .. } => (*head, *len) = (head.wrapping_add(1), *len - 1),
+            Self::Spilled(all) if all.len() == INLINE / 2 + 1 => *self = Self::of(all.range(1..)),
+            Self::Spilled(all) => drop(all.pop_front()),
         }
     }
 }

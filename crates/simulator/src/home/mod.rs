@@ -149,11 +149,18 @@ pub struct Home {
 }
 
 const _: () = assert!(size_of::<Household>() == 64);
-/// The device library lays its fields out in the order of their use, and these are the bytes to prefetch.
-const BACKLOG_END: usize = offset_of!(Home, device) + 120 + size_of::<ShortBacklog>();
-pub const FOR_SAMPLE: Range<usize> = 0..BACKLOG_END + 128;
-pub const FOR_ACK: Range<usize> = 0..BACKLOG_END;
-pub const FOR_COMMAND: [Range<usize>; 3] = [0..64, 128..192, BACKLOG_END..BACKLOG_END + 128];
+/// The bytes to prefetch for each kind of visit.
+pub const FOR_SAMPLE: [Range<usize>; 2] = with_household(Device::<ShortBacklog>::SAMPLE_BYTES);
+pub const FOR_ACK: [Range<usize>; 2] = with_household(Device::<ShortBacklog>::ACK_BYTES);
+pub const FOR_COMMAND: [Range<usize>; 2] = with_household(Device::<ShortBacklog>::COMMAND_BYTES);
+pub const FOR_ALL: [Range<usize>; 2] = with_household(0..size_of::<Home>() - offset_of!(Home, device));
+
+const fn with_household(device: Range<usize>) -> [Range<usize>; 2] {
+    [
+        0..size_of::<Household>(),
+        offset_of!(Home, device) + device.start..offset_of!(Home, device) + device.end,
+    ]
+}
 
 impl Home {
     /// It starts without power.
@@ -235,6 +242,12 @@ impl Home {
         if self.household.powered {
             self.set_alarm(world, index);
         }
+    }
+
+    /// A second step of prefetching, for when the home itself has been fetched.
+    #[inline]
+    pub fn prefetch_backlog(&self) {
+        self.device.backlog().prefetch();
     }
 
     /// Acts on an activation that it accepted earlier.

@@ -5,7 +5,7 @@ use nordlicht_record::{Applied, Outcome, Sample};
 use nordlicht_wire::{Command, Kind, Reading, State, Values};
 
 use super::{Home, Household, World, misbehave};
-use crate::network::{Received, fault};
+use crate::network::{Parsed, fault};
 
 const FREQUENCY_NOISE_MHZ: f32 = 5.0;
 const POWER_NOISE_W: f32 = 21.0;
@@ -102,14 +102,14 @@ struct Hearing<'a> {
     world: &'a mut World,
     index: u32,
     now_us: u64,
-    command: Option<&'a Received>,
+    command: Option<&'a Parsed<'a>>,
     applied: Option<Order>,
     acked: Option<Reading>,
 }
 
 impl<'a> Hearing<'a> {
     #[inline]
-    fn new(world: &'a mut World, index: u32, now_us: u64, command: Option<&'a Received>) -> Self {
+    fn new(world: &'a mut World, index: u32, now_us: u64, command: Option<&'a Parsed<'a>>) -> Self {
         Self { world, index, now_us, command, applied: None, acked: None }
     }
 }
@@ -224,15 +224,15 @@ impl Home {
     }
 
     #[inline]
-    pub fn hear_command(&mut self, world: &mut World, index: u32, now_us: u64, received: &Received) {
+    pub fn hear_command(&mut self, world: &mut World, index: u32, now_us: u64, parsed: &Parsed) {
         let Self { household, device, .. } = self;
         if !household.powered {
             return;
         }
-        let (command, now) = (received.command(), household.clock.read(now_us));
+        let (command, now) = (&parsed.command, household.clock.read(now_us));
         let was_following = device.order(now).is_some();
-        let mut hearing = Hearing::new(world, index, now_us, Some(received));
-        device.receive_command(now, &command, &mut hearing);
+        let mut hearing = Hearing::new(world, index, now_us, Some(parsed));
+        device.receive_command(now, command, &mut hearing);
         let Some(order) = hearing.applied else { return };
 
         household.set_following(world, true);
@@ -248,7 +248,7 @@ impl Home {
             edge.shift(now_us, household.region, before, order.region_activation);
         }
         if let Some(recorder) = &mut world.recorder {
-            let (received_us, head, order) = (received.at_us, &command.head, order.activation);
+            let (received_us, head, order) = (parsed.received.at_us, &command.head, order.activation);
             recorder.applied(index as usize, Applied { now_us, received_us, head, order, was_following });
         }
     }

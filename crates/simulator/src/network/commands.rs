@@ -19,15 +19,15 @@ pub struct Received {
     signed: OnceCell<bool>,
 }
 
-impl Received {
-    #[inline]
-    pub fn command(&self) -> Command<'_> {
-        Command::parse(&self.bytes).expect("only well-formed commands are kept")
-    }
+pub struct Parsed<'a> {
+    pub command: Command<'a>,
+    pub received: &'a Received,
+}
 
+impl Parsed<'_> {
     #[inline]
     pub fn is_signed(&self, key: &VerifyingKey) -> bool {
-        *self.signed.get_or_init(|| self.command().verify(key).is_ok())
+        *self.received.signed.get_or_init(|| self.command.verify(key).is_ok())
     }
 }
 
@@ -56,8 +56,9 @@ impl Commands {
     }
 
     #[inline]
-    pub fn get(&self, id: CommandId) -> Option<&Received> {
-        self.kept.get(id.wrapping_sub(self.first) as usize)
+    pub fn get(&self, id: CommandId) -> Option<Parsed<'_>> {
+        let received = self.kept.get(id.wrapping_sub(self.first) as usize)?;
+        Some(Parsed { command: Command::parse(&received.bytes).ok()?, received })
     }
 
     /// Oldest first.

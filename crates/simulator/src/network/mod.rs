@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use anyhow::ensure;
 use nordlicht_wire::{Ack, Reading, Welcome};
 
-pub use self::commands::{CommandId, Commands, Received};
+pub use self::commands::{CommandId, Commands, Parsed};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;
 pub use self::down::Downlinks;

@@ -25,7 +25,7 @@ const CONCENTRATORS_PER_PORT: usize = 32;
 const MAX_SOCKETS: u64 = 16_000;
 const OTHER_FILES: u64 = 256;
 /// A socket that holds more than this is read again in the next pass.
-const READS_PER_PASS: usize = 4;
+const READS_PER_PASS: usize = 2;
 
 /// How many sockets the process may open.
 pub fn socket_budget() -> anyhow::Result<usize> {

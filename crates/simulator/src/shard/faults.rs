@@ -8,8 +8,8 @@ use nordlicht_scenario::{DeviceEffect, DeviceSet};
 use nordlicht_wire::Interval;
 
 use super::{Feeder, Shard, visit};
-use crate::home::{Home, World};
-use crate::network::{ADDRESSES, CommandId, Commands, fault};
+use crate::home::{FOR_ALL, Home, World};
+use crate::network::{ADDRESSES, CommandId, Parsed, fault};
 use crate::protocol::Fault;
 use crate::wheel::tick_after;
 
@@ -56,12 +56,12 @@ impl Faults {
         &mut self,
         home: &mut Home,
         world: &mut World,
-        known: &Commands,
+        command: Option<&Parsed>,
         entry: (u32, CommandId),
         now_us: u64,
     ) {
         let faults = world.network.lines[entry.0 as usize].faults & (fault::HOLD | fault::OFFLINE_IN);
-        match (faults, known.get(entry.1)) {
+        match (faults, command) {
             (0, Some(command)) => home.hear_command(world, entry.0, now_us, command),
             (fault::HOLD, _) if self.held.len() < MAX_HELD => self.held.push(entry),
             (fault::HOLD, _) => world.status.overflows += 1,
@@ -245,7 +245,7 @@ impl Shard {
             let group = (household.region, self.feeders[usize::from(household.feeder)].directory.feeder);
             if theirs.0 != Some(group) {
                 let addressed = |&id: &_| {
-                    self.down.known.get(id).is_some_and(|known| known.command().addresses(group.0, group.1))
+                    self.down.known.get(id).is_some_and(|known| known.command.addresses(group.0, group.1))
                 };
                 theirs = (Some(group), commands.iter().copied().filter(addressed).collect());
             }
@@ -263,7 +263,7 @@ impl Shard {
         self.faults.deliver(
             &mut self.homes[home as usize],
             &mut self.world,
-            &self.down.known,
+            self.down.known.get(id).as_ref(),
             (home, id),
             now_us,
         );
@@ -283,8 +283,7 @@ impl Shard {
             let bursts =
                 (due - fault.bursts).min(count - first).min((FLOOD_TURN / factor.max(1.0)).ceil() as u64);
             let turn = &fault.homes[first as usize..(first + bursts) as usize];
-            let whole = 0..size_of::<Home>();
-            visit(homes, world, turn, (|&home| home, &[whole]), |home, world, &index, now_us| {
+            visit(homes, world, turn, (|&home| home, FOR_ALL), |home, world, &index, now_us| {
                 let own = 8 / world.network.lines[index as usize].interval.eighths();
                 let frames = (factor - f64::from(own) + world.rng.f64()) as usize;
                 home.flood(world, index, now_us, frames, round);

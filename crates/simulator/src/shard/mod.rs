@@ -31,6 +31,8 @@ const BOOTS: usize = 256;
 /// How many homes ahead the loop fetches, and how many share one reading of the clock.
 const AHEAD: usize = 8;
 const PER_CLOCK_READING: usize = 32;
+/// A sleep costs some 40 µs of processor time, so an idle shard wakes only for every other tick.
+const WAKE_US: u64 = 2 * TICK_US;
 const PUBLISH_US: u64 = 50_000;
 const COUNT_OVERFLOWS_US: u64 = 1_000_000;
 
@@ -62,6 +64,8 @@ struct Feeder {
 pub struct Shard {
     plan: Arc<Plan>,
     name: String,
+    /// Shards wake in turns, not all at once.
+    phase_us: u64,
     homes: Vec<Home>,
     world: World,
     down: Downlinks,
@@ -76,12 +80,12 @@ pub struct Shard {
 
 /// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next
 /// visit, so `parts` of each are fetched while earlier ones are at work.
-#[inline]
+#[inline(always)]
 fn visit<T>(
     homes: &mut [Home],
     world: &mut World,
     entries: &[T],
-    (index, parts): (impl Fn(&T) -> u32, &[Range<usize>]),
+    (index, parts): (impl Fn(&T) -> u32, [Range<usize>; 2]),
     mut work: impl FnMut(&mut Home, &mut World, &T, u64),
 ) {
     let fetch = |homes: &[Home], world: &World, entry: &T| {
@@ -89,7 +93,7 @@ fn visit<T>(
         parts.iter().for_each(|part| prefetch_bytes(&homes[index], part.clone()));
         prefetch(&world.network.lines[index]);
         if let Some(recorder) = &world.recorder {
-            prefetch(recorder.state(index));
+            prefetch(&recorder.states()[index]);
         }
     };
     entries.iter().take(AHEAD).for_each(|entry| fetch(homes, world, entry));
@@ -100,6 +104,9 @@ fn visit<T>(
         }
         if let Some(next) = entries.get(place + AHEAD) {
             fetch(homes, world, next);
+        }
+        if let Some(next) = entries.get(place + AHEAD / 2).filter(|_| parts != home::FOR_COMMAND) {
+            homes[index(next) as usize].prefetch_backlog();
         }
         work(&mut homes[index(entry) as usize], world, entry, now_us);
     }
@@ -160,7 +167,7 @@ impl Shard {
                 published_us = now_us;
                 self.publish(now_us, overflows, &mut published.lock().expect("the process doesn't panic"));
             }
-            let next_us = (now_us / TICK_US + 1) * TICK_US;
+            let next_us = (now_us + 1 - self.phase_us).next_multiple_of(WAKE_US) + self.phase_us;
             if let Some(wait_us) = next_us.checked_sub(true_monotonic_us()).filter(|_| !busy) {
                 std::thread::sleep(Duration::from_micros(wait_us));
             }
@@ -261,7 +268,7 @@ impl Shard {
         let (late_us, alarms) = self.world.alarms.take(now_us, most)?;
         let due = &mut due[..alarms.len()];
         due.copy_from_slice(alarms);
-        let fetch = (|alarm: &(u32, u32)| alarm.0, &[home::FOR_SAMPLE][..]);
+        let fetch = (|alarm: &(u32, u32)| alarm.0, home::FOR_SAMPLE);
         visit(&mut self.homes, &mut self.world, due, fetch, |home, world, &alarm, now_us| {
             home.wake(world, alarm, now_us)
         });
@@ -273,8 +280,12 @@ impl Shard {
     fn deliver_commands(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let Self { homes, world, down: Downlinks { known, commands, .. }, faults, .. } = self;
         let (late_us, due) = commands.take(now_us, most)?;
-        visit(homes, world, due, (|entry| entry.0, &home::FOR_COMMAND), |home, world, &entry, now_us| {
-            faults.deliver(home, world, known, entry, now_us);
+        let mut parsed = (due[0].1, known.get(due[0].1));
+        visit(homes, world, due, (|entry| entry.0, home::FOR_COMMAND), |home, world, &entry, now_us| {
+            if parsed.0 != entry.1 {
+                parsed = (entry.1, known.get(entry.1));
+            }
+            faults.deliver(home, world, parsed.1.as_ref(), entry, now_us);
         });
         Some(world.late(late_us, due.len()))
     }
@@ -285,7 +296,7 @@ impl Shard {
             &mut self.homes,
             &mut self.world,
             due,
-            (|ack| ack.home, &[home::FOR_ACK]),
+            (|ack| ack.home, home::FOR_ACK),
             |home, world, ack, now_us| {
                 home.hear_ack(world, ack.home, now_us, ack.bytes());
             },
@@ -295,12 +306,11 @@ impl Shard {
 
     fn deliver_notices(&mut self, now_us: u64, most: usize) -> Option<usize> {
         let (late_us, due) = self.down.notices.take(now_us, most)?;
-        let whole = 0..size_of::<Home>();
         visit(
             &mut self.homes,
             &mut self.world,
             due,
-            (|frame| frame.home, &[whole]),
+            (|frame| frame.home, home::FOR_ALL),
             |home, world, frame, now_us| {
                 home.hear_notice(world, frame.home, now_us, frame.bytes());
             },

@@ -19,7 +19,7 @@ use crate::home::{Appliance, Factory, Gaussian, Home, World};
 use crate::network::{Directory, Downlinks, Line, NO_CONCENTRATOR, Network, Trips};
 use crate::plan::Plan;
 use crate::status::{Batteries, Status};
-use crate::wheel::{Wheel, tick_after};
+use crate::wheel::{TICK_US, Wheel, tick_after};
 
 /// Left alone, a feeder carries at most this share of its limit.
 const NORMAL_LOAD: f32 = 0.6;
@@ -94,6 +94,7 @@ impl Shard {
                 devices: seats.into_iter().zip(&lines).map(watched).collect(),
             });
             (0..fleet.regions).for_each(|region| recorder.set_law(region, law(scenario, region)));
+            advise_huge_pages(recorder.states());
             recorder
         });
         let whole: Vec<_> = feeders.iter().map(|feeder| feeder.directory.clone()).collect();
@@ -124,7 +125,18 @@ impl Shard {
         (0..count)
             .for_each(|home| boots.push(tick_after(now_us + spread_us * home / count), (home as u32, false)));
         let (down, faults) = (Downlinks::new(now_us), Faults::default());
-        Ok(Self { plan, name, homes, world, down, feeders, concentrators, boots, faults })
+        Ok(Self {
+            plan,
+            name,
+            phase_us: number as u64 % 2 * TICK_US,
+            homes,
+            world,
+            down,
+            feeders,
+            concentrators,
+            boots,
+            faults,
+        })
     }
 }
 
