@@ -10,16 +10,14 @@ pub const NOMINAL_MHZ: i32 = 50_000;
 /// A vote that took longer than this to arrive says nothing about the present.
 pub const MAX_AGE_MS: u64 = 150;
 /// How far ahead a device's clock may be.
-pub const MAX_LEAD_MS: u64 = 50;
+pub const MAX_LEAD_MS: u64 = Vote::MAX_LEAD_MS as u64;
 
 /// A region's votes in each window that pass through gateways. More would cost CPU and gain nothing.
 const GATEWAY_VOTES: u32 = 20_000;
 /// A region's votes in each window that pass through relays, each in a datagram of its own.
 const SENTINEL_VOTES: u32 = 2_000;
-/// The most that a vote and a region's header take when encoded.
-const ENTRY_BYTES: usize = 5;
-/// Votes and headers in one digest, so that it fits the urgent lane.
-const DIGEST_ENTRIES: usize = (nordlicht_core::Lane::URGENT_BYTES - 20) / ENTRY_BYTES;
+/// The votes of one digest, so that it fits the urgent lane.
+const DIGEST_BYTES: usize = nordlicht_core::Lane::URGENT_BYTES - 20;
 /// The most votes that wait for one region's next digest. Any more are dropped and counted.
 const MAX_WAITING: usize = 4096;
 
@@ -49,10 +47,16 @@ fn sample_ms(head: &ReadingHead) -> u64 {
     head.window().start_ms() + u64::from(phase_ms(head.seat))
 }
 
+/// The sample times that count.
+#[inline]
+pub fn fresh_ms(now: ClusterTime) -> std::ops::RangeInclusive<u64> {
+    now.ms().saturating_sub(MAX_AGE_MS)..=now.ms() + MAX_LEAD_MS
+}
+
 /// Whether a reading is its window's vote, and recent enough to count.
 #[inline]
 pub fn is_fresh(now: ClusterTime, head: &ReadingHead) -> bool {
-    head.votes() && (now.ms().saturating_sub(MAX_AGE_MS)..=now.ms() + MAX_LEAD_MS).contains(&sample_ms(head))
+    head.votes() && fresh_ms(now).contains(&sample_ms(head))
 }
 
 /// Collects votes, and sends them to every controller at a fixed interval.
@@ -97,38 +101,30 @@ impl Digester {
         }
         // Ticks come about every millisecond, so a little slack keeps the interval from growing by one.
         self.due = now + self.interval.saturating_sub(Duration::from_micros(400));
-        let mut next_digest = || {
+        let mut send = |bytes: &mut Vec<u8>| {
             self.last_time = time.max(ClusterTime(self.last_time.0 + 1));
-            (Digest { time: self.last_time, regions: Vec::new() }, DIGEST_ENTRIES)
-        };
-        let mut send = |digest: Digest| {
+            let digest = Digest { time: self.last_time, votes: std::mem::take(bytes).into() };
             for &controller in &self.controllers {
                 out.send(controller, Message::Control(ControlMessage::Digest(digest.clone())));
             }
         };
-        let (mut digest, mut room) = next_digest();
+        let mut bytes = Vec::with_capacity(DIGEST_BYTES);
         for (region, waiting) in (0..=RegionId::MAX).zip(&mut self.waiting) {
-            waiting.retain(|(time_ms, _)| time_ms.abs_diff(time.ms()) <= MAX_AGE_MS);
-            let mut rest = &waiting[..];
-            while !rest.is_empty() {
-                if room < 2 {
-                    send(digest);
-                    (digest, room) = next_digest();
+            waiting.retain(|(time_ms, _)| fresh_ms(time).contains(time_ms));
+            for run in waiting.chunks(64) {
+                if bytes.len() + (1 + run.len()) * Vote::LEN > DIGEST_BYTES {
+                    send(&mut bytes);
                 }
-                let votes;
-                (votes, rest) = rest.split_at(rest.len().min(room - 1));
-                room -= votes.len() + 1;
-                let base_ms = digest.time.ms();
-                let votes = votes.iter().map(|&(time_ms, deviation_mhz)| Vote {
-                    age_ms: base_ms.wrapping_sub(time_ms) as i16,
+                let vote = |&(time_ms, deviation_mhz): &(u64, i16)| Vote {
+                    age_ms: time.ms().wrapping_sub(time_ms) as i16,
                     deviation_mhz,
-                });
-                digest.regions.push((region, votes.collect()));
+                };
+                Digest::write_run(&mut bytes, region, run.iter().map(vote));
             }
             waiting.clear();
         }
-        if !digest.regions.is_empty() {
-            send(digest);
+        if !bytes.is_empty() {
+            send(&mut bytes);
         }
     }
 }

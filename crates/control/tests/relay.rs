@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nordlicht_control::relay::{Delivery, Dispatch, Reception};
-use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::control::{ControlMessage, Digest};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Lane, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster,
@@ -146,7 +146,7 @@ fn a_meter_has_one_vote_in_its_turn_through_its_own_relay() {
     for (_, message) in out.0.iter().filter(|(to, _)| to.index == 0) {
         assert!(postcard::to_stdvec(message).unwrap().len() <= Lane::URGENT_BYTES);
         let Message::Control(ControlMessage::Digest(digest)) = message else { panic!("not a digest") };
-        votes += digest.regions.iter().map(|(_, votes)| votes.len()).sum::<usize>();
+        votes += digest.regions().map(|(_, votes)| votes.count()).sum::<usize>();
     }
     assert!(expected > 600);
     assert_eq!(votes, expected);
@@ -239,6 +239,8 @@ proptest! {
         let (mut relay, mut dispatch, mut out) = (reception(0), dispatch(), Outbox::default());
         relay.on_datagram(at(0), TIME, address(9), &bytes, |_| panic!("garbage was answered"));
         relay.tick(at(0), TIME, &mut out);
+        let digest = Digest { time: TIME, votes: bytes.clone().into() };
+        prop_assert!(digest.regions().flat_map(|(_, votes)| votes).count() <= bytes.len() / 3);
         dispatch.push(at(0), bytes.into(), true);
         prop_assert!(out.0.is_empty() && listeners(&mut relay, 0).is_empty() && dispatch.backlog() == 0);
     }

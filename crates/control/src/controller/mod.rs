@@ -163,8 +163,13 @@ impl Controller {
             return;
         }
         *last = digest.time;
-        for (region, votes) in &digest.regions {
-            if let Some(region) = self.regions.get_mut(usize::from(*region)) {
+        for (id, votes) in digest.regions() {
+            let Some(region) = self.regions.get_mut(usize::from(id)) else { continue };
+            // Gateways bring ten times the votes. A standby stays warm without them, while sentinels are complete.
+            if path == Path::Relays
+                || !region.estimator.has_all_sentinels()
+                || self.holder.held(id, now).is_some()
+            {
                 region.estimator.on_votes(time, path, digest.time, votes);
             }
         }

@@ -77,17 +77,19 @@ impl Estimator {
     }
 
     /// Takes the votes of a digest that was made at `made`.
-    pub fn on_votes(&mut self, now: ClusterTime, path: Path, made: ClusterTime, votes: &[Vote]) {
-        for vote in votes {
-            let time_ms = made.ms().saturating_add_signed(-i64::from(vote.age_ms));
-            if !self.paths[path as usize].add(now.0, time_ms, vote.deviation_mhz, self.estimate) {
-                continue;
-            }
-            if now.ms() > self.last_vote_ms + OLDEST_MS {
-                self.turnout.on_return(now.ms());
-                self.move_to(now, 0, now.ms().saturating_sub(OLDEST_MS));
-            }
-            (self.last_vote_ms, self.newest_sample_ms) = (now.ms(), self.newest_sample_ms.max(time_ms));
+    pub fn on_votes(
+        &mut self,
+        now: ClusterTime,
+        path: Path,
+        made: ClusterTime,
+        votes: impl IntoIterator<Item = Vote>,
+    ) {
+        if now.ms() > self.last_vote_ms + OLDEST_MS {
+            self.turnout.on_return(now.ms());
+            self.move_to(now, 0, now.ms().saturating_sub(OLDEST_MS));
+        }
+        if let Some(newest_ms) = self.paths[path as usize].add(now.0, made.ms(), votes, self.estimate) {
+            (self.last_vote_ms, self.newest_sample_ms) = (now.ms(), self.newest_sample_ms.max(newest_ms));
         }
     }
 
@@ -121,6 +123,11 @@ impl Estimator {
         let usual_gap_ms = 1.0 / (self.paths[Path::Gateways as usize].rate * self.turnout.alive);
         let silence_ms = ((10.0 * usual_gap_ms) as u64).clamp(SILENCE_MS, OLDEST_MS);
         self.enough && now.ms() < self.last_vote_ms + silence_ms
+    }
+
+    /// Whether nearly all sentinels arrive, and agree. Then they are enough for an estimate.
+    pub fn has_all_sentinels(&self) -> bool {
+        self.turnout.has_all_sentinels && !self.turnout.contested()
     }
 
     /// The share of meters that lately disagreed with the rest.

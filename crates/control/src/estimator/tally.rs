@@ -1,8 +1,10 @@
 //! The votes that came by one path, in buckets of one millisecond of sample time.
 
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::control::Vote;
 use nordlicht_wire::WINDOW_MS;
 
-use crate::votes::{MAX_AGE_MS, MAX_LEAD_MS};
+use crate::votes::{MAX_LEAD_MS, fresh_ms};
 
 const RING: usize = 512;
 const _: () = assert!(MAX_LEAD_MS + super::OLDEST_MS < RING as u64);
@@ -71,30 +73,42 @@ impl Tally {
         (self.share, self.rate) = (share, f64::from(enrolled) * share / WINDOW_MS as f64);
     }
 
-    /// Says whether the vote was fresh enough to count.
-    #[inline]
-    pub fn add(&mut self, now_us: u64, time_ms: u64, vote: i16, estimate: i16) -> bool {
-        let age_ms = now_us.wrapping_sub(time_ms.wrapping_mul(1000)).cast_signed() as f32 / 1000.0;
-        if !(-(MAX_LEAD_MS as f32)..=MAX_AGE_MS as f32).contains(&age_ms) {
-            return false;
+    /// Returns the newest sample time among the votes that were fresh enough to count.
+    pub fn add(
+        &mut self,
+        now_us: u64,
+        made_ms: u64,
+        votes: impl IntoIterator<Item = Vote>,
+        estimate: i16,
+    ) -> Option<u64> {
+        let (fresh_ms, marks_ms) =
+            (fresh_ms(ClusterTime(now_us)), [self.ripe_ms(now_us), self.settled_ms(now_us)]);
+        let (mut newest_ms, mut taken, mut sooner) = (0, 0, [0; 2]);
+        for Vote { age_ms, deviation_mhz } in votes {
+            let time_ms = made_ms.saturating_add_signed(-i64::from(age_ms));
+            if !fresh_ms.contains(&time_ms) {
+                continue;
+            }
+            let index = time_ms as usize % RING;
+            let ((held_ms, count), votes) = (&mut self.counts[index], &mut self.votes[index]);
+            if *held_ms != time_ms {
+                (*held_ms, *count) = (time_ms, Count::default());
+                votes.clear();
+            }
+            if votes.len() == MAX_VOTES {
+                self.dropped += 1;
+                continue;
+            }
+            votes.push(deviation_mhz);
+            count.add(deviation_mhz, estimate);
+            (newest_ms, taken) = (newest_ms.max(time_ms), taken + 1);
+            sooner = [0, 1].map(|mark| sooner[mark] + u32::from(time_ms > marks_ms[mark]));
         }
-        let index = time_ms as usize % RING;
-        let ((held_ms, count), votes) = (&mut self.counts[index], &mut self.votes[index]);
-        if *held_ms != time_ms {
-            (*held_ms, *count) = (time_ms, Count::default());
-            votes.clear();
-        }
-        if votes.len() == MAX_VOTES {
-            self.dropped += 1;
-            return false;
-        }
-        votes.push(vote);
-        count.add(vote, estimate);
         let step_ms = (0.5 / self.rate as f32).min(0.1);
-        for delay in &mut self.delays {
-            delay.ms += step_ms * (delay.share - f32::from(u8::from(age_ms <= delay.ms)));
+        for (delay, sooner) in self.delays.iter_mut().zip(sooner) {
+            delay.ms += step_ms * (delay.share * taken as f32 - sooner as f32);
         }
-        true
+        (taken > 0).then_some(newest_ms)
     }
 
     /// The newest bucket that usually has about half its votes. In newer ones, a minority on fast links is alone.

@@ -2,8 +2,8 @@
 
 use nordlicht_wire::WINDOW_MS;
 
-use super::JUMP_MHZ;
 use super::tally::Tally;
+use super::{JUMP_MHZ, Path};
 
 /// Above this share of dissent, the region has bad meters.
 const CONTESTED: f64 = 0.12;
@@ -22,12 +22,13 @@ pub struct Turnout {
     /// The same, but it takes a second to fall.
     pub usual: f64,
     pub dissent: f64,
+    pub has_all_sentinels: bool,
     returned_ms: u64,
 }
 
 impl Turnout {
     pub fn new() -> Self {
-        Self { alive: 1.0, usual: 1.0, dissent: 0.0, returned_ms: 0 }
+        Self { alive: 1.0, usual: 1.0, dissent: 0.0, has_all_sentinels: false, returned_ms: 0 }
     }
 
     pub fn contested(&self) -> bool {
@@ -52,6 +53,7 @@ impl Turnout {
             f64::from(path.heard(path.settled_ms(now_us), length_ms))
                 / (path.rate * length_ms as f64).max(1.0)
         });
+        self.has_all_sentinels = turnouts[Path::Relays as usize] >= 0.9 * FULL_TURNOUT;
         let best = usize::from(turnouts[1] > turnouts[0]);
         let (path, alive) = (&paths[best], (turnouts[best] / FULL_TURNOUT).min(1.0));
         let last_ms = path.settled_ms(now_us);

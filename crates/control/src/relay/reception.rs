@@ -7,8 +7,10 @@ use std::time::Duration;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
-    FeederId, Hello, Kind, MasterKey, Place, RegionId, Rejected, Seat, Sentinel, Values, Welcome, frames,
+    FeederId, Hello, Kind, MasterKey, Place, RegionId, Rejected, Seat, Sentinel, Values, Welcome, Window,
+    frames,
 };
+use rustc_hash::FxHashSet;
 
 use super::subscriptions::{Delivery, Greeting, Subscriptions};
 use crate::votes::{Digester, is_fresh, region_sizes, sentinel_every};
@@ -88,6 +90,8 @@ pub struct Reception {
     map_version: Option<u64>,
     feeders: Vec<Feeder>,
     regions: Vec<Region>,
+    /// The seats that have voted in each window that can be fresh. Few are due, so it stays in the cache.
+    voted: [(Window, FxHashSet<Seat>); 3],
     digester: Digester,
     /// The next welcome's nonce.
     unique: u128,
@@ -108,6 +112,7 @@ impl Reception {
             map_version: None,
             feeders: Vec::new(),
             regions: Vec::new(),
+            voted: Default::default(),
             digester: Digester::new(DIGEST_INTERVAL),
             unique: u128::from(boot) << 24,
             refusals: (0, 0),
@@ -297,7 +302,7 @@ impl Reception {
             self.counters.not_enrolled += 1;
             return Ok(());
         };
-        let feeder = &mut self.feeders[usize::from(feeder)];
+        let feeder = &self.feeders[usize::from(feeder)];
         let Region { sentinel_every, earlier: (earlier, until), .. } =
             self.regions[usize::from(feeder.region)];
         // A meter that voted out of turn, or through both relays, would count for more than the others.
@@ -312,7 +317,11 @@ impl Reception {
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);
         }
-        if feeder.subscriptions.first_vote(index, window) {
+        let (held, voted) = &mut self.voted[(window.0 % 3) as usize];
+        if std::mem::replace(held, window) != window {
+            voted.clear();
+        }
+        if voted.insert(head.seat) {
             self.counters.sentinels += 1;
             self.digester.vote(time, feeder.region, &head, frequency_mhz);
         } else {

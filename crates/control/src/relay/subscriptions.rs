@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_wire::{FeederId, Hello, SeatId, Window};
+use nordlicht_wire::{FeederId, Hello, SeatId};
 use rustc_hash::FxHashMap;
 
 /// A device greets every 30 s, so it can miss two greetings.
@@ -23,8 +23,6 @@ struct Seat {
     greeted: (u32, u32),
     /// One more than its index in `listeners`, or 0.
     listener: u32,
-    /// The low bits of the window of its last sentinel.
-    voted: u32,
 }
 
 /// A direct device, or a concentrator.
@@ -83,18 +81,8 @@ impl Subscriptions {
         let listener = &mut self.listeners[slot as usize];
         news |= now.since(listener.heard) >= LIFETIME || (listener.seats == 1 && listener.round_trip_ms == 0);
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
-        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1, ..seat };
+        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1 };
         if news { Greeting::Subscribed } else { Greeting::Refreshed }
-    }
-
-    /// Notes an authenticated sentinel of an enrolled seat, and says whether it is its first in that window.
-    pub fn first_vote(&mut self, index: SeatId, window: Window) -> bool {
-        let seat = self.seat(index);
-        let is_new = seat.voted.wrapping_sub(window.0 as u32) > 2;
-        if is_new {
-            seat.voted = window.0 as u32;
-        }
-        is_new
     }
 
     /// Appends the live listeners. `rank` says which of the feeder's two relays this is, if either.

@@ -114,7 +114,7 @@ impl World {
                     now,
                     path,
                     now,
-                    &[Vote { age_ms: (ms as i64 - stamp_ms as i64) as i16, deviation_mhz }],
+                    [Vote { age_ms: (ms as i64 - stamp_ms as i64) as i16, deviation_mhz }],
                 );
             }
             estimator.update(now);

@@ -39,16 +39,51 @@ impl ControlMessage {
 pub struct Digest {
     /// Rises with each of a sender's digests, so that a repeated one is not counted twice.
     pub time: ClusterTime,
-    pub regions: Vec<(RegionId, Vec<Vote>)>,
+    /// Runs of votes: a region (2 bytes), a count (1), then that many votes. Flat, so that a controller
+    /// allocates once, and passes over the regions that it doesn't need.
+    pub votes: Bytes,
 }
 
-/// One meter's frequency. Both fields are small differences, which encode in a byte or two.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+impl Digest {
+    /// A truncated run ends it.
+    pub fn regions(&self) -> impl Iterator<Item = (RegionId, impl Iterator<Item = Vote>)> {
+        let mut rest = &self.votes[..];
+        std::iter::from_fn(move || {
+            let (&[low, high, count], after) = rest.split_first_chunk()?;
+            let votes;
+            (votes, rest) = after.split_at_checked(usize::from(count) * Vote::LEN)?;
+            Some((RegionId::from_le_bytes([low, high]), votes.as_chunks().0.iter().map(Vote::from_bytes)))
+        })
+    }
+
+    /// Adds a run of at most 255 votes, which takes [`Vote::LEN`] bytes more than they do.
+    pub fn write_run(bytes: &mut Vec<u8>, region: RegionId, votes: impl ExactSizeIterator<Item = Vote>) {
+        bytes.extend(region.to_le_bytes());
+        bytes.push(votes.len().try_into().expect("a run is short"));
+        for vote in votes {
+            let [low, high] = vote.deviation_mhz.to_le_bytes();
+            bytes.extend([(vote.age_ms + Vote::MAX_LEAD_MS) as u8, low, high]);
+        }
+    }
+}
+
+/// One meter's frequency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Vote {
-    /// From the sample to the digest's `time`. A device's clock may be ahead.
+    /// From the sample to the digest's `time`: -50 to 205, since a device's clock may be ahead.
     pub age_ms: i16,
     /// Above 50 Hz.
     pub deviation_mhz: i16,
+}
+
+impl Vote {
+    pub const LEN: usize = 3;
+    pub const MAX_LEAD_MS: i16 = 50;
+
+    #[inline]
+    fn from_bytes(&[age, low, high]: &[u8; Self::LEN]) -> Self {
+        Self { age_ms: i16::from(age) - Self::MAX_LEAD_MS, deviation_mhz: i16::from_le_bytes([low, high]) }
+    }
 }
 
 /// A feeder's load over the last 200 ms, from readings that need not be saved yet.

@@ -60,7 +60,7 @@ impl Bench {
                     time,
                     Path::Gateways,
                     time,
-                    &[Vote { age_ms: 5, deviation_mhz }; 15],
+                    [Vote { age_ms: 5, deviation_mhz }; 15],
                 );
             }
             self.region.estimator.update(time);
