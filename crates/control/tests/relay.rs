@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use nordlicht_control::relay::{Delivery, Dispatch, Reception};
-use nordlicht_core::message::control::{ControlMessage, Digest};
+use nordlicht_core::message::control::{ControlMessage, Digest, Purpose};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Lane, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster,
@@ -180,7 +180,9 @@ fn dispatch() -> Dispatch {
     for region in 0..2 {
         dispatch.set_deliveries(
             region,
-            (0..320).map(|port| Delivery { address: address(port), feeder: 0, urgency: 1 }).collect(),
+            (0..320)
+                .map(|port| Delivery { address: address(port), feeder: 0, urgency: 1, turn: None })
+                .collect(),
         );
     }
     dispatch
@@ -195,20 +197,42 @@ fn next(dispatch: &mut Dispatch, ms: u64) -> Option<(u64, u16)> {
 #[test]
 fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
     let mut dispatch = dispatch();
-    dispatch.push(at(0), command(0, 1, 1, at(0)), false);
-    dispatch.push(at(0), command(1, 1, 2, at(0)), false);
+    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Renewal);
+    dispatch.push(at(0), command(1, 1, 2, at(0)), Purpose::Renewal);
     assert_eq!(next(&mut dispatch, 0), Some((1, 0)));
-    dispatch.push(at(1), command(1, 1, 3, at(1)), true);
+    dispatch.push(at(1), command(1, 1, 3, at(1)), Purpose::Change);
     let sent: Vec<u64> = std::iter::from_fn(|| next(&mut dispatch, 1)).map(|(seq, _)| seq).collect();
     assert_eq!(sent, [[3; 10].as_slice(), &[1; 9]].concat());
 }
 
 #[test]
+fn two_relays_share_a_renewal_except_for_concentrators_and_devices_that_miss_commands() {
+    for turn in [0, 1] {
+        let mut reached = Vec::new();
+        for index in [0, 1] {
+            let (mut relay, mut dispatch) = (reception(index), Dispatch::new(BOOT));
+            for device in 0..22 {
+                greet(&mut relay, device, 2, device.min(20) as u16, 10);
+            }
+            let again = Hello { device: 7, boot: 1, counter: 3, bundled: false, round_trip_ms: 10 };
+            relay.on_datagram(at(1000), TIME, address(7), &again.seal(&KEY.device_key(7)), |_| {});
+            dispatch.set_deliveries(0, relay.relist(at(1000)).unwrap().1);
+            dispatch.push(at(1000), command(0, 1, 1, at(1000)), Purpose::SharedRenewal { turn });
+            reached.extend(dispatch.next_batch(at(1000)).unwrap().addresses().map(|address| address.port()));
+        }
+        let mut expected: Vec<u16> = (0..=20).chain([7, 20]).collect();
+        reached.sort_unstable();
+        expected.sort_unstable();
+        assert_eq!(reached, expected);
+    }
+}
+
+#[test]
 fn stale_commands_are_not_sent() {
     let mut dispatch = dispatch();
-    dispatch.push(at(0), command(0, 2, 5, at(0)), true);
-    dispatch.push(at(0), command(0, 2, 4, at(0)), true);
-    dispatch.push(at(0), command(0, 1, 9, at(0)), true);
+    dispatch.push(at(0), command(0, 2, 5, at(0)), Purpose::Change);
+    dispatch.push(at(0), command(0, 2, 4, at(0)), Purpose::Change);
+    dispatch.push(at(0), command(0, 1, 9, at(0)), Purpose::Change);
     assert_eq!(dispatch.backlog(), 320);
     assert_eq!(next(&mut dispatch, 399), Some((5, 0)));
     assert_eq!(next(&mut dispatch, 400), None);
@@ -220,7 +244,7 @@ fn commands_that_come_faster_than_they_can_be_sent_still_reach_everyone() {
         let (mut dispatch, mut last_served) = (dispatch(), [0; 10]);
         for seq in 1..200 {
             let ms = seq * 40;
-            dispatch.push(at(ms), command(0, 1, seq, at(ms)), true);
+            dispatch.push(at(ms), command(0, 1, seq, at(ms)), Purpose::Change);
             for _ in 0..batches_per_command {
                 last_served[usize::from(next(&mut dispatch, ms).unwrap().1 / 32)] = ms;
             }
@@ -241,7 +265,7 @@ proptest! {
         relay.tick(at(0), TIME, &mut out);
         let digest = Digest { time: TIME, votes: bytes.clone().into() };
         prop_assert!(digest.regions().flat_map(|(_, votes)| votes).count() <= bytes.len() / 3);
-        dispatch.push(at(0), bytes.into(), true);
+        dispatch.push(at(0), bytes.into(), Purpose::Change);
         prop_assert!(out.0.is_empty() && listeners(&mut relay, 0).is_empty() && dispatch.backlog() == 0);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
+use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Settings};
 use nordlicht_lease::Lease;
 use nordlicht_wire::{
@@ -13,7 +13,7 @@ use nordlicht_wire::{
 
 use super::limits::Limiter;
 use super::pace::{Pace, Reason, Wanted};
-use super::relays::Relays;
+use super::relays::{Contact, Relays};
 use crate::estimator::Estimator;
 
 /// What every region needs from its controller.
@@ -83,6 +83,18 @@ impl Region {
         self.pace.on_sent(now, lease, wanted, !limits.is_empty(), reason);
         let changed = reason == Reason::Change;
         *(if changed { &mut self.changes } else { &mut self.renewals }) += 1;
+        let placed_are_prompt = |(feeder, _)| {
+            let pair = map.placement(feeder).map_or([0; 2], |placement| placement.relays);
+            pair[0] != pair[1]
+                && pair.iter().all(|&relay| context.relays.contact(now, relay) == Contact::Prompt)
+        };
+        let purpose = match reason {
+            Reason::Change => Purpose::Change,
+            _ if self.limiter.feeders().all(placed_are_prompt) => {
+                Purpose::SharedRenewal { turn: self.renewals as u8 & 1 }
+            }
+            _ => Purpose::Renewal,
+        };
 
         for Group { first_feeder, last_feeder, limits, relays } in self.groups(context, limits) {
             self.seq += 1;
@@ -102,7 +114,7 @@ impl Region {
                 &mut [0; MAX_DATAGRAM],
             ));
             for &relay in &relays {
-                let command = ControlMessage::Command { signed: signed.clone(), changed };
+                let command = ControlMessage::Command { signed: signed.clone(), purpose };
                 out.send(Role::Relay.node(relay), Message::Control(command));
             }
             let issued = Issued {

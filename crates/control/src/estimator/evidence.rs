@@ -56,7 +56,8 @@ impl Sample {
     /// tries at it, before their dissent shows and rules it out.
     pub fn quick(&self) -> u32 {
         let heard = f64::from(self.heard);
-        let needed = (BAD_SHARE * heard + QUICK_ABOVE_BAD_SHARE * heard.sqrt() / 2.0)
+        let unseen = 1.0 - self.share.min(1.0) * self.length_ms as f64 / WINDOW_MS as f64;
+        let needed = (BAD_SHARE * heard + QUICK_ABOVE_BAD_SHARE * (unseen * heard).sqrt() / 2.0)
             .max(QUICK_OF_HEARD * heard)
             .max(QUICK_OF_EXPECTED * self.expected);
         needed as u32 + 1

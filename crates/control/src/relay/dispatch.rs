@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_core::Mono;
+use nordlicht_core::message::control::Purpose;
 use nordlicht_core::message::member::Report;
 use nordlicht_wire::{Command, CommandHead, RegionId};
 
@@ -23,7 +24,7 @@ const MAX_JOBS: usize = 256;
 struct Job {
     head: CommandHead,
     signed: Bytes,
-    changed: bool,
+    purpose: Purpose,
     arrived: Mono,
     /// On this relay's clock. From then on no device would accept it.
     expires: Mono,
@@ -47,6 +48,7 @@ impl Job {
 pub struct Batch {
     pub signed: Bytes,
     head: CommandHead,
+    purpose: Purpose,
     deliveries: Arc<[Delivery]>,
     range: Range<usize>,
 }
@@ -54,8 +56,11 @@ pub struct Batch {
 impl Batch {
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         let feeders = self.head.first_feeder..=self.head.last_feeder;
-        let deliveries = self.deliveries[self.range.clone()].iter();
-        deliveries.filter(move |delivery| feeders.contains(&delivery.feeder)).map(|delivery| delivery.address)
+        let is_due = move |delivery: &&Delivery| match (self.purpose, delivery.turn) {
+            (Purpose::SharedRenewal { turn }, Some(own)) if turn != own => false,
+            _ => feeders.contains(&delivery.feeder),
+        };
+        self.deliveries[self.range.clone()].iter().filter(is_due).map(|delivery| delivery.address)
     }
 }
 
@@ -91,8 +96,8 @@ impl Dispatch {
     }
 
     /// Takes a controller's command. It replaces older ones for the same feeders.
-    pub fn push(&mut self, now: Mono, signed: Bytes, changed: bool) {
-        let Some(mut job) = self.admit(now, signed, changed) else {
+    pub fn push(&mut self, now: Mono, signed: Bytes, purpose: Purpose) {
+        let Some(mut job) = self.admit(now, signed, purpose) else {
             self.dropped += 1;
             return;
         };
@@ -100,8 +105,8 @@ impl Dispatch {
             let old = self.jobs.remove(index);
             self.replaced += 1;
             (job.owed_since, job.owed) = (old.owed_since, old.owed);
-            if !changed || now.since(old.owed_since) >= STARVED {
-                job.changed |= old.changed;
+            if purpose != Purpose::Change || now.since(old.owed_since) >= STARVED {
+                job.purpose = if old.purpose == Purpose::Change { old.purpose } else { purpose };
                 job.next = old.next % job.deliveries.len();
             } else {
                 job.owed = job.left;
@@ -119,8 +124,13 @@ impl Dispatch {
         let before = self.jobs.len();
         self.jobs.retain(|job| now < job.expires);
         self.dropped += (before - self.jobs.len()) as u64;
-        let rank =
-            |job: &Job| (now.since(job.owed_since) >= STARVED, job.changed, job.deliveries[job.next].urgency);
+        let rank = |job: &Job| {
+            (
+                now.since(job.owed_since) >= STARVED,
+                job.purpose == Purpose::Change,
+                job.deliveries[job.next].urgency,
+            )
+        };
         let (index, job) = self.jobs.iter_mut().enumerate().rev().max_by_key(|(_, job)| rank(job))?;
         let range = job.next..job.deliveries.len().min(job.next + BATCH.min(job.left));
         (job.next, job.left) = (range.end % job.deliveries.len(), job.left - range.len());
@@ -131,6 +141,7 @@ impl Dispatch {
         let batch = Batch {
             signed: job.signed.clone(),
             head: job.head,
+            purpose: job.purpose,
             deliveries: Arc::clone(&job.deliveries),
             range,
         };
@@ -159,7 +170,7 @@ impl Dispatch {
     }
 
     /// `None` for a command that is malformed, stale or for nobody. Devices check the signature.
-    fn admit(&mut self, now: Mono, signed: Bytes, changed: bool) -> Option<Job> {
+    fn admit(&mut self, now: Mono, signed: Bytes, purpose: Purpose) -> Option<Job> {
         let command = Command::parse(&signed).ok()?;
         let head = command.head;
         let anchor = command.anchors().find(|anchor| anchor.relay_boot == self.boot)?;
@@ -172,7 +183,7 @@ impl Dispatch {
         is_live.then_some(Job {
             head,
             signed,
-            changed,
+            purpose,
             arrived: now,
             expires,
             deliveries,

@@ -84,8 +84,8 @@ impl Shared {
         while !node.stopping() {
             while let Some((from, message)) = node.try_recv() {
                 let now = node.now();
-                if let Some((signed, changed)) = relay.on_message(now, from, message, &mut out) {
-                    lock(&self.dispatch).push(now, signed, changed);
+                if let Some((signed, purpose)) = relay.on_message(now, from, message, &mut out) {
+                    lock(&self.dispatch).push(now, signed, purpose);
                     self.has_commands.notify_one();
                 }
             }

@@ -10,7 +10,7 @@ mod subscriptions;
 use bytes::Bytes;
 pub use dispatch::{Batch, Dispatch};
 use nordlicht_core::member::Member;
-use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::control::{ControlMessage, Purpose};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 pub use reception::Reception;
 pub use subscriptions::Delivery;
@@ -33,7 +33,7 @@ impl Relay {
         from: NodeId,
         message: Message,
         out: &mut Outbox,
-    ) -> Option<(Bytes, bool)> {
+    ) -> Option<(Bytes, Purpose)> {
         match (from.role, message) {
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent })) => {
@@ -45,8 +45,8 @@ impl Relay {
                 };
                 out.send(from, Message::Control(clock));
             }
-            (Role::Controller, Message::Control(ControlMessage::Command { signed, changed })) => {
-                return Some((signed, changed));
+            (Role::Controller, Message::Control(ControlMessage::Command { signed, purpose })) => {
+                return Some((signed, purpose));
             }
             _ => {}
         }

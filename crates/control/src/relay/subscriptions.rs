@@ -1,6 +1,7 @@
 //! Where each device of a feeder listens, and the order in which a region's listeners get a command.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
@@ -16,6 +17,9 @@ const SLOWEST: u8 = 100;
 /// Of a feeder's two relays, one sends to a listener as if its round trip were this much shorter. So they
 /// start on different devices, yet each reaches all slow links before it turns to the fast ones.
 const SECOND_COPY_MS: u8 = 24;
+/// A device that greets again within this span misses commands or its other relay, and gets every renewal.
+/// Sooner, it is still attaching.
+const OUT_OF_TURN: Range<Duration> = Duration::from_millis(800)..Duration::from_secs(6);
 
 #[derive(Clone, Copy, Default)]
 struct Seat {
@@ -32,6 +36,7 @@ struct Listener {
     seats: u32,
     round_trip_ms: u8,
     heard: Mono,
+    is_needy: bool,
 }
 
 /// One copy of a command.
@@ -41,6 +46,8 @@ pub struct Delivery {
     pub feeder: FeederId,
     /// The higher, the sooner.
     pub urgency: u8,
+    /// The turn on which this relay sends it shared renewals. With none it gets them all.
+    pub turn: Option<u8>,
 }
 
 #[derive(Default)]
@@ -80,6 +87,11 @@ impl Subscriptions {
             });
         let listener = &mut self.listeners[slot as usize];
         news |= now.since(listener.heard) >= LIFETIME || (listener.seats == 1 && listener.round_trip_ms == 0);
+        let gap = now.since(listener.heard);
+        let is_needy = listener.seats == 1
+            && (OUT_OF_TURN.contains(&gap) || (listener.is_needy && gap < OUT_OF_TURN.start));
+        news |= is_needy && !listener.is_needy;
+        listener.is_needy = is_needy;
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
         *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1 };
         if news { Greeting::Subscribed } else { Greeting::Refreshed }
@@ -95,9 +107,11 @@ impl Subscriptions {
             }
             let is_known = listener.seats == 1 && listener.round_trip_ms > 0;
             let round_trip_ms = if is_known { listener.round_trip_ms.min(SLOWEST) } else { SLOWEST };
-            let goes_first = rank == Some(half(listener.address));
-            let urgency = round_trip_ms + if goes_first { SECOND_COPY_MS } else { 0 };
-            all.push(Delivery { address: listener.address, feeder, urgency });
+            let turn = rank.map(|rank| rank ^ half(listener.address));
+            let urgency = round_trip_ms + if turn == Some(0) { SECOND_COPY_MS } else { 0 };
+            // A concentrator's copy costs little and stands for many devices.
+            let turn = turn.filter(|_| listener.seats == 1 && !listener.is_needy);
+            all.push(Delivery { address: listener.address, feeder, urgency, turn });
         }
     }
 
@@ -121,7 +135,7 @@ impl Subscriptions {
 
     fn join(&mut self, now: Mono, address: SocketAddr) -> u32 {
         let slot = *self.by_address.entry(address).or_insert_with(|| {
-            let listener = Listener { address, seats: 0, round_trip_ms: 0, heard: now };
+            let listener = Listener { address, seats: 0, round_trip_ms: 0, heard: now, is_needy: false };
             let slot = self.free.pop().unwrap_or(self.listeners.len() as u32);
             match self.listeners.get_mut(slot as usize) {
                 Some(freed) => *freed = listener,

@@ -17,8 +17,8 @@ pub enum ControlMessage {
     Probe { boot: u64, sent: Mono },
     /// Relay to controller. It echoes the probe, which shows that the link works in both directions.
     Clock { probe_boot: u64, probe_sent: Mono, relay_boot: u64, clock: Mono },
-    /// Controller to relay. A changed order goes out before a renewal.
-    Command { signed: Bytes, changed: bool },
+    /// Controller to relay.
+    Command { signed: Bytes, purpose: Purpose },
     /// Controller to controllers: how many of each region's devices it could command now.
     Reach(Vec<u32>),
     /// Controller to aggregators.
@@ -32,6 +32,17 @@ impl ControlMessage {
             _ => Lane::Urgent,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// It goes out before any renewal.
+    Change,
+    Renewal,
+    /// A renewal while all relays are healthy. A direct device gets it from one of its two, by turns 0 and 1.
+    SharedRenewal {
+        turn: u8,
+    },
 }
 
 /// The frequency votes that reached one node since its last digest.
