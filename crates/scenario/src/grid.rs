@@ -42,12 +42,10 @@ pub enum Shape {
     },
     /// In scenario time.
     Recording(Trace),
-    /// The drill computes the frequency as it runs and tells the simulators. The record's scenario has it in
-    /// `trace`, in scenario time. While that is empty the island reads as 50 Hz.
+    /// The drill computes the frequency as it runs and tells the simulator. Here it reads as 50 Hz.
     Island {
         loss_mw: f64,
         extra_delay_ms: f64,
-        trace: Trace,
     },
 }
 
@@ -132,7 +130,7 @@ impl Grid {
             probe(entry.at);
             entry.until.into_iter().for_each(&mut probe);
             match &entry.shape {
-                Shape::Step { .. } => {}
+                Shape::Step { .. } | Shape::Island { .. } => {}
                 Shape::Ramp { ramp_s, .. } => probe(entry.at + ramp_s),
                 Shape::Swing { period_s, .. } => {
                     let turns = ((from - entry.at) / period_s).floor().max(0.0);
@@ -140,7 +138,7 @@ impl Grid {
                         probe(entry.at + (turns + crest) * period_s);
                     }
                 }
-                Shape::Recording(trace) | Shape::Island { trace, .. } => {
+                Shape::Recording(trace) => {
                     trace.between(from, to).iter().for_each(|point| probe(point.0));
                 }
             }
@@ -188,7 +186,8 @@ impl Grid {
                 start + (hz - start) * elapsed / ramp_s
             }
             Shape::Swing { hz, period_s } => NOMINAL_HZ + hz * (TAU * elapsed / period_s).sin(),
-            Shape::Recording(trace) | Shape::Island { trace, .. } => trace.hz(t).unwrap_or(NOMINAL_HZ),
+            Shape::Recording(trace) => trace.hz(t).unwrap_or(NOMINAL_HZ),
+            Shape::Island { .. } => NOMINAL_HZ,
         }
     }
 }

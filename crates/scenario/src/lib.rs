@@ -38,6 +38,8 @@ pub const MAX_DRAIN_S: f64 = 30.0;
 pub struct Scenario {
     pub seed: u64,
     pub duration_s: f64,
+    /// Gateways delete readings older than this.
+    pub retention_s: Option<u64>,
     pub cluster: Cluster,
     pub fleet: Fleet,
     pub grid: Grid,

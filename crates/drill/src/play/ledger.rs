@@ -4,10 +4,14 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nordlicht_core::NodeId;
 use nordlicht_record::servers::Grant;
-use nordlicht_record::{Cluster, Crash, Fault, Feeder, Host, Micros, Run, Table, VERSION, write_table};
+use nordlicht_record::{
+    Cluster, Crash, Fault, Feeder, Host, Micros, Run, SECOND, Table, VERSION, write_table,
+};
 
 use super::Setup;
 use super::servers::News;
@@ -20,6 +24,7 @@ pub struct Ledger {
     entries: BTreeMap<usize, usize>,
     record: PathBuf,
     log: File,
+    usage: File,
     zero: Option<Micros>,
 }
 
@@ -44,8 +49,19 @@ impl Ledger {
             laws: (0..scenario.fleet.regions).map(law).collect(),
             ..Run::default()
         };
-        let log = File::options().create(true).append(true).open(setup.folders.logs.join("drill.log"))?;
-        Ok(Self { run, entries: BTreeMap::new(), record: setup.folders.record.clone(), log, zero: None })
+        let open = |name| File::options().create(true).append(true).open(setup.folders.logs.join(name));
+        let (log, mut usage) = (open("drill.log")?, open("usage.csv")?);
+        if usage.metadata()?.len() == 0 {
+            writeln!(usage, "t_s,node,cpu_s,rss_mb")?;
+        }
+        Ok(Self {
+            run,
+            entries: BTreeMap::new(),
+            record: setup.folders.record.clone(),
+            log,
+            usage,
+            zero: None,
+        })
     }
 
     /// One line of progress. The drill goes on if nobody is there to read it.
@@ -54,6 +70,14 @@ impl Ledger {
         let line = format!("{time:>10}  {text}\n");
         let _ = std::io::stderr().write_all(line.as_bytes());
         let _ = self.log.write_all(line.as_bytes());
+    }
+
+    /// For people, like the log. The judge goes by the totals.
+    pub fn note_usage(&mut self, t: Micros, nodes: impl Iterator<Item = (NodeId, Duration, f64)>) {
+        let row = |(node, cpu, mb): (_, Duration, _)| {
+            format!("{},{node},{:.3},{mb:.1}\n", t / SECOND, cpu.as_secs_f64())
+        };
+        let _ = self.usage.write_all(nodes.map(row).collect::<String>().as_bytes());
     }
 
     pub fn set_clock(&mut self, clock: Host) {

@@ -159,6 +159,14 @@ impl<'a> Servers<'a> {
         self.servers.values().flat_map(|server| server.usage.clone()).collect()
     }
 
+    /// Each running node's CPU time since it started, and its resident megabytes.
+    pub fn now_using(&self) -> impl Iterator<Item = (NodeId, Duration, f64)> {
+        self.servers.values().filter_map(|server| {
+            let process = &server.running.as_ref()?.process;
+            Some((server.node, process.cpu()?, process.memory_mb("VmRSS")?))
+        })
+    }
+
     /// Keeps each node's data as it is now, for `disk = "old"`.
     pub fn remember_disks(&self, wanted: impl Fn(NodeId) -> bool) -> Result<()> {
         let mut nodes = self.servers.keys().filter(|&&node| wanted(node));
@@ -230,7 +238,7 @@ impl Server {
             usage.cpu_s += cpu.saturating_sub(running.cpu_seen).as_secs_f64();
         }
         running.cpu_seen = cpu;
-        usage.peak_rss_mb = running.process.peak_rss_mb().unwrap_or(0.0).max(usage.peak_rss_mb);
+        usage.peak_rss_mb = running.process.memory_mb("VmHWM").unwrap_or(0.0).max(usage.peak_rss_mb);
     }
 
     fn notice_exit(&mut self, news: &mut Vec<News>) {

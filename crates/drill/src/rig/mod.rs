@@ -31,7 +31,7 @@ pub fn spec(scenario: &Scenario, nodes: Vec<NodeSpec>) -> ClusterSpec {
         drill: false,
         fleet: fleet(scenario),
         droop: Droop { deadband_mhz, full_mhz },
-        retention: Retention::default(),
+        retention: Retention { readings_age_s: scenario.retention_s, ..Retention::default() },
         nodes,
         concentrators: Vec::new(),
     }

@@ -75,10 +75,12 @@ impl Process {
         Some(nix::time::clock_getcpuclockid(self.pid()).ok()?.now().ok()?.into())
     }
 
-    pub fn peak_rss_mb(&self) -> Option<f64> {
+    /// One of the kernel's figures: `VmRSS` is what is resident now, and `VmHWM` its peak.
+    pub fn memory_mb(&self, figure: &str) -> Option<f64> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid())).ok()?;
-        let kilobytes =
-            status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"))?;
+        let kilobytes = status
+            .lines()
+            .find_map(|line| line.strip_prefix(figure)?.strip_prefix(':')?.trim().strip_suffix(" kB"))?;
         Some(kilobytes.parse::<f64>().ok()? / 1024.0)
     }
 

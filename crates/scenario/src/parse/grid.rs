@@ -92,6 +92,5 @@ fn island(entry: &Table) -> Result<Shape> {
     Ok(Shape::Island {
         loss_mw: table.need_within("loss_mw", -20_000.0..=20_000.0)?,
         extra_delay_ms: holder.within("extra_delay_ms", 0.0..=10_000.0)?.unwrap_or(0.0),
-        trace: Trace::default(),
     })
 }

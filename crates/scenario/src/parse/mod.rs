@@ -28,13 +28,15 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
     let document = DeTable::parse(text)
         .map_err(|error| source.error(error.span().map_or(0, |span| span.start), error.message()))?;
     let top = Table { source, name: "a scenario".into(), offset: 0, entries: document.get_ref() };
-    top.allow(&["seed", "duration_s", "cluster", "fleet", "grid", "fault"])?;
+    top.allow(&["seed", "duration_s", "retention_s", "cluster", "fleet", "grid", "fault"])?;
     let seed = top.need("seed", Table::get)?;
     let duration_s = top.need_within("duration_s", 0.2..=MAX_SECONDS)?;
+    // Nothing may be deleted while a late reading can still change its window.
+    let retention_s = top.within("retention_s", 600..=MAX_SECONDS as u64)?;
     let cluster = cluster(&top.need("cluster", Table::table)?)?;
     let fleet = fleet::fleet(&top.need("fleet", Table::table)?, seed)?;
     let grid = grid::grid(&top.tables("grid")?, &fleet, duration_s)?;
-    let mut scenario = Scenario { seed, duration_s, cluster, fleet, grid, faults: Vec::new() };
+    let mut scenario = Scenario { seed, duration_s, retention_s, cluster, fleet, grid, faults: Vec::new() };
     for table in top.tables("fault")? {
         scenario.faults.push(fault::fault(table, &scenario)?);
     }

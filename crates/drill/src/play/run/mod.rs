@@ -1,34 +1,30 @@
 //! The phases of a drill on one host. The first host gives the cues, and every host follows them.
 
-use std::time::{Duration, SystemTime};
+mod first;
 
-use anyhow::{Context, Result, bail, ensure};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
 use nordlicht_record::{Micros, SECOND};
-use nordlicht_scenario::{MAX_DRAIN_S, Scenario};
+use nordlicht_scenario::Scenario;
 use nordlicht_simulator::plan::Plan;
 use nordlicht_simulator::protocol::{Event, Order};
-use nordlicht_wire::{WINDOW_MS, Window};
 
 use super::faults::{self, Faults};
 use super::island::Islands;
 use super::ledger::Ledger;
-use super::read_back::{self, Count};
+use super::read_back;
 use super::servers::Servers;
 use super::watch::Watch;
 use super::witness::Witnesses;
 use super::{Part, Setup};
 use crate::hosts::crew::{Crew, Cue, Stage};
 use crate::rig::simulator::{self, Simulator};
-use crate::rig::view::{Health, View};
+use crate::rig::view::View;
 use crate::{micros, now};
 
 const TURN: Micros = 5_000;
 const ISLAND_TURN: Micros = 1_000;
-/// How long the cluster, and then the fleet, may take to come up. Hosts are started by hand, so they get longer.
-const WARM_UP: Micros = 60 * SECOND;
-const WARM_UP_HOSTS: Micros = 600 * SECOND;
-/// How long the aggregators may take to agree, and a lost copy to be restored, once the backlog has drained.
-const SETTLE: Micros = 10 * SECOND;
 /// How long a host goes on without the first, once it has heard from it.
 const ABANDONED: Micros = 120 * SECOND;
 
@@ -51,6 +47,8 @@ struct Drill<'a> {
     zero: Option<Micros>,
     sampling: bool,
     saved_at: Micros,
+    /// In scenario time.
+    usage_due: Micros,
 }
 
 /// Leaves this host's part of the record, and no process.
@@ -73,6 +71,7 @@ pub fn run(setup: &Setup) -> Result<()> {
         zero: None,
         sampling: false,
         saved_at: 0,
+        usage_due: 0,
     };
     drill.ledger.say(&format!("{}: started {} nodes", setup.script.name, part.nodes.len()));
     let outcome = if crew.is_first() { drill.lead() } else { drill.follow() };
@@ -81,29 +80,6 @@ pub fn run(setup: &Setup) -> Result<()> {
 }
 
 impl Drill<'_> {
-    fn lead(&mut self) -> Result<()> {
-        let zero = self.warm_up()?;
-        let end = zero + micros(self.scenario.duration_s);
-        let drained = self.wait(end + micros(MAX_DRAIN_S), |drill| drill.all_reached(Stage::Drained))?;
-        self.ledger.say(if drained { "drained" } else { "the backlog has not drained" });
-        self.crew.give(Cue::Finish);
-        let finished = self.wait(now() + 2 * WARM_UP, |drill| drill.all_reached(Stage::Finished))?;
-        ensure!(finished, "a simulator has not completed its record");
-
-        self.read_windows(end)?;
-        self.watch.take().map_or(Ok(()), Watch::finish)?;
-        self.ledger.say("reading storage back");
-        if self.setup.parts.len() == 1 {
-            self.stop_servers()?;
-            return read_back::local_storage(self.setup);
-        }
-        self.crew.give(Cue::ReadBack);
-        self.read_remote_storage()?;
-        let read = self.wait(now() + WARM_UP_HOSTS, |drill| drill.all_reached(Stage::ReadBack))?;
-        ensure!(read, "a host has not read its feeders back");
-        self.stop_servers()
-    }
-
     fn read_remote_storage(&mut self) -> Result<()> {
         if self.simulator.is_some() {
             self.save()?;
@@ -126,98 +102,6 @@ impl Drill<'_> {
         Ok(())
     }
 
-    /// Returns time 0.
-    fn warm_up(&mut self) -> Result<Micros> {
-        let alone = self.setup.parts.len() == 1;
-        let aggregators = self.scenario.cluster.aggregators;
-        let trouble = |drill: &Self, health| drill.view.trouble(aggregators, health);
-        self.wait(now() + if alone { WARM_UP } else { WARM_UP_HOSTS }, |drill| {
-            trouble(drill, Health::Ready).is_none()
-        })?;
-        trouble(self, Health::Ready).map_or(Ok(()), |cause| bail!("the cluster did not come up: {cause}"))?;
-
-        self.set_laws()?;
-        self.crew.give(Cue::Attach);
-        self.ledger.say(&format!("attaching {} devices", self.scenario.fleet.devices));
-        let limit = now() + WARM_UP + Micros::from(self.scenario.fleet.devices) * 10;
-        if !self.wait(limit, |drill| {
-            drill.all_reached(Stage::Steady) && trouble(drill, Health::Whole).is_none()
-        })? {
-            let fleet =
-                self.simulator.as_ref().map(|simulator| &simulator.live).map_or(String::new(), |live| {
-                    format!(
-                        "; {} of {} devices are acked, and {} follow a command",
-                        live.attached, live.devices, live.following
-                    )
-                });
-            bail!(
-                "the fleet did not become steady: {}{fleet}",
-                trouble(self, Health::Whole).unwrap_or("the servers are well".into())
-            );
-        }
-
-        let notice = if alone { SECOND / 4 } else { SECOND };
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as Micros - now();
-        let zero = self.setup.options.start_at.map_or(now() + notice, |at| micros(at) - since_1970);
-        ensure!(zero > now() + notice / 2, "the fleet became steady too late for --start-at");
-        self.wait(zero - notice, |_| false)?;
-        self.ledger.set_feeders(&self.view);
-        self.ledger.say(&format!("steady; time 0 is {:.3} s since 1970", (zero + since_1970) as f64 / 1e6));
-        self.crew.start_at(zero);
-        Ok(zero)
-    }
-
-    /// The cluster starts with the first region's law everywhere, and an island may be in only some.
-    fn set_laws(&self) -> Result<()> {
-        let (grid, watch) = (&self.scenario.grid, self.watch.as_ref().context("the first host watches")?);
-        for region in (1..grid.regions).filter(|&region| grid.law(region) != grid.law(0)) {
-            let (path, law) = (format!("/v1/regions/{region}/droop"), serde_json::to_vec(&grid.law(region))?);
-            watch.client.post::<serde_json::Value>(&path, "application/json", &law)?;
-        }
-        Ok(())
-    }
-
-    /// Writes what the API says of every window once it has settled.
-    fn read_windows(&mut self, end: Micros) -> Result<()> {
-        let watch = self.watch.as_ref().context("the first host watches")?;
-        let (client, [(_, first), _]) =
-            (watch.client.clone(), watch.windows_seen.context("no window was published")?);
-        watch.set_eager(true);
-        let since = now();
-        self.wait(since + SETTLE, |drill| drill.view.two_copies_at > Some(since))?;
-        let mut count = self.settle(first)?;
-        if count.is_none() && self.faults.any_in_force() {
-            self.ledger.say("no aggregator can answer, so the faults without an end are undone");
-            self.crew.give(Cue::Heal);
-            count = self.settle(first)?;
-        }
-
-        let watch = self.watch.as_mut().context("the first host watches")?;
-        let (seen_at, seen) = watch.windows_seen.map_or((end, first), |seen| seen[1]);
-        let last = seen.minus((seen_at - end).max(0) as u64 / 1000 / WINDOW_MS).plus(5).min(seen.plus(1));
-        let range = first..count.as_ref().map_or(last, |count| count.end.max(last));
-        let answering =
-            || (0..client.urls().len()).filter(|&index| client.only(index).regions().is_ok()).collect();
-        let aggregators = count.map_or_else(answering, |count| count.aggregators());
-        if let Err(error) = read_back::windows(watch, &aggregators, range, self.scenario.seed) {
-            self.ledger.say(&format!("cannot read the windows back: {error:#}"));
-        }
-        Ok(())
-    }
-
-    /// Waits until the aggregators agree and their count has stopped changing, or for too long.
-    fn settle(&mut self, from: Window) -> Result<Option<Count>> {
-        let (limit, mut earlier) = (now() + SETTLE, None);
-        loop {
-            let count = self.watch.as_ref().and_then(|watch| Count::take(&watch.client, from));
-            self.wait(now() + SECOND / 2, |_| false)?;
-            if (count == earlier && count.as_ref().is_some_and(Count::is_unanimous)) || now() > limit {
-                return Ok(count);
-            }
-            earlier = count;
-        }
-    }
-
     fn stop_servers(&mut self) -> Result<()> {
         self.servers.poll().into_iter().for_each(|news| self.ledger.hear(news));
         self.servers.kill_all();
@@ -235,13 +119,6 @@ impl Drill<'_> {
         while now() < limit && (0..self.setup.parts.len()).any(|host| self.crew.stage(host) < Stage::Left) {
             std::thread::sleep(Duration::from_millis(20));
         }
-    }
-
-    /// Hosts with only servers count at the start alone: a fault from outside may have ended them.
-    fn all_reached(&self, stage: Stage) -> bool {
-        let counts =
-            |(host, part): &(usize, &Part)| *host == 0 || stage == Stage::Steady || !part.feeders.is_empty();
-        self.setup.parts.iter().enumerate().filter(counts).all(|(host, _)| self.crew.stage(host) >= stage)
     }
 
     /// Keeps the drill going until `done`, or until `limit`. Says whether it is done.
@@ -308,11 +185,12 @@ impl Drill<'_> {
                 let Some(clock) = self.crew.zero() else { return Ok(()) };
                 self.ledger.set_clock(clock);
                 self.order(Order::Start { zero_us: clock.zero_us as u64 })?;
-                if now() > clock.zero_us + SECOND {
+                if !self.crew.is_first() && now() > clock.zero_us + SECOND {
                     self.ledger.say("joined the running drill");
                     self.faults.skip_to(now() - clock.zero_us);
+                } else {
+                    self.servers.remember_disks(|node| faults::may_get_old_disk(self.scenario, node))?;
                 }
-                self.servers.remember_disks(|node| faults::may_get_old_disk(self.scenario, node))?;
                 (self.zero, self.followed) = (Some(clock.zero_us), Cue::Play);
             }
             Cue::Play if cue >= Cue::Finish => {
@@ -334,6 +212,10 @@ impl Drill<'_> {
         if self.sampling != (0..end).contains(&t) {
             self.sampling = !self.sampling;
             self.servers.count_cpu(self.sampling);
+        }
+        if t >= self.usage_due {
+            self.usage_due = (t / SECOND + 1) * SECOND;
+            self.ledger.note_usage(t, self.servers.now_using());
         }
         let resolution = self.faults.next_resolution();
         if resolution.is_some_and(|due| due <= t) {
