@@ -1,9 +1,7 @@
 // Frequency, order, power and loop time, on one time axis.
 
 import { byId, clock, doubt, hatching } from "./dom.js";
-import { WINDOW_MS } from "./timeline.js";
-
-const PROMISED_MS = 100;
+import { PROMISED_MS, WINDOW_MS } from "./timeline.js";
 
 export class Charts {
   /** Why each window is doubtful, or "". @type {string[]} */

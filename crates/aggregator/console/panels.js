@@ -2,7 +2,7 @@
 
 import { token } from "./api.js";
 import { byId, clock, count, coverage, doubt, fill, make, mark, signed } from "./dom.js";
-import { total } from "./timeline.js";
+import { PROMISED_MS, total } from "./timeline.js";
 
 const ROLES = ["gateway", "aggregator", "controller", "relay", "coordinator"];
 
@@ -41,7 +41,7 @@ export function drawTiles(status, chosen) {
           "Loop time, estimated",
           `${loop.total_ms.toFixed(0)} ms`,
           `sense ${loop.sense_ms.toFixed(0)} + fan-out ${loop.fan_out_ms.toFixed(0)} + link ${loop.downlink_ms.toFixed(0)}`,
-          "",
+          loop.total_ms > PROMISED_MS ? "late" : "",
         )
       : tile("Loop time, estimated", "unknown", "no command has been timed", ""),
   );

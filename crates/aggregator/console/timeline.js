@@ -2,6 +2,8 @@
 
 export const SPAN_MS = 60_000;
 export const WINDOW_MS = 200;
+/** The loop time that the system promises. */
+export const PROMISED_MS = 100;
 /** A command holds this long unless it is renewed. */
 const HOLD_MS = 2000;
 

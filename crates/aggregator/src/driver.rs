@@ -18,7 +18,7 @@ use crate::http::{self, Api, Views};
 
 const TICK: Duration = Duration::from_millis(20);
 /// A new view is made this often, and whenever the current window advances.
-const VIEW_EVERY: Duration = Duration::from_millis(50);
+const VIEW_EVERY: Duration = Duration::from_millis(100);
 const KEEPER_TICK: Duration = Duration::from_millis(200);
 /// Jobs that wait for a slow disk. Beyond it they are dropped, and repaired from other aggregators.
 const MAX_JOBS: usize = 256;
@@ -37,7 +37,8 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
 
     let limits = &config.retention;
     let ages = [limits.windows_age_s, limits.seconds_age_s, limits.minutes_age_s];
-    let retention = Retention { age: ages.map(|age| age.map(Duration::from_secs)), bytes: limits.history_bytes };
+    let retention =
+        Retention { age: ages.map(|age| age.map(Duration::from_secs)), bytes: limits.history_bytes };
     let (keeper, handle) = (Keeper::new(shelf.clone(), retention), node.handle());
     let (jobs, waiting) = mpsc::sync_channel(MAX_JOBS);
     let history = std::thread::Builder::new().name("history".into());
@@ -47,7 +48,13 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let mut out = Outbox::default();
     let (mut next_tick, mut next_view, mut shown) = (Mono(0), Mono(0), None);
     while !node.stopping() {
-        node.wait(next_tick.since(node.now()), &[]);
+        // Waking for each message would cost more than all the rest. Only the first sample of the time, and
+        // a reply that a client waits for, can't be left for the next tick.
+        if shown.is_none() || api.calls.any_waiting() {
+            node.wait(next_tick.since(node.now()), &[]);
+        } else {
+            std::thread::park_timeout(next_tick.since(node.now()));
+        }
         // A long refill must not keep the ticks, and with them heartbeats and live loads, waiting.
         let until = node.now() + TICK;
         while let Some((from, message)) = node.try_recv() {

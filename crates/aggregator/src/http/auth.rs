@@ -31,7 +31,8 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
     async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
         api.requests.fetch_add(1, Relaxed);
         let sent = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let sent = sent.and_then(|value| value.split_once(' ')).filter(|(s, _)| s.eq_ignore_ascii_case("bearer"));
+        let sent =
+            sent.and_then(|value| value.split_once(' ')).filter(|(s, _)| s.eq_ignore_ascii_case("bearer"));
         let Some((_, bearer)) = sent else {
             let advice = "send `Authorization: Bearer TOKEN`; `nordlicht token` makes one";
             return Err(Failure::new(StatusCode::UNAUTHORIZED, advice));

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
+use std::thread::Thread;
 use std::time::Duration;
 
 use nordlicht_core::message::admin::{AdminMessage, Refusal, Reply, Request};
@@ -20,6 +21,8 @@ const ELECTION_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Calls {
     node: Handle,
+    /// The thread that receives messages. It parks between its ticks while no call waits.
+    receiver: Thread,
     /// By the id of a request. A connection makes one call at a time, so connections bound this.
     waiting: Mutex<HashMap<u64, broadcast::Sender<Message>>>,
 }
@@ -32,8 +35,13 @@ pub struct Call<'a> {
 }
 
 impl Calls {
+    /// Call it on the thread that will call [`Self::take_reply`].
     pub fn new(node: Handle) -> Self {
-        Self { node, waiting: Mutex::default() }
+        Self { node, receiver: std::thread::current(), waiting: Mutex::default() }
+    }
+
+    pub fn any_waiting(&self) -> bool {
+        !self.waiting().is_empty()
     }
 
     /// Passes a reply to whoever waits for it, and returns any other message.
@@ -51,6 +59,7 @@ impl Calls {
 
     pub fn open(&self, id: u64) -> Call<'_> {
         let replies = self.waiting().entry(id).or_insert_with(|| broadcast::Sender::new(4)).subscribe();
+        self.receiver.unpark();
         Call { calls: self, id, replies }
     }
 
@@ -85,13 +94,19 @@ impl<const ROLE: usize> Caller<ROLE> {
     }
 
     /// Asks one coordinator after another, until one has an answer or `patience` is over.
-    pub async fn ask_coordinators(&self, request: Request, patience: Duration) -> Result<Result<Reply, Refusal>, Failure> {
+    pub async fn ask_coordinators(
+        &self,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Result<Reply, Refusal>, Failure> {
         let id = self.id_for(&postcard::to_stdvec(&request).expect("requests encode"));
         let message = Message::Admin(AdminMessage::Request { id, token: self.bearer.clone(), request });
         let (mut call, deadline) = (self.api.calls.open(id), Instant::now() + patience);
         for coordinator in self.api.view()?.coordinators().into_iter().cycle() {
             match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await {
-                Some(Message::Admin(AdminMessage::Reply { reply, .. })) if reply != Err(Refusal::Unavailable) => {
+                Some(Message::Admin(AdminMessage::Reply { reply, .. }))
+                    if reply != Err(Refusal::Unavailable) =>
+                {
                     return Ok(reply);
                 }
                 _ if Instant::now() >= deadline => break,

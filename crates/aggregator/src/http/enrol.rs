@@ -31,14 +31,18 @@ pub fn routes() -> Routes {
 async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
     let _place = caller.api.enter(&caller.api.enrolments)?;
     let file = tokio::time::timeout(UPLOAD_PATIENCE, axum::body::to_bytes(body, MAX_FILE_BYTES)).await;
-    let file = file.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the upload took over 5 minutes"))?;
-    let file = file.map_err(|error| Failure::invalid(format!("a file of up to 512 MiB did not arrive: {error}")))?;
+    let file =
+        file.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the upload took over 5 minutes"))?;
+    let file =
+        file.map_err(|error| Failure::invalid(format!("a file of up to 512 MiB did not arrive: {error}")))?;
     let (hash, enrolment) = aside(move || (blake3::hash(&file), enrolment::parse(&file))).await;
     let (upload, enrolment) = (caller.id_for(hash.as_bytes()), enrolment?);
 
     let mut parts = 0;
     for rows in enrolment.rows.chunks(MAX_ROWS_PER_PART) {
-        caller.ask_coordinators(Request::Stage { upload, part: parts, rows: rows.to_vec() }, PATIENCE).await??;
+        caller
+            .ask_coordinators(Request::Stage { upload, part: parts, rows: rows.to_vec() }, PATIENCE)
+            .await??;
         parts += 1;
     }
     match caller.ask_coordinators(Request::Order(Order::Enrol { upload, parts }), PATIENCE).await? {

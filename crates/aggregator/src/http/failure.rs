@@ -100,7 +100,9 @@ pub fn describe(document: &mut OpenApi) {
          409: it doesn't fit the cluster's state. 503: try again, or ask another aggregator.",
     );
     let failure = failure.build();
-    for operation in document.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post)) {
+    for operation in
+        document.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post))
+    {
         operation.responses.responses.insert("default".to_owned(), failure.clone().into());
     }
 }

@@ -1,4 +1,4 @@
-//! The HTTP API. Handlers answer from the newest [`View`], and share no lock with the state machine.
+//! The HTTP API. Handlers answer from the newest [`View`], so none can hold up the state machine.
 
 mod auth;
 mod calls;
@@ -70,7 +70,12 @@ impl Room {
 }
 
 impl Api {
-    pub fn new(config: &NodeConfig, node: Handle, views: Views, shelf: Arc<Shelf>) -> anyhow::Result<Arc<Self>> {
+    pub fn new(
+        config: &NodeConfig,
+        node: Handle,
+        views: Views,
+        shelf: Arc<Shelf>,
+    ) -> anyhow::Result<Arc<Self>> {
         let listen = config.public_listen()?;
         let scheme = if listen.ip().is_loopback() { "http" } else { "https" };
         Ok(Arc::new(Self {
@@ -96,7 +101,10 @@ impl Api {
     fn enter(&self, room: &Room) -> Result<OwnedSemaphorePermit, Failure> {
         room.free.clone().try_acquire_owned().map_err(|_| {
             self.turned_away.fetch_add(1, Relaxed);
-            Failure::unavailable(format!("an aggregator serves {} {} at a time; try again", room.most, room.what))
+            Failure::unavailable(format!(
+                "an aggregator serves {} {} at a time; try again",
+                room.most, room.what
+            ))
         })
     }
 
@@ -117,16 +125,22 @@ impl Api {
 
 /// Runs work that takes a while on the low-priority threads.
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(work).await.unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic()))
+    tokio::task::spawn_blocking(work)
+        .await
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic()))
 }
 
 fn accepts_postcard(headers: &HeaderMap) -> bool {
-    headers.get(header::ACCEPT).and_then(|accept| accept.to_str().ok()).is_some_and(|all| all.contains(POSTCARD))
+    headers
+        .get(header::ACCEPT)
+        .and_then(|accept| accept.to_str().ok())
+        .is_some_and(|all| all.contains(POSTCARD))
 }
 
 fn encode(compact: bool, reply: &impl Serialize) -> Response {
     if compact {
-        ([(header::CONTENT_TYPE, POSTCARD)], postcard::to_stdvec(reply).expect("replies encode")).into_response()
+        ([(header::CONTENT_TYPE, POSTCARD)], postcard::to_stdvec(reply).expect("replies encode"))
+            .into_response()
     } else {
         let json = serde_json::to_vec(reply).expect("replies encode");
         ([(header::CONTENT_TYPE, "application/json")], json).into_response()
@@ -135,7 +149,8 @@ fn encode(compact: bool, reply: &impl Serialize) -> Response {
 
 fn router(api: Arc<Api>) -> Router {
     let document = OpenApi::new(Info::new("Nordlicht", env!("CARGO_PKG_VERSION")), Paths::new());
-    let parts = [windows::routes, nodes::routes, readings::routes, orders::routes, enrol::routes, metrics::routes];
+    let parts =
+        [windows::routes, nodes::routes, readings::routes, orders::routes, enrol::routes, metrics::routes];
     let routes = parts.into_iter().fold(Routes::with_openapi(document), |all, part| all.merge(part()));
     let (router, mut document) = routes.split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

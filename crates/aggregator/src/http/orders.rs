@@ -47,7 +47,8 @@ async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome 
     match caller.ask_coordinators(Request::Order(order), PATIENCE).await?? {
         Reply::Done { map_version } => {
             let mut views = caller.api.views.clone();
-            let shown = views.wait_for(|view| view.as_ref().is_some_and(|view| view.map.version >= map_version));
+            let shown =
+                views.wait_for(|view| view.as_ref().is_some_and(|view| view.map.version >= map_version));
             _ = tokio::time::timeout(MAP_PATIENCE, shown).await;
             Ok(Json(Done { map_version }))
         }
@@ -104,7 +105,8 @@ async fn clear_setpoint(caller: Operator, Path(id): Path<String>) -> Outcome {
     responses((status = OK, body = Done)))]
 async fn droop(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
     let Droop { deadband_mhz, full_mhz } = json(&body)?;
-    give(caller, Order::Droop { region: region(&id)?, droop: settings::Droop { deadband_mhz, full_mhz } }).await
+    give(caller, Order::Droop { region: region(&id)?, droop: settings::Droop { deadband_mhz, full_mhz } })
+        .await
 }
 
 /// Has every region behave as disarmed, until `/v1/resume`. Operator.
@@ -137,7 +139,8 @@ async fn default_limit(caller: Operator, body: Bytes) -> Outcome {
 #[utoipa::path(post, path = "/v1/tokens/{id}/revoke", responses((status = OK, body = Done)))]
 async fn revoke_token(caller: Admin, Path(id): Path<String>) -> Outcome {
     let number = u64::from_str_radix(&id, 16).ok().filter(|_| id.len() == 16);
-    let id = number.ok_or_else(|| Failure::invalid(format!("{id:?} is not a token's id of 16 hexadecimal digits")))?;
+    let id = number
+        .ok_or_else(|| Failure::invalid(format!("{id:?} is not a token's id of 16 hexadecimal digits")))?;
     give(caller, Order::RevokeToken { id }).await
 }
 
@@ -177,7 +180,10 @@ struct AuditQuery {
 async fn audit(caller: Viewer, query: Query<AuditQuery>) -> Result<Json<AuditPage>, Failure> {
     let _place = caller.api.enter(&caller.api.audits)?;
     let limit = params::limit(query.limit, MAX_AUDIT_PAGE as usize, MAX_AUDIT_PAGE as usize)? as u32;
-    match caller.ask_coordinators(Request::Audit { after: query.after.unwrap_or(0), limit }, PATIENCE).await?? {
+    match caller
+        .ask_coordinators(Request::Audit { after: query.after.unwrap_or(0), limit }, PATIENCE)
+        .await??
+    {
         Reply::Audit { entries, more } => {
             let next = entries.last().filter(|_| more).map(|last| last.number);
             let entries = entries.into_iter().map(|entry| AuditEntry {
@@ -194,9 +200,12 @@ async fn audit(caller: Viewer, query: Query<AuditQuery>) -> Result<Json<AuditPag
 }
 
 fn in_words(order: &Order) -> String {
-    let place = |region: &Option<RegionId>| region.map_or("all regions".to_owned(), |id| format!("region {id}"));
+    let place =
+        |region: &Option<RegionId>| region.map_or("all regions".to_owned(), |id| format!("region {id}"));
     match order {
-        Order::Arm { region, armed } => format!("{} {}", if *armed { "arm" } else { "disarm" }, place(region)),
+        Order::Arm { region, armed } => {
+            format!("{} {}", if *armed { "arm" } else { "disarm" }, place(region))
+        }
         Order::EmergencyStop { stop: true } => "emergency stop".to_owned(),
         Order::EmergencyStop { stop: false } => "resume after the emergency stop".to_owned(),
         Order::Manual { region, activation: thousandths, for_s } => {
@@ -207,7 +216,9 @@ fn in_words(order: &Order) -> String {
             format!("droop from {} to {} mHz in {}", law.deadband_mhz, law.full_mhz, place(region))
         }
         Order::FeederLimit { feeder, limit_w: Some(watts) } => format!("limit feeder {feeder} to {watts} W"),
-        Order::FeederLimit { feeder, limit_w: None } => format!("return feeder {feeder} to the default limit"),
+        Order::FeederLimit { feeder, limit_w: None } => {
+            format!("return feeder {feeder} to the default limit")
+        }
         Order::DefaultLimit { w_per_device } => format!("default limit {w_per_device} W for each device"),
         Order::RevokeToken { id } => format!("revoke token {id:016x}"),
         Order::Enrol { upload, .. } => format!("enrolment {upload:016x}"),

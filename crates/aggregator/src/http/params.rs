@@ -44,7 +44,9 @@ pub fn windows_of(range: &Range<u64>) -> Range<Window> {
 
 pub fn ids(text: Option<&str>) -> Result<Vec<u16>, Failure> {
     let parse = |id: &str| {
-        id.trim().parse().map_err(|_| Failure::invalid(format!("`ids` has {id:?}; write numbers, as in 0,4,7")))
+        id.trim()
+            .parse()
+            .map_err(|_| Failure::invalid(format!("`ids` has {id:?}; write numbers, as in 0,4,7")))
     };
     text.into_iter().filter(|text| !text.is_empty()).flat_map(|text| text.split(',')).map(parse).collect()
 }

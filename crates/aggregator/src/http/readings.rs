@@ -66,7 +66,8 @@ async fn readings(
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let roster = view.census.roster.clone();
     let seats = aside(move || seats_of(&roster, device)).await;
-    let largest = seats.iter().filter_map(|(feeder, _)| Some(view.census.roster.roll(*feeder)?.seats())).max();
+    let largest =
+        seats.iter().filter_map(|(feeder, _)| Some(view.census.roster.roll(*feeder)?.seats())).max();
     let largest = largest.ok_or_else(|| Failure::not_found(format!("device {device} was never enrolled")))?;
     let placements = view.placements().feeders;
     let mut sources = Vec::new();
@@ -101,14 +102,19 @@ async fn readings(
 /// One gateway's stored blocks that touch some feeders and a time range, for `nordlicht export`.
 #[utoipa::path(get, path = "/v1/gateways/{id}/blocks", params(BlockQuery),
     responses((status = OK, content_type = "application/x-postcard")))]
-async fn blocks(caller: Viewer, Path(gateway): Path<u16>, query: Query<BlockQuery>) -> Result<Response, Failure> {
+async fn blocks(
+    caller: Viewer,
+    Path(gateway): Path<u16>,
+    query: Query<BlockQuery>,
+) -> Result<Response, Failure> {
     let Viewer { api, view, .. } = caller;
     let _place = api.enter(&api.queries)?;
     if !view.map.nodes.contains_key(&Role::Gateway.node(gateway)) {
         return Err(Failure::not_found(format!("there is no gateway {gateway}")));
     }
     let feeders = params::select(&view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?.ids().collect();
-    let windows = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
+    let windows =
+        params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let page = fetch(&api, gateway, feeders, windows, query.cursor.unwrap_or(0)).await?;
     Ok(aside(move || super::encode(true, &page)).await)
 }
@@ -153,10 +159,19 @@ async fn has_blocks(api: &Api, sources: &[Source], windows: Range<Window>) -> Re
 }
 
 /// A start within `span` of the first stored block, so that `from=0` doesn't mean decades of empty pages.
-async fn skip_empty(api: &Api, sources: &[Source], mut rest: Range<Window>, span: u64) -> Result<Window, Failure> {
+async fn skip_empty(
+    api: &Api,
+    sources: &[Source],
+    mut rest: Range<Window>,
+    span: u64,
+) -> Result<Window, Failure> {
     let mut middle = rest.start.plus(span);
     while rest.start.plus(span) < rest.end {
-        rest = if has_blocks(api, sources, rest.start..middle).await? { rest.start..middle } else { middle..rest.end };
+        rest = if has_blocks(api, sources, rest.start..middle).await? {
+            rest.start..middle
+        } else {
+            middle..rest.end
+        };
         middle = Window(rest.start.0.midpoint(rest.end.0));
     }
     Ok(rest.start)
@@ -184,14 +199,16 @@ async fn fetch(
 fn seats_of(roster: &Roster, device: DeviceId) -> Vec<(FeederId, Run)> {
     let rolls = (0..=FeederId::MAX).zip(roster.feeders());
     let runs = rolls.flat_map(|(feeder, roll)| roll.runs.iter().map(move |run| (feeder, *run)));
-    runs.filter(|(_, run)| device.checked_sub(run.first_device).is_some_and(|place| place < run.count)).collect()
+    runs.filter(|(_, run)| device.checked_sub(run.first_device).is_some_and(|place| place < run.count))
+        .collect()
 }
 
 fn rows_of(page: BlockPage, seat: SeatId) -> Result<Vec<Row>, Failure> {
     let (mut all, mut mine) = (Vec::new(), Vec::new());
     for bytes in page.blocks {
         let decoded = Block::parse(bytes).and_then(|block| block.rows(&mut all));
-        decoded.map_err(|damage| Failure::unavailable(format!("a gateway sent a damaged block: {damage}")))?;
+        decoded
+            .map_err(|damage| Failure::unavailable(format!("a gateway sent a damaged block: {damage}")))?;
         mine.extend(all.drain(..).filter(|row| row.seat == seat));
     }
     Ok(mine)

@@ -39,14 +39,19 @@ pub fn start(config: &NodeConfig, api: Arc<Api>) -> anyhow::Result<()> {
         .build()?;
     let listener = runtime.block_on(TcpListener::bind(address));
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-    std::thread::Builder::new().name("http".into()).spawn(move || runtime.block_on(accept(listener, tls, api)))?;
+    std::thread::Builder::new()
+        .name("http".into())
+        .spawn(move || runtime.block_on(accept(listener, tls, api)))?;
     Ok(())
 }
 
 /// On Linux a priority belongs to one thread.
 fn yield_to_the_loop() {
     if let Ok(niceness) = rustix::process::getpriority_process(None) {
-        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness.max(QUERY_NICENESS));
+        _ = rustix::process::setpriority_process(
+            Some(rustix::thread::gettid()),
+            niceness.max(QUERY_NICENESS),
+        );
     }
 }
 

@@ -106,28 +106,48 @@ async fn feeder(caller: Viewer, Path(id): Path<u16>) -> Result<Json<Aggregate>, 
 /// The regions' windows that overlap a time range and have ended.
 #[utoipa::path(get, path = "/v1/regions/windows", params(WindowQuery),
     responses((status = OK, body = WindowPage)))]
-async fn region_windows(caller: Viewer, headers: HeaderMap, query: Query<WindowQuery>) -> Result<Response, Failure> {
+async fn region_windows(
+    caller: Viewer,
+    headers: HeaderMap,
+    query: Query<WindowQuery>,
+) -> Result<Response, Failure> {
     windows(caller, &headers, Scope::Regions, query.0).await
 }
 
 /// The feeders' windows that overlap a time range and have ended.
 #[utoipa::path(get, path = "/v1/feeders/windows", params(WindowQuery),
     responses((status = OK, body = WindowPage)))]
-async fn feeder_windows(caller: Viewer, headers: HeaderMap, query: Query<WindowQuery>) -> Result<Response, Failure> {
+async fn feeder_windows(
+    caller: Viewer,
+    headers: HeaderMap,
+    query: Query<WindowQuery>,
+) -> Result<Response, Failure> {
     windows(caller, &headers, Scope::Feeders, query.0).await
 }
 
-async fn windows(caller: Viewer, headers: &HeaderMap, scope: Scope, query: WindowQuery) -> Result<Response, Failure> {
+async fn windows(
+    caller: Viewer,
+    headers: &HeaderMap,
+    scope: Scope,
+    query: WindowQuery,
+) -> Result<Response, Failure> {
     let (view, shelf) = (caller.view, caller.api.shelf.clone());
     let selection = params::select(&view, scope, &params::ids(query.ids.as_deref())?)?;
     let range = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let (step, limit) = (query.step.unwrap_or_default(), params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?);
-    caller.api.query(headers, move || Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?)).await
+    caller
+        .api
+        .query(headers, move || Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?))
+        .await
 }
 
 /// The commands that controllers signed in a time range.
 #[utoipa::path(get, path = "/v1/commands", params(CommandQuery), responses((status = OK, body = CommandPage)))]
-async fn commands(caller: Viewer, headers: HeaderMap, query: Query<CommandQuery>) -> Result<Response, Failure> {
+async fn commands(
+    caller: Viewer,
+    headers: HeaderMap,
+    query: Query<CommandQuery>,
+) -> Result<Response, Failure> {
     let (view, shelf, region) = (caller.view, caller.api.shelf.clone(), query.region);
     params::select(&view, Scope::Regions, region.as_slice())?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
@@ -156,7 +176,8 @@ fn live(caller: Viewer, scope: Scope, ids: Vec<u16>) -> Result<Response, Failure
     let start = (caller.api.views.clone(), None::<(Arc<View>, Selection)>, ids, place);
     let events = futures_util::stream::unfold(start, move |(mut views, told, ids, place)| async move {
         let told_of = told.as_ref().map(|(view, _)| view.current);
-        let view = views.wait_for(|view| view.as_ref().map(|view| view.current) > told_of).await.ok()?.clone()?;
+        let view =
+            views.wait_for(|view| view.as_ref().map(|view| view.current) > told_of).await.ok()?.clone()?;
         if view.map.settings.revoked_tokens.contains(&token) {
             return None;
         }
