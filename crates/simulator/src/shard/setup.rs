@@ -90,7 +90,7 @@ impl Shard {
                 seed: scenario.seed,
                 regions: fleet.regions,
                 trace_one_in: trace_one_in(fleet.devices.into(), scenario.duration_s),
-                keeps_frequency: plan.index == 0 && number == 0,
+                keeps_frequency: plan.feeders.contains(&0) && number == 0,
                 devices: seats.into_iter().zip(&lines).map(watched).collect(),
             });
             (0..fleet.regions).for_each(|region| recorder.set_law(region, law(scenario, region)));
