@@ -14,7 +14,7 @@ use crate::flash::Flash;
 use crate::plan::Plan;
 use crate::protocol::{Event, Fault, Order};
 use crate::shard::{Instruction, Report, Shard};
-use crate::status::{self, Status};
+use crate::status::{self, Lag, Status};
 use crate::{layout, network};
 
 const LIVE_US: u64 = 200_000;
@@ -50,6 +50,8 @@ struct Process<'a> {
     steady: bool,
     drained: bool,
     overflows: u64,
+    /// Since time 0.
+    lag: Lag,
 }
 
 pub fn run(plan: &Plan) -> anyhow::Result<()> {
@@ -84,6 +86,7 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
         steady: false,
         drained: false,
         overflows: 0,
+        lag: Lag::default(),
     }
     .serve(&inputs)
 }
@@ -126,6 +129,7 @@ impl Process<'_> {
                 Err(RecvTimeoutError::Disconnected) => bail!("the shards have stopped"),
             }
         }
+        eprintln!("{} threads; {}", self.shards.len(), self.lag);
         self.parts.sort_unstable();
         emit(&Event::Finished { parts: self.plan.record.as_ref().map_or(Vec::new(), |_| self.parts) })
     }
@@ -133,6 +137,7 @@ impl Process<'_> {
     fn obey(&mut self, order: Order) -> anyhow::Result<()> {
         let mut boot = None;
         match order {
+            Order::Start { .. } => self.lag = Lag::default(),
             Order::Begin { id, fault: Fault::Devices { effect: DeviceEffect::Off { .. }, .. } } => {
                 self.power_cuts.insert(id);
             }
@@ -173,6 +178,7 @@ impl Process<'_> {
             Status { lag: std::mem::take(&mut status.lag), ..status.clone() }
         };
         let statuses: Vec<_> = self.shards.iter().map(take).collect();
+        statuses.iter().for_each(|status| self.lag.merge(&status.lag));
         let mut live = status::live(&statuses);
         live.devices = self.plan.devices();
         let overflows = statuses.iter().map(|status| status.overflows).sum();

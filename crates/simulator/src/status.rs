@@ -1,5 +1,7 @@
 //! What shards tell the process about themselves, and the figures that it makes of that.
 
+use std::fmt;
+
 use nordlicht_record::Law;
 use nordlicht_scenario::Step;
 
@@ -38,6 +40,54 @@ impl Delays {
             left <= 0
         });
         bucket.map(|bucket| (bucket as u64 * BUCKET_US) as f64 / 1000.0)
+    }
+}
+
+/// What can be late.
+#[derive(Clone, Copy, Debug)]
+pub enum Work {
+    Samples,
+    FramesUp,
+    Commands,
+    Acks,
+    Notices,
+    Floods,
+}
+
+impl Work {
+    pub const ALL: [Self; 6] =
+        [Self::Samples, Self::FramesUp, Self::Commands, Self::Acks, Self::Notices, Self::Floods];
+}
+
+/// Indexed by [`Work`].
+#[derive(Clone, Default)]
+pub struct Lag([Delays; Work::ALL.len()]);
+
+impl Lag {
+    pub fn add(&mut self, work: Work, late_us: u64, count: usize) {
+        self.0[work as usize].add(late_us, count as u64);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(own, other)| own.merge(other));
+    }
+
+    fn p99_ms(&self) -> f64 {
+        let mut all = Delays::default();
+        self.0.iter().for_each(|delays| all.merge(delays));
+        all.quantile_ms(0.99, all.count()).unwrap_or(0.0)
+    }
+}
+
+impl fmt::Display for Lag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "lag in ms at p50/p90/p99:")?;
+        for (work, delays) in Work::ALL.iter().zip(&self.0).filter(|(_, delays)| delays.count() > 0) {
+            let [p50, p90, p99] =
+                [0.5, 0.9, 0.99].map(|share| delays.quantile_ms(share, delays.count()).unwrap_or(0.0));
+            write!(f, " {work:?} {p50}/{p90}/{p99} of {};", delays.count())?;
+        }
+        Ok(())
     }
 }
 
@@ -102,7 +152,7 @@ pub struct Status {
     pub overflows: u64,
     pub sampling_stopped: bool,
     /// Since the process last took it.
-    pub lag: Delays,
+    pub lag: Lag,
     pub edge: Option<Edge>,
     /// By region.
     pub batteries: Vec<Batteries>,
@@ -111,7 +161,7 @@ pub struct Status {
 /// The figures of all shards together.
 pub fn live(shards: &[Status]) -> Live {
     let sum = |field: fn(&Live) -> u64| shards.iter().map(|shard| field(&shard.live)).sum();
-    let mut lag = Delays::default();
+    let mut lag = Lag::default();
     shards.iter().for_each(|shard| lag.merge(&shard.lag));
     Live {
         devices: sum(|live| live.devices),
@@ -121,7 +171,7 @@ pub fn live(shards: &[Status]) -> Live {
         acked: sum(|live| live.acked),
         refused: sum(|live| live.refused),
         unacked: sum(|live| live.unacked),
-        lag_p99_ms: lag.quantile_ms(0.99, lag.count()).unwrap_or(0.0),
+        lag_p99_ms: lag.p99_ms(),
         last_edge: last_edge(shards),
     }
 }

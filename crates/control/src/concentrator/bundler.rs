@@ -46,7 +46,7 @@ impl Bundler {
     }
 
     /// Adds one frame. `send` gets any datagram that is ready at once: a full one, or one with a sentinel.
-    #[inline]
+    #[inline(always)]
     pub fn push(
         &mut self,
         now: Mono,

@@ -32,20 +32,27 @@ pub fn send_garbled(world: &mut World, sent_us: u64, index: u32, path: Path<'_>,
 }
 
 impl Home {
-    /// Sends `frames` validly sealed frames at once, whatever its credit: a join, then retries of what it
-    /// holds for up to half of the rest, then replays of a reading that has been acked.
+    /// Sends `frames` validly sealed frames at once, whatever its credit: a tenth joins, then retries of what it
+    /// holds for up to a third of them, then replays of a reading that has been acked.
     pub fn flood(&self, world: &mut World, index: u32, now_us: u64, frames: usize, round: u32) {
         let Some((seat, path)) = self.device.attachment().filter(|_| self.household.powered) else { return };
         let garbles = world.network.lines[index as usize].faults & fault::GARBLE != 0;
         let mut left = frames;
         let mut send = |world: &mut World, path, frame: &[u8], most: usize| {
-            for _ in 0..most.min(left) {
-                if garbles {
-                    send_garbled(world, now_us, index, path, frame);
-                } else {
-                    world.network.send(now_us, index, path, frame);
-                }
-                left -= 1;
+            let copies = most.min(left);
+            left -= copies;
+            if garbles {
+                (0..copies).for_each(|_| send_garbled(world, now_us, index, path, frame));
+                return;
+            }
+            for sent in (0..copies).step_by(u8::MAX.into()) {
+                world.network.send_copies(
+                    now_us,
+                    index,
+                    path,
+                    frame,
+                    (copies - sent).min(u8::MAX.into()) as u8,
+                );
             }
         };
         let gateways = &world.network.up.gateways;
@@ -57,7 +64,7 @@ impl Home {
         send(world, to_other, &join, frames.div_ceil(10));
 
         let mut last = None;
-        for reading in self.device.unacked().take(frames / 2) {
+        for reading in self.device.unacked().take(frames / 3) {
             send(world, path, last.insert(reading.seal(&self.telemetry_key)), 1);
         }
         match self.replay.map(|reading| reading.seal(&self.telemetry_key)).or(last) {

@@ -55,10 +55,9 @@ impl Downlinks {
         if line.faults & lost_under != 0 {
             return;
         }
-        let address = line.address;
         trips.cross(line.link, &mut line.last_down, sent_us, |tick| match kind {
-            Kind::Ack => self.acks.push(tick, Frame::new(home, address, bytes)),
-            _ => self.notices.push(tick, Frame::new(home, address, bytes)),
+            Kind::Ack => self.acks.push(tick, Frame::new(home, bytes)),
+            _ => self.notices.push(tick, Frame::new(home, bytes)),
         });
     }
 

@@ -35,21 +35,22 @@ const MAX_DELAYED: usize = 1 << 20;
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Frame<const N: usize> {
-    bytes: [u8; N],
     pub home: u32,
+    bytes: [u8; N],
     /// On the way up: an index into the servers, and the concentrator if it goes through one.
     server: u16,
     concentrator: u16,
-    /// Which of the device's addresses it is from, or for.
-    pub address: u8,
-    /// Its concentrator may not know that address.
+    /// On the way up: which of the device's addresses it is from, and whether its concentrator may not know.
+    address: u8,
     news: bool,
+    /// How many times it is sent, back to back.
+    copies: u8,
     len: u8,
 }
 
 impl<const N: usize> Frame<N> {
     #[inline(always)]
-    fn new(home: u32, address: u8, frame: &[u8]) -> Self {
+    fn new(home: u32, frame: &[u8]) -> Self {
         let mut bytes = [0; N];
         match frame.as_array() {
             Some(whole) => bytes = *whole,
@@ -59,8 +60,9 @@ impl<const N: usize> Frame<N> {
             home,
             server: 0,
             concentrator: NO_CONCENTRATOR,
-            address,
+            address: 0,
             news: false,
+            copies: 1,
             len: frame.len() as u8,
             bytes,
         }

@@ -69,6 +69,19 @@ impl Network {
     /// Puts a frame on a device's link, and returns when it will have crossed.
     #[inline(always)]
     pub fn send(&mut self, sent_us: u64, home: u32, path: Path<'_>, bytes: &[u8]) -> Option<u64> {
+        self.send_copies(sent_us, home, path, bytes, 1)
+    }
+
+    /// Sends a frame several times, back to back. The copies share one draw of the link's delay and loss.
+    #[inline(always)]
+    pub fn send_copies(
+        &mut self,
+        sent_us: u64,
+        home: u32,
+        path: Path<'_>,
+        bytes: &[u8],
+        copies: u8,
+    ) -> Option<u64> {
         let line = &mut self.lines[home as usize];
         if line.faults & fault::OFFLINE_OUT != 0 {
             return None;
@@ -84,7 +97,7 @@ impl Network {
         self.trips.cross(line.link, &mut line.last_up, sent_us, |tick| {
             self.up
                 .wheel
-                .push(tick, Frame { server, concentrator, news, ..Frame::new(home, address, bytes) });
+                .push(tick, Frame { server, concentrator, address, news, copies, ..Frame::new(home, bytes) });
         })
     }
 
@@ -95,7 +108,7 @@ impl Network {
         for frame in arrived {
             let server = &servers[usize::from(frame.server)];
             let Some(concentrator) = exchange.concentrators.get(usize::from(frame.concentrator)) else {
-                exchange.send_directly(frame, *server, ports);
+                (0..frame.copies).for_each(|_| exchange.send_directly(frame, *server, ports));
                 continue;
             };
             match fate(&concentrator.faults, Peer::Devices, false) {
@@ -159,32 +172,38 @@ impl Exchange {
         }
         // The same call twice, so that a reading is copied by code that knows its length.
         match bytes.as_array::<UP_BYTES>() {
-            Some(reading) => self.with_bundler(now_us, frame.concentrator, Some((server, reading)), ports),
-            None => self.with_bundler(now_us, frame.concentrator, Some((server, bytes)), ports),
+            Some(reading) => {
+                self.with_bundler(now_us, frame.concentrator, Some((server, reading, frame.copies)), ports)
+            }
+            None => self.with_bundler(now_us, frame.concentrator, Some((server, bytes, frame.copies)), ports),
         }
     }
 
-    /// Gives a concentrator's bundler a frame, or else only the time, and sends what comes out.
+    /// Gives a concentrator's bundler copies of a frame, or else only the time, and sends what comes out.
     #[inline(always)]
     fn with_bundler(
         &mut self,
         now_us: u64,
         index: u16,
-        frame: Option<(&SocketAddr, &[u8])>,
+        frame: Option<(&SocketAddr, &[u8], u8)>,
         ports: &mut Ports,
     ) {
         let concentrator = &mut self.concentrators[usize::from(index)];
         let mut held_up = Vec::new();
-        let send = |to: SocketAddr, datagram: &[u8]| match fate(&concentrator.faults, Peer::Server(to), true)
-        {
-            Fate::Passes => {
-                self.offered.count(datagram);
-                ports.send_as_concentrator(index, to, datagram);
-            }
-            fate => held_up.push((fate, Packet::ToServer(to, datagram.into()))),
-        };
+        let mut send =
+            |to: SocketAddr, datagram: &[u8]| match fate(&concentrator.faults, Peer::Server(to), true) {
+                Fate::Passes => {
+                    self.offered.count(datagram);
+                    ports.send_as_concentrator(index, to, datagram);
+                }
+                fate => held_up.push((fate, Packet::ToServer(to, datagram.into()))),
+            };
         match frame {
-            Some((server, bytes)) => concentrator.bundler.push(Mono(now_us), *server, bytes, send),
+            Some((server, bytes, copies)) => {
+                for _ in 0..copies {
+                    concentrator.bundler.push(Mono(now_us), *server, bytes, &mut send);
+                }
+            }
             None => concentrator.bundler.flush(Mono(now_us), send),
         }
         if !held_up.is_empty() {

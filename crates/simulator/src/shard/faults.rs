@@ -5,12 +5,13 @@ use std::f64::consts::TAU;
 
 use nordlicht_runtime::true_monotonic_us;
 use nordlicht_scenario::{DeviceEffect, DeviceSet};
-use nordlicht_wire::Interval;
+use nordlicht_wire::{Interval, WINDOW_MS};
 
 use super::{Feeder, Shard, visit};
 use crate::home::{FOR_ALL, Home, World};
 use crate::network::{ADDRESSES, CommandId, Parsed, fault};
 use crate::protocol::Fault;
+use crate::status::Work;
 use crate::wheel::tick_after;
 
 /// Commands held at most. Further ones are lost.
@@ -19,9 +20,10 @@ const REPLAYED_US: u64 = 10_000_000;
 /// A newer command may still be on its way, so a replay of it would come first.
 const IN_FLIGHT_US: u64 = 100_000;
 /// Each flooding device sends its frames in one burst in this time, and neighbours send theirs together.
-const FLOOD_ROUND_US: u64 = 200_000;
+const FLOOD_ROUND_US: u64 = 400_000;
+const FLOOD_ROUND_WINDOWS: f64 = (FLOOD_ROUND_US / 1000 / WINDOW_MS) as f64;
 /// The frames that one turn floods, and the commands that it replays.
-const FLOOD_TURN: f64 = 2048.0;
+const FLOOD_TURN: f64 = 4096.0;
 const REPLAY_TURN: usize = 4096;
 const OVERLOAD_RISES_S: f64 = 2.0;
 const OVERLOAD_STEP_US: u64 = 10_000;
@@ -280,15 +282,17 @@ impl Shard {
             // What is more than a round late is never sent. The lag shows it.
             fault.bursts = fault.bursts.max(due.saturating_sub(count));
             let (round, first) = ((fault.bursts / count) as u32, fault.bursts % count);
-            let bursts =
-                (due - fault.bursts).min(count - first).min((FLOOD_TURN / factor.max(1.0)).ceil() as u64);
+            let bursts = (due - fault.bursts)
+                .min(count - first)
+                .min((FLOOD_TURN / FLOOD_ROUND_WINDOWS / factor.max(1.0)).ceil() as u64);
             let turn = &fault.homes[first as usize..(first + bursts) as usize];
             visit(homes, world, turn, (|&home| home, FOR_ALL), |home, world, &index, now_us| {
                 let own = 8 / world.network.lines[index as usize].interval.eighths();
-                let frames = (factor - f64::from(own) + world.rng.f64()) as usize;
+                let frames = (FLOOD_ROUND_WINDOWS * (factor - f64::from(own)) + world.rng.f64()) as usize;
                 home.flood(world, index, now_us, frames, round);
             });
             world.late(
+                Work::Floods,
                 elapsed_us.saturating_sub((fault.bursts + bursts) * FLOOD_ROUND_US / count),
                 turn.len(),
             );

@@ -17,7 +17,7 @@ use crate::home::{self, Home, LAG_US, World};
 use crate::network::{Directory, Downlinks};
 use crate::plan::Plan;
 use crate::protocol::Order;
-use crate::status::{Edge, Status};
+use crate::status::{Edge, Status, Work};
 use crate::wheel::{TICK_US, Wheel};
 
 /// How much of each kind of work one turn does. Each takes a few hundred microseconds at most.
@@ -124,8 +124,8 @@ fn turn(mut most: usize, mut step: impl FnMut(u64, usize) -> Option<usize>) -> b
 
 impl World {
     /// Notes that `count` things were done late, and returns `count`.
-    fn late(&mut self, late_us: u64, count: usize) -> usize {
-        self.status.lag.add(late_us, count as u64);
+    fn late(&mut self, work: Work, late_us: u64, count: usize) -> usize {
+        self.status.lag.add(work, late_us, count);
         if let Some(recorder) = &mut self.recorder {
             recorder.lag(late_us, count as u64);
         }
@@ -247,7 +247,10 @@ impl Shard {
         busy |= self.world.network.fan_out(now_us, FAN_OUT, &mut self.down);
         busy |= turn(SAMPLES, |now_us, most| self.sample(now_us, most));
         busy |= turn(FRAMES_UP, |now_us, most| {
-            self.world.network.carry_up(now_us, most).map(|(late_us, count)| self.world.late(late_us, count))
+            self.world
+                .network
+                .carry_up(now_us, most)
+                .map(|(late_us, count)| self.world.late(Work::FramesUp, late_us, count))
         });
         if new_tick {
             self.world.network.close_bundles(true_monotonic_us());
@@ -273,7 +276,7 @@ impl Shard {
             home.wake(world, alarm, now_us)
         });
         // The recorder counts each sample's lag itself.
-        self.world.status.lag.add(late_us, due.len() as u64);
+        self.world.status.lag.add(Work::Samples, late_us, due.len());
         Some(due.len())
     }
 
@@ -287,7 +290,7 @@ impl Shard {
             }
             faults.deliver(home, world, parsed.1.as_ref(), entry, now_us);
         });
-        Some(world.late(late_us, due.len()))
+        Some(world.late(Work::Commands, late_us, due.len()))
     }
 
     fn deliver_acks(&mut self, now_us: u64, most: usize) -> Option<usize> {
@@ -301,7 +304,7 @@ impl Shard {
                 home.hear_ack(world, ack.home, now_us, ack.bytes());
             },
         );
-        Some(self.world.late(late_us, due.len()))
+        Some(self.world.late(Work::Acks, late_us, due.len()))
     }
 
     fn deliver_notices(&mut self, now_us: u64, most: usize) -> Option<usize> {
@@ -315,7 +318,7 @@ impl Shard {
                 home.hear_notice(world, frame.home, now_us, frame.bytes());
             },
         );
-        Some(self.world.late(late_us, due.len()))
+        Some(self.world.late(Work::Notices, late_us, due.len()))
     }
 
     fn boot(&mut self, now_us: u64, most: usize) -> Option<usize> {
