@@ -19,6 +19,9 @@ pub fn shards(plan: &Plan) -> Vec<Vec<FeederId>> {
     let mut feeders: Vec<_> =
         plan.feeders.iter().map(|&feeder| (feeder, cost(&plan.scenario, feeder))).collect();
     let wanted = (feeders.iter().map(|(_, cost)| cost).sum::<f64>() / DEVICES_PER_THREAD).ceil() as usize;
+    // After an outage, bundled devices go direct for a while.
+    let direct = if plan.scenario.faults.is_empty() { 0.0 } else { DIRECT_COST * plan.devices() as f64 };
+    let wanted = wanted.max((direct / DEVICES_PER_THREAD).ceil() as usize);
     let mut shards = vec![(0, Vec::new()); wanted.min(plan.max_threads).min(feeders.len()).max(1)];
     feeders.sort_by_key(|&(feeder, cost)| (plan.scenario.fleet.region(feeder), Reverse(cost as u64)));
     for (feeder, cost) in feeders {
