@@ -54,10 +54,6 @@ pub struct Coordinator {
     /// The newest map that any node has worked by.
     seen_version: u64,
     grantor: Grantor,
-    /// The term in which the grantor took over the log's leases.
-    inherited: u64,
-    next_ticket: u64,
-    uncommitted: Vec<((u64, u64), NodeId, Message)>,
     timekeeper: Timekeeper,
     watch: Watch,
     peers: Peers,
@@ -89,9 +85,6 @@ impl Coordinator {
             ceiling: 0,
             seen_version: 0,
             grantor: Grantor::new(now, boot),
-            inherited: 0,
-            next_ticket: 0,
-            uncommitted: Vec::new(),
             timekeeper: Timekeeper::new(me.index, now, setup.wall_us, setup.mark),
             watch: Watch::default(),
             peers: Peers::default(),
@@ -113,16 +106,6 @@ impl Coordinator {
         self.ceiling = self.ceiling.max(state.epochs.ceiling);
         self.state = state;
         self.desk.on_state(&self.state, out);
-        let applied = self.state.ticket;
-        for (ticket, to, reply) in self.uncommitted.extract_if(.., |waiting| waiting.0 <= applied) {
-            if ticket.0 == applied.0 {
-                out.send(to, reply);
-            }
-        }
-        if self.leader == Some(self.me.index) && applied.0 == self.term && self.inherited != self.term {
-            self.inherited = self.term;
-            self.grantor = Grantor::inherit(now, self.boot, &self.state.leases);
-        }
         if let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.floor.is_some()) {
             self.founding = None;
             self.watch.on_cluster(now, cluster);
@@ -206,16 +189,8 @@ impl Coordinator {
         else {
             return;
         };
-        if self.leader != Some(self.me.index) {
-            return;
-        }
-        self.next_ticket += 1;
-        let ticket = (self.term, self.next_ticket);
-        if self.inherited != self.term {
-            return self.proposals.push(Command::Leases { ticket, leases: Vec::new() });
-        }
         let terms = Terms {
-            voters: Voters { version: self.term, current: vec![self.me.index], next: None, floor: 0 },
+            voters: self.state.epochs.voters.clone(),
             regions: cluster.map.settings.regions.len() as RegionId,
             floor,
             ceiling: self.ceiling.min(self.state.epochs.age_ms(time)),
@@ -223,15 +198,7 @@ impl Coordinator {
         if cluster.map.nodes.contains_key(&from)
             && let Some(reply) = self.grantor.on_request(now, from, request, &terms, &mut self.grants)
         {
-            let granted = reply.answers.iter().filter(|answer| answer.granted);
-            let leases: Vec<_> =
-                granted.map(|answer| (answer.region, (from.index, request.boot, answer.epoch))).collect();
-            let reply = Message::Lease(LeaseMessage::Reply(reply));
-            if leases.is_empty() {
-                return out.send(from, reply);
-            }
-            self.uncommitted.push((ticket, from, reply));
-            self.proposals.push(Command::Leases { ticket, leases });
+            out.send(from, Message::Lease(LeaseMessage::Reply(reply)));
         }
     }
 

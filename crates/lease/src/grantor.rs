@@ -64,16 +64,6 @@ impl Grantor {
         Self { boot, silent_until: now + SIT_OUT, regions: BTreeMap::new() }
     }
 
-    /// A new leader's grantor: every lease in the log stands for one more promise.
-    pub fn inherit(now: Mono, boot: u64, leases: &BTreeMap<RegionId, (u16, u64, u64)>) -> Self {
-        let region = |(&id, &(holder, boot, epoch)): (&RegionId, &(u16, u64, u64))| {
-            let promise =
-                Promise { to: (holder, boot), epoch, until: now + PROMISE, sent: Mono(0), released: false };
-            (id, Region { promise: Some(promise), highest: epoch, held: Some((epoch, holder)) })
-        };
-        Self { boot, silent_until: now, regions: leases.iter().map(region).collect() }
-    }
-
     pub fn is_serving(&self, now: Mono) -> bool {
         now >= self.silent_until
     }

@@ -49,11 +49,6 @@ pub enum Command {
         version: u64,
     },
     Plan(Plan),
-    /// Claims and renewals, as region, controller, its boot and epoch. They are answered once applied.
-    Leases {
-        ticket: (u64, u64),
-        leases: Vec<(u16, (u16, u64, u64))>,
-    },
     Stage {
         id: u64,
         at: ClusterTime,
@@ -96,9 +91,6 @@ pub struct State {
     /// None until the cluster is founded.
     pub cluster: Option<Cluster>,
     pub epochs: Epochs,
-    pub leases: BTreeMap<u16, (u16, u64, u64)>,
-    /// The term and number of the last `Leases`.
-    pub ticket: (u64, u64),
     /// The coordinators whose votes Raft counts. Whoever applies the log keeps this up to date.
     pub raft_voters: BTreeSet<u16>,
     pub audit: Arc<VecDeque<Arc<AuditEntry>>>,
@@ -130,10 +122,6 @@ impl State {
                 self.cluster = Some(cluster);
             }
             Command::Found { .. } => {}
-            Command::Leases { ticket, ref leases } => {
-                self.ticket = ticket;
-                self.leases.extend(leases.iter().copied());
-            }
             Command::Boot { coordinator, boot, at } => self.epochs.boot(coordinator, boot, at),
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
