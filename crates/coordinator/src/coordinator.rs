@@ -131,6 +131,7 @@ impl Coordinator {
                     time,
                     has_leader: self.leader.is_some(),
                     short_of_a_copy: self.watch.short_of_a_copy(now),
+                    lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
                 });
                 if let Some(command) = self.desk.on_message(now, from, message, context, out) {
                     self.propose(command, out);

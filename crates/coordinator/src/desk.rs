@@ -25,6 +25,7 @@ pub struct Context<'a> {
     pub has_leader: bool,
     /// Feeders not known to be on two disks.
     pub short_of_a_copy: usize,
+    pub lease_holders: Vec<NodeId>,
 }
 
 #[derive(Debug)]
@@ -116,6 +117,9 @@ impl Desk {
                     "{count} feeders are not yet on two other disks; try again in a moment"
                 )))
             }
+            Request::Order(Order::RemoveNode { node }) if context.lease_holders.contains(&node) => Err(
+                Refusal::Conflict(format!("{node} still holds a lease; drain it, and try again in a moment")),
+            ),
             Request::Order(order) => {
                 Ok(Step::Propose(Command::Order { id, at, token: token.id, who: token.name, order }))
             }

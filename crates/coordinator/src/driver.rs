@@ -5,12 +5,12 @@ use std::sync::Arc;
 use anyhow::Context;
 use nordlicht_core::member::REPORT;
 use nordlicht_core::message::member::{MemberMessage, Report};
-use nordlicht_core::{Message, NodeId, Outbox, Role};
+use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
 use nordlicht_runtime::{Node, NodeConfig};
 use serde::Serialize;
 
 use crate::raft::{Leadership, Options, Replica};
-use crate::state::Founding;
+use crate::state::{Cluster, Founding};
 use crate::timekeeper::MARK_EVERY;
 use crate::{Coordinator, Setup, TICK};
 
@@ -134,7 +134,12 @@ impl Driver {
         self.coordinator.on_leader(term, leader);
         if let Some(state) = state {
             state.cluster.iter().for_each(|cluster| self.node.set_peers(&cluster.map));
+            let before = self.coordinator.cluster().cloned();
             self.coordinator.on_state(self.node.now(), state, &mut self.out);
+            before
+                .iter()
+                .zip(self.coordinator.cluster())
+                .for_each(|(before, after)| log_changes(before, after));
         }
         news
     }
@@ -179,5 +184,27 @@ impl Driver {
         for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
             self.out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));
         }
+    }
+}
+
+fn log_changes(before: &Cluster, after: &Cluster) {
+    let version = after.map.version;
+    for (node, info) in &after.map.nodes {
+        if before.map.nodes.get(node).is_none_or(|old| old.state != info.state) {
+            tracing::info!(version, %node, state = ?info.state, "node changed");
+        }
+    }
+    let pairs = before.map.placements.iter().zip(&after.map.placements);
+    let count = |changed: fn(&Placement, &Placement) -> bool| {
+        pairs.clone().filter(|(old, new)| changed(old, new)).count()
+    };
+    let owners = count(|old, new| old.owner != new.owner);
+    let copies = count(|old, new| ![old.owner, old.copy].contains(&new.copy));
+    let relays = count(|old, new| old.relays != new.relays);
+    if owners + copies + relays > 0 {
+        tracing::info!(version, owners, copies, relays, "feeders moved");
+    }
+    if let Some(loss) = after.losses.last().filter(|loss| before.losses.last() != Some(loss)) {
+        tracing::error!(feeders = ?loss.feeders, "both disks of these feeders were lost; acked readings may be gone");
     }
 }

@@ -7,8 +7,8 @@ use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_wire::RegionId;
 
-use crate::RENEW;
 use crate::tenure::Tenure;
+use crate::{RENEW, TERM};
 
 /// How often a claim, or a renewal that is overdue, is repeated.
 const RETRY: Duration = Duration::from_millis(15);
@@ -17,6 +17,8 @@ const TURN: Duration = Duration::from_millis(20);
 /// The same where no coordinator remembers a holder: controllers that start together become able a little apart,
 /// and a lease is never moved just to even the load, since that would leave a gap in control.
 const FIRST_TURN: Duration = Duration::from_millis(200);
+/// A draining controller gets a region back only if nobody else can take it. It tries again after this.
+const HAND_OVER_AGAIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Lease {
@@ -36,6 +38,8 @@ pub struct Holder {
     /// Indexed by region.
     tenures: Vec<Tenure>,
     last_sent: Option<Mono>,
+    /// When a draining controller last began to let its leases run out.
+    handing_over: Option<Mono>,
 }
 
 impl Holder {
@@ -47,6 +51,7 @@ impl Holder {
             stamps: BTreeMap::new(),
             tenures: Vec::new(),
             last_sent: None,
+            handing_over: None,
         }
     }
 
@@ -74,7 +79,8 @@ impl Holder {
 
     /// Call it at least every 10 ms: its lateness adds to a takeover.
     ///
-    /// Where `able` is false, nothing is claimed or renewed. A draining controller claims last.
+    /// Where `able` is false, nothing is claimed or renewed. A draining controller lets its leases run out,
+    /// and should command until they do.
     pub fn tick(&mut self, now: Mono, map: &ClusterMap, able: impl Fn(RegionId) -> bool, out: &mut Outbox) {
         // Coordinators order one holder's requests by `sent`, so no two may share it.
         if self.last_sent.is_some_and(|sent| now <= sent) {
@@ -83,6 +89,8 @@ impl Holder {
         if self.tenures.len() < map.settings.regions.len() {
             self.tenures.resize_with(map.settings.regions.len(), Tenure::default);
         }
+        let handing_over = self.is_handing_over(now, map);
+        let able = |region| !handing_over && able(region);
         let mut interval = RENEW;
         for (region, tenure) in (0..=RegionId::MAX).zip(&mut self.tenures) {
             let wait = |last_holder| wait_in_line(self.me, map, region, last_holder);
@@ -95,6 +103,13 @@ impl Holder {
         if self.last_sent.is_none_or(|sent| now.since(sent) >= interval) {
             self.send(now, map, able, out);
         }
+    }
+
+    fn is_handing_over(&mut self, now: Mono, map: &ClusterMap) -> bool {
+        let draining = map.nodes.get(&self.me).is_some_and(|info| info.state == NodeState::Draining);
+        let has_heir = map.with_role(Role::Controller).any(|(_, info)| info.state == NodeState::Up);
+        self.handing_over.take_if(|since| now.since(*since) >= HAND_OVER_AGAIN);
+        draining && has_heir && now.since(*self.handing_over.get_or_insert(now)) < TERM
     }
 
     fn send(&mut self, now: Mono, map: &ClusterMap, able: impl Fn(RegionId) -> bool, out: &mut Outbox) {

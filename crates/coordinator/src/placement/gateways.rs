@@ -6,7 +6,9 @@
 use nordlicht_core::{ClusterMap, Placement, Role};
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, Fitness, GatewayCondition, moves_at_once, same_site, worth_moving};
+use super::{
+    Conditions, Fitness, GatewayCondition, has_several_sites, moves_at_once, same_site, worth_moving,
+};
 
 /// A gateway less busy than this has time to spare.
 const COOL: f32 = 0.6;
@@ -86,16 +88,25 @@ impl<'a> Holders<'a> {
         let mut swaps = moves_at_once(order.len());
         let mut new_copies = swaps.saturating_sub(order.len() - ready.len());
         let mut relief = self.relief_needed(placements);
+        let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway));
+        let lightest = with_room.map(|&gateway| self.load(gateway).held).min().unwrap_or(0);
+        let several_sites = has_several_sites(self.map, Role::Gateway);
         let mut hottest_first = ready;
         if !relief.is_empty() {
             hottest_first.sort_by_key(|&feeder| std::cmp::Reverse(feeders[feeder].offered));
         }
         for feeder in hottest_first {
             let Placement { owner, copy, .. } = placements[feeder];
+            // This spares a cluster at rest the search through every gateway for every feeder.
+            let misplaced = self.condition(copy).fitness == Fitness::Draining
+                || relief.contains_key(&copy)
+                || worth_moving(self.load(copy).held, lightest, feeders[feeder].weight)
+                || several_sites && same_site(self.map, Role::Gateway, [owner, copy]);
             if swaps > 0 && self.should_swap(feeder, [owner, copy], &mut relief) {
                 swaps -= 1;
                 self.assign(feeder, &mut placements[feeder], [copy, owner]);
             } else if new_copies > 0
+                && misplaced
                 && let Some(new) = self.better_copy(feeder, [owner, copy], &mut relief)
             {
                 new_copies -= 1;

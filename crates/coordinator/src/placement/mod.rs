@@ -12,6 +12,8 @@ use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
 use nordlicht_wire::{FeederId, WINDOW_MS};
 use relays::Relays;
 
+const FIRST_ROUNDS: usize = 50;
+
 /// How ready a node is for more work. The order is that of preference.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fitness {
@@ -94,16 +96,26 @@ impl Conditions {
 
 /// Places the roster's feeders that the map doesn't have yet.
 pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster) {
-    let conditions = Conditions::nominal(map, roster);
+    let mut conditions = Conditions::nominal(map, roster);
+    conditions.feeders.iter_mut().for_each(|feeder| feeder.two_copies = true);
     let order = conditions.heaviest_first(map.placements.len()..roster.feeders().len());
     let (mut holders, mut relays) = (Holders::new(map, &conditions), Relays::new(map, roster, &conditions));
     let mut placements = map.placements.clone();
     placements
         .resize(roster.feeders().len(), Placement { epoch: map.version, owner: 0, copy: 0, relays: [0; 2] });
-    for feeder in order {
+    for &feeder in &order {
         let placement = &mut placements[feeder];
         [placement.owner, placement.copy] = holders.place(feeder);
         placement.relays = relays.place(feeder);
+    }
+    // Moves cost nothing yet, so make now those that would otherwise be made under load.
+    for _ in 0..FIRST_ROUNDS {
+        let before = placements.clone();
+        holders.improve(&order, &mut placements);
+        relays.improve(&order, &mut placements);
+        if placements == before {
+            break;
+        }
     }
     map.placements = placements;
 }
@@ -134,6 +146,10 @@ pub fn replan(
 fn same_site(map: &ClusterMap, role: Role, pair: [u16; 2]) -> bool {
     let [first, second] = pair.map(|index| map.nodes.get(&role.node(index)).map(|info| &info.site));
     first == second
+}
+
+fn has_several_sites(map: &ClusterMap, role: Role) -> bool {
+    map.with_role(role).map(|(_, info)| &info.site).collect::<BTreeSet<_>>().len() > 1
 }
 
 /// How many feeders may be in the middle of a move by choice.

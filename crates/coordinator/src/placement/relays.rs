@@ -4,7 +4,7 @@ use nordlicht_core::{ClusterMap, Placement, Role, Roster};
 use nordlicht_wire::RegionId;
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, Fitness, moves_at_once, same_site, worth_moving};
+use super::{Conditions, Fitness, has_several_sites, moves_at_once, same_site, worth_moving};
 
 /// A command carries an anchor for each relay of its region, and must leave room for those on their way out.
 const MAX_PER_REGION: usize = nordlicht_wire::MAX_ANCHORS / 2;
@@ -54,8 +54,17 @@ impl<'a> Relays<'a> {
     /// Drains and evens out.
     pub fn improve(&mut self, order: &[usize], placements: &mut [Placement]) {
         let mut moves = moves_at_once(order.len());
+        let lightest = self.conditions.relays.keys().map(|&relay| self.load(relay)).min().unwrap_or(0);
+        let several_sites = has_several_sites(self.map, Role::Relay);
         for &feeder in order.iter().filter(|&&feeder| !self.conditions.feeders[feeder].new_relay) {
             let pair = placements[feeder].relays;
+            let burdens = |&relay: &u16| {
+                self.fitness(relay) == Fitness::Draining
+                    || worth_moving(self.load(relay), lightest, self.seats(feeder))
+            };
+            if !(pair.iter().any(burdens) || several_sites && same_site(self.map, Role::Relay, pair)) {
+                continue;
+            }
             let better =
                 (0..2).find_map(|side| Some((side, self.better(feeder, pair[side], pair[1 - side])?)));
             if let Some((side, new)) = better {

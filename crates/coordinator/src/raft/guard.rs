@@ -12,7 +12,7 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use super::file::Contents;
-use super::{LogId, Vote};
+use super::{Index, LogId, Vote};
 
 /// How long to wait for more than a bare majority. Every running node's heartbeat arrives within it too.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -25,7 +25,7 @@ pub struct Standing {
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
     /// By its log: one set, or two during a change.
-    pub voters: Vec<BTreeSet<u16>>,
+    pub voters: Vec<BTreeSet<Index>>,
     /// Its disk shows no sign of loss.
     pub whole: bool,
     /// It has caught up since it started.
@@ -65,24 +65,24 @@ impl Bar {
 }
 
 pub struct Guard {
-    me: u16,
+    me: Index,
     started: Mono,
     /// The voters to assume while no log names any.
-    configured: BTreeSet<u16>,
-    answers: BTreeMap<u16, (Mono, Standing)>,
+    configured: BTreeSet<Index>,
+    answers: BTreeMap<Index, (Mono, Standing)>,
 }
 
 impl Guard {
-    pub fn new(me: u16, now: Mono, configured: BTreeSet<u16>) -> Self {
+    pub fn new(me: Index, now: Mono, configured: BTreeSet<Index>) -> Self {
         Self { me, started: now, configured, answers: BTreeMap::new() }
     }
 
     /// `standing` must answer a question asked since this coordinator started.
-    pub fn on_answer(&mut self, now: Mono, from: u16, standing: Standing) {
+    pub fn on_answer(&mut self, now: Mono, from: Index, standing: Standing) {
         self.answers.insert(from, (now, standing));
     }
 
-    pub fn to_ask(&self, own: &Standing) -> BTreeSet<u16> {
+    pub fn to_ask(&self, own: &Standing) -> BTreeSet<Index> {
         let standings = self.answers.values().map(|(_, standing)| standing).chain([own]);
         let named = standings.flat_map(|standing| standing.voters.iter().flatten());
         named.chain(&self.configured).copied().filter(|&other| other != self.me).collect()
@@ -91,12 +91,12 @@ impl Guard {
     /// None while too few have answered. `seen_version` is the newest map that any node has shown, or 0.
     pub fn bar(&self, now: Mono, own: &Standing, seen_version: u64) -> Option<Bar> {
         let recent = self.answers.iter().filter(|(_, (at, _))| now.since(*at) < ANSWER_LIFE);
-        let known: BTreeMap<u16, &Standing> =
+        let known: BTreeMap<Index, &Standing> =
             recent.map(|(&other, (_, standing))| (other, standing)).chain([(self.me, own)]).collect();
         let newest = known.values().max_by_key(|standing| standing.last_log)?;
         let sets =
             if newest.voters.is_empty() { std::slice::from_ref(&self.configured) } else { &newest.voters };
-        let enough = |voters: &BTreeSet<u16>| {
+        let enough = |voters: &BTreeSet<Index>| {
             let count = |holds: fn(&Standing) -> bool| {
                 voters.iter().filter(|voter| known.get(voter).is_some_and(|standing| holds(standing))).count()
             };

@@ -34,7 +34,8 @@ impl Machine {
     }
 
     fn publish(&mut self, mut state: State) {
-        state.raft_voters = self.meta.last_membership.membership().voter_ids().collect();
+        state.raft_voters =
+            self.meta.last_membership.membership().voter_ids().map(|index| index as u16).collect();
         self.state = Arc::new(state);
         self.published.send_replace(self.state.clone());
     }

@@ -2,30 +2,34 @@
 
 use std::collections::BTreeSet;
 
-use nordlicht_core::Role;
+use nordlicht_core::{NodeState, Role};
 use openraft::{ChangeMembers, Membership};
 
-use super::Raft;
+use super::{Index, Raft};
 use crate::state::State;
 
 pub enum Step {
-    Change(ChangeMembers<u16, ()>),
-    HandOver(u16),
+    Change(ChangeMembers<Index, ()>),
+    HandOver(Index),
 }
 
 /// What the leader `me` should do next, if anything.
-pub fn next_step(me: u16, state: &State, members: &Membership<u16, ()>) -> Option<Step> {
+pub fn next_step(me: Index, state: &State, members: &Membership<Index, ()>) -> Option<Step> {
     let map = &state.cluster.as_ref()?.map;
-    let wanted: BTreeSet<u16> = map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect();
-    let present: BTreeSet<u16> = members.nodes().map(|(index, ())| *index).collect();
-    let voters: BTreeSet<u16> = state.epochs.voters.current.iter().copied().collect();
+    let wanted: BTreeSet<Index> =
+        map.with_role(Role::Coordinator).map(|(node, _)| node.index.into()).collect();
+    let present: BTreeSet<Index> = members.nodes().map(|(index, ())| *index).collect();
+    let voters: BTreeSet<Index> = state.epochs.voters.current.iter().map(|&index| index.into()).collect();
     if !wanted.is_subset(&present) {
         Some(Step::Change(ChangeMembers::AddNodes(wanted.into_iter().map(|index| (index, ())).collect())))
     } else if members.get_joint_config().as_slice() != std::slice::from_ref(&voters) {
         Some(Step::Change(ChangeMembers::ReplaceAllVoters(voters)))
     } else if !voters.contains(&me) {
-        let up =
-            |index: &u16| map.nodes[&Role::Coordinator.node(*index)].state == nordlicht_core::NodeState::Up;
+        let up = |index: &Index| {
+            map.nodes
+                .get(&Role::Coordinator.node(*index as u16))
+                .is_some_and(|info| info.state == NodeState::Up)
+        };
         voters.into_iter().find(up).map(Step::HandOver)
     } else {
         (wanted != present).then(|| Step::Change(ChangeMembers::RemoveNodes(&present - &wanted)))

@@ -8,6 +8,8 @@ mod members;
 mod rpc;
 mod store;
 mod task;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -23,8 +25,10 @@ use tokio::sync::{mpsc, watch};
 use crate::state::{Command, State};
 use crate::timekeeper::Mark;
 
-openraft::declare_raft_types!(pub Types: D = Command, R = (), NodeId = u16, Node = ());
+openraft::declare_raft_types!(pub Types: D = Command, R = (), NodeId = Index, Node = ());
 
+/// A coordinator's index, as wide as openraft's test suite needs it.
+type Index = u64;
 type Raft = openraft::Raft<Types, machine::Machine>;
 type Entry = openraft::type_config::alias::EntryOf<Types>;
 type LogId = openraft::type_config::alias::LogIdOf<Types>;
@@ -57,7 +61,7 @@ pub struct Options {
 pub type Leadership = (u64, Option<u16>);
 
 enum Input {
-    Packet(u16, Bytes),
+    Packet(Index, Bytes),
     Propose(Command),
 }
 
@@ -88,7 +92,7 @@ impl Replica {
     }
 
     pub fn on_packet(&mut self, from: u16, bytes: Bytes) {
-        self.push(Input::Packet(from, bytes));
+        self.push(Input::Packet(from.into(), bytes));
     }
 
     /// Only the leader's proposals enter the log.

@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use super::guard::Standing;
 use super::machine::Snapshot;
-use super::{SnapshotMeta, Types, Vote};
+use super::{Index, SnapshotMeta, Types, Vote};
 
 const RESEND_DATAGRAM: Duration = Duration::from_millis(50);
 const RESEND_STREAM: Duration = Duration::from_millis(500);
@@ -71,7 +71,7 @@ pub type Post = Box<dyn Fn(u16, Bytes) + Send + Sync>;
 pub struct Exchange {
     post: Post,
     next_id: AtomicU64,
-    pending: Mutex<BTreeMap<(u16, u64), oneshot::Sender<Answer>>>,
+    pending: Mutex<BTreeMap<(Index, u64), oneshot::Sender<Answer>>>,
 }
 
 impl Exchange {
@@ -80,7 +80,7 @@ impl Exchange {
         Self { post, next_id: AtomicU64::new(boot), pending: Mutex::default() }
     }
 
-    pub async fn call(&self, to: u16, call: Call, limit: Duration) -> Option<Answer> {
+    pub async fn call(&self, to: Index, call: Call, limit: Duration) -> Option<Answer> {
         let (id, deadline) = (self.new_id(), Instant::now() + limit);
         let bytes = encode(&Packet::Call(id, call));
         let resend = if bytes.len() < Lane::URGENT_BYTES { RESEND_DATAGRAM } else { RESEND_STREAM };
@@ -88,7 +88,7 @@ impl Exchange {
         self.pending().retain(|_, waiter| !waiter.is_closed());
         self.pending().insert((to, id), answered);
         while Instant::now() < deadline {
-            (self.post)(to, bytes.clone());
+            (self.post)(to as u16, bytes.clone());
             if let Ok(answer) = timeout(resend, &mut answer).await {
                 return answer.ok();
             }
@@ -96,11 +96,11 @@ impl Exchange {
         None
     }
 
-    pub fn answer(&self, to: u16, id: u64, answer: Answer) {
-        (self.post)(to, encode(&Packet::Answer(id, answer)));
+    pub fn answer(&self, to: Index, id: u64, answer: Answer) {
+        (self.post)(to as u16, encode(&Packet::Answer(id, answer)));
     }
 
-    pub fn on_answer(&self, from: u16, id: u64, answer: Answer) {
+    pub fn on_answer(&self, from: Index, id: u64, answer: Answer) {
         if let Some(waiter) = self.pending().remove(&(from, id)) {
             // The caller may have given up.
             let _ = waiter.send(answer);
@@ -111,7 +111,7 @@ impl Exchange {
         self.next_id.fetch_add(1, Ordering::Relaxed)
     }
 
-    fn pending(&self) -> MutexGuard<'_, BTreeMap<(u16, u64), oneshot::Sender<Answer>>> {
+    fn pending(&self) -> MutexGuard<'_, BTreeMap<(Index, u64), oneshot::Sender<Answer>>> {
         self.pending.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -125,14 +125,14 @@ pub struct Network(pub Arc<Exchange>);
 impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
-    async fn new_client(&mut self, to: u16, _node: &()) -> Client {
+    async fn new_client(&mut self, to: Index, _node: &()) -> Client {
         Client { exchange: self.0.clone(), to }
     }
 }
 
 pub struct Client {
     exchange: Arc<Exchange>,
-    to: u16,
+    to: Index,
 }
 
 impl Client {
@@ -140,8 +140,8 @@ impl Client {
         Unreachable::from_string(format!("coordinator:{} does not answer", self.to))
     }
 
-    async fn ask_vote(&self, call: Call, option: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.exchange.call(self.to, call, option.hard_ttl()).await {
+    async fn ask_vote(&self, call: Call, limit: Duration) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.exchange.call(self.to, call, limit).await {
             Some(Answer::Vote(response)) => Ok(response),
             _ => Err(self.silent().into()),
         }
@@ -166,9 +166,9 @@ impl RaftNetworkV2<Types> for Client {
     async fn vote(
         &mut self,
         request: VoteRequest<Types>,
-        option: RPCOption,
+        _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_vote(Call::Vote(request), option).await
+        self.ask_vote(Call::Vote(request), WRITE_TIMEOUT).await
     }
 
     async fn pre_vote(
@@ -176,7 +176,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_vote(Call::PreVote(request), option).await
+        self.ask_vote(Call::PreVote(request), option.hard_ttl()).await
     }
 
     async fn full_snapshot(

@@ -18,13 +18,16 @@ use super::guard::{Bar, Guard, Standing};
 use super::machine::{Machine, Snapshot};
 use super::rpc::{Answer, Call, Exchange, Network, Packet};
 use super::store::Store;
-use super::{Input, Leadership, LogId, Options, Raft, Vote, members};
+use super::{Index, Input, Leadership, LogId, Options, Raft, Vote, members};
 use crate::state::State;
 
 /// The pace of chores until the coordinator has caught up, and after.
 const STARTING: Duration = Duration::from_millis(25);
 const RUNNING: Duration = Duration::from_millis(100);
 const STANDING_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long an election that is under way is left alone. It passed a pre-vote, so it most likely waits for an
+/// fsync, and each new one would queue another behind that.
+const BALLOT_PATIENCE: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 /// Calls and proposals in progress. More are dropped, and come again.
 const MAX_JOBS: usize = 1024;
@@ -36,6 +39,8 @@ fn config() -> Config {
         election_timeout_min: 150,
         election_timeout_max: 300,
         enable_pre_vote: Some(true),
+        // A leader that hears no majority falls silent, or its heartbeats would keep the others from electing.
+        quorum_loss_probe_interval: Some(1000),
         // The guard allows these two, when it is safe.
         enable_elect: false,
         allow_log_reversion: Some(true),
@@ -50,9 +55,9 @@ fn config() -> Config {
 }
 
 pub struct Task {
-    me: u16,
+    me: Index,
     boot: u64,
-    coordinators: BTreeSet<u16>,
+    coordinators: BTreeSet<Index>,
     store: Store,
     exchange: Arc<Exchange>,
     wake: Box<dyn Fn() + Send>,
@@ -64,13 +69,15 @@ pub struct Task {
     guard: Option<Guard>,
     raft: Option<Raft>,
     /// Each may end with another coordinator's standing.
-    jobs: JoinSet<Option<(u16, Standing)>>,
+    jobs: JoinSet<Option<(Index, Standing)>>,
     member_change: JoinSet<()>,
     /// A snapshot that is arriving.
     transfer: (u64, Vec<u8>),
     /// The roster and the coordinators when a snapshot was last asked for.
     snapshot_of: Option<(u64, Vec<u16>)>,
     complained: Instant,
+    /// The latest vote, and when it was first seen.
+    ballot: (Option<Vote>, Instant),
 }
 
 impl Task {
@@ -82,6 +89,8 @@ impl Task {
         seen_version: Arc<AtomicU64>,
     ) -> Self {
         let Options { me, boot, coordinators, post, wake, .. } = options;
+        let (me, coordinators) =
+            (me.into(), coordinators.into_iter().map(Index::from).collect::<BTreeSet<_>>());
         Self {
             me,
             boot,
@@ -100,6 +109,7 @@ impl Task {
             transfer: (0, Vec::new()),
             snapshot_of: None,
             complained: Instant::now(),
+            ballot: (None, Instant::now()),
         }
     }
 
@@ -143,11 +153,21 @@ impl Task {
         self.guard.is_none() || self.bar().is_some_and(|bar| bar.admits(log))
     }
 
+    fn may_campaign(&mut self) -> bool {
+        let (vote, last_log) = self.store.read(|contents| (contents.vote, contents.last_log_id()));
+        if vote != self.ballot.0 {
+            self.ballot = (vote, Instant::now());
+        }
+        let undecided = vote.is_some_and(|vote| !vote.committed) && self.ballot.1.elapsed() < BALLOT_PATIENCE;
+        // At a start, an open vote is an old one.
+        self.may_vote_for(last_log) && !(undecided && self.guard.is_none())
+    }
+
     fn publish_leadership(&self) {
         let now = self.raft.as_ref().map_or((0, None), |raft| {
             let metrics = raft.server_metrics();
             let metrics = metrics.borrow_watched();
-            (metrics.vote.leader_id.term, metrics.current_leader)
+            (metrics.vote.leader_id.term, metrics.current_leader.map(|index| index as u16))
         });
         if self.leadership.send_if_modified(|known| std::mem::replace(known, now) != now) {
             (self.wake)();
@@ -157,7 +177,7 @@ impl Task {
     async fn chores(&mut self) {
         let state = self.state.borrow().clone();
         if state.cluster.is_some()
-            && state.epochs.floor(self.me, self.boot).is_some()
+            && state.epochs.floor(self.me as u16, self.boot).is_some()
             && self.guard.take().is_some()
         {
             tracing::info!(after_ms = self.now().0 / 1000, "caught up with the log");
@@ -165,7 +185,7 @@ impl Task {
         }
         self.consult_guard().await;
         let Some(raft) = self.raft.clone() else { return };
-        raft.runtime_config().elect(self.may_vote_for(self.store.read(|contents| contents.last_log_id())));
+        raft.runtime_config().elect(self.may_campaign());
         let metrics = raft.metrics().borrow_watched().clone();
         if let Err(fatal) = metrics.running_state {
             tracing::error!("Raft stopped, and starts again: {fatal}");
@@ -305,7 +325,7 @@ impl Task {
         }
     }
 
-    fn serve(&mut self, from: u16, id: u64, call: Call) {
+    fn serve(&mut self, from: Index, id: u64, call: Call) {
         let mut snapshot = Bytes::new();
         match &call {
             Call::Standing => return self.exchange.answer(from, id, Answer::Standing(self.standing())),

@@ -241,3 +241,23 @@ fn every_coordinator_is_replaced_and_the_last_gets_a_large_snapshot() {
     assert_eq!(cluster.seen().roster.as_ref().unwrap().seat(1002).map(|seat| seat.feeder), Some(1));
     cluster.assert_leases_were_exclusive();
 }
+
+#[test]
+fn a_leader_that_speaks_but_cannot_hear_is_replaced() {
+    let cluster = Cluster::start();
+    cluster.order(limit(1));
+    let cut = Cut { with: vec![Party::All], direction: Direction::In, delay_ms: None };
+    cluster.set_faults(cluster.leader(), &Faults { cuts: vec![cut], ..Faults::default() });
+    cluster.force_takeover();
+    assert_eq!(cluster.order(limit(2)).settings.limit_w_per_device, 2);
+}
+
+#[test]
+fn a_voter_whose_fsync_outlasts_an_election_timeout_can_still_elect() {
+    let mut cluster = Cluster::start();
+    cluster.order(limit(1));
+    let leader = cluster.leader();
+    cluster.set_faults(others(leader)[0], &Faults { fsync_delay_ms: 700, ..Faults::default() });
+    cluster.stop_coordinator(leader);
+    assert_eq!(cluster.order(limit(2)).settings.limit_w_per_device, 2);
+}

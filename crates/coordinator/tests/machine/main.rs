@@ -1,0 +1,6 @@
+//! Three [`nordlicht_coordinator::Coordinator`]s in simulated time, over a perfect log, with model gateways.
+
+mod enrolment;
+mod placement;
+mod time;
+mod world;

@@ -1,0 +1,69 @@
+//! Cluster time across restarts and stepped wall clocks.
+
+use nordlicht_core::{Mono, NodeId, Role};
+
+use crate::world::{WALL_US, World, founding};
+
+/// Cluster time minus true time, on which every running node must agree.
+#[track_caller]
+fn error_ms(world: &World) -> i64 {
+    let now = Mono(world.now);
+    let members = world.members.values().map(|member| member.time(now));
+    let times: Vec<_> =
+        members.chain(world.coordinators.values().map(|coordinator| coordinator.time(now))).collect();
+    assert!(times.iter().all(|time| time.unwrap().0.abs_diff(times[0].unwrap().0) < 1000), "{times:?}");
+    (times[0].unwrap().0 as i64 - (WALL_US + world.now) as i64) / 1000
+}
+
+fn blackout(world: &mut World, ms: u64, wall_steps_s: [i64; 3], hit: impl Fn(NodeId) -> bool) {
+    let nodes: Vec<NodeId> = world.map().nodes.keys().copied().filter(|&node| hit(node)).collect();
+    nodes.iter().for_each(|&node| world.kill(node));
+    world.run(ms);
+    world.wall_steps_s = wall_steps_s;
+    nodes.iter().for_each(|&node| world.boot(node));
+    world.run(1500);
+}
+
+#[test]
+fn steps_while_running_change_nothing_even_after_a_blackout() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    world.wall_steps_s = [3600, -3600, 7200];
+    world.run(2000);
+    assert_eq!(error_ms(&world), 0);
+    blackout(&mut world, 4000, [3600, -3600, 7200], |_| true);
+    assert_eq!(error_ms(&world), 0);
+}
+
+#[test]
+fn one_clock_stepped_during_a_blackout_is_outvoted() {
+    for (ms, step) in [(4000, 3600), (4000, -3600), (20, 3600)] {
+        let mut world = World::start(founding(2, 2, 4, 1));
+        blackout(&mut world, ms, [step, 0, 0], |_| true);
+        assert_eq!(error_ms(&world), 0);
+    }
+}
+
+#[test]
+fn a_bare_majority_with_one_stepped_clock_takes_the_other() {
+    for step in [3600, -3600] {
+        let mut world = World::start(founding(2, 2, 4, 1));
+        world.kill(Role::Coordinator.node(2));
+        blackout(&mut world, 4000, [step, 0, 0], |node| node != Role::Coordinator.node(2));
+        assert_eq!(error_ms(&world), 0);
+    }
+}
+
+#[test]
+fn nodes_that_outlive_the_coordinators_hand_the_time_back() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    blackout(&mut world, 4000, [3600; 3], |node| node.role == Role::Coordinator);
+    assert_eq!(error_ms(&world), 0);
+}
+
+#[test]
+fn time_does_not_retreat_when_every_clock_is_set_back_in_a_blackout() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    blackout(&mut world, 4000, [-3600; 3], |_| true);
+    // It goes on from where it stopped.
+    assert!((-4100..-3000).contains(&error_ms(&world)), "{}", error_ms(&world));
+}

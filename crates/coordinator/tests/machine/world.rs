@@ -1,0 +1,239 @@
+//! The simulated cluster. Messages take no time, and a node that is off or cut loses them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use nordlicht_coordinator::state::{Command, Founding, State};
+use nordlicht_coordinator::timekeeper::Mark;
+use nordlicht_coordinator::{Coordinator, Setup};
+use nordlicht_core::member::Member;
+use nordlicht_core::message::admin::{Order, Refusal, Reply};
+use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{
+    ClusterMap, ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Roster, Settings,
+};
+use nordlicht_wire::SigningKey;
+
+pub const WALL_US: u64 = 1_800_000_000_000_000;
+const STEP_US: u64 = 20_000;
+/// How long a new copy takes to fetch a feeder's readings.
+const COPY_US: u64 = 1_000_000;
+
+pub fn info(port: u16, site: u16) -> NodeInfo {
+    let address = |host| ([127, 0, 0, host], port).into();
+    NodeInfo {
+        peer: address(1),
+        public: Some(address(2)),
+        site: format!("site-{site}"),
+        state: NodeState::Up,
+    }
+}
+
+/// Nodes of each role go round three sites. Feeders have the uneven sizes of a drill.
+pub fn founding(gateways: u16, relays: u16, feeders: u32, regions: u16) -> Arc<Founding> {
+    let counts =
+        [(Role::Coordinator, 3), (Role::Gateway, gateways), (Role::Relay, relays), (Role::Aggregator, 1)];
+    let ids = counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| role.node(index)));
+    let sizes: Vec<u32> = (0..feeders).map(|rank| (20_000.0 / f64::from(rank + 20).sqrt()) as u32).collect();
+    Arc::new(Founding {
+        nodes: (1..).zip(ids).map(|(port, node)| (node, info(port, node.index % 3))).collect(),
+        roster: Roster::numbered(&sizes, regions),
+        settings: Settings::new(regions, Droop::default()),
+    })
+}
+
+/// Changes a healthy gateway's report.
+pub type Ailment = Box<dyn Fn(u16, &ClusterMap, &mut GatewayReport)>;
+
+pub struct World {
+    pub now: u64,
+    pub state: Arc<State>,
+    pub coordinators: BTreeMap<u16, Coordinator>,
+    pub members: BTreeMap<NodeId, Member>,
+    /// A coordinator that hears only the other coordinators.
+    pub cut_off: BTreeSet<u16>,
+    pub wall_steps_s: [i64; 3],
+    pub ailment: Ailment,
+    /// Changes of owner or copy so far.
+    pub moves: usize,
+    leader: Option<u16>,
+    index: u64,
+    founding: Arc<Founding>,
+    marks: [Mark; 3],
+    /// Each gateway's `log_found` and `log_saved`.
+    pub disks: BTreeMap<u16, (u64, u64)>,
+    copied_at: Vec<u64>,
+}
+
+impl World {
+    pub fn start(founding: Arc<Founding>) -> Self {
+        let mut world = Self {
+            now: 1_000_000,
+            state: Arc::default(),
+            coordinators: BTreeMap::new(),
+            members: BTreeMap::new(),
+            cut_off: BTreeSet::new(),
+            wall_steps_s: [0; 3],
+            ailment: Box::new(|_, _, _| {}),
+            moves: 0,
+            leader: Some(0),
+            index: 0,
+            copied_at: vec![0; founding.roster.feeders().len()],
+            founding: founding.clone(),
+            marks: Default::default(),
+            disks: BTreeMap::new(),
+        };
+        founding.nodes.keys().for_each(|&node| world.boot(node));
+        world.run(3000);
+        world
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.state.cluster.as_ref().unwrap().map
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.state.cluster.as_ref().unwrap().roster
+    }
+
+    fn wall(&self, coordinator: u16) -> u64 {
+        (WALL_US + self.now).saturating_add_signed(self.wall_steps_s[usize::from(coordinator)] * 1_000_000)
+    }
+
+    pub fn boot(&mut self, me: NodeId) {
+        let coordinators = (0..3).map(|index| Role::Coordinator.node(index)).collect();
+        if me.role != Role::Coordinator {
+            self.disks
+                .entry(me.index)
+                .and_modify(|disk| disk.0 = if me.role == Role::Gateway { disk.1 } else { disk.0 });
+            self.members.insert(me, Member::new(me, coordinators, self.now));
+            return;
+        }
+        let setup = Setup {
+            me,
+            boot: self.now,
+            coordinators,
+            founding: Some(self.founding.clone()),
+            token_key: SigningKey::from_bytes(&[1; 32]).verifying_key(),
+            wall_us: self.wall(me.index),
+            mark: self.marks[usize::from(me.index)],
+        };
+        self.coordinators.insert(me.index, Coordinator::new(Mono(self.now), setup));
+    }
+
+    pub fn kill(&mut self, node: NodeId) {
+        self.members.remove(&node);
+        self.coordinators.retain(|&index, _| Role::Coordinator.node(index) != node);
+    }
+
+    pub fn elect(&mut self, leader: Option<u16>) {
+        self.leader = leader;
+    }
+
+    pub fn order(&mut self, order: Order) -> Result<Reply, Refusal> {
+        let id = self.index;
+        self.commit(&Command::Order {
+            id,
+            at: ClusterTime(WALL_US + self.now),
+            token: 1,
+            who: String::new(),
+            order,
+        });
+        self.state.outcome(id).unwrap().clone()
+    }
+
+    pub fn commit(&mut self, command: &Command) {
+        let before =
+            self.state.cluster.as_ref().map(|cluster| cluster.map.placements.clone()).unwrap_or_default();
+        self.index += 1;
+        Arc::make_mut(&mut self.state).apply(self.index, command);
+        let after = self.state.cluster.as_ref().map_or(&[][..], |cluster| &cluster.map.placements);
+        self.copied_at.resize(after.len(), 0);
+        for ((old, new), copied_at) in before.iter().zip(after).zip(&mut self.copied_at) {
+            assert_ne!(new.owner, new.copy);
+            self.moves += usize::from(new.epoch != old.epoch);
+            if ![old.owner, old.copy].contains(&new.copy) {
+                *copied_at = self.now + COPY_US;
+            }
+        }
+        for index in self.coordinators.keys().copied().collect::<Vec<_>>() {
+            let mut out = Outbox::default();
+            self.coordinators.get_mut(&index).unwrap().on_state(Mono(self.now), self.state.clone(), &mut out);
+            self.send(Role::Coordinator.node(index), out);
+        }
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        for _ in 0..ms * 1000 / STEP_US {
+            self.now += STEP_US;
+            let now = Mono(self.now);
+            for node in self.members.keys().copied().collect::<Vec<_>>() {
+                let (mut out, mut member) = (Outbox::default(), self.members.remove(&node).unwrap());
+                member.tick(now, &mut out);
+                if let Some(map) =
+                    member.map().filter(|_| node.role == Role::Gateway && member.report_due(now))
+                {
+                    let gateway = Some(self.report(node.index, map, member.roster().unwrap()));
+                    member.report(now, Report { gateway, ..Report::default() }, &mut out);
+                }
+                self.members.insert(node, member);
+                self.send(node, out);
+            }
+            for index in self.coordinators.keys().copied().collect::<Vec<_>>() {
+                let (mut out, wall) = (Outbox::default(), self.wall(index));
+                let coordinator = self.coordinators.get_mut(&index).unwrap();
+                coordinator.on_leader(self.leader.map_or(0, u64::from), self.leader);
+                coordinator.tick(now, &mut out);
+                if let Some(mark) = coordinator.mark(now, wall).filter(|_| now.0.is_multiple_of(500_000)) {
+                    self.marks[usize::from(index)] = mark;
+                }
+                let proposals = std::mem::take(&mut coordinator.proposals);
+                self.send(Role::Coordinator.node(index), out);
+                proposals.iter().for_each(|command| self.commit(command));
+            }
+        }
+    }
+
+    fn report(&mut self, gateway: u16, map: &ClusterMap, roster: &Roster) -> GatewayReport {
+        let owned = (0..).zip(&map.placements).filter(|(_, placement)| placement.owner == gateway);
+        let owned = owned.map(|(feeder, placement)| {
+            let rate = roster.roll(feeder).unwrap().seats() * 5;
+            let two_copies = self.now >= self.copied_at[usize::from(feeder)]
+                && self.members.contains_key(&Role::Gateway.node(placement.copy));
+            FeederReport {
+                feeder,
+                epoch: placement.epoch,
+                offered_per_s: rate,
+                accepted_per_s: rate,
+                two_copies,
+            }
+        });
+        let mut report =
+            GatewayReport { busy: 0.3, commit_ms: 2, owned: owned.collect(), ..GatewayReport::default() };
+        let disk = self.disks.entry(gateway).or_default();
+        disk.1 += 1;
+        (report.log_found, report.log_saved) = *disk;
+        (self.ailment)(gateway, map, &mut report);
+        report
+    }
+
+    fn send(&mut self, from: NodeId, out: Outbox) {
+        for (to, message) in out.0 {
+            let (now, mut replies) = (Mono(self.now), Outbox::default());
+            match (self.members.get_mut(&to), self.coordinators.get_mut(&to.index), message) {
+                (Some(member), _, Message::Member(message)) => {
+                    member.on_message(now, from, message, &mut replies)
+                }
+                (_, Some(coordinator), message)
+                    if to.role == Role::Coordinator
+                        && (from.role == to.role || !self.cut_off.contains(&to.index)) =>
+                {
+                    coordinator.on_message(now, from, message, &mut replies);
+                }
+                _ => {}
+            }
+            self.send(to, replies);
+        }
+    }
+}
