@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use nordlicht_core::message::copy::{CopyMessage, Mark, Parcel};
+use nordlicht_core::message::copy::{Comparison, CopyMessage, Parcel};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, Totals};
 use nordlicht_wire::{FeederId, Window};
 
@@ -31,7 +31,7 @@ pub struct Flight {
     ticket: Ticket,
     pub cargo: Vec<Cargo>,
     /// The copy's answer.
-    pub differing: Option<Vec<(FeederId, Mark)>>,
+    pub comparison: Option<Comparison>,
 }
 
 /// The copy's side: an answer that waits for its own disk.
@@ -69,30 +69,30 @@ impl Flights {
             self.next_id = self.next_id.wrapping_add(1);
             let id = self.next_id;
             out.send(Role::Gateway.node(peer), Message::Copy(CopyMessage::Copy { id, parcels }));
-            self.flying.push_back(Flight { id, peer, left: now, ticket, cargo, differing: None });
+            self.flying.push_back(Flight { id, peer, left: now, ticket, cargo, comparison: None });
             self.silent_since.entry(peer).or_insert(now);
         }
     }
 
-    pub fn on_copied(&mut self, peer: u16, id: u64, differing: Vec<(FeederId, Mark)>) {
+    pub fn on_copied(&mut self, peer: u16, id: u64, comparison: Comparison) {
         let Some(flight) = self.flying.iter_mut().find(|flight| (flight.peer, flight.id) == (peer, id))
         else {
             return;
         };
-        flight.differing = Some(differing);
+        flight.comparison = Some(comparison);
         let left = flight.left;
         match self
             .flying
             .iter()
-            .find(|later| later.peer == peer && later.left > left && later.differing.is_none())
+            .find(|later| later.peer == peer && later.left > left && later.comparison.is_none())
         {
             Some(later) => self.silent_since.insert(peer, later.left),
             None => self.silent_since.remove(&peer),
         };
     }
 
-    pub fn answer_after(&mut self, ticket: Ticket, to: NodeId, id: u64, differing: Vec<(FeederId, Mark)>) {
-        let message = CopyMessage::Copied { id, differing };
+    pub fn answer_after(&mut self, ticket: Ticket, to: NodeId, id: u64, comparison: Comparison) {
+        let message = CopyMessage::Copied { id, comparison };
         self.answers.push_back(Answer { ticket, to, message });
     }
 
@@ -105,7 +105,7 @@ impl Flights {
     /// A flight that is on both disks.
     pub fn landed(&mut self, committed: Ticket) -> Option<Flight> {
         let index =
-            self.flying.iter().position(|flight| flight.ticket <= committed && flight.differing.is_some());
+            self.flying.iter().position(|flight| flight.ticket <= committed && flight.comparison.is_some());
         self.flying.remove(index?)
     }
 

@@ -5,14 +5,15 @@
 
 use std::net::SocketAddr;
 
+use arrayvec::ArrayVec;
 use nordlicht_control::live::LiveView;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::Roll;
 use nordlicht_runtime::prefetch;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Ack, FeederId, HORIZON_WINDOWS, Join, Key, MAX_AHEAD_MS, MasterKey, Reading, ReadingHead, Refusal, Seat,
-    SeatId, Verdict, Window,
+    Ack, FeederId, HORIZON_WINDOWS, Join, Key, MAX_AHEAD_MS, MAX_DATAGRAM, MasterKey, Reading, ReadingHead,
+    Refusal, Seat, SeatId, Values, Verdict, Window,
 };
 
 use crate::counters::Counters;
@@ -92,6 +93,9 @@ pub struct Desk {
 }
 
 impl Desk {
+    /// A full datagram.
+    pub const MOST_TAKEN: usize = MAX_DATAGRAM / Reading::LEN;
+
     pub fn new(feeder: FeederId, now: Window) -> Self {
         let (chairs, rows, accepted, sources, late, repeats) = Default::default();
         Self { feeder, chairs, first: now.minus(1), rows, accepted, sources, late, repeats }
@@ -127,7 +131,6 @@ impl Desk {
             entry.warm(head.slot());
         }
         self.sources.last().into_iter().for_each(prefetch);
-        self.rows.last().into_iter().for_each(prefetch);
     }
 
     #[inline]
@@ -135,27 +138,35 @@ impl Desk {
         self.chairs.get(Reading::head_of(frame).seat.index as usize).into_iter().for_each(prefetch);
     }
 
-    /// Takes consecutive reading frames of this feeder from one datagram.
+    /// Takes up to [`Self::MOST_TAKEN`] consecutive reading frames of this feeder from one datagram.
+    ///
+    /// All are opened before any is accepted, because the cipher waits for every earlier write to reach the
+    /// cache, and the writes of an accepted reading often miss it.
     pub fn take(&mut self, frames: &[[u8; Reading::LEN]], context: &mut Context<'_, impl Replies>) {
-        let (mut source, before) = (None, self.rows.len());
+        let mut opened = ArrayVec::<(Sort, &[u8; Reading::LEN], Values), { Self::MOST_TAKEN }>::new();
         for (index, frame) in frames.iter().enumerate() {
             if let Some(later) = frames.get(index + LOOK_AHEAD) {
                 self.warm_chair(later);
             }
             let head = Reading::head_of(frame);
             let Some(sort) = self.sort(&head, context) else { continue };
-            let Ok(reading) = Reading::open(frame, &self.chairs[head.seat.index as usize].key) else {
-                context.counters.rejected_forged += 1;
-                continue;
-            };
+            match Reading::open(frame, &self.chairs[head.seat.index as usize].key) {
+                Ok(reading) => opened.push((sort, frame, reading.values)),
+                Err(_) => context.counters.rejected_forged += 1,
+            }
+            if let Some(row) = self.rows.spare_capacity_mut().get(opened.len()) {
+                prefetch(row);
+            }
+        }
+        let (mut source, before) = (None, self.rows.len());
+        for &(sort, frame, values) in &opened {
+            let head = Reading::head_of(frame);
             match sort {
                 Sort::Unwanted(verdict) => self.refuse(&head, verdict, context),
-                _ if !reading.values.is_valid() => {
-                    self.refuse(&head, Verdict::Refused(Refusal::Invalid), context)
-                }
+                _ if !values.is_valid() => self.refuse(&head, Verdict::Refused(Refusal::Invalid), context),
                 _ => {
                     let source = *source.get_or_insert_with(|| self.source(context.from, frames.len() > 1));
-                    self.accept(&reading, sort, source, context);
+                    self.accept(&Reading { head, values }, sort, source, context);
                 }
             }
         }
@@ -215,20 +226,23 @@ impl Desk {
         let Reading { head, values } = *reading;
         let (seat, window, slot, seats) = (head.seat.index, head.window(), head.slot(), self.chairs.len());
         let chair = &mut self.chairs[seat as usize];
-        match sort {
-            Sort::Live => context.live.observe(context.time, reading),
-            Sort::Old => {
-                chair.old += head.interval.eighths();
-                context.credit.spent += 1;
-            }
-            _ => {
-                chair.repeated += head.interval.eighths();
-                context.credit.spent += 1;
-                context.counters.duplicates_accepted += 1;
-                return note(&mut self.repeats, seat, source, window, slot);
-            }
+        if sort == Sort::Repeated {
+            chair.repeated = chair.repeated.saturating_add(head.interval.eighths());
+            context.credit.spent += 1;
+            context.counters.duplicates_accepted += 1;
+            return note(&mut self.repeats, seat, source, window, slot);
         }
-        context.ledger.entry(window).claim(slot, seat, seats);
+        // One datagram may hold a reading twice.
+        if !context.ledger.entry(window).claim(slot, seat, seats) {
+            context.counters.shed_duplicates += 1;
+            return;
+        }
+        if sort == Sort::Live {
+            context.live.observe(context.time, reading);
+        } else {
+            chair.old = chair.old.saturating_add(head.interval.eighths());
+            context.credit.spent += 1;
+        }
         self.rows.push(Row { window, seat, offset_ms: head.offset_ms(), interval: head.interval, values });
         match window.0.wrapping_sub(self.first.0) {
             step @ ..Ack::WINDOWS => (chair.slots, chair.source) = (chair.slots | bit(step, slot), source),

@@ -203,9 +203,9 @@ impl Ledgers {
         self.floor
     }
 
-    /// From here on two gateways can compare, even if one has moved its floor a little before the other.
-    pub(crate) fn comparable_from(&self) -> Window {
-        self.floor.plus(2 * Span::WINDOWS)
+    /// Every gateway's ledgers hold this span and all later ones, even if its clock is a little ahead.
+    pub(crate) fn history_before(now: Window) -> Span {
+        Span::of(Self::floor_at(now)).next().next()
     }
 
     pub(crate) fn raise_floor(&mut self, floor: Window) {

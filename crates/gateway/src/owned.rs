@@ -50,16 +50,16 @@ impl Owned {
         &mut self,
         blocks: &[Block],
         ledger: &Ledger,
-        comparable_from: Window,
+        floor: Window,
         now: Window,
         credit: u8,
     ) -> (Parcel, Cargo) {
-        self.unsettled = self.unsettled.split_off(&comparable_from);
+        self.unsettled = self.unsettled.split_off(&floor);
         let mut windows: Vec<Window> =
             blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
         windows.extend(self.desk.repeated_windows().chain(self.unsettled.iter().copied()));
         if self.compare_all.is_some() {
-            windows.extend(ledger.since(comparable_from).map(|(window, _)| window));
+            windows.extend(ledger.since(floor).map(|(window, _)| window));
         }
         windows.sort_unstable();
         windows.dedup();
@@ -68,7 +68,7 @@ impl Owned {
             epoch: self.placement.epoch,
             blocks: blocks.iter().map(|block| block.bytes().clone()).collect(),
             marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
-            complete_from: self.compare_all.map(|_| comparable_from),
+            complete_from: self.compare_all.map(|_| floor),
         };
         let totals =
             |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());

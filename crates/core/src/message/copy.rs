@@ -11,10 +11,10 @@ pub enum CopyMessage {
         id: u64,
         parcels: Vec<Parcel>,
     },
-    /// Everything in that `Copy` is fsynced. `differing` has the copy's marks where they are not the owner's.
+    /// Everything in that `Copy` is fsynced.
     Copied {
         id: u64,
-        differing: Vec<(FeederId, Mark)>,
+        comparison: Comparison,
     },
     /// "This is what my disk holds; fetch what you lack."
     Offer {
@@ -48,6 +48,14 @@ pub struct Parcel {
     pub marks: Vec<Mark>,
     /// If set, the owner holds nothing from this window on but what `marks` lists.
     pub complete_from: Option<Window>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Comparison {
+    /// The copy's ledgers start here. It can say nothing of older windows.
+    pub from: Window,
+    /// The copy's marks where they are not the owner's.
+    pub differing: Vec<(FeederId, Mark)>,
 }
 
 /// Stands for the set of readings that a gateway holds of one feeder's window.

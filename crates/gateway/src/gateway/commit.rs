@@ -1,6 +1,6 @@
 //! The owner's side of a commit: from the desk to two disks, then acks and totals.
 
-use nordlicht_core::message::copy::Mark;
+use nordlicht_core::message::copy::{Comparison, Mark};
 use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_wire::{FeederId, Window};
@@ -11,11 +11,10 @@ use crate::flights::Cargo;
 impl Gateway {
     pub(super) fn commit(&mut self, feeder: FeederId, time: ClusterTime) {
         let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) else { return };
-        let comparable_from = self.ledgers.comparable_from();
+        let floor = self.ledgers.floor();
         let (blocks, ledger) = (owned.encode(&mut self.encoder), self.ledgers.of(feeder));
         blocks.iter().for_each(|block| ledger.add_own(block));
-        let (parcel, cargo) =
-            owned.pack(&blocks, ledger, comparable_from, time.window(), self.credit.per_reading);
+        let (parcel, cargo) = owned.pack(&blocks, ledger, floor, time.window(), self.credit.per_reading);
         blocks.into_iter().for_each(|block| self.log.append(block));
         self.counters.readings_accepted += cargo.receipts.readings;
         self.flights.board(owned.placement.copy, parcel, cargo);
@@ -31,12 +30,12 @@ impl Gateway {
     pub(super) fn land(&mut self, now: Mono, out: &mut Outbox) {
         self.flights.send_answers(self.log.state.committed, out);
         while let Some(flight) = self.flights.landed(self.log.state.committed) {
-            let mut differing = flight.differing.unwrap_or_default();
+            let Comparison { from: compared_from, mut differing } = flight.comparison.unwrap_or_default();
             differing.sort_unstable_by_key(|(feeder, mark)| (*feeder, mark.window));
             for cargo in flight.cargo {
                 let from = differing.partition_point(|(feeder, _)| *feeder < cargo.feeder);
                 let to = differing.partition_point(|(feeder, _)| *feeder <= cargo.feeder);
-                self.unload(flight.peer, cargo, &differing[from..to]);
+                self.unload(flight.peer, cargo, compared_from, &differing[from..to]);
             }
         }
         while let Some(flight) = self.flights.overdue(now) {
@@ -49,11 +48,11 @@ impl Gateway {
         }
     }
 
-    fn unload(&mut self, peer: u16, mut cargo: Cargo, differing: &[(FeederId, Mark)]) {
+    fn unload(&mut self, peer: u16, mut cargo: Cargo, compared_from: Window, differing: &[(FeederId, Mark)]) {
         let feeder = cargo.feeder;
         let differs =
             |window: Window| differing.binary_search_by_key(&window, |(_, mark)| mark.window).is_ok();
-        let floor = self.ledgers.floor();
+        let floor = self.ledgers.floor().max(compared_from);
         let ledger = self.ledgers.of(feeder);
         let agreed = || cargo.totals.iter().filter(|(window, _)| *window >= floor && !differs(*window));
         for &(window, totals) in agreed() {
@@ -65,6 +64,7 @@ impl Gateway {
         }
         let owned = self.owned.get_mut(usize::from(feeder)).and_then(Option::as_mut);
         if let Some(owned) = owned.filter(|owned| owned.placement.copy == peer) {
+            owned.unsettled = owned.unsettled.split_off(&floor);
             // A window that has grown since the parcel left stays unsettled, if it was.
             for (window, _) in
                 agreed().filter(|(window, totals)| ledger.mark(*window).readings == totals.readings)
@@ -82,7 +82,7 @@ impl Gateway {
                 owned.compare_all = None;
             }
         }
-        cargo.receipts.confirm(differs);
+        cargo.receipts.confirm(|window| window < floor || differs(window));
         self.counters.readings_acked += cargo.receipts.readings;
         self.postbox.push(cargo.receipts);
     }

@@ -1,13 +1,13 @@
 //! Readings that come from other gateways: the copy's side of a commit, and repairs.
 
 use bytes::Bytes;
-use nordlicht_core::message::copy::{CopyMessage, Mark, Parcel, SpanMark};
+use nordlicht_core::message::copy::{Comparison, CopyMessage, Parcel, SpanMark};
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_store::{Block, Span};
-use nordlicht_wire::FeederId;
 
 use super::Gateway;
+use crate::ledger::Ledgers;
 use crate::offers::Depth;
 use crate::storage::Read;
 
@@ -21,11 +21,11 @@ impl Gateway {
     ) {
         match message {
             CopyMessage::Copy { id, parcels } => match self.save_parcels(now, from.index, parcels) {
-                Some(differing) => self.flights.answer_after(self.log.barrier(), from, id, differing),
+                Some(comparison) => self.flights.answer_after(self.log.barrier(), from, id, comparison),
                 None => self.counters.copies_rejected += 1,
             },
-            CopyMessage::Copied { id, differing } => {
-                self.flights.on_copied(from.index, id, differing);
+            CopyMessage::Copied { id, comparison } => {
+                self.flights.on_copied(from.index, id, comparison);
             }
             CopyMessage::Offer { id, spans } => self.reads.push(Read::Compare { from, id, spans }),
             CopyMessage::Taken { id, all: true } => self.offers.on_taken(now, from.index, id),
@@ -38,19 +38,18 @@ impl Gateway {
         }
     }
 
-    /// Returns this gateway's marks where they are not the owner's, or `None` if it can't save everything.
-    fn save_parcels(&mut self, now: Mono, owner: u16, parcels: Vec<Parcel>) -> Option<Vec<(FeederId, Mark)>> {
-        let mut differing = Vec::new();
+    /// `None` if it can't save everything.
+    fn save_parcels(&mut self, now: Mono, owner: u16, parcels: Vec<Parcel>) -> Option<Comparison> {
+        let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
         for Parcel { feeder, epoch, blocks, marks, complete_from } in parcels {
             let newest_owner = self.unshared.on_parcel(feeder, epoch, owner);
             self.save_blocks(now, owner, blocks)?;
-            let floor = self.ledgers.floor();
             let ledger = self.ledgers.of(feeder);
-            for theirs in &marks {
+            for theirs in marks.iter().filter(|mark| mark.window >= floor) {
                 let ours = ledger.mark(theirs.window);
                 if ours != *theirs {
                     differing.push((feeder, ours));
-                    if ours.readings <= theirs.readings && theirs.window >= floor {
+                    if ours.readings <= theirs.readings {
                         self.mender.want_window(owner, feeder, theirs.window);
                     }
                 } else if newest_owner {
@@ -63,7 +62,7 @@ impl Gateway {
             let unlisted = held.filter(|window| marks.binary_search_by_key(window, |it| it.window).is_err());
             differing.extend(unlisted.map(|window| (feeder, ledger.mark(window))));
         }
-        Some(differing)
+        Some(Comparison { from: floor, differing })
     }
 
     /// Adds what is new in these blocks to the ledgers and the log.
@@ -76,7 +75,7 @@ impl Gateway {
             if self.owned_mut(feeder).is_some_and(|owned| !owned.desk.rows.is_empty()) {
                 self.commit(feeder, time);
             }
-            self.pass_on(sender, &block);
+            self.pass_on(sender, &block, time);
             if in_ledger && self.ledgers.of(feeder).merge(&block) {
                 self.log.append(block);
             } else {
@@ -87,8 +86,8 @@ impl Gateway {
     }
 
     /// A block from a third gateway has to reach both holders.
-    fn pass_on(&mut self, sender: u16, block: &Block) {
-        let (feeder, old) = (block.feeder(), block.windows().start < self.ledgers.comparable_from());
+    fn pass_on(&mut self, sender: u16, block: &Block, time: ClusterTime) {
+        let (feeder, old) = (block.feeder(), block.span() < Ledgers::history_before(time.window()));
         if let Some(owned) = self.owned_mut(feeder) {
             owned.unsettled.extend(block.planes().map(|plane| plane.window));
         } else {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use nordlicht_core::{ClusterTime, Mono};
-use nordlicht_wire::{Key, Kind, Reading, Route, Seat, frames};
+use nordlicht_wire::{Key, Kind, MAX_DATAGRAM, Reading, Route, Seat, frames};
 
 use super::Gateway;
 use crate::intake::Context;
@@ -31,7 +31,12 @@ impl Gateway {
             }
             while let Some(frame) = frames(rest).next() {
                 let taken = match frame {
-                    Ok((Kind::Reading, _)) => self.on_readings(time, from, Reading::run(rest), replies),
+                    Ok((Kind::Reading, _)) => self.on_readings(
+                        time,
+                        from,
+                        Reading::run(&rest[..rest.len().min(MAX_DATAGRAM)]),
+                        replies,
+                    ),
                     Ok((Kind::Join, frame)) => self.on_join(from, frame, replies),
                     Ok((_, frame)) => self.malformed(frame),
                     Err(_) => self.malformed(rest),

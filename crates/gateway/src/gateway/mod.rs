@@ -236,7 +236,7 @@ impl Gateway {
         if !self.log.is_behind() {
             self.mender.ask(now, out);
         }
-        self.offers.tick(now, Span::of(self.ledgers.comparable_from()).next(), &mut self.reads);
+        self.offers.tick(now, Ledgers::history_before(time.window()), &mut self.reads);
         if self.ticks.is_multiple_of(TICKS_A_SECOND) {
             self.log.writes.push(Write::Maintain(time.window()));
             self.age_ledgers(now, time);
@@ -251,7 +251,7 @@ impl Gateway {
         let after_outage = old.0 > 0 && floor > old.plus(2 * Span::WINDOWS);
         if !after_outage || now.since(*self.started.get_or_insert(now)) > OLD_LEDGER_KEPT {
             self.ledgers.raise_floor(floor);
-            self.unshared.forget_before(self.ledgers.comparable_from());
+            self.unshared.forget_before(floor);
         }
     }
 
