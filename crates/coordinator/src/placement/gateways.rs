@@ -58,7 +58,10 @@ impl<'a> Holders<'a> {
 
     fn repaired(&self, [owner, copy]: [u16; 2]) -> Option<[u16; 2]> {
         let (first, second) = (self.condition(owner), self.condition(copy));
-        let apart = self.conditions.apart.contains(&(owner, copy));
+
+        let in_reach =
+            |owner| self.best_copy(owner, Fitness::Draining, |other| !self.are_apart(owner, other));
+        // One that was out of reach a while ago is still better than one that is gone.
         let new_copy = |owner| self.best_copy(owner, Fitness::Draining, |_| true);
         let promoted = (second.fitness <= Fitness::Draining).then_some(copy);
         match (first.fitness == Fitness::Gone, second.fitness == Fitness::Gone) {
@@ -68,15 +71,18 @@ impl<'a> Holders<'a> {
             (true, false) => promoted.map(|heir| [heir, new_copy(heir).unwrap_or(owner)]),
             (false, true) => Some([owner, new_copy(owner)?]),
             // The one that more gateways can't reach is the one to leave out.
-            _ if apart => {
+            _ if self.are_apart(owner, copy) => {
                 let foes = |gateway| self.conditions.apart.range((gateway, 0)..=(gateway, u16::MAX)).count();
                 let stays = promoted.filter(|_| foes(copy) < foes(owner)).unwrap_or(owner);
-                Some([stays, new_copy(stays)?])
+                Some([stays, in_reach(stays)?])
             }
             _ if first.cannot_own && !second.cannot_own => promoted.map(|heir| [heir, owner]),
-            _ if first.cannot_own => {
-                Some([owner, self.best_copy(owner, Fitness::Fit, |other| !self.condition(other).cannot_own)?])
-            }
+            _ if first.cannot_own => Some([
+                owner,
+                self.best_copy(owner, Fitness::Fit, |other| {
+                    !self.condition(other).cannot_own && !self.are_apart(owner, other)
+                })?,
+            ]),
             _ => None,
         }
     }
@@ -152,7 +158,7 @@ impl<'a> Holders<'a> {
     ) -> Option<u16> {
         let feeder = self.conditions.feeders[feeder];
         if self.condition(copy).fitness == Fitness::Draining {
-            return self.best_copy(owner, Fitness::Wary, |_| true);
+            return self.best_copy(owner, Fitness::Wary, |other| !self.are_apart(owner, other));
         }
         if feeder.new_copy {
             return None;
@@ -166,8 +172,9 @@ impl<'a> Holders<'a> {
             (false, true) => false,
             _ => relieves || lighter(other),
         };
-        let new = self
-            .best_copy(owner, Fitness::Fit, |other| other != copy && self.has_room(other) && better(other))?;
+        let new = self.best_copy(owner, Fitness::Fit, |other| {
+            other != copy && self.has_room(other) && !self.are_apart(owner, other) && better(other)
+        })?;
         spend(relief, copy, feeder.weight / 2);
         Some(new)
     }
@@ -183,17 +190,23 @@ impl<'a> Holders<'a> {
     /// Prefers another site, then a light load, and spreads one owner's copies so that its death does too.
     fn best_copy(&self, owner: u16, worst: Fitness, allowed: impl Fn(u16) -> bool) -> Option<u16> {
         let able = self.conditions.gateways.iter().filter(|&(&gateway, condition)| {
-            gateway != owner
-                && condition.fitness <= worst
-                && allowed(gateway)
-                && !self.conditions.apart.contains(&(owner, gateway))
+            gateway != owner && condition.fitness <= worst && allowed(gateway)
         });
         let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
             let burden =
                 self.load(gateway).held + 2 * self.heirs.get(&[owner, gateway]).copied().unwrap_or(0);
-            (condition.fitness, same_site(self.map, Role::Gateway, [owner, gateway]), burden, gateway)
+            (
+                (self.are_apart(owner, gateway), condition.fitness),
+                same_site(self.map, Role::Gateway, [owner, gateway]),
+                burden,
+                gateway,
+            )
         };
         able.map(rank).min().map(|rank| rank.3)
+    }
+
+    fn are_apart(&self, owner: u16, copy: u16) -> bool {
+        self.conditions.apart.contains(&(owner, copy))
     }
 
     fn has_room(&self, gateway: u16) -> bool {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::member::GatewayReport;
-use nordlicht_core::{ClusterMap, Mono, NodeState, Role};
+use nordlicht_core::{ClusterMap, Mono, NodeState, Placement, Role};
 
 use super::feeders::REPORT_LIFE;
 use crate::placement::{Conditions, Fitness};
@@ -113,7 +113,11 @@ impl Symptoms {
         gateway.mute.observe(now, gateway.deserted && unlike_most(&|other| other.deserted), 4000);
 
         for (other, info) in map.with_role(Role::Gateway) {
-            let showing = info.state != NodeState::Down && report.unreachable.contains(&other);
+            // A gateway goes on naming a former partner that was dead, for a while after it is back.
+            let paired = |placement: &Placement| (placement.owner, placement.copy) == (index, other.index);
+            let showing = info.state != NodeState::Down
+                && report.unreachable.contains(&other)
+                && map.placements.iter().any(paired);
             if showing || gateway.unreachable.contains_key(&other.index) {
                 gateway.unreachable.entry(other.index).or_default().observe(now, showing, 900);
             }

@@ -195,6 +195,18 @@ impl Cluster {
         until("the map shows the order", || self.seen().map.clone().filter(|map| map.version >= map_version))
     }
 
+    /// The orders that one coordinator has applied, if it answers at once.
+    pub fn audit_at(&self, index: u16) -> Option<Vec<Order>> {
+        let (id, token) = (u64::from_le_bytes(random()), self.token(1, TokenRole::Viewer));
+        let request = AdminMessage::Request { id, token, request: Request::Audit { after: 0, limit: 1000 } };
+        self.running[&Role::Aggregator.node(0)]
+            .0
+            .send(Role::Coordinator.node(index), &Message::Admin(request));
+        std::thread::sleep(Duration::from_millis(200));
+        let Ok(Reply::Audit { entries, .. }) = self.seen().replies.remove(&id)? else { return None };
+        Some(entries.into_iter().map(|entry| entry.order).collect())
+    }
+
     pub fn audit(&self) -> Vec<Order> {
         // An order makes sure that whoever answers has applied all before it.
         self.order(Order::ClearManual { region: None });

@@ -133,10 +133,13 @@ fn even_old_disks_everywhere_reuse_no_epoch() {
     let mut cluster = Cluster::start();
     cluster.order(limit(1));
     let old = [0, 1, 2].map(|index| until("the log exists", || fs::read(cluster.log_path(index)).ok()));
-    cluster.stop_coordinator(0);
-    wait_until(&cluster, 0, NodeState::Down);
-    cluster.start_coordinator(0);
-    wait_until(&cluster, 0, NodeState::Up);
+    // Each boot reserves more epochs, and these must outnumber the three that follow the blackout.
+    for _ in 0..5 {
+        cluster.stop_coordinator(0);
+        wait_until(&cluster, 0, NodeState::Down);
+        cluster.start_coordinator(0);
+        wait_until(&cluster, 0, NodeState::Up);
+    }
     cluster.force_takeover();
     let before = cluster.lease_above(0).epoch;
     cluster.stop_members();
@@ -260,4 +263,40 @@ fn a_voter_whose_fsync_outlasts_an_election_timeout_can_still_elect() {
     cluster.set_faults(others(leader)[0], &Faults { fsync_delay_ms: 700, ..Faults::default() });
     cluster.stop_coordinator(leader);
     assert_eq!(cluster.order(limit(2)).settings.limit_w_per_device, 2);
+}
+
+/// Beyond what the guard can see: as above with an old disk, but every node that knew of the entry restarts too.
+#[test]
+fn a_coordinator_that_alone_remembers_a_lost_entry_rejoins() {
+    let mut cluster = Cluster::start();
+    cluster.order(limit(1));
+    let a = cluster.leader();
+    let [b, c] = others(a);
+    let marker = cluster.log_path(b).with_file_name(nordlicht_runtime::FORM_CLUSTER);
+    let old = until("the log is whole", || fs::read(cluster.log_path(b)).ok().filter(|_| !marker.exists()));
+    let cut = Cut { with: vec![Party::All], direction: Direction::Both, delay_ms: None };
+    let isolated = Faults { cuts: vec![cut], ..Faults::default() };
+    cluster.stop_coordinator(c);
+    cluster.order(limit(2));
+    cluster.force_takeover();
+    let before = cluster.lease_above(0).epoch;
+    cluster.set_faults(a, &isolated);
+    cluster.stop_members();
+    cluster.stop_coordinator(b);
+    fs::write(cluster.log_path(b), old).unwrap();
+    // Lets the cut take hold, so that A tells nobody.
+    std::thread::sleep(Duration::from_secs(1));
+    [b, c].into_iter().for_each(|index| cluster.start_coordinator(index));
+    cluster.start_members();
+    cluster.lease_above(before);
+    (3..9).for_each(|round| drop(cluster.order(limit(round))));
+    wait_until(&cluster, a, NodeState::Down);
+
+    cluster.set_faults(a, &Faults::default());
+    until("A has the others' history", || {
+        let orders = cluster.audit_at(a)?;
+        (orders.last() == Some(&limit(8))).then(|| assert!(!orders.contains(&limit(2))))
+    });
+    cluster.force_takeover();
+    cluster.assert_leases_were_exclusive();
 }

@@ -300,3 +300,16 @@ fn the_loss_of_both_disks_is_reported_and_the_loss_of_one_is_not() {
     assert_eq!(wipe(&mut world, &[0, 1]), expected);
     assert_eq!(world.state.cluster.as_ref().unwrap().losses.len(), 1);
 }
+
+#[test]
+fn a_gateway_that_was_lately_out_of_reach_is_better_than_no_copy() {
+    let mut world = World::start(founding(3, 2, 30, 3));
+    world.ailment =
+        Box::new(|index, _, report| report.unreachable.extend((index != 0).then_some(gateway(0))));
+    world.run(2000);
+    world.ailment = Box::new(|_, _, _| {});
+    assert!(!holds_anything(&world, 0));
+    world.kill(gateway(1));
+    world.run(600);
+    assert!(!holds_anything(&world, 1));
+}

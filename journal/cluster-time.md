@@ -1,0 +1,32 @@
+# Cluster time
+
+## The problem
+
+A reading's identity is its window, so all nodes must agree on the time to about a millisecond, and it must never
+retreat. Wall clocks step, links are delayed in one direction, and a power cut takes every monotonic clock at once.
+Leases don't use this time, except as one of two bounds on epochs.
+
+## Choices
+
+These were reasoned and then tested in simulated time. No rival was built.
+
+- **Bounds, not midpoints.** NTP's estimate, the middle of a round trip, is wrong by half of any one-way delay: 150 ms for
+  the 300 ms that a drill may add. A round trip does prove an interval. Each node intersects those, widens them for drift, and
+  moves only when it is outside the median interval. With 300 ms added one way for 2 s, a clock that is 1,000 ppm fast stays
+  within 3 ms. Without the delay it stays within 1 ms, even with one coordinator an hour off (`member/clock.rs`).
+- **Coordinators use the same rule among themselves.** If each steered to the middle of its round trips, any bias that they
+  share, such as the time to wake, would add up ten times a second. Inside the bounds nobody moves.
+- **Of an even number, the highest index is ignored.** Two coordinators that each counted themselves would drift apart for ever.
+- **Not the Raft leader's clock.** An election would then be a step or a stall for every node.
+- **Survivors before wall clocks.** When only the coordinators lose power, every other node still has the right time, and
+  sends it with each heartbeat. A starting coordinator listens for 120 ms before it looks at its wall clock.
+- **The saved mark holds the difference from the wall clock,** so a step made while the cluster ran is cancelled after a
+  blackout. It also holds a time 700 ms ahead, saved every 500 ms. After a very short blackout the coordinators *wait* for that
+  time. Jumping to it would leave cluster time ahead for good.
+- **Of two wall clocks that disagree, the earlier,** after waiting 1 s for a third, and unless it is behind the mark. A leap
+  forward can't be taken back.
+
+## Limits
+
+Nothing steers cluster time to UTC, since steering would let a stepped majority move it. A stalled disk saves no
+marks, so if every wall clock is then set back during a blackout, time resumes from the newest mark that any coordinator has.

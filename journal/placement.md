@@ -1,0 +1,52 @@
+# Placement
+
+## The problem
+
+A dead gateway's load must scatter within a second, onto gateways that already hold its readings. Hot feeders and grey
+failures must be met within seconds. But a new copy fetches the feeder's whole history, so a needless move costs most just
+when the cluster is busiest. Safety is not at stake: holders unite their readings, so any placement is correct.
+
+## Choices
+
+These were reasoned, and tested on real coordinators with model gateways in simulated time (`tests/machine`). The thresholds
+were chosen, not tuned.
+
+- **A table, not a hash.** Rendezvous hashing needs no state, but it can't weigh one feeder of 100,000 devices, or move one hot feeder.
+- **Two kinds of step.** Swapping owner and copy moves no data; a new copy does. Every move is made of these, so a move has no
+  state of its own, and a new leader carries on from the map and the reports.
+- **Every coordinator watches, and a majority decides.** A leader that counted alone would depose all gateways when it is cut
+  off from them, and a new leader would need 500 ms to find the dead. Now it acts within two ticks of its election. A coordinator
+  that was itself stalled starts counting again.
+- **A symptom counts only if most others lack it.** A flood makes every gateway busy, slow and deserted at once.
+- **A gateway that has just come up gets nothing for 500 ms.** After a partition, the first to be heard would otherwise get everything.
+- **Trials, with a doubling wait.** A gateway without feeders writes nothing, so its disk looks well. A disk that stays bad is
+  tried at most four times in two minutes.
+- **Accepted readings weigh; offered frames only relieve.** A flood doesn't change the balance, but a saturated gateway sheds
+  the feeders with the most frames first.
+- **A dead relay is given 2.5 s,** since its devices have another, and each change costs every one of them a hello.
+
+## What the tests found
+
+Greedy placement, heaviest feeder first, was expected to be left alone by the balancer. With four gateways on three sites it was
+not: 9 of 480 feeders moved in a healthy cluster. Spreading each owner's copies evenly overloads
+the gateways that have a site to themselves. The first placement now runs the balancer to rest, while moves are still free.
+
+`drills/field/leaderless-takeover.toml` passed, but its log showed feeders left with a dead copy for 1.3 s while a third gateway
+stood idle. That one had just restarted, and its former partners still named it as out of reach. Such a complaint now counts
+only while the two are paired, and a doubtful copy is preferred to none.
+
+## Enrolment
+
+Rows go through the log in parts of 50,000, and one entry applies them. Nodes fetch the roster in pages of 16,384 runs, with
+its index by device ready made, so that no relay sorts 4 million entries between two commands.
+
+`cargo test --release -p nordlicht-coordinator -- --ignored --nocapture enrolment`: 4 million rows, one run each, on a busy,
+shared machine. Times are from the first part. In neither did a lease lapse or Raft's term change.
+
+| Device ids | Staged | Applied | At a node |
+|---|---|---|---|
+| Consecutive on each feeder | 2.9 s | 3.4 s | 3.4 s |
+| None adjacent | 3.2 s | 5.8 s | 8.9 s |
+
+A change sends the whole roster again. That is nothing for the first kind, and 3 s for the second, where sending only
+the changed feeders would be the next step.
