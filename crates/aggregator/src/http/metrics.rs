@@ -5,7 +5,7 @@ use std::fmt::{Display, Write};
 
 use axum::http::header;
 use axum::response::IntoResponse;
-use nordlicht_core::NodeState;
+use nordlicht_core::{NodeState, Role};
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -58,11 +58,7 @@ fn of_nodes(view: &View, out: &mut Families) {
         for (name, value) in node.gauges.iter().filter(|(_, value)| value.is_finite()) {
             out.add(name, "As the node last reported it.", at, value);
         }
-        if let Some(gateway) = view.report(id).and_then(|report| report.gateway.as_ref()) {
-            out.add("gateway_busy_ratio", "The share of time that ingest works.", at, gateway.busy);
-            let commit = f64::from(gateway.commit_ms) / 1000.0;
-            out.add("gateway_commit_seconds", "How long a write and fsync takes.", at, commit);
-            out.flag("gateway_disk_failed", "Its last write failed.", at, gateway.disk_failed);
+        if node.role == Role::Gateway {
             out.add("gateway_feeders", "Feeders that it owns.", at, node.feeders);
         }
     }

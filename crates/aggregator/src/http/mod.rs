@@ -20,6 +20,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
+use bytes::Bytes;
 use failure::Failure;
 use nordlicht_runtime::{Handle, NodeConfig};
 use nordlicht_wire::VerifyingKey;
@@ -49,6 +50,7 @@ pub struct Api {
     pub calls: calls::Calls,
     queries: Room,
     streams: Room,
+    rosters: Room,
     audits: Room,
     enrolments: Room,
     pub requests: AtomicU64,
@@ -86,6 +88,7 @@ impl Api {
             calls: calls::Calls::new(node),
             queries: Room::new(MAX_QUERIES, "queries by time range"),
             streams: Room::new(MAX_STREAMS, "live streams"),
+            rosters: Room::new(2, "copies of the roster"),
             audits: Room::new(4, "pages of the audit log"),
             enrolments: Room::new(1, "enrolment"),
             requests: AtomicU64::new(0),
@@ -108,19 +111,15 @@ impl Api {
         })
     }
 
-    /// Answers a query on the low-priority threads.
-    async fn query<T: Serialize>(
-        &self,
-        headers: &HeaderMap,
-        answer: impl FnOnce() -> Result<T, Failure> + Send + 'static,
-    ) -> Result<Response, Failure> {
-        let (place, compact) = (self.enter(&self.queries)?, accepts_postcard(headers));
-        aside(move || {
-            let _place = place;
-            answer().map(|reply| encode(compact, &reply))
-        })
-        .await
-    }
+}
+
+/// Answers a query on the low-priority threads. It keeps its `place` until the client has taken the reply.
+async fn query<T: Serialize>(
+    place: OwnedSemaphorePermit,
+    compact: bool,
+    answer: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+) -> Result<Response, Failure> {
+    aside(move || answer().map(|reply| encode(compact, &reply, Some(place)))).await
 }
 
 /// Runs work that takes a while on the low-priority threads.
@@ -137,14 +136,25 @@ fn accepts_postcard(headers: &HeaderMap) -> bool {
         .is_some_and(|all| all.contains(POSTCARD))
 }
 
-fn encode(compact: bool, reply: &impl Serialize) -> Response {
-    if compact {
-        ([(header::CONTENT_TYPE, POSTCARD)], postcard::to_stdvec(reply).expect("replies encode"))
-            .into_response()
-    } else {
-        let json = serde_json::to_vec(reply).expect("replies encode");
-        ([(header::CONTENT_TYPE, "application/json")], json).into_response()
+/// A reply's bytes count against their room for as long as they exist, which bounds what stuck clients hold.
+struct Encoded {
+    bytes: Vec<u8>,
+    _place: Option<OwnedSemaphorePermit>,
+}
+
+impl AsRef<[u8]> for Encoded {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
+}
+
+fn encode(compact: bool, reply: &impl Serialize, place: Option<OwnedSemaphorePermit>) -> Response {
+    let (media_type, bytes) = if compact {
+        (POSTCARD, postcard::to_stdvec(reply).expect("replies encode"))
+    } else {
+        ("application/json", serde_json::to_vec(reply).expect("replies encode"))
+    };
+    ([(header::CONTENT_TYPE, media_type)], Bytes::from_owner(Encoded { bytes, _place: place })).into_response()
 }
 
 fn router(api: Arc<Api>) -> Router {

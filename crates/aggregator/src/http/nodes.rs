@@ -35,7 +35,7 @@ async fn nodes(caller: Viewer) -> Json<Nodes> {
 /// The gateways and relays of every feeder.
 #[utoipa::path(get, path = "/v1/placement", responses((status = OK, body = Placements)))]
 async fn placement(caller: Viewer, headers: HeaderMap) -> Response {
-    super::encode(super::accepts_postcard(&headers), &caller.view.placements())
+    super::encode(super::accepts_postcard(&headers), &caller.view.placements(), None)
 }
 
 /// What operators have set.

@@ -62,7 +62,7 @@ async fn readings(
     query: Query<ReadingQuery>,
 ) -> Result<Response, Failure> {
     let Viewer { api, view, .. } = caller;
-    let _place = api.enter(&api.queries)?;
+    let place = api.enter(&api.queries)?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let roster = view.census.roster.clone();
     let seats = aside(move || seats_of(&roster, device)).await;
@@ -96,7 +96,7 @@ async fn readings(
     }
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next };
-    Ok(super::encode(super::accepts_postcard(&headers), &page))
+    super::query(place, super::accepts_postcard(&headers), || Ok(page)).await
 }
 
 /// One gateway's stored blocks that touch some feeders and a time range, for `nordlicht export`.
@@ -108,7 +108,7 @@ async fn blocks(
     query: Query<BlockQuery>,
 ) -> Result<Response, Failure> {
     let Viewer { api, view, .. } = caller;
-    let _place = api.enter(&api.queries)?;
+    let place = api.enter(&api.queries)?;
     if !view.map.nodes.contains_key(&Role::Gateway.node(gateway)) {
         return Err(Failure::not_found(format!("there is no gateway {gateway}")));
     }
@@ -116,14 +116,14 @@ async fn blocks(
     let windows =
         params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let page = fetch(&api, gateway, feeders, windows, query.cursor.unwrap_or(0)).await?;
-    Ok(aside(move || super::encode(true, &page)).await)
+    super::query(place, true, || Ok(page)).await
 }
 
 /// Which device holds which seat of a feeder, and when. Blocks name seats.
 #[utoipa::path(get, path = "/v1/roster", responses((status = OK, content_type = "application/json")))]
 async fn roster(caller: Viewer, headers: HeaderMap) -> Result<Response, Failure> {
     let roster = caller.view.census.roster.clone();
-    caller.api.query(&headers, || Ok(roster)).await
+    super::query(caller.api.enter(&caller.api.rosters)?, super::accepts_postcard(&headers), || Ok(roster)).await
 }
 
 /// One gateway that may have readings from one of a device's seats.

@@ -94,7 +94,7 @@ async fn region(caller: Viewer, Path(id): Path<u16>) -> Result<Json<Region>, Fai
 #[utoipa::path(get, path = "/v1/feeders", params(Ids), responses((status = OK, body = Feeders)))]
 async fn feeders(caller: Viewer, headers: HeaderMap, Query(query): Query<Ids>) -> Result<Response, Failure> {
     let feeders = current(&caller.view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?;
-    Ok(super::encode(super::accepts_postcard(&headers), &Feeders { feeders }))
+    Ok(super::encode(super::accepts_postcard(&headers), &Feeders { feeders }, None))
 }
 
 /// One feeder's current window.
@@ -135,9 +135,8 @@ async fn windows(
     let selection = params::select(&view, scope, &params::ids(query.ids.as_deref())?)?;
     let range = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let (step, limit) = (query.step.unwrap_or_default(), params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?);
-    caller
-        .api
-        .query(headers, move || Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?))
+    let (place, compact) = (caller.api.enter(&caller.api.queries)?, super::accepts_postcard(headers));
+super::query(place, compact, move || Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?))
         .await
 }
 
@@ -152,7 +151,8 @@ async fn commands(
     params::select(&view, Scope::Regions, region.as_slice())?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let limit = params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?;
-    caller.api.query(&headers, move || Ok(Reader::new(&shelf, &view).commands(region, range, limit)?)).await
+    let (place, compact) = (caller.api.enter(&caller.api.queries)?, super::accepts_postcard(&headers));
+super::query(place, compact, move || Ok(Reader::new(&shelf, &view).commands(region, range, limit)?)).await
 }
 
 /// Server-sent events: each region window as it becomes current, and revisions of the last 10 seconds.

@@ -14,6 +14,10 @@ fn every_metric_that_a_rule_names_exists() {
     for name in names {
         eventually(name, || cluster.http("GET /metrics", &token).1.contains(&format!("# TYPE {name} ")).then_some(()));
     }
+    let metrics = cluster.http("GET /metrics", &token).1;
+    let mut seen = std::collections::BTreeSet::new();
+    let mut series = metrics.lines().filter(|line| !line.starts_with('#')).filter_map(|line| line.split(' ').next());
+    assert_eq!(series.find(|series| !seen.insert(*series)), None, "Prometheus drops a repeated series");
 }
 
 #[test]
