@@ -144,8 +144,9 @@ impl<B: Backlog> Device<B> {
         if self.backlog.count() == 0 {
             // Nothing is awaited, so silence means nothing.
             self.last_ack = now;
-        } else if self.overtaken
-            || slot.time_ms.saturating_sub(self.backlog.at(0).time_ms) >= u64::from(RESEND_MS)
+        } else if slot.leads
+            && (self.overtaken
+                || slot.time_ms.saturating_sub(self.backlog.at(0).time_ms) >= u64::from(RESEND_MS))
         {
             self.tend_backlog(now, &slot, host);
         }
@@ -250,7 +251,8 @@ impl<B: Backlog> Device<B> {
         }
     }
 
-    /// Forgets what is beyond the horizon, and resends the oldest readings within the gateway's credit.
+    /// Forgets what is beyond the horizon, and resends the oldest readings within the gateway's credit,
+    /// which is for each slot. It walks the backlog, so it is done only once a window.
     fn tend_backlog(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
         let horizon_ms = slot.time_ms.saturating_sub(HORIZON_WINDOWS * WINDOW_MS);
         while self.backlog.count() > 0 && self.backlog.at(0).time_ms < horizon_ms {
@@ -262,7 +264,7 @@ impl<B: Backlog> Device<B> {
         // One resend a window goes out whatever the credit, or a device that stopped sampling would never
         // hear of new credit.
         let credit = if now.ms_since(self.last_ack) < ACK_SILENCE_MS { self.credit } else { 0 };
-        let mut credit = credit.max(u8::from(slot.leads));
+        let mut credit = (u16::from(credit) << slot.interval as u8).max(1);
         let (now_ms, all_credit) = ((now.0 / 1000) as u32, credit);
         for index in 0..self.backlog.count() {
             if credit == 0 {
@@ -278,7 +280,6 @@ impl<B: Backlog> Device<B> {
         }
         // Losing the same reading twice is common enough in a fleet, so a lone gap is resent every window.
         if self.overtaken
-            && slot.leads
             && credit == all_credit
             && let Some(oldest) = self.unacked().next()
         {

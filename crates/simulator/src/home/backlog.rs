@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use nordlicht_device::{Backlog, Held};
-use nordlicht_runtime::prefetch;
+use nordlicht_runtime::{prefetch, prefetch_bytes};
 
 const INLINE: usize = 4;
 
@@ -30,16 +30,19 @@ impl ShortBacklog {
         Self::Ring { head: 0, len, ring }
     }
 
+    /// Fetches what a sample touches, or with `oldest` above 0, about that many readings for an ack.
     #[inline]
-    pub fn prefetch(&self) {
-        if let Self::Spilled(all) = self {
-            all.front().into_iter().chain(all.back()).for_each(prefetch);
+    pub fn prefetch(&self, oldest: usize) {
+        let Self::Spilled(all) = self else { return };
+        all.iter().take(oldest).step_by(2).for_each(prefetch);
+        if let Some(newest) = all.back() {
+            prefetch_bytes(newest, 0..2 * size_of::<Held>() + 32);
         }
     }
 
     #[cold]
     fn spill(&mut self, newest: Held) {
-        let mut all = VecDeque::with_capacity(4 * INLINE);
+        let mut all = VecDeque::with_capacity(8 * INLINE);
         all.extend((0..self.count()).map(|index| *self.at(index)).chain([newest]));
         *self = Self::Spilled(all);
     }

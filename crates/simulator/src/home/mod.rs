@@ -23,7 +23,7 @@ use self::clock::Clock;
 pub use self::noise::Gaussian;
 use crate::grid::TrueGrid;
 use crate::network::{NO_CONCENTRATOR, Network, fault};
-use crate::status::Status;
+use crate::status::{Status, Work};
 use crate::wheel::{Wheel, tick_after};
 
 /// A device's clock starts anywhere below this: about a month.
@@ -70,6 +70,15 @@ pub struct World {
 }
 
 impl World {
+    /// Notes that `count` things were done late, and returns `count`.
+    pub fn late(&mut self, work: Work, late_us: u64, count: usize) -> usize {
+        self.status.lag.add(work, late_us, count);
+        if let Some(recorder) = &mut self.recorder {
+            recorder.lag(late_us, count as u64);
+        }
+        count
+    }
+
     /// Changes the count of what a device holds.
     #[inline]
     fn hold(&mut self, home: u32, change: i32) {
@@ -138,7 +147,7 @@ impl Household {
 #[repr(C, align(64))]
 pub struct Home {
     pub household: Household,
-    device: Device<ShortBacklog>,
+    device: Firmware,
     /// What a flooding device needs: its key, its boot count, and a reading that has been acked.
     telemetry_key: Key,
     boot: u32,
@@ -149,11 +158,21 @@ pub struct Home {
 }
 
 const _: () = assert!(size_of::<Household>() == 64);
-/// The bytes to prefetch for each kind of visit.
-pub const FOR_SAMPLE: [Range<usize>; 2] = with_household(Device::<ShortBacklog>::SAMPLE_BYTES);
-pub const FOR_ACK: [Range<usize>; 2] = with_household(Device::<ShortBacklog>::ACK_BYTES);
-pub const FOR_COMMAND: [Range<usize>; 2] = with_household(Device::<ShortBacklog>::COMMAND_BYTES);
-pub const FOR_ALL: [Range<usize>; 2] = with_household(0..size_of::<Home>() - offset_of!(Home, device));
+/// What to prefetch for one kind of visit.
+pub struct Footprint {
+    pub bytes: [Range<usize>; 2],
+    /// How many of the oldest readings of a long backlog, if it touches that at all.
+    pub backlog: Option<usize>,
+}
+
+type Firmware = Device<ShortBacklog>;
+
+pub const FOR_SAMPLE: Footprint =
+    Footprint { bytes: with_household(Firmware::SAMPLE_BYTES), backlog: Some(0) };
+pub const FOR_ACK: Footprint = Footprint { bytes: with_household(Firmware::ACK_BYTES), backlog: Some(32) };
+pub const FOR_COMMAND: Footprint =
+    Footprint { bytes: with_household(Firmware::COMMAND_BYTES), backlog: None };
+pub const FOR_ALL: Footprint = Footprint { bytes: [0..0, 0..size_of::<Home>()], backlog: Some(8) };
 
 const fn with_household(device: Range<usize>) -> [Range<usize>; 2] {
     [
@@ -246,8 +265,8 @@ impl Home {
 
     /// A second step of prefetching, for when the home itself has been fetched.
     #[inline]
-    pub fn prefetch_backlog(&self) {
-        self.device.backlog().prefetch();
+    pub fn prefetch_backlog(&self, oldest: usize) {
+        self.device.backlog().prefetch(oldest);
     }
 
     /// Acts on an activation that it accepted earlier.

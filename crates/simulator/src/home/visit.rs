@@ -2,13 +2,17 @@
 
 use nordlicht_device::{Event, Host, Order, Path};
 use nordlicht_record::{Applied, Outcome, Sample};
-use nordlicht_wire::{Command, Kind, Reading, State, Values};
+use nordlicht_wire::{Command, Kind, Reading, State, Values, WINDOW_MS};
 
 use super::{Home, Household, World, misbehave};
 use crate::network::{Parsed, fault};
+use crate::status::Work;
 
 const FREQUENCY_NOISE_MHZ: f32 = 5.0;
 const POWER_NOISE_W: f32 = 21.0;
+const WINDOW_US: u64 = WINDOW_MS * 1000;
+/// A device that is later than this skips the windows that it has missed, or a stall would never end.
+const MAX_CATCH_UP_US: u64 = 1_000_000;
 /// Activations that may wait to be acted on. Further ones are lost.
 const MAX_DEFERRED: usize = 16 << 20;
 
@@ -164,7 +168,12 @@ impl Home {
         if household.alarm != alarm {
             return;
         }
-        let (due, clock) = (device.next_wake(), household.clock);
+        let (mut due, clock) = (device.next_wake(), household.clock);
+        let late_us = clock.read(now_us).0.saturating_sub(due.0);
+        if late_us > MAX_CATCH_UP_US {
+            world.late(Work::Samples, late_us, 1);
+            due.0 += late_us / WINDOW_US * WINDOW_US;
+        }
         household.set_following(world, device.order(clock.read(now_us)).is_some());
         device.set_interval(world.network.lines[index as usize].interval);
         let due_us = clock.when(due);

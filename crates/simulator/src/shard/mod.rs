@@ -3,7 +3,6 @@
 mod faults;
 mod setup;
 
-use std::ops::Range;
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -13,7 +12,7 @@ use nordlicht_wire::Class;
 
 use self::faults::Faults;
 use crate::grid::law;
-use crate::home::{self, Home, LAG_US, World};
+use crate::home::{self, Footprint, Home, LAG_US, World};
 use crate::network::{Directory, Downlinks};
 use crate::plan::Plan;
 use crate::protocol::Order;
@@ -79,18 +78,18 @@ pub struct Shard {
 }
 
 /// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next
-/// visit, so `parts` of each are fetched while earlier ones are at work.
+/// visit, so the `footprint` of each is fetched while earlier ones are at work.
 #[inline(always)]
 fn visit<T>(
     homes: &mut [Home],
     world: &mut World,
     entries: &[T],
-    (index, parts): (impl Fn(&T) -> u32, [Range<usize>; 2]),
+    (index, footprint): (impl Fn(&T) -> u32, Footprint),
     mut work: impl FnMut(&mut Home, &mut World, &T, u64),
 ) {
     let fetch = |homes: &[Home], world: &World, entry: &T| {
         let index = index(entry) as usize;
-        parts.iter().for_each(|part| prefetch_bytes(&homes[index], part.clone()));
+        footprint.bytes.iter().for_each(|part| prefetch_bytes(&homes[index], part.clone()));
         prefetch(&world.network.lines[index]);
         if let Some(recorder) = &world.recorder {
             prefetch(&recorder.states()[index]);
@@ -105,8 +104,8 @@ fn visit<T>(
         if let Some(next) = entries.get(place + AHEAD) {
             fetch(homes, world, next);
         }
-        if let Some(next) = entries.get(place + AHEAD / 2).filter(|_| parts != home::FOR_COMMAND) {
-            homes[index(next) as usize].prefetch_backlog();
+        if let Some((next, oldest)) = entries.get(place + AHEAD / 2).zip(footprint.backlog) {
+            homes[index(next) as usize].prefetch_backlog(oldest);
         }
         work(&mut homes[index(entry) as usize], world, entry, now_us);
     }
@@ -120,17 +119,6 @@ fn turn(mut most: usize, mut step: impl FnMut(u64, usize) -> Option<usize>) -> b
         most = most.saturating_sub(done);
     }
     true
-}
-
-impl World {
-    /// Notes that `count` things were done late, and returns `count`.
-    fn late(&mut self, work: Work, late_us: u64, count: usize) -> usize {
-        self.status.lag.add(work, late_us, count);
-        if let Some(recorder) = &mut self.recorder {
-            recorder.lag(late_us, count as u64);
-        }
-        count
-    }
 }
 
 impl Shard {
