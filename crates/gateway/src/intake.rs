@@ -1,7 +1,4 @@
 //! The hot path: what an owner does with each frame of one feeder.
-//!
-//! A frame is sorted by its clear header first, so duplicates and excess cost no decryption. Only an
-//! authenticated frame changes a seat or spends its quota.
 
 use std::net::SocketAddr;
 
@@ -12,25 +9,20 @@ use nordlicht_core::roster::Roll;
 use nordlicht_runtime::prefetch;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    Ack, FeederId, HORIZON_WINDOWS, Join, Key, MAX_AHEAD_MS, MAX_DATAGRAM, MasterKey, Reading, ReadingHead,
-    Refusal, Seat, SeatId, Values, Verdict, Window,
+    Ack, FeederId, HORIZON_WINDOWS, Join, Key, MAX_DATAGRAM, MasterKey, Reading, ReadingHead, Refusal, Seat,
+    SeatId, Verdict, Window,
 };
 
+use crate::admission::{Admission, MOST_REFUSALS, Quota, Sort, shed};
 use crate::counters::Counters;
 use crate::credit::Credit;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, claim};
 use crate::receipts::{Receipt, Receipts, Replies};
 
-/// A younger reading is live: it needs no credit, it counts for control, and its ack is not yet due.
-const LIVE_MS: u64 = 400;
-/// A reading further ahead is refused. One between this and `MAX_AHEAD_MS` is left for its retry.
-const FUTURE_MS: u64 = 5000;
-/// Refusals and routes for one seat in one commit.
-const MOST_ANSWERS: u8 = 32;
 /// How far back a bundle's source is looked for among those already noted.
 const SOURCES_SEARCHED: usize = 64;
 /// A seat is loaded from memory while this many frames before it are opened.
-const LOOK_AHEAD: usize = 6;
+const LOOK_AHEAD: usize = 8;
 
 /// One device's state. Its counts run from one commit to the next.
 #[derive(Clone, Copy)]
@@ -40,11 +32,7 @@ struct Chair {
     /// The slots to ack, from the desk's `first` window on.
     slots: u32,
     source: u32,
-    /// Old readings and duplicates, in eighths of a window, so that a device that reports faster may send more.
-    old: u8,
-    repeated: u8,
-    answers: u8,
-    joined: bool,
+    quota: Quota,
     /// Its enrolment starts or ends, so each reading's window has to be checked against it.
     limited: bool,
 }
@@ -70,13 +58,11 @@ pub struct Context<'a, R> {
     pub replies: &'a mut R,
 }
 
-/// What a frame's header says it is.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Sort {
-    Live,
-    Old,
-    Repeated,
-    Unwanted(Verdict),
+/// An authenticated reading.
+#[derive(Clone, Copy)]
+struct Opened {
+    sort: Sort,
+    reading: Reading,
 }
 
 /// One owned feeder: its seats, and the readings taken since its last commit.
@@ -112,8 +98,8 @@ impl Desk {
                     continue;
                 }
                 let key = master.device_key(run.first_device + step);
-                let (slots, source, old, repeated, answers, joined) = Default::default();
-                self.chairs.push(Chair { key, slots, source, old, repeated, answers, joined, limited });
+                let (slots, source, quota) = Default::default();
+                self.chairs.push(Chair { key, slots, source, quota, limited });
             }
         }
     }
@@ -143,111 +129,89 @@ impl Desk {
     /// All are opened before any is accepted, because the cipher waits for every earlier write to reach the
     /// cache, and the writes of an accepted reading often miss it.
     pub fn take(&mut self, frames: &[[u8; Reading::LEN]], context: &mut Context<'_, impl Replies>) {
-        let mut opened = ArrayVec::<(Sort, &[u8; Reading::LEN], Values), { Self::MOST_TAKEN }>::new();
+        let mut opened = ArrayVec::<Opened, { Self::MOST_TAKEN }>::new();
+        let mut admission =
+            Admission::new(context.time, context.credit.per_reading, context.roll, context.ledger);
         for (index, frame) in frames.iter().enumerate() {
             if let Some(later) = frames.get(index + LOOK_AHEAD) {
                 self.warm_chair(later);
             }
             let head = Reading::head_of(frame);
-            let Some(sort) = self.sort(&head, context) else { continue };
-            match Reading::open(frame, &self.chairs[head.seat.index as usize].key) {
-                Ok(reading) => opened.push((sort, frame, reading.values)),
-                Err(_) => context.counters.rejected_forged += 1,
-            }
-            if let Some(row) = self.rows.spare_capacity_mut().get(opened.len()) {
-                prefetch(row);
-            }
+            let Some(chair) = self.chairs.get(head.seat.index as usize) else {
+                context.counters.rejected_unknown_seat += 1;
+                continue;
+            };
+            let Some(sort) = admission.sort(&head, &chair.quota, chair.limited, context.counters) else {
+                continue;
+            };
+            let Ok(reading) = Reading::open(frame, &chair.key) else {
+                context.counters.rejected_forged += 1;
+                continue;
+            };
+            let sort = if reading.values.is_valid() {
+                sort
+            } else {
+                Sort::Unwanted(Verdict::Refused(Refusal::Invalid))
+            };
+            opened.push(Opened { sort, reading });
+            self.rows.spare_capacity_mut().get(opened.len()).into_iter().for_each(prefetch);
         }
-        let (mut source, before) = (None, self.rows.len());
-        for &(sort, frame, values) in &opened {
-            let head = Reading::head_of(frame);
-            match sort {
-                Sort::Unwanted(verdict) => self.refuse(&head, verdict, context),
-                _ if !values.is_valid() => self.refuse(&head, Verdict::Refused(Refusal::Invalid), context),
-                _ => {
-                    let source = *source.get_or_insert_with(|| self.source(context.from, frames.len() > 1));
-                    self.accept(&Reading { head, values }, sort, source, context);
+        let Some(source) = opened.first().map(|_| self.source(context.from, frames.len() > 1)) else {
+            return;
+        };
+        let kind = |it: &Opened| (it.sort, it.reading.head.window(), it.reading.head.slot());
+        for alike in opened.chunk_by(|a, b| kind(a) == kind(b)) {
+            match alike[0].sort {
+                Sort::Live | Sort::Old => self.accept(alike, source, context),
+                Sort::Repeated => alike.iter().for_each(|it| self.repeat(&it.reading.head, source, context)),
+                Sort::Unwanted(verdict) => {
+                    alike.iter().for_each(|it| self.refuse(&it.reading.head, verdict, context))
                 }
             }
         }
-        self.accepted += (self.rows.len() - before) as u32;
     }
 
-    /// `None` sheds the frame unopened.
+    /// Takes new readings of one sort, window and slot.
     #[inline]
-    fn sort(&self, head: &ReadingHead, context: &mut Context<'_, impl Replies>) -> Option<Sort> {
-        let (now_ms, window, counters) = (context.time.ms(), head.window(), &mut *context.counters);
-        let Some(chair) = self.chairs.get(head.seat.index as usize) else {
-            return shed(&mut counters.rejected_unknown_seat);
-        };
-        let age_ms = now_ms.saturating_sub(head.time_ms);
-        let unwanted = if head.time_ms > now_ms + MAX_AHEAD_MS {
-            if head.time_ms <= now_ms + FUTURE_MS {
-                return shed(&mut counters.shed_early);
+    fn accept(&mut self, alike: &[Opened], source: u32, context: &mut Context<'_, impl Replies>) {
+        let Self { chairs, rows, late, .. } = self;
+        let Opened { sort, reading: Reading { head, .. } } = alike[0];
+        let (window, slot, before) = (head.window(), head.slot(), rows.len());
+        let step = window.0.wrapping_sub(self.first.0);
+        let (bits, chairs) = (context.ledger.entry(window).bits_mut(slot, chairs.len()), &mut chairs[..]);
+        for Opened { reading, .. } in alike {
+            let Reading {
+                head: ReadingHead { seat: Seat { index: seat, .. }, time_ms, interval, .. },
+                values,
+            } = *reading;
+            // One datagram may hold a reading twice.
+            if !claim(bits, seat) {
+                context.counters.shed_duplicates += 1;
+                continue;
             }
-            Some(Verdict::Refused(Refusal::FutureDated))
-        } else if window < context.time.window().minus(HORIZON_WINDOWS) {
-            Some(Verdict::Refused(Refusal::TooOld))
-        } else if chair.limited {
-            unenrolled(context.roll, head)
-        } else {
-            None
-        };
-        if let Some(verdict) = unwanted {
-            let may_answer = chair.answers < MOST_ANSWERS;
-            return if may_answer {
-                Some(Sort::Unwanted(verdict))
+            rows.push(Row { window, seat, offset_ms: (time_ms - window.start_ms()) as u8, interval, values });
+            let chair = &mut chairs[seat as usize];
+            if step < Ack::WINDOWS {
+                (chair.slots, chair.source) = (chair.slots | bit(step, slot), source);
             } else {
-                shed(&mut counters.shed_over_credit)
-            };
+                note(late, seat, source, window, slot);
+            }
+            if sort == Sort::Live {
+                context.live.observe(context.time, reading);
+            } else {
+                chair.quota.old = chair.quota.old.saturating_add(interval.eighths());
+                context.credit.spent += 1;
+            }
         }
-        // A commit spans two windows of eight eighths each.
-        let allowance = context.credit.per_reading * 16;
-        if context.ledger.get(window).is_some_and(|entry| entry.holds(head.slot(), head.seat.index)) {
-            let allowed = age_ms >= LIVE_MS && chair.repeated < allowance;
-            if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
-        } else if age_ms < LIVE_MS {
-            Some(Sort::Live)
-        } else if chair.old < allowance + 16 {
-            Some(Sort::Old)
-        } else {
-            shed(&mut counters.shed_over_credit)
-        }
+        self.accepted += (rows.len() - before) as u32;
     }
 
-    #[inline]
-    fn accept(
-        &mut self,
-        reading: &Reading,
-        sort: Sort,
-        source: u32,
-        context: &mut Context<'_, impl Replies>,
-    ) {
-        let Reading { head, values } = *reading;
-        let (seat, window, slot, seats) = (head.seat.index, head.window(), head.slot(), self.chairs.len());
-        let chair = &mut self.chairs[seat as usize];
-        if sort == Sort::Repeated {
-            chair.repeated = chair.repeated.saturating_add(head.interval.eighths());
-            context.credit.spent += 1;
-            context.counters.duplicates_accepted += 1;
-            return note(&mut self.repeats, seat, source, window, slot);
-        }
-        // One datagram may hold a reading twice.
-        if !context.ledger.entry(window).claim(slot, seat, seats) {
-            context.counters.shed_duplicates += 1;
-            return;
-        }
-        if sort == Sort::Live {
-            context.live.observe(context.time, reading);
-        } else {
-            chair.old = chair.old.saturating_add(head.interval.eighths());
-            context.credit.spent += 1;
-        }
-        self.rows.push(Row { window, seat, offset_ms: head.offset_ms(), interval: head.interval, values });
-        match window.0.wrapping_sub(self.first.0) {
-            step @ ..Ack::WINDOWS => (chair.slots, chair.source) = (chair.slots | bit(step, slot), source),
-            _ => note(&mut self.late, seat, source, window, slot),
-        }
+    fn repeat(&mut self, head: &ReadingHead, source: u32, context: &mut Context<'_, impl Replies>) {
+        let quota = &mut self.chairs[head.seat.index as usize].quota;
+        quota.repeated = quota.repeated.saturating_add(head.interval.eighths());
+        context.credit.spent += 1;
+        context.counters.duplicates_accepted += 1;
+        note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
     }
 
     #[cold]
@@ -261,8 +225,8 @@ impl Desk {
             Verdict::Moved | Verdict::Saved => &mut counters.refused_moved,
         } += 1;
         let chair = &mut self.chairs[head.seat.index as usize];
-        if chair.answers < MOST_ANSWERS {
-            chair.answers += 1;
+        if chair.quota.refusals < MOST_REFUSALS {
+            chair.quota.refusals += 1;
             let (slots, credit) = (bit(0, head.slot()), context.credit.per_reading);
             let ack = Ack { seat: head.seat, verdict, first: head.window(), slots, credit };
             context.replies.reply(context.from, &ack.seal(&chair.key));
@@ -274,11 +238,11 @@ impl Desk {
         let Some(chair) = self.chairs.get_mut(seat as usize) else {
             return shed(&mut counters.rejected_unknown_seat);
         };
-        if chair.joined || chair.slots != 0 {
+        if chair.quota.joined || chair.slots != 0 {
             return shed(&mut counters.shed_joins);
         }
-        chair.joined = Join::open(frame, &chair.key).is_ok();
-        if chair.joined { Some(chair.key) } else { shed(&mut counters.rejected_forged) }
+        chair.quota.joined = Join::open(frame, &chair.key).is_ok();
+        if chair.quota.joined { Some(chair.key) } else { shed(&mut counters.rejected_forged) }
     }
 
     fn source(&mut self, from: SocketAddr, bundled: bool) -> u32 {
@@ -312,7 +276,7 @@ impl Desk {
             if slots != 0 {
                 fresh.push(receipt(&chair.key, Note { seat, source, first: self.first, slots }));
             }
-            (chair.slots, chair.old, chair.repeated, chair.answers, chair.joined) = (0, 0, 0, 0, false);
+            (chair.slots, chair.quota) = (0, Quota::default());
         }
         let key = |note: &Note| &self.chairs[note.seat as usize].key;
         fresh.extend(self.late.drain(..).map(|note| receipt(key(&note), note)));
@@ -322,12 +286,6 @@ impl Desk {
         self.first = now.minus(1);
         Receipts { sources: std::mem::take(&mut self.sources), fresh, repeats, readings }
     }
-}
-
-#[inline]
-fn shed<T>(counter: &mut u64) -> Option<T> {
-    *counter += 1;
-    None
 }
 
 #[inline]
@@ -341,13 +299,5 @@ fn note(notes: &mut Vec<Note>, seat: SeatId, source: u32, window: Window, slot: 
     match last.map(|last| (window.0.wrapping_sub(last.first.0), last)) {
         Some((step @ ..Ack::WINDOWS, last)) => last.slots |= bit(step, slot),
         _ => notes.push(Note { seat, source, first: window, slots: bit(0, slot) }),
-    }
-}
-
-fn unenrolled(roll: &Roll, head: &ReadingHead) -> Option<Verdict> {
-    match roll.run(head.seat.index) {
-        Some(run) if run.covers(head.window()) => None,
-        Some(run) if run.moved && head.window() >= run.until => Some(Verdict::Moved),
-        _ => Some(Verdict::Refused(Refusal::NotEnrolled)),
     }
 }

@@ -12,6 +12,18 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, SeatId, Window};
 const KEPT_WINDOWS: u64 = HORIZON_WINDOWS + 4 * Span::WINDOWS;
 const LOAD_PAGE_BYTES: usize = 8 << 20;
 
+#[inline]
+pub fn holds(bits: &[u64], seat: SeatId) -> bool {
+    bits.get(seat as usize / 64).is_some_and(|word| word >> (seat % 64) & 1 != 0)
+}
+
+/// Sets a seat's bit. False if it was set.
+#[inline]
+pub fn claim(bits: &mut [u64], seat: SeatId) -> bool {
+    let (word, bit) = (&mut bits[seat as usize / 64], 1 << (seat % 64));
+    std::mem::replace(word, *word | bit) & bit == 0
+}
+
 /// One feeder's window.
 #[derive(Clone, Debug, Default)]
 pub struct Entry {
@@ -25,39 +37,30 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// A slot's bits. Seats beyond them have no reading.
     #[inline]
-    pub fn holds(&self, slot: u8, seat: SeatId) -> bool {
-        self.word(slot, seat as usize / 64) >> (seat % 64) & 1 != 0
+    pub fn bits(&self, slot: u8) -> &[u64] {
+        self.slots.get(usize::from(slot)).map_or(&[], Vec::as_slice)
+    }
+
+    /// A slot's bits for at least so many seats. The sums of what is claimed follow with [`Ledger::add_own`].
+    #[inline]
+    pub fn bits_mut(&mut self, slot: u8, seats: usize) -> &mut [u64] {
+        if self.bits(slot).len() < seats.div_ceil(64) {
+            self.grow(slot.into(), seats.div_ceil(64));
+        }
+        &mut self.slots[usize::from(slot)]
     }
 
     /// Starts loading a slot's bits, unless they are too many for one datagram to touch.
     #[inline]
     pub fn warm(&self, slot: u8) {
-        let words = self.slots.get(usize::from(slot)).filter(|words| words.len() <= 128);
-        words.into_iter().flat_map(|words| words.iter().step_by(8).chain(words.last())).for_each(prefetch);
+        let bits = Some(self.bits(slot)).filter(|bits| bits.len() <= 128).unwrap_or_default();
+        bits.iter().step_by(8).chain(bits.last()).for_each(prefetch);
     }
 
-    /// Sets a reading's bit, unless it is set. Its sums follow with [`Ledger::add_own`].
-    #[inline]
-    pub fn claim(&mut self, slot: u8, seat: SeatId, seats: usize) -> bool {
-        let (word, bit) = (self.word_mut(slot, seat as usize / 64, seats.div_ceil(64)), 1 << (seat % 64));
-        let fresh = *word & bit == 0;
-        *word |= bit;
-        fresh
-    }
-
-    #[inline]
     fn word(&self, slot: u8, index: usize) -> u64 {
-        self.slots.get(usize::from(slot)).and_then(|words| words.get(index)).copied().unwrap_or(0)
-    }
-
-    #[inline]
-    fn word_mut(&mut self, slot: u8, index: usize, expected_words: usize) -> &mut u64 {
-        let slot = usize::from(slot);
-        if self.slots.get(slot).is_none_or(|words| index >= words.len()) {
-            self.grow(slot, expected_words.max(index + 1));
-        }
-        &mut self.slots[slot][index]
+        self.bits(slot).get(index).copied().unwrap_or(0)
     }
 
     /// Exact sizes, because a gateway keeps a million of these.
@@ -149,9 +152,9 @@ impl Ledger {
         }
         if !overlaps {
             for plane in block.planes() {
-                let len = plane.words().last().map_or(0, |(index, _)| index + 1);
-                let entry = self.entry(plane.window);
-                plane.words().for_each(|(index, bits)| *entry.word_mut(plane.slot, index, len) |= bits);
+                let Some((last, _)) = plane.words().last() else { continue };
+                let held = self.entry(plane.window).bits_mut(plane.slot, (last + 1) * 64);
+                plane.words().for_each(|(index, bits)| held[index] |= bits);
             }
             self.add_own(block);
         } else if adds {
@@ -166,7 +169,9 @@ impl Ledger {
         if block.rows(&mut rows).is_err() {
             return;
         }
-        rows.retain(|row| self.entry(row.window).claim(row.slot(), row.seat, 0));
+        rows.retain(|row| {
+            claim(self.entry(row.window).bits_mut(row.slot(), row.seat as usize + 1), row.seat)
+        });
         self.add_own(&nordlicht_store::Encoder::default().encode(block.feeder(), &rows));
     }
 }

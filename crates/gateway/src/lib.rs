@@ -4,6 +4,7 @@
 //! copy), and then leaves as a receipt to its device and a total from `publisher`. `mender` and `offers`
 //! restore a missing copy.
 
+mod admission;
 pub mod cli;
 mod counters;
 mod credit;

@@ -1,0 +1,123 @@
+//! Sorts a reading by its clear header, so that duplicates and excess cost no decryption.
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::roster::Roll;
+use nordlicht_wire::{HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict, Window};
+
+use crate::counters::Counters;
+use crate::ledger::{Ledger, holds};
+
+/// A younger reading is live: it needs no credit, it counts for control, and its ack is not yet due.
+const LIVE_MS: u64 = 400;
+/// A reading further ahead is refused. One between this and `MAX_AHEAD_MS` is left for its retry.
+const FUTURE_MS: u64 = 5000;
+/// Refusals for one seat in one commit.
+pub const MOST_REFUSALS: u8 = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sort {
+    Live,
+    Old,
+    Repeated,
+    Unwanted(Verdict),
+}
+
+/// What one device has used since the last commit. Only authenticated frames spend it.
+#[derive(Clone, Copy, Default)]
+pub struct Quota {
+    /// Old readings and duplicates, in eighths of a window, so that a device that reports faster may send more.
+    pub old: u8,
+    pub repeated: u8,
+    pub refusals: u8,
+    pub joined: bool,
+}
+
+/// Sorts the frames of one feeder in one datagram.
+pub struct Admission<'a> {
+    now_ms: u64,
+    oldest_ms: u64,
+    allowance: u8,
+    roll: &'a Roll,
+    ledger: &'a Ledger,
+    /// The last slot looked up, with its bits. A datagram's frames nearly always share it.
+    slot: ((Window, u8), &'a [u64]),
+}
+
+impl<'a> Admission<'a> {
+    pub fn new(time: ClusterTime, credit: u8, roll: &'a Roll, ledger: &'a Ledger) -> Self {
+        let oldest_ms = time.window().minus(HORIZON_WINDOWS).start_ms();
+        // A commit spans two windows of eight eighths each.
+        Self {
+            now_ms: time.ms(),
+            oldest_ms,
+            allowance: credit * 16,
+            roll,
+            ledger,
+            slot: ((Window::NEVER, 0), &[]),
+        }
+    }
+
+    /// `None` sheds the frame unopened. A seat is `limited` if its enrolment starts or ends near the present.
+    #[inline]
+    pub fn sort(
+        &mut self,
+        head: &ReadingHead,
+        quota: &Quota,
+        limited: bool,
+        counters: &mut Counters,
+    ) -> Option<Sort> {
+        let unwanted = if head.time_ms > self.now_ms + MAX_AHEAD_MS {
+            if head.time_ms <= self.now_ms + FUTURE_MS {
+                return shed(&mut counters.shed_early);
+            }
+            Some(Verdict::Refused(Refusal::FutureDated))
+        } else if head.time_ms < self.oldest_ms {
+            Some(Verdict::Refused(Refusal::TooOld))
+        } else if limited {
+            unenrolled(self.roll, head)
+        } else {
+            None
+        };
+        if let Some(verdict) = unwanted {
+            let may_answer = quota.refusals < MOST_REFUSALS;
+            return if may_answer {
+                Some(Sort::Unwanted(verdict))
+            } else {
+                shed(&mut counters.shed_over_credit)
+            };
+        }
+        let live = head.time_ms + LIVE_MS > self.now_ms;
+        if !live && quota.repeated >= self.allowance && quota.old >= self.allowance + 16 {
+            return shed(&mut counters.shed_over_credit);
+        }
+        let (window, slot) = (head.window(), head.slot());
+        if self.slot.0 != (window, slot) {
+            self.slot = ((window, slot), self.ledger.get(window).map_or(&[], |entry| entry.bits(slot)));
+        }
+        if holds(self.slot.1, head.seat.index) {
+            let allowed = !live && quota.repeated < self.allowance;
+            if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
+        } else if live {
+            Some(Sort::Live)
+        } else if quota.old < self.allowance + 16 {
+            Some(Sort::Old)
+        } else {
+            shed(&mut counters.shed_over_credit)
+        }
+    }
+}
+
+/// Counts a frame that goes no further.
+#[inline]
+pub fn shed<T>(counter: &mut u64) -> Option<T> {
+    *counter += 1;
+    None
+}
+
+fn unenrolled(roll: &Roll, head: &ReadingHead) -> Option<Verdict> {
+    match roll.run(head.seat.index) {
+        Some(run) if run.covers(head.window()) => None,
+        Some(run) if run.moved && head.window() >= run.until => Some(Verdict::Moved),
+        _ => Some(Verdict::Refused(Refusal::NotEnrolled)),
+    }
+}
