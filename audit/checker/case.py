@@ -1,0 +1,61 @@
+"""A record, with what several checks derive from it."""
+
+from functools import cached_property
+
+from . import rows, tally
+from .health import Health, Span
+from .record import MS, Record, group
+
+
+class Case:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.regions = range(record.run["regions"])
+        self.health = Health(record, self.holder)
+
+    @cached_property
+    def cells(self) -> dict[tuple[int, int], tally.Cell]:
+        return tally.cells(self.record)
+
+    @cached_property
+    def leases(self) -> dict[int, list[rows.Grant]]:
+        """For each region, the grants that completed a majority, in the order of time."""
+        majority = self.record.run["cluster"]["coordinators"] // 2 + 1
+        in_time = sorted(self.record.grants, key=lambda grant: grant.at_us)
+        won = []
+        for claim in group(in_time, lambda g: (g.region, g.epoch, g.controller, g.boot)).values():
+            firsts = [grants[0] for grants in group(claim, lambda g: g.coordinator).values()]
+            won += firsts[majority - 1 : majority]
+        by_region = group(sorted(won, key=lambda grant: grant.at_us), lambda grant: grant.region)
+        return {region: by_region.get(region, []) for region in self.regions}
+
+    def holder(self, region: int, at_us: int) -> str | None:
+        held = [lease for lease in self.leases[region] if lease.at_us <= at_us]
+        return f"controller:{held[-1].controller}" if held else None
+
+    @cached_property
+    def shortages(self) -> dict[int, list[Span]]:
+        return {region: self.health.shortages(region) for region in self.regions}
+
+    @cached_property
+    def stall_us(self) -> int:
+        return self.record.lag_us(1.0)
+
+    @cached_property
+    def void(self) -> bool:
+        return self.record.lag_us(0.99) > 5 * MS
+
+    def transit_us(self, received_us: int) -> int:
+        """How long the scenario or a stalled simulator may have kept a command from being seen to arrive."""
+        transit = self.stall_us if self.void else 0
+        for fault in self.record.faults:
+            if fault.at_us <= received_us <= fault.until_us + 500 * MS and fault.do in ("cut", "pause"):
+                carriers = [node for node in fault.nodes if not node.startswith(("coordinator", "aggregator"))]
+                transit += bool(carriers) * (500 * MS if fault.do == "pause" else fault.delay_us)
+        return min(transit, 500 * MS) + self.record.clock_error_us
+
+    def law(self, region: int, hz: float) -> float:
+        law = self.record.run["laws"][region]
+        off_mhz = (hz - 50) * 1000
+        share = (abs(off_mhz) - law["deadband_mhz"]) / (law["full_mhz"] - law["deadband_mhz"])
+        return float(min(max(share, 0), 1) * (-1000 if off_mhz > 0 else 1000))

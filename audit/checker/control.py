@@ -1,0 +1,56 @@
+"""What design.md promises of the commands themselves."""
+
+from bisect import bisect_right
+from collections.abc import Iterator
+
+from .case import Case
+from .fenced import name
+from .record import MS, SECOND, WINDOW, group, seconds
+from .rows import Command
+
+
+def recent_frequencies(case: Case, lookback_us: int) -> Iterator[tuple[Command, float, float]]:
+    """Each command, with the lowest and highest true frequency of the time before it was issued."""
+    courses = group(sorted(case.record.frequency), lambda row: row.region)
+    for region, commands in group(case.record.commands, lambda command: command.region).items():
+        times = [row.at_us for row in courses.get(region, [])]
+        values = [50.0] + [row.hz for row in courses.get(region, [])]
+        for c in commands:
+            since = c.received_us - lookback_us - case.transit_us(c.received_us)
+            until = c.received_us + case.record.clock_error_us + MS
+            seen = values[bisect_right(times, since) : bisect_right(times, until) + 1]
+            yield c, min(seen), max(seen)
+
+
+def no_false_activation(case: Case) -> Iterator[str]:
+    for c, low, high in recent_frequencies(case, 300 * MS):
+        quiet_hz = (case.record.run["laws"][c.region]["deadband_mhz"] - 10) / 1000 + 1e-9
+        if c.activation and 50 - quiet_hz <= low and high <= 50 + quiet_hz:
+            yield f"{name(c)}: activation {c.activation} at {seconds(c.received_us)}, on a quiet grid"
+
+
+def follows_the_droop(case: Case) -> Iterator[str]:
+    """Lying meters shift a median by a few mHz, so 20 mHz are allowed."""
+    for c, low, high in recent_frequencies(case, SECOND):
+        if not case.law(c.region, high + 0.02) - 1 <= c.activation <= case.law(c.region, low - 0.02) + 1:
+            grid = f"{low:.3f} to {high:.3f} Hz"
+            yield f"{name(c)}: activation {c.activation} at {seconds(c.received_us)}, for {grid}"
+
+
+def feeder_limits_hold(case: Case) -> Iterator[str]:
+    """A feeder may be over its limit for 2 s, and for longer only with its batteries giving all they can."""
+    record, streak = case.record, 0
+    for (feeder, window), cell in sorted(case.cells.items()):
+        if (feeder, window - 1) not in case.cells:
+            streak = 0
+        load = sum(part.load_w for part in cell.parts)
+        helping = sum(part.batteries_full_up if load > 0 else part.batteries_full_down for part in cell.parts)
+        over = abs(load) > 1.02 * record.run["feeders"][feeder]["limit_w"]
+        if not over or helping >= 0.9 * sum(part.batteries for part in cell.parts):
+            streak = 0
+            continue
+        at_us = cell.parts[0].start_us
+        excused = any(start <= at_us <= end for start, end in case.shortages[record.region_of(feeder)])
+        streak = 0 if excused else streak + 1
+        if streak == 2 * SECOND // WINDOW + 1:
+            yield f"feeder {feeder}: at {seconds(at_us)}, over its limit for 2 s with batteries to spare"

@@ -1,0 +1,207 @@
+"""One way to break each promise in a record. A doctor changes a copy, and as little as it can.
+
+Some findings are excused by faults, so those doctors put their damage at a time that has no excuse.
+"""
+
+from dataclasses import replace
+
+from .case import Case
+from .health import overlaps
+from .on_time import allowances
+from .record import MS, NEVER, SECOND, Fault, Record
+from .rows import Command, Event, Frequency, Grant, Published, Reading, Response, Reversion, Step, Stored
+
+FAR_FUTURE = 10**6 * SECOND
+
+
+def swap(rows: list[Stored], old: Stored, new: Stored) -> list[Stored]:
+    return [new if row is old else row for row in rows]
+
+
+def full_cell(r: Record) -> Stored:
+    """Stored readings that were all acked."""
+    cells = Case(r).cells.values()
+    return next(c.row for c in cells if c.row and not c.deleted and c.stored == c.acked)
+
+
+def final(r: Record) -> Published:
+    return max(r.published, key=lambda p: (p.afterwards, p.feeder is not None, p.readings))
+
+
+def republish(r: Record, aggregate: Published) -> Record:
+    return replace(r, published=[*r.published, aggregate._replace(at_us=FAR_FUTURE)])
+
+
+def add_command(r: Record, command: Command) -> Record:
+    return replace(r, commands=[*r.commands, command])
+
+
+def unexcused(r: Record) -> tuple[Record, int]:
+    """A time at which region 0 has no excuse for a second. Only if there is none, the faults are dropped."""
+    case = Case(r)
+    busy = allowances(case, 0) + [(s.at_us, s.at_us) for s in r.steps if s.region == 0]
+    for at_us in range(0, r.duration_us - SECOND, 100 * MS):
+        if not overlaps(busy, at_us - 300 * MS, at_us + SECOND):
+            return r, at_us
+    return replace(r, faults=[], steps=[]), 0
+
+
+def remove_reading(r: Record) -> Record:
+    row = full_cell(r)
+    return replace(r, stored=swap(r.stored, row, row._replace(readings=row.readings - 1)))
+
+
+def remove_copy(r: Record) -> Record:
+    row = full_cell(r)
+    return replace(r, faults=[], stored=swap(r.stored, row, row._replace(single=1)))
+
+
+def sync_after_ack(r: Record) -> Record:
+    row = full_cell(r)
+    disks = [disk._replace(witnessed=True) for disk in r.disks]
+    return replace(r, faults=[], disks=disks, stored=swap(r.stored, row, row._replace(synced_us=FAR_FUTURE)))
+
+
+def store_twice(r: Record) -> Record:
+    row = full_cell(r)
+    return replace(r, stored=swap(r.stored, row, row._replace(repeats=1)))
+
+
+def change_one_watt(r: Record) -> Record:
+    row = full_cell(r)
+    return replace(r, stored=swap(r.stored, row, row._replace(watt_eighths=row.watt_eighths + 8)))
+
+
+def drop_silently(r: Record) -> Record:
+    return replace(r, windows=[r.windows[0]._replace(sampled=r.windows[0].sampled + 1), *r.windows[1:]])
+
+
+def leave_unacked(r: Record) -> Record:
+    return replace(r, faults=[], windows=[r.windows[0]._replace(held=r.windows[0].held + 1), *r.windows[1:]])
+
+
+def apply_again(r: Record) -> Record:
+    event = next(event for event in r.events if event.event == "applied")
+    return replace(r, events=[*r.events, event])
+
+
+def grant(r: Record, epoch: int, at_us: int) -> Record:
+    coordinators = range(r.run["cluster"]["coordinators"])
+    return replace(r, grants=r.grants + [Grant(r.run["host"], at_us, c, 0, epoch, 0, 1) for c in coordinators])
+
+
+def last_command(r: Record) -> Command:
+    return max((command for command in r.commands if command.region == 0), key=lambda c: (c.epoch, c.seq))
+
+
+def depose_early(r: Record) -> Record:
+    command = last_command(r)
+    return grant(r, command.epoch + 1, command.last_applied_us - r.clock_error_us - 1)
+
+
+def invent_epoch(r: Record) -> Record:
+    return add_command(r, last_command(r)._replace(epoch=2**63))
+
+
+def grant_again(r: Record) -> Record:
+    return grant(r, last_command(r).epoch, FAR_FUTURE)
+
+
+def double_total(r: Record) -> Record:
+    p = final(r)
+    return republish(r, p._replace(watt_eighths=2 * p.watt_eighths + 8, power_w=2 * p.power_w + 1))
+
+
+def round_up(r: Record) -> Record:
+    p = final(r)
+    return republish(r, p._replace(coverage=p.devices / p.enrolled + 1e-6))
+
+
+def hide_partial(r: Record) -> Record:
+    p = final(r)
+    return republish(r, p._replace(devices=(p.enrolled * 9 - 1) // 10, partial=False))
+
+
+def lower_revision(r: Record) -> Record:
+    p = final(r)
+    return republish(r, p._replace(readings=p.readings - 1, stale=False))
+
+
+def skip_window(r: Record) -> Record:
+    window = max(w.window for w in r.windows if w.start_us < r.duration_us)
+    return replace(r, faults=[], published=[p for p in r.published if (p.feeder, p.window) != (0, window)])
+
+
+def answer_late(r: Record) -> Record:
+    r, at_us = unexcused(r)
+    answers = [Response(-1, None, "applied", 50 * MS, 98), Response(-1, None, "applied", 101 * MS, 2)]
+    steps = [step for step in r.steps if round(step.at_us, -3) != at_us]
+    return replace(r, steps=[*steps, Step(-1, 0, at_us, 50, 49, at_us)], responses=r.responses + answers)
+
+
+def never_take_over(r: Record) -> Record:
+    holder = Case(r).holder(0, 0)
+    cluster = r.run["cluster"] | {"controllers": r.run["cluster"]["controllers"] + 1}
+    commands = [c for c in r.commands if c.first_applied_us < 0]
+    fault = Fault("kill", 0, NEVER, [str(holder)])
+    heard = [row._replace(from_us=-NEVER, until_us=NEVER - 1) for row in r.heard]
+    return replace(r, run=r.run | {"cluster": cluster}, faults=[fault], commands=commands, heard=heard)
+
+
+def hold_too_long(r: Record) -> Record:
+    c = last_command(r)
+    return add_command(r, c._replace(last_followed_us=c.received_us + 2051 * MS))
+
+
+def follow_after_reboot(r: Record) -> Record:
+    events = [Event(FAR_FUTURE, 0, 0, "applied", 1, 1), Event(FAR_FUTURE + MS, 0, 0, "off", None, None)]
+    reading = Reading(0, 0, 0, 0, 200, 0, 50_000, 4, FAR_FUTURE + SECOND, "acked", None)
+    return replace(r, events=r.events + events, readings=[*r.readings, reading])
+
+
+def renew_blindly(r: Record) -> Record:
+    deaf_from = max(row.until_us for row in r.heard)
+    return add_command(r, last_command(r)._replace(received_us=deaf_from + 1600 * MS + r.clock_error_us))
+
+
+def revert_needlessly(r: Record) -> Record:
+    r, at_us = unexcused(r)
+    return replace(r, reversions=[*r.reversions, Reversion(at_us, r.feeders_of(0)[0], True, 1)])
+
+
+def command_at(r: Record, hz: float, activation: int) -> Record:
+    r = replace(r, frequency=[*r.frequency, Frequency(FAR_FUTURE, 0, hz)])
+    return add_command(r, last_command(r)._replace(activation=activation, received_us=FAR_FUTURE + 2 * SECOND))
+
+
+def activate_falsely(r: Record) -> Record:
+    return command_at(r, 50.0, 1)
+
+
+def push_the_wrong_way(r: Record) -> Record:
+    return command_at(r, 49.7, -1000)
+
+
+def overload(r: Record) -> Record:
+    r, at_us = unexcused(r)
+    feeder = r.feeders_of(0)[0]
+    load = round(1.03 * r.run["feeders"][feeder]["limit_w"]) + 1
+    row = r.windows[0]._replace(feeder=feeder, start_us=at_us, load_w=load, batteries=9, batteries_full_up=0)
+    return replace(r, windows=r.windows + [row._replace(window=window) for window in range(11)])
+
+
+def crash(r: Record) -> Record:
+    return replace(r, run=r.run | {"crashes": [*r.run["crashes"], {"node": "relay:0", "cause": "doctored"}]})
+
+
+def fail_fault(r: Record) -> Record:
+    return replace(r, faults=[*r.faults, Fault("pause", 0, 0, [], failed="doctored")])
+
+
+def remove_command(r: Record) -> Record:
+    return replace(r, commands=r.commands[1:])
+
+
+def remove_window_row(r: Record) -> Record:
+    gone = next(reading for reading in r.readings if reading.outcome == "acked")
+    return replace(r, windows=[w for w in r.windows if (w.feeder, w.window) != (gone.feeder, gone.window)])

@@ -1,0 +1,56 @@
+"""Promise 5: fail safe."""
+
+from bisect import bisect_right
+from collections.abc import Iterator
+
+from .case import Case
+from .fenced import name
+from .health import overlaps
+from .record import MS, SECOND, group, seconds
+from .tally import is_traced
+
+LEASE, SLACK, BLIND = 2 * SECOND, 50 * MS, SECOND
+FOLLOWING = 4
+
+
+def reverts_in_time(case: Case) -> Iterator[str]:
+    for c in case.record.commands:
+        held = c.last_followed_us - c.received_us
+        if held > min(c.hold_ms * MS, LEASE) + SLACK:
+            yield f"{name(c)}: followed {held // MS} ms after it was sent, with a hold of {c.hold_ms} ms"
+
+
+def follows_only_fresh_commands(case: Case) -> Iterator[str]:
+    """A traced device's own word, in its readings, against the commands that it applied in that boot."""
+    record = case.record
+    events = (event for event in record.events if event.event in ("applied", "off"))
+    histories = group(events, lambda e: (e.feeder, e.seat))
+    shares = {part["trace_one_in"] for part in record.parts}
+    following = (reading for reading in record.readings if reading.state & FOLLOWING)
+    for (feeder, seat), readings in group(following, lambda r: (r.feeder, r.seat)).items():
+        history = histories.get((feeder, seat), [])
+        if not history and not all(is_traced(record.run["seed"], n, feeder, seat) for n in shares):
+            continue
+        times = [event.at_us for event in history]
+        for reading in readings:
+            # A sample's time is its scheduled one, so it may show a command that came just after.
+            last = bisect_right(times, reading.sampled_us - SLACK)
+            near = history[max(last - 1, 0) : bisect_right(times, reading.sampled_us + SLACK + case.stall_us)]
+            if not any(e.event == "applied" and reading.sampled_us - e.at_us <= LEASE + SLACK for e in near):
+                when = seconds(reading.sampled_us)
+                yield f"feeder {feeder}, seat {seat}: followed a command at {when}, with none in 2 s of this boot"
+
+
+def blind_controller_stops(case: Case) -> Iterator[str]:
+    silences = {region: case.health.silences(region) for region in case.regions}
+    for c in case.record.commands:
+        for start, end in silences[c.region]:
+            if start + BLIND < c.received_us < end and start + BLIND < c.received_us - case.transit_us(c.received_us):
+                yield f"{name(c)}: sent at {seconds(c.received_us)}, with no reading of its region for over 1 s"
+
+
+def no_needless_reversion(case: Case) -> Iterator[str]:
+    for r in case.record.reversions:
+        shortages = case.shortages[case.record.region_of(r.feeder)]
+        if r.owed and r.at_us >= 0 and not overlaps(shortages, r.at_us - 250 * MS, r.at_us):
+            yield f"feeder {r.feeder}: {r.devices} owed devices fell to their default at {seconds(r.at_us)}"

@@ -1,0 +1,121 @@
+"""What the scenario left working, and so when a promise of liveness or speed is excused."""
+
+from collections.abc import Callable, Iterable, Iterator
+from itertools import pairwise
+
+from .record import MS, NEVER, SECOND, Fault, Record
+
+Span = tuple[int, int]
+HALTS = ("kill", "stop", "pause")
+GRACE = 2 * SECOND
+TAKEOVER = 500 * MS
+
+
+def overlaps(spans: Iterable[Span], start: int, end: int) -> bool:
+    return any(since <= end and start <= until for since, until in spans)
+
+
+def names(node: str, listed: list[str]) -> bool:
+    return node in listed or node.partition(":")[0] in listed
+
+
+class Moment:
+    """The cluster under one set of faults. A delayed link is not a healthy one, so it counts as cut."""
+
+    def __init__(self, record: Record, at_us: int) -> None:
+        self.record = record
+        self.active = [fault for fault in record.faults if fault.at_us <= at_us < fault.until_us]
+        self.cuts = [fault for fault in self.active if fault.do == "cut"]
+        self.relearning = {
+            node
+            for fault in record.faults
+            if fault.damaged and fault.until_us <= at_us < fault.until_us + GRACE
+            for node in fault.nodes
+        }
+
+    def under(self, node: str, *kinds: str) -> bool:
+        return any(fault.do in kinds and node in fault.nodes for fault in self.active)
+
+    def running(self, role: str) -> list[str]:
+        nodes = (f"{role}:{number}" for number in range(self.record.run["cluster"][role + "s"]))
+        return [node for node in nodes if not self.under(node, *HALTS)]
+
+    def linked(self, a: str, b: str) -> bool:
+        def severs(cut: Fault, near: str, far: str) -> bool:
+            return near in cut.nodes and (not cut.peers or names(far, cut.peers))
+
+        return a == b or not any(severs(cut, a, b) or severs(cut, b, a) for cut in self.cuts)
+
+    def reaches_majority(self, node: str, writable: bool = False) -> bool:
+        voters = [c for c in self.running("coordinator") if c not in self.relearning and self.linked(node, c)]
+        if writable:
+            voters = [c for c in voters if not self.under(c, "slow_disk", "full_disk")]
+        majority = self.record.run["cluster"]["coordinators"] // 2 + 1
+        return any(sum(self.linked(leader, c) for c in voters) >= majority for leader in voters)
+
+    def controllers(self, region: int, writable: bool = False) -> list[str]:
+        """Those that could serve the region. A relay is enough for input, since it carries sentinels."""
+        pairs = {tuple(self.record.run["feeders"][f]["relays"]) for f in self.record.feeders_of(region)}
+        relays = [relay for relay in self.running("relay") if self.linked(relay, "devices")]
+        return [
+            controller
+            for controller in self.running("controller")
+            if self.reaches_majority(controller, writable)
+            for usable in [[relay for relay in relays if self.linked(controller, relay)]]
+            if all(any(f"relay:{number}" in usable for number in pair) for pair in pairs)
+        ]
+
+    def gateways(self) -> list[str]:
+        """Those that hear devices and have another to copy to."""
+        placed = [gateway for gateway in self.running("gateway") if self.reaches_majority(gateway)]
+        heard = [gateway for gateway in placed if self.linked(gateway, "devices")]
+        return [a for a in heard if any(a != b and self.linked(a, b) for b in heard)]
+
+    def aggregators(self) -> list[str]:
+        placed = [aggregator for aggregator in self.running("aggregator") if self.reaches_majority(aggregator)]
+        gateways = self.gateways()
+        return [a for a in placed if sum(self.linked(a, gateway) for gateway in gateways) >= 2]
+
+    def can_save(self) -> bool:
+        writable = [gateway for gateway in self.gateways() if not self.under(gateway, "full_disk")]
+        return len(writable) >= 2 and any(self.reaches_majority(gateway, True) for gateway in writable)
+
+
+class Health:
+    def __init__(self, record: Record, holder: Callable[[int, int], str | None]) -> None:
+        self.record, self.holder = record, holder
+        changes = {at for f in record.faults for at in (f.at_us, f.until_us, f.until_us + GRACE * f.damaged)}
+        times = sorted({-NEVER, NEVER} | {at for at in changes if at < NEVER})
+        self.periods = [(start, end, Moment(record, start)) for start, end in pairwise(times)]
+
+    def at(self, at_us: int) -> Moment:
+        return Moment(self.record, at_us)
+
+    def whenever(self, holds: Callable[[Moment], bool]) -> list[Span]:
+        return [(start, end + GRACE) for start, end, moment in self.periods if holds(moment)]
+
+    def holder_faults(self, region: int) -> Iterator[tuple[int, int, str]]:
+        """When the scenario disabled the region's controller, until when, and which one it was."""
+        able = [(start, moment.controllers(region)) for start, _, moment in self.periods]
+        for (_, before), (start, after) in pairwise(able):
+            for node in set(before) - set(after):
+                if node in (self.holder(region, start), self.holder(region, start + 50 * MS)):
+                    yield start, next((at for at, nodes in able if at > start and node in nodes), NEVER), node
+
+    def silences(self, region: int) -> list[Span]:
+        """When none of the region's samples were getting through."""
+        spans, reached = [], -NEVER
+        for row in sorted(row for row in self.record.heard if row.region == region):
+            if row.from_us > reached:
+                spans.append((reached, row.from_us))
+            reached = max(reached, row.until_us)
+        return [*spans, (reached, NEVER)]
+
+    def shortages(self, region: int) -> list[Span]:
+        """When too little was left to control the region, and 2 s after."""
+        spans = self.whenever(lambda m: not (m.controllers(region) and m.aggregators()))
+        for start, end, moment in self.periods:
+            needs_epoch = self.holder(region, start) not in moment.controllers(region)
+            if needs_epoch and start >= 0 and not moment.controllers(region, writable=True):
+                spans.append((start, end + GRACE))
+        return spans + [(start, end + GRACE * (start > -NEVER)) for start, end in self.silences(region)]

@@ -1,0 +1,54 @@
+"""Every promise, with its check and its doctor. ../promises.md describes them under the same names."""
+
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from . import control, doctors, fail_safe, fenced, on_time, saved, soundness, truthful
+from .case import Case
+from .record import Record
+
+
+class Promise(NamedTuple):
+    check: Callable[[Case], Iterator[str]]
+    doctor: Callable[[Record], Record]
+    by_window: bool = False
+    """It needs the tables that are read a range of windows at a time."""
+    timing: bool = False
+    """A simulator that runs late can break it by itself."""
+
+    @property
+    def name(self) -> str:
+        return self.check.__name__
+
+
+PROMISES = [
+    Promise(saved.acked_is_stored, doctors.remove_reading, by_window=True),
+    Promise(saved.two_copies, doctors.remove_copy, by_window=True),
+    Promise(saved.synced_before_ack, doctors.sync_after_ack, by_window=True),
+    Promise(saved.stored_once, doctors.store_twice, by_window=True),
+    Promise(saved.stored_as_sampled, doctors.change_one_watt, by_window=True),
+    Promise(saved.refused_with_reason, doctors.drop_silently, by_window=True),
+    Promise(saved.backlog_drains, doctors.leave_unacked, by_window=True, timing=True),
+    Promise(fenced.rising_pairs, doctors.apply_again),
+    Promise(fenced.deposed_is_ignored, doctors.depose_early),
+    Promise(fenced.only_under_lease, doctors.invent_epoch),
+    Promise(fenced.epoch_issued_once, doctors.grant_again),
+    Promise(truthful.true_totals, doctors.double_total, by_window=True),
+    Promise(truthful.true_coverage, doctors.round_up, by_window=True),
+    Promise(truthful.marked_partial, doctors.hide_partial, by_window=True),
+    Promise(truthful.revisions_rise, doctors.lower_revision, by_window=True),
+    Promise(truthful.every_window_published, doctors.skip_window, by_window=True, timing=True),
+    Promise(on_time.commands_on_time, doctors.answer_late, timing=True),
+    Promise(on_time.quick_takeover, doctors.never_take_over, timing=True),
+    Promise(fail_safe.reverts_in_time, doctors.hold_too_long),
+    Promise(fail_safe.follows_only_fresh_commands, doctors.follow_after_reboot, by_window=True),
+    Promise(fail_safe.blind_controller_stops, doctors.renew_blindly),
+    Promise(fail_safe.no_needless_reversion, doctors.revert_needlessly, timing=True),
+    Promise(control.no_false_activation, doctors.activate_falsely),
+    Promise(control.follows_the_droop, doctors.push_the_wrong_way),
+    Promise(control.feeder_limits_hold, doctors.overload, by_window=True, timing=True),
+    Promise(soundness.no_crash, doctors.crash),
+    Promise(soundness.faults_carried_out, doctors.fail_fault),
+    Promise(soundness.whole_commands, doctors.remove_command),
+    Promise(soundness.whole_readings, doctors.remove_window_row, by_window=True),
+]

@@ -1,0 +1,93 @@
+"""The tallies of docs/record.md, and a record's readings gathered by feeder and window."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from . import rows
+from .record import Record
+
+M = 2**64
+
+
+class Tally(NamedTuple):
+    readings: int = 0
+    watt_eighths: int = 0
+    frequency_sum_mhz: int = 0
+    checksum: int = 0
+
+
+def total(tallies: Iterable[tuple[int, ...]]) -> Tally:
+    readings, watt_eighths, frequency_sum_mhz, checksum = map(sum, zip(Tally(), *tallies, strict=True))
+    return Tally(readings, watt_eighths, frequency_sum_mhz, checksum % M)
+
+
+def mix(x: int) -> int:
+    product = (x + 1) * 0x9E3779B97F4A7C15 % M
+    return product ^ product >> 32
+
+
+def tally(r: rows.Reading) -> Tally:
+    eighths = r.interval_ms // 25
+    packed = r.seat | r.slot << 24 | eighths << 28 | r.state << 32 | r.frequency_mhz << 40
+    return Tally(1, r.power_w * eighths, r.frequency_mhz, mix(mix(packed) ^ r.power_w % 2**32))
+
+
+def is_traced(seed: int, one_in: int, feeder: int, seat: int) -> bool:
+    return mix(mix(seed ^ (feeder << 24 | seat))) % one_in == 0
+
+
+def name(r: rows.Reading | rows.Copy) -> str:
+    return f"feeder {r.feeder}, window {r.window}, seat {r.seat}, slot {r.slot}"
+
+
+@dataclass
+class Cell:
+    """One feeder in one window."""
+
+    feeder: int
+    window: int
+    parts: list[rows.Window] = field(default_factory=list)
+    row: rows.Stored | None = None
+    listed: list[rows.Reading] = field(default_factory=list)
+    copies: dict[tuple[int, int], list[rows.Copy]] = field(default_factory=dict)
+    sampled: Tally = Tally()
+    acked: Tally = Tally()
+    stored: Tally = Tally()
+    deleted: bool = False
+
+    def __str__(self) -> str:
+        return f"feeder {self.feeder}, window {self.window}"
+
+    def copies_of(self, reading: rows.Reading) -> list[rows.Copy]:
+        return self.copies.get((reading.seat, reading.slot), [])
+
+    def expected(self) -> tuple[Tally, int]:
+        """What storage must hold, and how many unlisted, unacked readings it may hold besides."""
+        unacked = [reading for reading in self.listed if reading.outcome != "acked"]
+        kept = [tally(reading) for reading in unacked if self.copies_of(reading)]
+        return total([self.acked, *kept]), self.sampled.readings - self.acked.readings - len(unacked)
+
+
+def cells(record: Record) -> dict[tuple[int, int], Cell]:
+    found: dict[tuple[int, int], Cell] = {}
+
+    def at(feeder: int, window: int) -> Cell:
+        if (feeder, window) not in found:
+            found[feeder, window] = Cell(feeder, window, deleted=window < record.run["retained_from_window"])
+        return found[feeder, window]
+
+    for w in record.windows:
+        cell = at(w.feeder, w.window)
+        cell.parts.append(w)
+        sampled = w.sampled, w.sampled_watt_eighths, w.sampled_frequency_sum_mhz, w.sampled_checksum
+        acked = w.acked, w.acked_watt_eighths, w.acked_frequency_sum_mhz, w.acked_checksum
+        cell.sampled, cell.acked = total([cell.sampled, sampled]), total([cell.acked, acked])
+    for s in record.stored:
+        cell = at(s.feeder, s.window)
+        cell.row, cell.stored = s, Tally(s.readings, s.watt_eighths, s.frequency_sum_mhz, s.checksum)
+    for reading in record.readings:
+        at(reading.feeder, reading.window).listed.append(reading)
+    for copy in record.copies:
+        at(copy.feeder, copy.window).copies.setdefault((copy.seat, copy.slot), []).append(copy)
+    return found

@@ -1,0 +1,133 @@
+"""Promise 3: truthful."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from math import isclose
+
+from .case import Case
+from .health import HALTS, overlaps
+from .record import NEVER, SECOND, WINDOW, group, seconds
+from .rows import Published
+from .tally import Cell, Tally, total
+
+PUBLISHED_WITHIN = 2 * SECOND
+
+
+@dataclass
+class Truth:
+    """What an aggregate may say. Where retention has deleted the readings, all that were sampled may count."""
+
+    most: Tally
+    acked: int
+    devices: int
+    enrolled: int
+    exact: bool
+
+
+def truth(cells: list[Cell], enrolled: int) -> Truth:
+    return Truth(
+        most=total(cell.sampled if cell.deleted else cell.stored for cell in cells),
+        acked=sum(cell.acked.readings for cell in cells),
+        devices=sum(c.sampled.readings if c.deleted else c.row.devices if c.row else 0 for c in cells),
+        enrolled=enrolled,
+        exact=not any(cell.deleted for cell in cells),
+    )
+
+
+def name(p: Published) -> str:
+    whose = f"region {p.region}" if p.feeder is None else f"feeder {p.feeder}"
+    return f"{whose}, window {p.window}, from aggregator {p.aggregator} at {seconds(p.at_us)}"
+
+
+def series(case: Case) -> dict[tuple[int, int | None, int], list[Published]]:
+    return group(case.record.published, lambda p: (p.region, p.feeder, p.window))
+
+
+def aggregates(case: Case) -> Iterator[tuple[Published, Truth]]:
+    members = {region: case.record.feeders_of(region) for region in case.regions}
+    sizes = [feeder["devices"] for feeder in case.record.run["feeders"]]
+    for (region, feeder, window), published in series(case).items():
+        feeders = members[region] if feeder is None else [feeder]
+        cells = [case.cells[f, window] for f in feeders if (f, window) in case.cells]
+        facts = truth(cells, sum(sizes[f] for f in feeders))
+        yield from ((p, facts) for p in published)
+
+
+def true_totals(case: Case) -> Iterator[str]:
+    settled = case.health.at(case.record.ended_us).aggregators()
+    for p, facts in aggregates(case):
+        stated = p.readings, p.watt_eighths, p.frequency_sum_mhz
+        mean_hz = p.frequency_sum_mhz / p.readings / 1000 if p.readings else 0
+        if p.readings > facts.most.readings or (p.readings == facts.most.readings and stated != facts.most[:3]):
+            yield f"{name(p)}: states {stated}, but storage has {facts.most[:3]}"
+        elif not 40_000 * p.readings <= p.frequency_sum_mhz <= 60_000 * p.readings or (
+            abs(p.watt_eighths) > 8_000_000 * p.readings
+        ):
+            yield f"{name(p)}: no valid readings add up to {stated}"
+        elif not isclose(p.power_w, p.watt_eighths / 8) or not isclose(p.frequency_hz or 0, mean_hz):
+            yield f"{name(p)}: {p.power_w} W and {p.frequency_hz} Hz don't follow from its sums {stated}"
+        elif p.afterwards and p.readings < facts.acked and (not p.stale or f"aggregator:{p.aggregator}" in settled):
+            yield f"{name(p)}: counts {p.readings} readings after the run, but {facts.acked} were acked"
+
+
+def true_coverage(case: Case) -> Iterator[str]:
+    for p, facts in aggregates(case):
+        # Each reading that a revision lacks can take away one device, and a device has at most 8 in a window.
+        uncounted = max(0, facts.most.readings - p.readings)
+        least = max(-(-p.readings // 8), facts.devices - uncounted if facts.exact else 0)
+        share = p.devices / facts.enrolled if facts.enrolled else 0
+        if p.enrolled != facts.enrolled:
+            yield f"{name(p)}: states {p.enrolled} enrolled devices, not {facts.enrolled}"
+        elif not least <= p.devices <= min(facts.devices, p.readings, facts.enrolled):
+            yield f"{name(p)}: counts {p.devices} devices in {p.readings} readings; storage has {facts.devices}"
+        elif not share - 2e-6 <= p.coverage <= share:
+            yield f"{name(p)}: states coverage {p.coverage} for {p.devices} of {facts.enrolled}"
+
+
+def marked_partial(case: Case) -> Iterator[str]:
+    for p in case.record.published:
+        if p.partial != (p.devices * 10 < p.enrolled * 9 or not p.enrolled):
+            yield f"{name(p)}: partial is {p.partial} with {p.devices} of {p.enrolled} devices"
+
+
+def revisions_rise(case: Case) -> Iterator[str]:
+    """An aggregator that has restarted may know less than before, if it says that it is stale."""
+    restarts = [(f.at_us, node) for f in case.record.faults if f.do in ("kill", "stop") for node in f.nodes]
+    for published in series(case).values():
+        for aggregator, answers in group(sorted(published), lambda p: p.aggregator).items():
+            best = answers[0]
+            for p in answers:
+                if p.readings >= best.readings:
+                    best = p
+                elif p.at_us > best.at_us:
+                    since = [node for at_us, node in restarts if best.at_us - SECOND <= at_us <= p.at_us]
+                    if not (p.stale and f"aggregator:{aggregator}" in since):
+                        yield f"{name(p)}: revision {p.readings} follows {best.readings}"
+
+
+def every_window_published(case: Case) -> Iterator[str]:
+    record, found = case.record, series(case)
+    excused = case.health.whenever(lambda moment: not moment.aggregators())
+    can_answer = not overlaps(excused, record.ended_us, NEVER)
+    by_window = group((w for w in record.windows if 0 <= w.start_us < record.duration_us), lambda w: w.window)
+    if not by_window:
+        return
+    first = min(by_window)
+    for window in range(first, max(by_window) + 1):
+        start = by_window[window][0].start_us if window in by_window else None
+        end = (by_window[first][0].start_us + (window - first) * WINDOW if start is None else start) + WINDOW
+        for region in case.regions:
+            times = [p.at_us for p in found.get((region, None, window), []) if not p.afterwards]
+            due = end + PUBLISHED_WITHIN + case.stall_us * case.void
+            halts = [(f.at_us, f.at_us) for f in record.faults if f.do in HALTS and "aggregator:" in str(f.nodes)]
+            due += PUBLISHED_WITHIN * overlaps(halts, end - PUBLISHED_WITHIN, due)
+            if min(times, default=NEVER) > due and not overlaps(excused, end, due):
+                when = f"at {seconds(min(times))}" if times else "not during the run"
+                yield f"region {region}, window {window}: ended at {seconds(end)}, and was published {when}"
+        wanted = [(region, None) for region in case.regions if can_answer]
+        for region, feeder in [
+            *wanted,
+            *((f["region"], n) for n, f in enumerate(record.run["feeders"]) if can_answer),
+        ]:
+            if not any(p.afterwards for p in found.get((region, feeder, window), [])):
+                yield f"region {region}, feeder {feeder}, window {window}: not published after the run"

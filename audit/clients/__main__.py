@@ -1,0 +1,32 @@
+"""PYTHONPATH=audit:examples python3 -m clients BINARY OUT
+
+Runs the clients, keeps what they sent and got in OUT, and exits 0 if it keeps the promises.
+"""
+
+import argparse
+import sys
+from pathlib import Path
+
+from .checks import CHECKS, History
+from .play import play
+
+parser = argparse.ArgumentParser(usage=__doc__)
+parser.add_argument("binary", type=Path)
+parser.add_argument("out", type=Path, help="a new folder")
+parser.add_argument("--seed", type=int, default=1, help="orders the faults")
+parser.add_argument("--check-only", action="store_true", help="check what an earlier run left in OUT")
+arguments = parser.parse_args()
+if not arguments.check_only:
+    arguments.out.mkdir(parents=True)
+    play(arguments.binary.resolve(), arguments.out, arguments.seed)
+
+history, broken = History(arguments.out), 0
+print(history)
+for check in CHECKS:
+    findings = list(check(history))
+    broken += bool(findings)
+    print(f"BROKEN  {check.__name__} ({len(findings)})" if findings else f"holds   {check.__name__}")
+    for finding in findings[:5]:
+        print(f"          {finding}")
+print(f"FAIL: {broken} promises are broken" if broken else f"PASS: all {len(CHECKS)} promises hold")
+sys.exit(bool(broken))

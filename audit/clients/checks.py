@@ -1,0 +1,184 @@
+"""The promises, as the clients saw them. promises.md describes each."""
+
+import json
+from collections.abc import Iterator
+from itertools import pairwise
+from pathlib import Path
+
+from checker.record import NEVER, SECOND, group
+from testbed import Json
+
+from .play import SPEAKING
+
+SUMS = ("revision", "devices", "enrolled", "watt_eighths", "frequency_sum_mhz")
+
+
+def lines(path: Path) -> list[Json]:
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
+class History:
+    def __init__(self, out: Path) -> None:
+        self.api = group(lines(out / "api.jsonl"), lambda row: str(row["event"]))
+        self.devices = {device: lines(out / f"device-{device}.jsonl") for device in SPEAKING}
+        self.sampled = {d: {e["time"]: e for e in self.events(d, "sampled")} for d in SPEAKING}
+        self.verdicts = {d: {e["time"]: e for e in self.events(d, "acked")} for d in SPEAKING}
+        self.saved = {d: {t: e for t, e in v.items() if e["verdict"] == "saved"} for d, v in self.verdicts.items()}
+
+    def events(self, device: int, kind: str) -> list[Json]:
+        return [event for event in self.devices[device] if event["event"] == kind]
+
+    def __str__(self) -> str:
+        saved = sum(map(len, self.saved.values()))
+        applied = sum(len(self.events(device, "applied")) for device in SPEAKING)
+        read = f"{len(self.api['aggregate'])} aggregates and {len(self.api['page'])} pages of readings"
+        return f"{len(self.api['fault'])} faults, {saved} acks, {applied} commands, {read}"
+
+
+def name(a: Json) -> str:
+    return f"{a['kind']} {a['id']} at {a['window_start']}, by {a['source']} from {a['api']}"
+
+
+def acked_is_readable(h: History) -> Iterator[str]:
+    for final in h.api["afterwards"]:
+        for device in SPEAKING:
+            times = [row["time"] for row in final[str(device)]]
+            lacking = [t for t in h.saved[device] if final["start"] <= t < final["end"] and t not in times]
+            if lacking or len(set(times)) < len(times):
+                yield f"device {device} from {final['api']}: lacks {lacking[:5]}, or has a reading twice"
+            for row in final[str(device)]:
+                sent = h.sampled[device].get(row["time"], {})
+                if (row["power_w"], round(row["frequency_hz"] * 1000)) != (
+                    sent.get("power_w"),
+                    sent.get("frequency_mhz"),
+                ):
+                    yield f"device {device}: sent {sent}, but the API has {row}"
+                if h.verdicts[device].get(row["time"], {}).get("verdict", "saved") != "saved":
+                    yield f"device {device}: {row['time']} was refused, but is stored"
+
+
+def pages_are_whole(h: History) -> Iterator[str]:
+    """During a fault the API may fail, but an answer has all that was acked before the question."""
+    for page in h.api["page"]:
+        since_us = page["at_us"] - 25 * SECOND
+        acks = h.saved[page["device"]]
+        due = [t for t, ack in acks.items() if ack["at_us"] < page["asked_us"]]
+        lacking = [t for t in due if h.sampled[page["device"]][t]["at_us"] > since_us and t not in page["times"]]
+        if lacking:
+            yield f"{page['api']} at {page['asked_us']} µs: lacks {len(lacking)} acked readings, such as {lacking[0]}"
+
+
+def aggregates_add_up(h: History) -> Iterator[str]:
+    for a in h.api["aggregate"]:
+        share = a["devices"] / a["enrolled"] if a["enrolled"] else 0
+        partial = a["devices"] * 10 < a["enrolled"] * 9 or not a["enrolled"]
+        if not share - 2e-6 <= a["coverage"] <= share <= 1 or a["partial"] != partial:
+            yield f"{name(a)}: {a['devices']} of {a['enrolled']}, coverage {a['coverage']}, partial {a['partial']}"
+        if a["window_end"] - a["window_start"] != 200 or a["final"]:
+            yield f"{name(a)}: ends at {a['window_end']}, final {a['final']}"
+
+
+def aggregates_match_devices(h: History) -> Iterator[str]:
+    """Every revision is the sum of some of the stored readings, and the last one of all of them."""
+    for final in h.api["afterwards"]:
+        stored = group((row for d in SPEAKING for row in final[str(d)]), lambda row: row["time"] // 200 * 200)
+        last = [
+            a | {"kind": "feeder", "source": "afterwards", "api": final["api"]}
+            for a in final["feeders"]
+            if a["id"] == final["feeder"]
+        ]
+        if [a["window_start"] for a in last] != list(range(final["start"], final["end"], 200)):
+            yield f"{final['api']}: a window is missing afterwards"
+        live = [a for a in h.api["aggregate"] if a["kind"] == "feeder" and a["api"] == final["api"]]
+        for a in last + [a for a in live if final["start"] <= a["window_start"] < final["end"]]:
+            sums = [(0, 0, 0)]
+            for row in stored.get(a["window_start"], []):
+                sums += [(n + 1, w + 8 * row["power_w"], f + round(row["frequency_hz"] * 1000)) for n, w, f in sums]
+            stated = a["revision"], a["watt_eighths"], a["frequency_sum_mhz"]
+            if stated not in (sums[-1:] if a["source"] == "afterwards" else sums) or a["devices"] != a["revision"]:
+                yield f"{name(a)}: states {stated}; its devices' readings add up to {sums[-1]}"
+            enrolled = sum(e["change"] for e in h.api["enrolment"] if e["from_ms"] <= a["window_start"])
+            if a["enrolled"] != enrolled:
+                yield f"{name(a)}: states {a['enrolled']} enrolled, not {enrolled}; stale is {a['stale']}"
+
+
+def regions_match_feeders(h: History) -> Iterator[str]:
+    for final in h.api["afterwards"]:
+        for wholes, parts, length in (("region", "feeders", 200), ("seconds", "region", 1000)):
+            pieces: dict[int, list[Json]] = {}
+            for piece in final[parts]:
+                pieces.setdefault(piece["window_start"] // length * length, []).append(piece)
+            for a in final[wholes]:
+                added = [sum(piece[key] for piece in pieces.get(a["window_start"], [])) for key in SUMS]
+                if [a[key] for key in SUMS] != added:
+                    yield f"{final['api']}: {a} is not the sum of its {parts}, {added}"
+    for a, b in pairwise(h.api["afterwards"]):
+        for x, y in zip(a["feeders"], b["feeders"], strict=False):
+            if any(x[key] != y[key] for key in SUMS):
+                yield f"the aggregators disagree: {x} and {y}"
+
+
+def revisions_rise(h: History) -> Iterator[str]:
+    streams = group(h.api["aggregate"], lambda a: (a["api"], a["source"], a["kind"], a["id"], a["window_start"]))
+    for answers in streams.values():
+        best = 0
+        for a in answers:
+            if a["revision"] < best and not a["stale"]:
+                yield f"{name(a)}: revision {a['revision']} follows {best} at {a['at_us']} µs, and isn't stale"
+            best = max(best, a["revision"])
+
+
+def commands_rise(h: History) -> Iterator[str]:
+    """On each device across its boots. And once any device has obeyed an epoch, none obeys an older one."""
+    for device in SPEAKING:
+        for a, b in pairwise(h.events(device, "applied")):
+            if (b["epoch"], b["seq"]) <= (a["epoch"], a["seq"]):
+                yield f"device {device}: applied {b} after {a}"
+    applied = sorted((e for device in SPEAKING for e in h.events(device, "applied")), key=lambda e: e["at_us"])
+    for a, b in pairwise(applied):
+        if b["epoch"] < a["epoch"]:
+            yield f"{b} was applied after {a}"
+
+
+def commands_are_logged(h: History) -> Iterator[str]:
+    """A command that was signed in the second before a fault may have died with its nodes."""
+    faults = [fault["at_us"] for fault in h.api["fault"]]
+    applied = h.events(SPEAKING[0], "applied")
+    for final in h.api["afterwards"]:
+        logged = {(c["epoch"], c["seq"]) for c in final["commands"]}
+        first, last = min(logged, default=(0, 0)), max(logged, default=(NEVER, 0))
+        for e in applied:
+            fence = e["epoch"], e["seq"]
+            if first < fence < last and fence not in logged and not any(0 <= at - e["at_us"] < SECOND for at in faults):
+                yield f"{final['api']}: its command log lacks {fence}, applied at {e['at_us']} µs"
+
+
+def reverts_only_in_a_blackout(h: History) -> Iterator[str]:
+    spans = zip(h.api["fault"], h.api["healed"], strict=True)
+    start, end = next((fault["at_us"], healed["at_us"]) for fault, healed in spans if len(fault["nodes"]) > 6)
+    for device in SPEAKING[:-1]:
+        times = [event["at_us"] for event in h.events(device, "reverted")]
+        if not any(start <= at <= start + 2_100_000 for at in times):
+            yield f"device {device}: did not revert within 2 s of the blackout at {start} µs: {times}"
+        yield from (f"device {device}: reverted needlessly at {at} µs" for at in times if not start <= at <= end)
+
+
+def revoked_is_shut_out(h: History) -> Iterator[str]:
+    revoked = next(e for e in h.api["enrolment"] if e["change"] < 0)
+    for time in h.saved[SPEAKING[-1]]:
+        if time >= revoked["from_ms"]:
+            yield f"device {SPEAKING[-1]}: {time} was acked as saved after its revocation"
+
+
+CHECKS = [
+    acked_is_readable,
+    pages_are_whole,
+    aggregates_add_up,
+    aggregates_match_devices,
+    regions_match_feeders,
+    revisions_rise,
+    commands_rise,
+    commands_are_logged,
+    reverts_only_in_a_blackout,
+    revoked_is_shut_out,
+]
