@@ -127,6 +127,11 @@ def lower_revision(r: Record) -> Record:
     return republish(r, p._replace(readings=p.readings - 1, stale=False))
 
 
+def step_the_clock(r: Record) -> Record:
+    last = max(r.windows, key=lambda w: w.window)
+    return replace(r, windows=[*r.windows, last._replace(window=last.window + 5)])
+
+
 def skip_window(r: Record) -> Record:
     window = max(w.window for w in r.windows if w.start_us < r.duration_us)
     return replace(r, faults=[], published=[p for p in r.published if (p.feeder, p.window) != (0, window)])

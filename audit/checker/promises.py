@@ -37,6 +37,7 @@ PROMISES = [
     Promise(truthful.true_coverage, doctors.round_up, by_window=True),
     Promise(truthful.marked_partial, doctors.hide_partial, by_window=True),
     Promise(truthful.revisions_rise, doctors.lower_revision, by_window=True),
+    Promise(truthful.steady_cluster_time, doctors.step_the_clock, by_window=True),
     Promise(truthful.every_window_published, doctors.skip_window, by_window=True, timing=True),
     Promise(on_time.commands_on_time, doctors.answer_late, timing=True),
     Promise(on_time.quick_takeover, doctors.never_take_over, timing=True),

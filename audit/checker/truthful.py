@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from math import isclose
 
 from .case import Case
@@ -91,8 +92,8 @@ def marked_partial(case: Case) -> Iterator[str]:
 
 
 def revisions_rise(case: Case) -> Iterator[str]:
-    """An aggregator that has restarted may know less than before, if it says that it is stale."""
-    restarts = [(f.at_us, node) for f in case.record.faults if f.do in ("kill", "stop") for node in f.nodes]
+    """Only an aggregator that has lost its disk may know less than before, and must then say that it is stale."""
+    restarts = [(f.at_us, node) for f in case.record.faults if f.damaged for node in f.nodes]
     for published in series(case).values():
         for aggregator, answers in group(sorted(published), lambda p: p.aggregator).items():
             best = answers[0]
@@ -105,6 +106,15 @@ def revisions_rise(case: Case) -> Iterator[str]:
                         yield f"{name(p)}: revision {p.readings} follows {best.readings}"
 
 
+def steady_cluster_time(case: Case) -> Iterator[str]:
+    """Devices date their readings by it, so their windows start 200 ms apart unless it leaps."""
+    for feeder, windows in group(case.record.windows, lambda w: w.feeder).items():
+        for a, b in pairwise(sorted(windows)):
+            leap = (b.window - a.window) * WINDOW - (b.start_us - a.start_us)
+            if abs(leap) > SECOND // 2 + abs(b.start_us - a.start_us) // 500:
+                yield f"feeder {feeder}: cluster time leaps by {seconds(leap)} between windows {a.window} and {b.window}"
+
+
 def every_window_published(case: Case) -> Iterator[str]:
     record, found = case.record, series(case)
     excused = case.health.whenever(lambda moment: not moment.aggregators())
@@ -113,7 +123,7 @@ def every_window_published(case: Case) -> Iterator[str]:
     if not by_window:
         return
     first = min(by_window)
-    for window in range(first, max(by_window) + 1):
+    for window in range(first, min(max(by_window), first + record.duration_us // WINDOW + 10) + 1):
         start = by_window[window][0].start_us if window in by_window else None
         end = (by_window[first][0].start_us + (window - first) * WINDOW if start is None else start) + WINDOW
         for region in case.regions:

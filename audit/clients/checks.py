@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 
-from checker.record import NEVER, SECOND, group
+from checker.record import SECOND, group
 from testbed import Json
 
 from .play import SPEAKING
@@ -123,8 +123,8 @@ def revisions_rise(h: History) -> Iterator[str]:
     for answers in streams.values():
         best = 0
         for a in answers:
-            if a["revision"] < best and not a["stale"]:
-                yield f"{name(a)}: revision {a['revision']} follows {best} at {a['at_us']} µs, and isn't stale"
+            if a["revision"] < best:
+                yield f"{name(a)}: revision {a['revision']} follows {best} at {a['at_us']} µs; stale is {a['stale']}"
             best = max(best, a["revision"])
 
 
@@ -141,16 +141,15 @@ def commands_rise(h: History) -> Iterator[str]:
 
 
 def commands_are_logged(h: History) -> Iterator[str]:
-    """A command that was signed in the second before a fault may have died with its nodes."""
-    faults = [fault["at_us"] for fault in h.api["fault"]]
-    applied = h.events(SPEAKING[0], "applied")
+    sample = h.events(SPEAKING[0], "sampled")[0]
+    offset_ms = sample["time"] - sample["at_us"] // 1000
     for final in h.api["afterwards"]:
-        logged = {(c["epoch"], c["seq"]) for c in final["commands"]}
-        first, last = min(logged, default=(0, 0)), max(logged, default=(NEVER, 0))
-        for e in applied:
-            fence = e["epoch"], e["seq"]
-            if first < fence < last and fence not in logged and not any(0 <= at - e["at_us"] < SECOND for at in faults):
-                yield f"{final['api']}: its command log lacks {fence}, applied at {e['at_us']} µs"
+        logged = {(c["epoch"], c["seq"]) for page in final["log"] for c in page["commands"]}
+        vouched = {page["from"] // 1000 for page in final["log"] if not page["stale"]}
+        for e in h.events(SPEAKING[0], "applied"):
+            at_ms = e["at_us"] // 1000 + offset_ms
+            if (e["epoch"], e["seq"]) not in logged and {(at_ms - 500) // 1000, (at_ms + 100) // 1000} <= vouched:
+                yield f"{final['api']}: its log lacks ({e['epoch']}, {e['seq']}) of {at_ms}, and isn't stale"
 
 
 def reverts_only_in_a_blackout(h: History) -> Iterator[str]:

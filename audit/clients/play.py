@@ -111,9 +111,12 @@ class Play:
                 "feeders": (f"/v1/feeders/windows?ids={members}&", "windows"),
                 "region": (f"/v1/regions/windows?ids={REGION}&", "windows"),
                 "seconds": (f"/v1/regions/windows?ids={REGION}&step=1s&", "windows"),
-                "commands": (f"/v1/commands?region={REGION}&", "commands"),
             } | {str(device): (f"/v1/devices/{device}/readings?", "readings") for device in SPEAKING}
             found = {name: self.cluster.pages(path, key, start, end, api) for name, (path, key) in asked.items()}
+            found["log"] = [
+                self.cluster.get(f"/v1/commands?region={REGION}&from={at}&to={at + 1000}", api) | {"from": at}
+                for at in range(start, end, 1000)
+            ]
             self.journal.write("afterwards", api=api, feeder=self.feeder, start=start, end=end, **found)
 
 
