@@ -210,7 +210,9 @@ impl Coordinator {
                 self.watch.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
                 self.timekeeper.on_heartbeat(now, from, beat.time);
                 self.seen_version = self.seen_version.max(beat.map_version);
-                self.echo(now, from, beat.boot, beat.sent, out);
+                if beat.wants_echo || beat.map_version < self.state.map_version() {
+                    self.echo(now, from, beat.boot, beat.sent, out);
+                }
             }
             (MemberMessage::Leave { boot }, _) => self.watch.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(cluster)) if from.role == Role::Gateway => {

@@ -15,7 +15,11 @@ use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 /// Until a node has the time and the map, it asks more often.
 const FIRST_HEARTBEATS: Duration = Duration::from_millis(40);
-pub const REPORT: Duration = Duration::from_millis(250);
+/// How often a node checks its time. Two clocks part by at most 0.6 ms in between.
+const ECHOES: Duration = Duration::from_millis(290);
+pub const REPORT: Duration = Duration::from_millis(750);
+/// Placement acts on these.
+const GATEWAY_REPORT: Duration = Duration::from_millis(250);
 
 /// Every role but the coordinator embeds one. It keeps its last map and its time while coordinators are away.
 #[derive(Debug)]
@@ -26,6 +30,7 @@ pub struct Member {
     clock: Clock,
     fetcher: Fetcher,
     next_heartbeat: Mono,
+    next_echo: Mono,
     next_report: Mono,
     left: bool,
 }
@@ -39,6 +44,7 @@ impl Member {
             clock: Clock::default(),
             fetcher: Fetcher::new(me.index.into()),
             next_heartbeat: Mono(0),
+            next_echo: Mono(0),
             next_report: Mono(0),
             left: false,
         }
@@ -75,9 +81,18 @@ impl Member {
             return;
         }
         let (time, map_version) = (self.time(now), self.map().map_or(0, |map| map.version));
-        self.next_heartbeat =
-            now + if time.is_some() && map_version > 0 { HEARTBEAT } else { FIRST_HEARTBEATS };
-        let heartbeat = Heartbeat { boot: self.boot, sent: now, time, map_version };
+        let settled = time.is_some() && map_version > 0;
+        self.next_heartbeat = now + if settled { HEARTBEAT } else { FIRST_HEARTBEATS };
+        let heartbeat = Heartbeat {
+            boot: self.boot,
+            sent: now,
+            time,
+            map_version,
+            wants_echo: !settled || now >= self.next_echo,
+        };
+        if heartbeat.wants_echo {
+            self.next_echo = now + ECHOES;
+        }
         self.tell_coordinators(&MemberMessage::Heartbeat(heartbeat), out);
     }
 
@@ -103,7 +118,7 @@ impl Member {
 
     /// Sends the report to the aggregators, and a gateway's part of it to the coordinators.
     pub fn report(&mut self, now: Mono, report: Report, out: &mut Outbox) {
-        self.next_report = now + REPORT;
+        self.next_report = now + if report.gateway.is_some() { GATEWAY_REPORT } else { REPORT };
         if report.gateway.is_some() {
             let brief = Report { gateway: report.gateway.clone(), ..Report::default() };
             self.tell_coordinators(&MemberMessage::Report(brief), out);

@@ -107,14 +107,14 @@ mod tests {
     fn worst_error_us(settle_us: u64, trip: impl Fn(u64, u16) -> (u64, u64, i64)) -> u64 {
         let mono = |true_us: u64| Mono(77 + true_us + true_us / 1000);
         let (mut clock, mut worst, mut last) = (Clock::default(), 0, ClusterTime(0));
-        for now in (1_000_000..21_000_000).step_by(100_000) {
+        for now in (1_000_000..21_000_000).step_by(300_000) {
             for source in 0..3 {
                 let (up, down, error) = trip(now, source);
                 let time = ClusterTime((START + now - down).wrapping_add_signed(error));
                 clock.sample(source, mono(now - down - up), mono(now), time);
             }
             clock.steer(mono(now), None);
-            for later in [now, now + 99_000] {
+            for later in [now, now + 299_000] {
                 let Some(time) = clock.time(mono(later)) else { continue };
                 assert!(time >= last, "cluster time retreated");
                 last = time;

@@ -10,7 +10,7 @@ use crate::{ClusterMap, Message, Mono, NodeId, Outbox, Roster};
 
 /// An unanswered fetch is repeated after this, at the next coordinator.
 const RETRY: Duration = Duration::from_millis(150);
-const OFFER_LIFE: Duration = Duration::from_millis(400);
+const OFFER_LIFE: Duration = Duration::from_millis(700);
 
 #[derive(Debug, Default)]
 pub struct Fetcher {

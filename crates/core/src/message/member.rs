@@ -58,6 +58,8 @@ pub struct Heartbeat {
     pub time: Option<ClusterTime>,
     /// The version of the map that it works by, or 0.
     pub map_version: u64,
+    /// Otherwise it is answered only if there is a newer map. Each answer costs the sender a wake-up.
+    pub wants_echo: bool,
 }
 
 /// A coordinator's answer to a heartbeat.
