@@ -23,6 +23,7 @@ const ACK_SILENCE_MS: u64 = 1000;
 const LOST_MS: u64 = 3000;
 /// Longer than a controller's takeover, and short enough to subscribe again before the setpoint lapses.
 const COMMAND_SILENCE_MS: u64 = 900;
+const LONGEST_PATIENCE_MS: u64 = 8000;
 const NOT_ENROLLED_RETRY_MS: u64 = 5000;
 
 /// What a factory or installer gives a device.
@@ -196,6 +197,9 @@ impl<B: Backlog> Device<B> {
         }
         if outcome.is_ok() {
             self.last_command = now;
+        } else {
+            // The bounds on the relays' clocks may have become too loose.
+            self.greet_at = self.greet_at.min(self.session.last_sent().plus_ms(COMMAND_SILENCE_MS).max(now));
         }
         host.note(outcome.map_or_else(Event::Ignored, Event::Applied));
     }
@@ -296,15 +300,19 @@ impl<B: Backlog> Device<B> {
             let join = Join { seat: self.seat, boot: self.boot, counter: self.joins };
             host.send(self.path(&self.fallback), &join.seal(&self.telemetry_key));
         }
-        let no_commands = now.ms_since(self.last_command).min(no_hello_ms) >= COMMAND_SILENCE_MS;
-        let lost = no_ack_ms.min(no_hello_ms) >= LOST_MS;
+        // If the relays answer and still no command comes, the trouble is upstream, and asking often won't help.
+        let patience_ms =
+            (now.ms_since(self.last_command) / 3).clamp(COMMAND_SILENCE_MS, LONGEST_PATIENCE_MS);
+        let no_commands = now.ms_since(self.last_command).min(no_hello_ms) >= patience_ms;
+        let lost = no_ack_ms.min(no_hello_ms) >= (no_ack_ms / 3).clamp(LOST_MS, LONGEST_PATIENCE_MS);
         if now >= self.greet_at || (!self.turned_away && (no_commands || lost)) {
             self.greet(now, no_ack_ms, host);
         }
     }
 
     fn greet(&mut self, now: DeviceTime, no_ack_ms: u64, host: &mut impl Host) {
-        let suspect = self.schedule.synced && (!self.bundled || no_ack_ms >= ACK_SILENCE_MS);
+        let all_silent = no_ack_ms >= ACK_SILENCE_MS && now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
+        let suspect = self.schedule.synced && (!self.bundled || all_silent);
         let (attempt, next) = self.session.attempt(now, self.has_concentrator, suspect);
         self.greet_at = next;
         let relays = if self.session.is_stranded() { &self.first_relays } else { &self.relays };

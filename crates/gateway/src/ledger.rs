@@ -89,6 +89,14 @@ impl Entry {
     }
 }
 
+/// How many of a block's readings were new.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum News {
+    All,
+    Some,
+    None,
+}
+
 /// One feeder's windows.
 #[derive(Debug, Default)]
 pub struct Ledger {
@@ -140,8 +148,8 @@ impl Ledger {
         }
     }
 
-    /// Adds a block from a disk or a peer, each reading once. True if all of its readings were new.
-    pub fn merge(&mut self, block: &Block) -> bool {
+    /// Adds a block from a disk or a peer, each reading once.
+    pub fn merge(&mut self, block: &Block) -> News {
         let (mut overlaps, mut adds) = (false, false);
         for plane in block.planes() {
             let entry = self.entry(plane.window);
@@ -157,10 +165,13 @@ impl Ledger {
                 plane.words().for_each(|(index, bits)| held[index] |= bits);
             }
             self.add_own(block);
+            News::All
         } else if adds {
             self.merge_rows(block);
+            News::Some
+        } else {
+            News::None
         }
-        !overlaps
     }
 
     #[cold]

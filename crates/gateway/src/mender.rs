@@ -14,8 +14,8 @@ use nordlicht_wire::{FeederId, Window};
 /// Beyond this, wants are dropped. Whatever found them finds them again.
 const MOST_WANTS: usize = 50_000;
 const MOST_ABSORBED: usize = 200_000;
-/// Pages awaited from one source at a time.
-const PAGES_IN_FLIGHT: usize = 4;
+/// Pages awaited from one source at a time. Commits share their stream, so few may queue ahead of one.
+const PAGES_IN_FLIGHT: usize = 2;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use nordlicht_core::message::copy::SpanMark;
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::{Message, NodeId};
+use nordlicht_core::{Message, NodeId, Role};
 use nordlicht_store::{Block, Reader, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
-const PAGE_BYTES: usize = 2 << 20;
+const QUERY_PAGE_BYTES: usize = 2 << 20;
+const REPAIR_PAGE_BYTES: usize = 256 << 10;
 /// Five minutes.
 const SPANS_IN_AN_OFFER: u64 = 30;
 
@@ -132,7 +133,8 @@ impl Read {
     pub fn perform(self, reader: &Reader) -> Option<Done> {
         let outcome = match self {
             Self::Page { to, id, feeders, windows, cursor } => {
-                let answer = match reader.scan(&feeders, windows, cursor, PAGE_BYTES) {
+                let bytes = if to.role == Role::Gateway { REPAIR_PAGE_BYTES } else { QUERY_PAGE_BYTES };
+                let answer = match reader.scan(&feeders, windows, cursor, bytes) {
                     Ok(page) => {
                         let blocks = page.blocks.iter().map(|block| block.bytes().clone()).collect();
                         QueryMessage::Page { id, blocks, next: page.next }

@@ -7,7 +7,7 @@ use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_store::{Block, Span};
 
 use super::Gateway;
-use crate::ledger::Ledgers;
+use crate::ledger::{Ledgers, News};
 use crate::offers::Depth;
 use crate::storage::Read;
 
@@ -43,7 +43,7 @@ impl Gateway {
         let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
         for Parcel { feeder, epoch, blocks, marks, complete_from } in parcels {
             let newest_owner = self.unshared.on_parcel(feeder, epoch, owner);
-            self.save_blocks(now, owner, blocks)?;
+            self.save_blocks(now, owner, blocks, false)?;
             let ledger = self.ledgers.of(feeder);
             for theirs in marks.iter().filter(|mark| mark.window >= floor) {
                 let ours = ledger.mark(theirs.window);
@@ -65,22 +65,27 @@ impl Gateway {
         Some(Comparison { from: floor, differing })
     }
 
-    /// Adds what is new in these blocks to the ledgers and the log.
-    fn save_blocks(&mut self, now: Mono, sender: u16, blocks: Vec<Bytes>) -> Option<()> {
+    /// Adds what is new in these blocks to the ledgers and the log. Nobody waits for `fetched` ones.
+    fn save_blocks(&mut self, now: Mono, sender: u16, blocks: Vec<Bytes>, fetched: bool) -> Option<()> {
         let time = self.member.time(now).filter(|_| self.view.is_some() && !self.log.is_behind())?;
         for bytes in blocks {
             let block = Block::parse(bytes).ok()?;
             let (feeder, in_ledger) = (block.feeder(), block.span().windows().start >= self.ledgers.floor());
+            let news = if in_ledger { self.ledgers.of(feeder).merge(&block) } else { News::Some };
+            // After damage, the ledger may list readings that the log has lost.
+            if news == News::None && fetched && self.log.state.damaged == 0 {
+                continue;
+            }
+            self.pass_on(sender, &block, time);
+            if news == News::All {
+                self.log.append(block);
+                continue;
+            }
             // A reading on the desk has its bit in the ledger, and must be in the log before that is searched.
             if self.owned_mut(feeder).is_some_and(|owned| !owned.desk.rows.is_empty()) {
                 self.commit(feeder, time);
             }
-            self.pass_on(sender, &block, time);
-            if in_ledger && self.ledgers.of(feeder).merge(&block) {
-                self.log.append(block);
-            } else {
-                self.log.unite(block);
-            }
+            self.log.unite(block);
         }
         Some(())
     }
@@ -108,7 +113,7 @@ impl Gateway {
             }
             QueryMessage::Page { id, blocks, next } if from.role == Role::Gateway => {
                 let count = blocks.len() as u64;
-                if self.save_blocks(now, from.index, blocks).is_some() {
+                if self.save_blocks(now, from.index, blocks, true).is_some() {
                     self.counters.blocks_fetched += count;
                     self.mender.on_page(now, from.index, id, next, out);
                     self.mender.ask(now, out);
