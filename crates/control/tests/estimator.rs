@@ -77,6 +77,18 @@ fn no_estimate_outlives_its_votes_by_300_ms() {
 }
 
 #[test]
+fn an_activation_that_too_few_meters_can_end_is_not_upheld() {
+    // Half of the honest meters go off just before the frequency returns.
+    for seed in 0..20 {
+        let world =
+            World { stuck: stuck(0.2, Who::Scattered, -500), off: (1400, 0.5), ..World::new(seed, 60) };
+        let estimates = world.run(1850, |ms| if ms < 1500.0 { -300.0 } else { 0.0 });
+        assert!(estimates[1390].is_some_and(|mhz| mhz < -280), "seed {seed}: {:?}", estimates[1390]);
+        assert!(estimates[1800..].iter().flatten().all(|mhz| mhz.abs() <= 20), "seed {seed}");
+    }
+}
+
+#[test]
 fn noise_does_not_move_it_and_a_swing_is_followed() {
     let steady = World::new(8, 25_000).run(3000, |_| -100.4);
     assert!(steady[500..].windows(2).filter(|pair| pair[0] != pair[1]).count() <= 1);

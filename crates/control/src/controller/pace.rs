@@ -19,6 +19,9 @@ const CHANGE_GAP: Duration = Duration::from_millis(40);
 /// Between changes of at most [`SMALL_CHANGE`], which is 4 mHz under the default law.
 const SMALL_CHANGE_GAP: Duration = Duration::from_millis(150);
 const SMALL_CHANGE: u16 = 22;
+/// While the estimate moves this much inside the deadband, the true frequency may be ahead of it and outside.
+/// If that then steps back, devices are owed a command, though the activation never left zero.
+const STIR_MHZ: u16 = 6;
 /// A command with less of the lease ahead of it expires before it reaches slow devices.
 const AMPLE_LEASE: Duration = Duration::from_millis(250);
 
@@ -37,11 +40,14 @@ struct Sent {
     wanted: Wanted,
     limited: bool,
     short_lived: bool,
+    frequency_mhz: u16,
 }
 
 #[derive(Default)]
 pub struct Pace {
     turn_began: Mono,
+    frequency_mhz: u16,
+    stirred: bool,
     last: Option<Sent>,
     /// When the activation last changed, and by how much in all since it last stood still.
     changed: (Mono, u16),
@@ -49,7 +55,10 @@ pub struct Pace {
 
 impl Pace {
     /// `place` is the region's point in the period, from 0 to 1.
-    pub fn advance(&mut self, now: Mono, time: ClusterTime, place: f32) {
+    pub fn advance(&mut self, now: Mono, time: ClusterTime, place: f32, frequency_mhz: u16) {
+        self.frequency_mhz = frequency_mhz;
+        self.stirred |=
+            self.last.as_ref().is_some_and(|last| last.frequency_mhz.abs_diff(frequency_mhz) >= STIR_MHZ);
         let (shifted, period) =
             (time.0 + RENEWAL.mul_f32(place).as_micros() as u64, RENEWAL.as_micros() as u64);
         self.turn_began = Mono(now.0.saturating_sub(shifted % period));
@@ -66,10 +75,13 @@ impl Pace {
             (None, None) => 0,
             _ => return Some(Reason::Change),
         };
-        let gap = if change <= SMALL_CHANGE { SMALL_CHANGE_GAP } else { CHANGE_GAP };
+        let gap = if change <= SMALL_CHANGE && wanted != Some(0) { SMALL_CHANGE_GAP } else { CHANGE_GAP };
         // A step may show in stages. The rest of it goes at once, if the first stages were the lesser half.
         let overtakes = change >= changed_by.max(SMALL_CHANGE / 2);
         if change > 0 && (now.since(changed_at) >= gap || overtakes) {
+            return Some(Reason::Change);
+        }
+        if self.stirred && wanted == Some(0) && now.since(last.at) >= CHANGE_GAP {
             return Some(Reason::Change);
         }
         if last.short_lived && lease.until.since(now) >= AMPLE_LEASE {
@@ -91,7 +103,15 @@ impl Pace {
             self.changed = (now, earlier.saturating_add(change));
         }
         let short_lived = lease.until.since(now) < AMPLE_LEASE;
-        self.last = Some(Sent { at: now, epoch: lease.epoch, wanted, limited, short_lived });
+        self.last = Some(Sent {
+            at: now,
+            epoch: lease.epoch,
+            wanted,
+            limited,
+            short_lived,
+            frequency_mhz: self.frequency_mhz,
+        });
+        self.stirred = false;
     }
 }
 
@@ -101,10 +121,14 @@ mod tests {
 
     /// The milliseconds at which commands go out, in two seconds of this activation.
     fn commands(activation: impl Fn(u64) -> i16) -> Vec<u64> {
+        commands_at(activation, |_| 50_000)
+    }
+
+    fn commands_at(activation: impl Fn(u64) -> i16, frequency_mhz: impl Fn(u64) -> u16) -> Vec<u64> {
         let mut pace = Pace::default();
         let sends = |&ms: &u64| {
             let (now, wanted) = (Mono(1_000_000 + ms * 1000), Some(activation(ms)));
-            pace.advance(now, ClusterTime(ms * 1000), 0.0);
+            pace.advance(now, ClusterTime(ms * 1000), 0.0, frequency_mhz(ms));
             let lease = Lease { epoch: 1, until: now + Duration::from_millis(380) };
             pace.due(now, lease, wanted, false)
                 .map(|reason| pace.on_sent(now, lease, wanted, false, reason))
@@ -123,6 +147,13 @@ mod tests {
     fn renewals_find_their_turn_again_after_a_change() {
         let sent = commands(|ms| if ms < 200 { 0 } else { 700 });
         assert_eq!(sent, [0, 200, 500, 800, 1080, 1350, 1620, 1890]);
+    }
+
+    #[test]
+    fn a_brush_with_the_deadband_is_answered_and_noise_within_it_is_not() {
+        let sent =
+            commands_at(|_| 0, |ms| if (100..110).contains(&ms) { 50_019 } else { 50_000 + ms as u16 % 3 });
+        assert_eq!(sent[..4], [0, 100, 140, 440]);
     }
 
     #[test]

@@ -77,7 +77,12 @@ impl Region {
         let Context { now, time, map, .. } = *context;
         let Some(frequency_mhz) = self.estimator.frequency_mhz(time) else { return };
         let (wanted, basis) = self.wanted(&map.settings, time, frequency_mhz);
-        self.pace.advance(now, time, f32::from(self.id) / map.settings.regions.len().max(1) as f32);
+        self.pace.advance(
+            now,
+            time,
+            f32::from(self.id) / map.settings.regions.len().max(1) as f32,
+            frequency_mhz,
+        );
         let Some(reason) = self.pace.due(now, lease, wanted, self.binds) else { return };
         let (boost, limits) = self.limiter.order(wanted);
         self.pace.on_sent(now, lease, wanted, !limits.is_empty(), reason);

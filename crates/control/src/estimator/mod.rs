@@ -48,6 +48,8 @@ pub struct Estimator {
     /// The newest sample time at which enough meters were heard.
     known_ms: u64,
     enough: bool,
+    /// Too few votes to move the estimate are still enough to stop it from being acted on.
+    doubted: bool,
     scratch: Vec<i16>,
 }
 
@@ -64,6 +66,7 @@ impl Estimator {
             reviewed_ms: 0,
             known_ms: 0,
             enough: false,
+            doubted: false,
             scratch: Vec::new(),
         };
         estimator.set_enrolled(enrolled);
@@ -107,14 +110,18 @@ impl Estimator {
         if review {
             let known =
                 self.turnout.review(now.0, &self.paths, self.enrolled, self.estimate, &mut self.scratch);
+            self.doubted = self.is_doubted(now);
             (self.reviewed_ms, self.enough) = (now.ms(), known.is_some());
             self.known_ms = known.map_or(self.known_ms, |known_ms| known_ms.min(self.newest_sample_ms));
         }
     }
 
-    /// `None` without enough fresh votes.
+    /// `None` without enough fresh votes, and while most of them say that its activation has lost its cause.
     pub fn frequency_mhz(&self, now: ClusterTime) -> Option<u16> {
         let frequency = (NOMINAL_MHZ + i32::from(self.estimate)).min(u16::MAX.into()) as u16;
+        if self.doubted {
+            return None;
+        }
         (now.ms() < self.known_ms + OLDEST_MS).then_some(frequency)
     }
 
@@ -193,8 +200,20 @@ impl Estimator {
         None
     }
 
+    /// Whether most of the last window's votes doubt the estimate, on the path that hears the larger share.
+    fn is_doubted(&self, now: ClusterTime) -> bool {
+        let first_ms = self.since_ms.max(now.ms().saturating_sub(OLDEST_MS));
+        let counts = self.paths.iter().map(|path| {
+            let (mut count, last_ms) = (Count::default(), path.settled_ms(now.0));
+            (first_ms.max(last_ms.saturating_sub(WINDOW_MS - 1))..=last_ms)
+                .for_each(|ms| count += path.count(ms));
+            (f64::from(count.all) / path.share, count)
+        });
+        counts.max_by(|a, b| a.0.total_cmp(&b.0)).is_some_and(|(_, count)| 2 * count.doubts > count.all)
+    }
+
     fn move_to(&mut self, now: ClusterTime, estimate: i16, since_ms: u64) {
-        (self.estimate, self.since_ms) = (estimate, since_ms);
+        (self.estimate, self.since_ms, self.doubted) = (estimate, since_ms, false);
         for path in &mut self.paths {
             path.recount(since_ms, now.ms() + MAX_LEAD_MS, estimate);
         }

@@ -12,12 +12,16 @@ const _: () = assert!(MAX_LEAD_MS + super::OLDEST_MS < RING as u64);
 const MAX_VOTES: usize = 1024;
 /// A vote this close to the estimate agrees with it. Without it, noise would flip the last digit.
 const TOLERANCE_MHZ: i16 = 1;
+/// A vote this close to the estimate never doubts it.
+const DOUBT_MHZ: i32 = 12;
 
 #[derive(Clone, Copy, Default)]
 pub struct Count {
     pub all: u32,
     pub above: u32,
     pub below: u32,
+    /// Those that are far nearer to 50 Hz than the estimate, or beyond it.
+    pub doubts: u32,
 }
 
 impl Count {
@@ -26,6 +30,8 @@ impl Count {
         self.all += 1;
         self.above += u32::from(vote > estimate.saturating_add(TOLERANCE_MHZ));
         self.below += u32::from(vote < estimate.saturating_sub(TOLERANCE_MHZ));
+        let (vote, estimate) = (i32::from(vote), i32::from(estimate));
+        self.doubts += u32::from((estimate - vote) * estimate.signum() > (estimate.abs() / 2).max(DOUBT_MHZ));
     }
 }
 
@@ -35,6 +41,7 @@ impl std::ops::AddAssign for Count {
         self.all += other.all;
         self.above += other.above;
         self.below += other.below;
+        self.doubts += other.doubts;
     }
 }
 
