@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use nordlicht_aggregator::client::{Client, Scope};
 use nordlicht_aggregator::reply::Step;
 use nordlicht_core::{NodeState, Role};
@@ -16,6 +16,9 @@ use nordlicht_wire::{FeederId, Window};
 use super::Setup;
 use super::watch::Watch;
 use crate::now;
+
+/// From all hosts together. An aggregator refuses more than 64 queries at a time.
+const FETCHES_PER_AGGREGATOR: usize = 16;
 
 /// What the aggregators that answer, and are in touch with the gateways, have counted.
 #[derive(Clone, PartialEq)]
@@ -94,16 +97,24 @@ pub fn remote_storage(setup: &Setup) -> Result<()> {
         witness: None,
     };
     let folders: Vec<_> = running.map(|node| folder(node.id)).collect();
+    let aggregators: Vec<_> = (0..client.urls().len())
+        .map(|index| client.only(index))
+        .filter(|one| one.regions().is_ok())
+        .collect();
+    ensure!(!aggregators.is_empty(), "no aggregator answers");
+    let hosts = setup.parts.iter().filter(|part| !part.feeders.is_empty()).count();
+    let threads = (FETCHES_PER_AGGREGATOR * aggregators.len() / hosts).max(1);
+    // Each host starts at another gateway and another aggregator, so that they don't all queue at one.
+    let fetch_share = |thread: usize| {
+        let aggregator = &aggregators[(setup.me + thread) % aggregators.len()];
+        let rotated = folders.iter().cycle().skip(setup.me).take(folders.len());
+        rotated.skip(thread).step_by(threads).try_for_each(|GatewayFolder { gateway, data, .. }| {
+            fetch(aggregator, *gateway, feeders, &windows, data)
+                .with_context(|| format!("cannot read gateway:{gateway} back"))
+        })
+    };
     std::thread::scope(|scope| {
-        let (client, windows) = (&client, &windows);
-        let start = |folder: &GatewayFolder| {
-            let (gateway, data) = (folder.gateway, folder.data.clone());
-            scope.spawn(move || {
-                fetch(client, gateway, feeders, windows, &data)
-                    .with_context(|| format!("cannot read gateway:{gateway} back"))
-            })
-        };
-        let threads: Vec<_> = folders.iter().map(start).collect();
+        let threads: Vec<_> = (0..threads).map(|thread| scope.spawn(move || fetch_share(thread))).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("a fetch doesn't panic"))
     })?;
     nordlicht_judge::read_back(&setup.folders.record, &folders)
