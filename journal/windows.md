@@ -1,0 +1,136 @@
+# Windows, their history, and the API
+
+Figures are from a shared 32-core VM with a load average of 40 to 80, so they are noisy and mostly pessimistic.
+
+## The problem
+
+Every feeder and region window must exist on time and tell the truth about its coverage, while readings come up to
+10 minutes late, feeders move between gateways, and any node restarts with any disk. Three things look alike from
+an aggregator: silent devices, a piece that is still on its way, and a message that it has missed. Only the first
+may be shown as a fact.
+
+## By the clock, and replaced
+
+A watermark waits for the slowest input. Flink's can't advance when all inputs are idle [1], and its remedy is a
+timeout whose real length surprised its own maintainers [2]. Beam's default emits once, and drops what is late [3].
+None of that fits "a silent feeder is published on time at 0%", so no watermark was built. A window exists because
+cluster time has passed it, and an empty one costs no memory.
+
+Gateways send absolute totals, like Beam's accumulating mode [4], and the revision is the count of readings. Merging
+is then "keep the larger", cell by cell, in any order and any number of times. That one rule serves live updates,
+refills, rewriting a file and repair from a peer. It also lets every aggregator be a full replica, with nothing to
+fail over. The price is that each does work for every feeder: at 2,400 feeders, 37 ms of CPU a second and, by
+arithmetic, 190 MB for 11 minutes. Both grow with feeders, not with devices.
+
+Enrolment is not stored with a window. The roster keeps its own history, so the denominator is looked up when a
+reply is made, and can't disagree with it. A roster from a shuffled CSV has 4 million runs, so `Census` reduces it
+once to each feeder's few changes.
+
+## Which window is current
+
+A window's readings arrive in pieces until about 600 ms after its end. Showing the newest ended window would show a
+healthy fleet as partial. So a window becomes current at 700 ms, or as soon as 99% of the fleet is in and no feeder
+is partial. The second condition is there for the heat map: a fleet at 99% can still lack whole feeders.
+`window_age_p99_ms` was 536 in a drill with 12,000 devices.
+
+**A wrong guess.** The first version (d142324) called a gateway silent after 700 ms, and advanced the current window
+regardless. A test that cut one link, and compared every answer with what was saved, got a feeder at 10% coverage
+with no mark, when 25% was saved. The window had become current before the silence was noticed. Shortening the
+timeout only narrows that gap. Now a gateway that has not spoken since a window's last piece was due holds the
+window back, until it speaks or counts as silent at 300 ms. That costs up to 200 ms, and only in that moment.
+
+## Not passing ignorance off as fact
+
+A running aggregator must keep publishing, so it marks instead of refusing: `stale`, for exactly the feeders and
+windows whose gateway it is out of touch with. A restarted one can't mark its way out, because a lower revision
+than it gave before is wrong whatever the mark. It answers 503 for windows from before its start until it has them
+again. The refill has two parts, the last 10 s and then the rest. With 2,400 feeders and 4 minutes of windows, live
+views answered 1.0 s after the restart, and the whole range after 3.4 s.
+
+**A second wrong guess** was that a finished refill means whole knowledge. A gateway that has restarted too
+publishes nothing until it has compared its log with the copy's, so after a blackout its refill is empty and
+"complete". The aggregator now also waits until each feeder has once been reported with two copies. So one feeder
+without a second gateway keeps a restarted aggregator from serving any earlier window of the last 10 minutes. That
+is unavailable, but not wrong. The rule also exposed a gateway that never reported two copies again after a torn
+and then an old disk (deterministic seed 4999).
+
+## History
+
+One file holds 10 s of all feeders, is replaced whole by a rename, and is named by its time. So there is no log to
+replay, a torn write can't exist, damage costs 10 s, and the file is also the unit of repair. An append-only log
+would write less when late readings come, but needs an index and compaction; it was not built. Late readings
+rewrite a file at most every 30 s.
+
+Writing only final windows would have been simpler, and loses the last 10 minutes whenever the whole cluster stays
+off for longer than that, as it does between two runs of `up`. So a file is first written 2 s after its end, and
+each row carries a grade: missing, stale, open or final.
+
+Cells are differences from the window before, in varints. Files were 610 to 790 kB, or 5 to 7 bytes for each of the
+120,000 cells with their commands, against 24 in memory. That is with 20 devices on a feeder; larger ones will take
+a little more. Region totals are not stored, since adding 2,400 cells is cheap beside decoding them.
+
+Checked on real processes: 26 nodes were stopped for 11 minutes, and one aggregator's history was deleted. 25 s
+after the start it gave the same sums as an intact one at every step, and one minute's revisions added up to
+exactly 48,000 devices times 300 windows.
+
+## The API
+
+Handlers never touch the state machine. It publishes an immutable view ten times a second, whose rows are shared
+and copied on write, and range queries run on four threads at low priority. The alternative, a lock, lets a
+preempted reader hold up the thread that forwards feeder loads to the controllers.
+
+Milliseconds, median of nine `curl` calls. "Small" is `up --devices 10000`, with 12 feeders. "Wide" has the full
+fleet's 2,400 feeders, 12 regions and 14 gateways, with 48,000 simulated devices. "Enrolled" is that cluster after
+4 million more devices were enrolled, at a time when its simulator had stalled. No run had 4 million devices
+reporting. That changes no reply's size, but one device's readings must then be picked out of a feeder that is 80
+times larger.
+
+| Request | Small | Wide | Enrolled |
+|---|---|---|---|
+| All feeders, current | 0.6 | 2.8 | 3.4 |
+| Regions, current | 0.8 | 1.2 | 1.2 |
+| Status | 0.8 | 1.9 | 2.3 |
+| Placement | 0.6 | 2.7 | 5.7 |
+| Metrics | 1.0 | 3.3 | 4.3 |
+| Regions, 60 s | 1.8 | 17 | 15 |
+| Feeders, 40 s or a page of 98,400, JSON | 2.2 | 91 (26 MB) | 98 |
+| The same in postcard | 1.3 | 20 (5 MB) | 27 |
+| Commands, 60 s | 1.5 | 3.8 | none issued |
+| One device, 60 s | 9.4 | 5.4 | 58 |
+| One device, `from=0` | 70 | 37 | 112 |
+| An order | 87 | 47 | 46 |
+| The roster | 0.8 | 1.9 | 337 (93 MB) |
+
+From disk, at 2,400 feeders, a minute of region windows took 42 to 52 ms, and 5 minutes of one feeder 84 to 127 ms.
+Enrolling 4 million shuffled rows (57 MB) took 4.4 s from the command line.
+
+- Postcard stays as a second encoding because the drill and `export` read every window, on the servers' CPU.
+- One device's readings first paged by time alone, so `from=0` meant millions of empty pages. It now bisects to the
+  first stored block.
+- Reviewing the bounds showed that a query gave up its place once encoded, so 512 stalled connections could each
+  have held 26 MB. The place now lives as long as the bytes.
+
+**Waking.** Two aggregators of the same wide cluster, over 10 s twice:
+
+| The main thread | Wake-ups a second | CPU, ms a second | With links and history |
+|---|---|---|---|
+| Wakes for each message (7b3898e) | 305 | 21 | 42 |
+| Sleeps until its 20 ms tick, and makes half as many views | 65 | 16 | 37 |
+
+I expected more. The links' thread still wakes for each message, and is now the larger part. The main thread wakes
+at once while a client waits for a gateway or coordinator, so paging through blocks is not slowed.
+
+## Enrolment files
+
+64 variants of one file (other separators, encodings, titles, number formats) gave no silent misread: 32 gave the
+same rows, and the rest were refused. Ids with thousands separators are among the refused. `1.234` is 1234 in one
+locale and a mistake in another, and enrolling the wrong device is worse than asking for plain digits.
+
+## Sources
+
+Read as excerpts.
+
+1. FLINK-18523: https://mail-archive.com/issues@flink.apache.org/msg376304.html
+2. FLINK-40503: https://mail-archive.com/issues@flink.apache.org/msg843491.html
+3. Beam's triggers: https://www.mintlify.com/apache/beam/concepts/triggers
+4. `AccumulationMode`: https://beam.apache.org/releases/pydoc/2.66.0/apache_beam.transforms.trigger.html
