@@ -2,6 +2,8 @@
 
 use nordlicht_wire::{Interval, Values};
 
+const NEWEST: usize = 32;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Status {
     #[default]
@@ -73,6 +75,10 @@ pub(crate) fn first_from(backlog: &impl Backlog, time_ms: u64) -> usize {
     let (mut low, mut high) = (0, backlog.count());
     if high == 0 || backlog.at(0).time_ms >= time_ms {
         return 0;
+    }
+    // However long the backlog is, most acks are for its newest readings.
+    if high > NEWEST && backlog.at(high - NEWEST).time_ms < time_ms {
+        low = high - NEWEST;
     }
     while low < high {
         let middle = (low + high) / 2;

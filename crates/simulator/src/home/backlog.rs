@@ -5,15 +5,16 @@ use std::collections::VecDeque;
 use nordlicht_device::{Backlog, Held};
 use nordlicht_runtime::{prefetch, prefetch_bytes};
 
-const INLINE: usize = 4;
+/// Enough for as long as a device waits before it resends, at the usual interval.
+const INLINE: usize = 6;
+/// The bytes at the end that prompt acks leave unused.
+pub const RARELY_USED: usize = 2 * size_of::<Held>();
 
+#[repr(u32)]
 pub enum ShortBacklog {
-    Ring {
-        head: u32,
-        len: u32,
-        ring: [Held; INLINE],
-    },
-    /// It goes back to a ring once it would fill only half of one.
+    /// The readings are `all[first..end]`.
+    Inline { first: u32, end: u32, all: [Held; INLINE] },
+    /// It goes back once it would fill only half of the room.
     Spilled(VecDeque<Held>),
 }
 
@@ -25,24 +26,29 @@ impl Default for ShortBacklog {
 
 impl ShortBacklog {
     fn of<'a>(held: impl ExactSizeIterator<Item = &'a Held>) -> Self {
-        let (len, mut ring) = (held.len() as u32, [Held::default(); INLINE]);
-        ring.iter_mut().zip(held).for_each(|(place, held)| *place = *held);
-        Self::Ring { head: 0, len, ring }
+        let (end, mut all) = (held.len() as u32, [Held::default(); INLINE]);
+        all.iter_mut().zip(held).for_each(|(place, held)| *place = *held);
+        Self::Inline { first: 0, end, all }
     }
 
-    /// Fetches what a sample touches, or with `oldest` above 0, about that many readings for an ack.
-    #[inline]
-    pub fn prefetch(&self, oldest: usize) {
+    /// Fetches both ends of a long backlog, with `newest` readings at the new one.
+    #[inline(always)]
+    pub fn prefetch(&self, newest: usize) {
         let Self::Spilled(all) = self else { return };
-        all.iter().take(oldest).step_by(2).for_each(prefetch);
-        if let Some(newest) = all.back() {
-            prefetch_bytes(newest, 0..2 * size_of::<Held>() + 32);
+        prefetch(&all[0]);
+        prefetch_bytes(&all[all.len() - 1], size_of::<Held>()..size_of::<Held>() + 1);
+        for pair in 0..newest.min(all.len()) / 2 {
+            prefetch(&all[all.len() - 1 - 2 * pair]);
         }
     }
 
+    /// Makes room for as many again, more or less. Backlogs fill in step during an outage, and would stall
+    /// the shard if all were copied at once.
     #[cold]
-    fn spill(&mut self, newest: Held) {
-        let mut all = VecDeque::with_capacity(8 * INLINE);
+    fn grow(&mut self, newest: Held) {
+        let scatter = (std::ptr::from_ref(self).addr() as u32).wrapping_mul(0x9E37_79B9) >> 24;
+        let room = self.count().max(4 * INLINE);
+        let mut all = VecDeque::with_capacity(room + room * (128 + scatter as usize) / 256);
         all.extend((0..self.count()).map(|index| *self.at(index)).chain([newest]));
         *self = Self::Spilled(all);
     }
@@ -52,7 +58,7 @@ impl Backlog for ShortBacklog {
     #[inline]
     fn count(&self) -> usize {
         match self {
-            Self::Ring { len, .. } => *len as usize,
+            Self::Inline { first, end, .. } => (end - first) as usize,
             Self::Spilled(all) => all.len(),
         }
     }
@@ -66,7 +72,7 @@ impl Backlog for ShortBacklog {
     #[inline]
     fn at(&self, index: usize) -> &Held {
         match self {
-            Self::Ring { head, ring, .. } => &ring[(*head as usize + index) % INLINE],
+            Self::Inline { first, all, .. } => &all[*first as usize + index],
             Self::Spilled(all) => &all[index],
         }
     }
@@ -74,7 +80,7 @@ impl Backlog for ShortBacklog {
     #[inline]
     fn at_mut(&mut self, index: usize) -> &mut Held {
         match self {
-            Self::Ring { head, ring, .. } => &mut ring[(*head as usize + index) % INLINE],
+            Self::Inline { first, all, .. } => &mut all[*first as usize + index],
             Self::Spilled(all) => &mut all[index],
         }
     }
@@ -82,19 +88,23 @@ impl Backlog for ShortBacklog {
     #[inline]
     fn push_newest(&mut self, held: Held) {
         match self {
-            Self::Ring { head, len, ring } if (*len as usize) < INLINE => {
-                ring[head.wrapping_add(*len) as usize % INLINE] = held;
-                *len += 1;
+            Self::Inline { first, end, all } if ((*end - *first) as usize) < INLINE => {
+                let (from, count) = (*first as usize, (*end - *first) as usize);
+                if from > 0 {
+                    (0..count).for_each(|index| all[index] = all[from + index]);
+                }
+                all[count] = held;
+                (*first, *end) = (0, count as u32 + 1);
             }
-            Self::Ring { .. } => self.spill(held),
-            Self::Spilled(all) => all.push_back(held),
+            Self::Spilled(all) if all.len() < all.capacity() => all.push_back(held),
+            _ => self.grow(held),
         }
     }
 
     #[inline]
     fn drop_oldest(&mut self) {
         match self {
-            Self::Ring { head, len, .. } => (*head, *len) = (head.wrapping_add(1), *len - 1),
+            Self::Inline { first, .. } => *first += 1,
             Self::Spilled(all) if all.len() == INLINE / 2 + 1 => *self = Self::of(all.range(1..)),
             Self::Spilled(all) => drop(all.pop_front()),
         }

@@ -18,7 +18,7 @@ use nordlicht_record::{Outcome, Recorder};
 use nordlicht_wire::{Class, DeviceId, Key, MasterKey, Reading, RegionId, VerifyingKey};
 
 pub use self::appliance::{Appliance, LAG_US};
-use self::backlog::ShortBacklog;
+use self::backlog::{RARELY_USED, ShortBacklog};
 use self::clock::Clock;
 pub use self::noise::Gaussian;
 use crate::grid::TrueGrid;
@@ -161,23 +161,24 @@ const _: () = assert!(size_of::<Household>() == 64);
 /// What to prefetch for one kind of visit.
 pub struct Footprint {
     pub bytes: [Range<usize>; 2],
-    /// How many of the oldest readings of a long backlog, if it touches that at all.
+    /// How many of the newest readings of a long backlog, if it touches that at all.
     pub backlog: Option<usize>,
 }
 
 type Firmware = Device<ShortBacklog>;
 
 pub const FOR_SAMPLE: Footprint =
-    Footprint { bytes: with_household(Firmware::SAMPLE_BYTES), backlog: Some(0) };
-pub const FOR_ACK: Footprint = Footprint { bytes: with_household(Firmware::ACK_BYTES), backlog: Some(32) };
+    Footprint { bytes: with_household(Firmware::SAMPLE_BYTES, RARELY_USED), backlog: Some(0) };
+pub const FOR_ACK: Footprint =
+    Footprint { bytes: with_household(Firmware::ACK_BYTES, RARELY_USED), backlog: Some(32) };
 pub const FOR_COMMAND: Footprint =
-    Footprint { bytes: with_household(Firmware::COMMAND_BYTES), backlog: None };
-pub const FOR_ALL: Footprint = Footprint { bytes: [0..0, 0..size_of::<Home>()], backlog: Some(8) };
+    Footprint { bytes: with_household(Firmware::COMMAND_BYTES, 0), backlog: None };
+pub const FOR_ALL: Footprint = Footprint { bytes: [0..0, 0..size_of::<Home>()], backlog: Some(0) };
 
-const fn with_household(device: Range<usize>) -> [Range<usize>; 2] {
+const fn with_household(device: Range<usize>, less: usize) -> [Range<usize>; 2] {
     [
         0..size_of::<Household>(),
-        offset_of!(Home, device) + device.start..offset_of!(Home, device) + device.end,
+        offset_of!(Home, device) + device.start..offset_of!(Home, device) + device.end - less,
     ]
 }
 
@@ -265,8 +266,8 @@ impl Home {
 
     /// A second step of prefetching, for when the home itself has been fetched.
     #[inline]
-    pub fn prefetch_backlog(&self, oldest: usize) {
-        self.device.backlog().prefetch(oldest);
+    pub fn prefetch_backlog(&self, newest: usize) {
+        self.device.backlog().prefetch(newest);
     }
 
     /// Acts on an activation that it accepted earlier.

@@ -104,8 +104,8 @@ fn visit<T>(
         if let Some(next) = entries.get(place + AHEAD) {
             fetch(homes, world, next);
         }
-        if let Some((next, oldest)) = entries.get(place + AHEAD / 2).zip(footprint.backlog) {
-            homes[index(next) as usize].prefetch_backlog(oldest);
+        if let Some((next, newest)) = entries.get(place + AHEAD / 2).zip(footprint.backlog) {
+            homes[index(next) as usize].prefetch_backlog(newest);
         }
         work(&mut homes[index(entry) as usize], world, entry, now_us);
     }
