@@ -107,6 +107,8 @@ impl<'a> Servers<'a> {
         server.strikes.insert(occurrence, strike.clone());
         match strike {
             Strike::Kill(disk, draws) => {
+                // The same bits flipped at a fault's next turn would be put right again.
+                let draws = draws.fork(occurrence as u64);
                 server.damage.extend((disk != DiskAtRestart::Intact).then_some((occurrence, disk, draws)));
                 server.end(Ending::Killed)
             }

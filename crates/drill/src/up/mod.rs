@@ -15,7 +15,7 @@ use nordlicht_aggregator::reply::Status;
 use nordlicht_core::NodeId;
 use nordlicht_core::token::TokenRole;
 use nordlicht_runtime::{ClusterDir, ClusterSpec, Retention, provision};
-use nordlicht_scenario::Scenario;
+use nordlicht_scenario::{Scenario, Shape};
 use nordlicht_simulator::plan::Plan;
 use nordlicht_simulator::protocol::Order;
 
@@ -43,6 +43,15 @@ pub fn run(dir: &Path, devices: Option<u32>) -> Result<ExitCode> {
     let mut nodes = Nodes::start(&cluster, &logs)?;
     let statuses = ask_for_status(Client::open(dir)?);
     let mut screen = Screen::open(dir, scenario.fleet.devices, &console_link(&cluster)?);
+
+    if let Some(bytes) = cluster.spec.retention.readings_bytes {
+        let file = dir.join("cluster.toml");
+        screen.note(&format!(
+            "Beyond {} MiB a gateway deletes its oldest readings: see [retention] in {}.",
+            bytes >> 20,
+            file.display()
+        ));
+    }
 
     let started = Instant::now();
     let (mut simulator, mut status, mut playing) = (None::<Simulator>, None, false);
@@ -83,6 +92,12 @@ fn open_or_make(dir: &Path, devices: Option<u32>) -> Result<(Scenario, ClusterDi
             dir.display()
         );
         let (scenario, cluster) = (Scenario::load(&path)?, ClusterDir::open(dir)?);
+        let island = scenario.grid.entries.iter().any(|entry| matches!(entry.shape, Shape::Island { .. }));
+        ensure!(
+            scenario.faults.is_empty() && !island,
+            "{}: faults and islands need `nordlicht drill`",
+            path.display()
+        );
         let enrolled = scenario.fleet.devices;
         ensure!(
             devices.is_none_or(|devices| devices == enrolled),
@@ -94,7 +109,8 @@ fn open_or_make(dir: &Path, devices: Option<u32>) -> Result<(Scenario, ClusterDi
             "the fleet in {} is no longer the cluster's",
             path.display()
         );
-        return Ok((scenario, cluster));
+        // The operator may have edited the cluster file.
+        return Ok((scenario, provision(&cluster.spec, dir)?));
     }
     let text = scenario_text(devices.unwrap_or((5_000 * rig::cores() as u32).min(100_000)));
     let scenario = Scenario::parse(&text, &path)?;
