@@ -54,6 +54,11 @@ without a second gateway keeps a restarted aggregator from serving any earlier w
 is unavailable, but not wrong. The rule also exposed a gateway that never reported two copies again after a torn
 and then an old disk (deterministic seed 4999).
 
+One case is not covered. With one holder emptied, the other paused and both aggregators emptied, all at once, a
+region's revision fell from 2,969 to 2,503 with no mark: the feeder's new holders agreed with each other on less.
+Waiting for every gateway would close that, but one dead gateway would then block every restarted aggregator for
+10 minutes. Two bad copies are beyond what the system promises, so it stays.
+
 ## History
 
 One file holds 10 s of all feeders, is replaced whole by a rename, and is named by its time. So there is no log to
@@ -64,6 +69,10 @@ rewrite a file at most every 30 s.
 Writing only final windows would have been simpler, and loses the last 10 minutes whenever the whole cluster stays
 off for longer than that, as it does between two runs of `up`. So a file is first written 2 s after its end, and
 each row carries a grade: missing, stale, open or final.
+
+Commands are the exception to refilling, since nobody repeats them. An audit that killed every node found the last
+6.5 s missing from the log. Each row now records whether an aggregator logged it throughout, and replies name the
+gaps.
 
 Cells are differences from the window before, in varints. Files were 610 to 790 kB, or 5 to 7 bytes for each of the
 120,000 cells with their commands, against 24 in memory. That is with 20 devices on a feeder; larger ones will take

@@ -15,7 +15,7 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
 
 use crate::census::Census;
 use crate::chunk::{Chunk, Logged};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, REVOKED_TOKENS};
 use crate::feed::{Feed, LAST_PIECE_MS, Touch};
 use crate::recent::Recent;
 use crate::view::{View, is_partial};
@@ -176,7 +176,7 @@ impl Aggregator {
             self.cluster.forget_strangers(map);
             let touch = touch_of_owners(&self.feeds, map, now, window);
             let touch = serving.vouch(touch, now);
-            self.recent.pass_on(now, window, touch, &mut self.due);
+            self.recent.pass_on(now, serving.started, window, touch, &mut self.due);
             let excess = self.due.len().saturating_sub(MAX_DUE_CHUNKS);
             self.counters.chunks_dropped += self.due.drain(..excess).count() as u64;
         }
@@ -223,6 +223,8 @@ impl Aggregator {
             ("aggregator_chunks_dropped", counters.chunks_dropped),
         ];
         report.counters.extend(named.map(|(name, count)| (name.to_owned(), count)));
+        let revoked = self.member.map().map_or(0, |map| map.settings.revoked_tokens.len());
+        report.gauges.insert(REVOKED_TOKENS.to_owned(), revoked as f64);
         self.cluster.on_report(now, self.me, report.clone());
         self.member.report(now, report, out);
     }
@@ -234,7 +236,7 @@ impl Aggregator {
             (self.member.time(now), self.member.map(), &mut self.serving)
         {
             let touch = serving.vouch(touch_of_owners(&self.feeds, map, now, time.window()), now);
-            self.due.extend(self.recent.changed(time.window(), touch));
+            self.due.extend(self.recent.changed(serving.started, time.window(), touch));
         }
         self.due
     }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::message::control::{self, Issued};
-use nordlicht_core::{NodeId, Totals};
 use nordlicht_core::message::history::ChunkSummary;
+use nordlicht_core::{NodeId, Totals};
 use nordlicht_wire::{FeederId, Fence, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -186,15 +186,22 @@ impl ChunkKey {
 pub struct Chunk {
     pub key: ChunkKey,
     pub rows: Vec<(Grade, Arc<Row>)>,
+    /// A bit for each row throughout which an aggregator was logging commands. Nobody repeats those.
+    pub logged: u64,
 }
 
 impl Chunk {
     pub fn empty(key: ChunkKey) -> Self {
-        Self { key, rows: vec![(Grade::Missing, Arc::default()); ChunkKey::rows_of(key.step) as usize] }
+        Self {
+            key,
+            rows: vec![(Grade::Missing, Arc::default()); ChunkKey::rows_of(key.step) as usize],
+            logged: 0,
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {
         assert_eq!(self.key, other.key);
+        self.logged |= other.logged;
         for ((grade, row), (their_grade, theirs)) in self.rows.iter_mut().zip(&other.rows) {
             *grade = (*grade).max(*their_grade);
             if row != theirs {
@@ -204,7 +211,8 @@ impl Chunk {
     }
 
     pub fn summary(&self) -> ChunkSummary {
-        let mut summary = ChunkSummary::default();
+        let mut summary =
+            ChunkSummary { commands: self.logged.count_ones().into(), ..ChunkSummary::default() };
         for (grade, row) in &self.rows {
             summary.readings += row.cells.iter().map(|cell| u64::from(cell.readings)).sum::<u64>();
             summary.commands += row.commands.len() as u64;

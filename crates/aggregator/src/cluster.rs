@@ -16,6 +16,8 @@ use crate::view::View;
 /// What a node said longer ago than this is no longer believed.
 const FRESH: Duration = Duration::from_secs(2);
 const FRESH_OVERVIEW: Duration = Duration::from_millis(700);
+/// The gauge in which an aggregator tells the others how many revoked tokens it knows of.
+pub const REVOKED_TOKENS: &str = "aggregator_revoked_tokens";
 
 #[derive(Clone, Default)]
 pub struct Cluster {
@@ -50,6 +52,14 @@ impl View {
     pub fn report(&self, node: NodeId) -> Option<&Report> {
         let (heard, report) = self.cluster.reports.get(&node)?;
         (self.now.since(*heard) < FRESH).then_some(report)
+    }
+
+    /// Another aggregator has heard of a revocation that this one hasn't, so any token may be the one.
+    pub fn misses_a_revocation(&self) -> bool {
+        let known = self.map.settings.revoked_tokens.len() as f64;
+        let reports =
+            self.map.with_role(Role::Aggregator).filter_map(|(node, _)| self.cluster.reports.get(&node));
+        reports.filter_map(|(_, report)| report.gauges.get(REVOKED_TOKENS)).any(|theirs| *theirs > known)
     }
 
     fn overviews(&self) -> impl Iterator<Item = (NodeId, &Overview)> {
@@ -116,7 +126,11 @@ impl View {
                 public: info.public,
                 heard_ms_ago: heard.map(|age| age.as_millis() as u64),
                 leader: leader == Some(node),
-                regions: leases.iter().filter(|lease| lease.holder == node).map(|lease| lease.region).collect(),
+                regions: leases
+                    .iter()
+                    .filter(|lease| lease.holder == node)
+                    .map(|lease| lease.region)
+                    .collect(),
                 feeders: served.count() as u32,
                 counters,
                 gauges,
@@ -128,7 +142,8 @@ impl View {
     pub fn placements(&self) -> Placements {
         let mut said = vec![FeederReport::default(); self.map.placements.len()];
         for (gateway, _) in self.map.with_role(Role::Gateway) {
-            for entry in self.report(gateway).iter().flat_map(|report| &report.gateway).flat_map(|g| &g.owned) {
+            for entry in self.report(gateway).iter().flat_map(|report| &report.gateway).flat_map(|g| &g.owned)
+            {
                 let placement = self.map.placement(entry.feeder);
                 if placement.is_some_and(|now| now.owner == gateway.index && now.epoch == entry.epoch) {
                     said[usize::from(entry.feeder)] = *entry;
@@ -136,7 +151,10 @@ impl View {
             }
         }
         let is_up = |gateway: &u16| {
-            self.map.nodes.get(&Role::Gateway.node(*gateway)).is_some_and(|info| info.state != NodeState::Down)
+            self.map
+                .nodes
+                .get(&Role::Gateway.node(*gateway))
+                .is_some_and(|info| info.state != NodeState::Down)
         };
         let rolls = self.census.roster.feeders();
         let feeders = (0..=FeederId::MAX).zip(&self.map.placements).zip(rolls.iter().zip(said));
@@ -175,7 +193,8 @@ impl View {
             all.map(|seconds| seconds * 1000.0).reduce(f64::max)
         };
         let sense_ms = worst_ms("loop_sense_seconds")?;
-        let (fan_out_ms, downlink_ms) = (worst_ms("loop_fan_out_seconds")?, worst_ms("loop_downlink_seconds")?);
+        let (fan_out_ms, downlink_ms) =
+            (worst_ms("loop_fan_out_seconds")?, worst_ms("loop_downlink_seconds")?);
         Some(LoopTime { total_ms: sense_ms + fan_out_ms + downlink_ms, sense_ms, fan_out_ms, downlink_ms })
     }
 

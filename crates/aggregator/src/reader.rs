@@ -7,6 +7,7 @@ use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Row};
 use crate::history::{Shelf, ShelfError};
+use crate::recent::is_logged;
 use crate::reply::{CommandPage, Step, WindowPage};
 use crate::view::{Found, Selection, View};
 
@@ -89,6 +90,7 @@ impl<'a> Reader<'a> {
         let end = range.end.min(view.time.window().end_ms());
         for rows in 0.. {
             let window = self.next_recorded(view, Step::Window, from);
+            add_gap(&mut page.gaps, from.start_ms().max(range.start), window.start_ms().min(end));
             if window.start_ms() >= end {
                 break;
             } else if rows == MAX_PAGE_WINDOWS || page.commands.len() >= limit {
@@ -98,17 +100,21 @@ impl<'a> Reader<'a> {
             // Gateways refill totals, but commands from before this start are only in history.
             let mut all = Row::default();
             let held = view.held(window).cloned();
-            let stored = if held.is_none() || window <= view.started.plus(5) {
-                self.stored(Step::Window, window)?.map(|found| found.row)
-            } else {
-                None
-            };
+            let mut stored = None;
+            if held.is_none() || !is_logged(window, view.started) {
+                let chunk = self.chunk(Step::Window, window)?;
+                stored = chunk.map(|chunk| chunk.rows[chunk.key.row_of(window)].1.clone());
+                if chunk.is_none_or(|chunk| chunk.logged >> chunk.key.row_of(window) & 1 == 0) {
+                    add_gap(&mut page.gaps, window.start_ms().max(range.start), window.end_ms().min(end));
+                }
+            }
             held.iter().chain(&stored).flat_map(|row| &row.commands).for_each(|command| all.log(*command));
             all.commands.retain(|c| range.contains(&c.time_ms) && region.is_none_or(|only| only == c.region));
             page.commands.extend(all.commands.iter().map(|command| command.to_reply()));
             from = window.plus(1);
         }
-        let repairing = !self.shelf.is_whole() || view.time.window() < view.started.plus(COMMANDS_REPAIRED_WINDOWS);
+        let repairing =
+            !self.shelf.is_whole() || view.time.window() < view.started.plus(COMMANDS_REPAIRED_WINDOWS);
         page.stale = repairing && range.start < view.started.end_ms();
         Ok(page)
     }
@@ -141,13 +147,17 @@ impl<'a> Reader<'a> {
         if found.is_some() { Ok(found) } else { self.sum(step, start) }
     }
 
-    fn stored(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
-        let key = ChunkKey::containing(step, start);
+    fn chunk(&mut self, step: Step, window: Window) -> Result<Option<&Chunk>, ShelfError> {
+        let key = ChunkKey::containing(step, window);
         let loaded = &mut self.loaded[step as usize];
         if loaded.as_ref().is_none_or(|(known, _)| *known != key) {
             *loaded = Some((key, self.shelf.load(key)?));
         }
-        let row = loaded.iter().flat_map(|(_, chunk)| chunk).map(|chunk| &chunk.rows[key.row_of(start)]).next();
+        Ok(loaded.as_ref().and_then(|(_, chunk)| chunk.as_ref()))
+    }
+
+    fn stored(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
+        let row = self.chunk(step, start)?.map(|chunk| &chunk.rows[chunk.key.row_of(start)]);
         let known = row.filter(|(grade, _)| *grade != Grade::Missing);
         Ok(known.map(|(grade, row)| Found { row: row.clone(), stored: *grade, live: None }))
     }
@@ -167,5 +177,13 @@ impl<'a> Reader<'a> {
             any = true;
         }
         Ok(any.then(|| Found { row: Arc::new(row), stored, live }))
+    }
+}
+
+fn add_gap(gaps: &mut Vec<[u64; 2]>, start: u64, end: u64) {
+    match gaps.last_mut() {
+        _ if start >= end => {}
+        Some([_, last]) if *last == start => *last = end,
+        _ => gaps.push([start, end]),
     }
 }

@@ -36,6 +36,11 @@ pub fn grade(touch: Touch, window: Window, now: Window) -> Grade {
     }
 }
 
+/// Whether an aggregator has the commands of `window`. Controllers take up to a second to find it at its start.
+pub fn is_logged(window: Window, started: Window) -> bool {
+    window > started.plus(5)
+}
+
 struct Held {
     /// Its grades are set only on the way to history.
     chunk: Arc<Chunk>,
@@ -116,7 +121,14 @@ impl Recent {
     }
 
     /// Adds to `due` the chunks that history should have now, and forgets those that it has had for good.
-    pub fn pass_on(&mut self, now: Mono, window: Window, touch: Touch, due: &mut Vec<Chunk>) {
+    pub fn pass_on(
+        &mut self,
+        now: Mono,
+        started: Window,
+        window: Window,
+        touch: Touch,
+        due: &mut Vec<Chunk>,
+    ) {
         if now >= self.next_overdue {
             self.next_overdue = now + OVERDUE_EVERY;
             due.extend(std::mem::take(&mut self.overdue).into_values());
@@ -131,7 +143,7 @@ impl Recent {
             let closing = (is_final || last_chance) && held.rewrite != Mono(u64::MAX);
             let refilled = touch.from <= windows.end || windows.end.plus(FINAL_WINDOWS) <= window;
             if closing || (held.changed && (gone || (settled && refilled && now >= held.rewrite))) {
-                due.push(graded(&held.chunk, touch, window));
+                due.push(graded(&held.chunk, touch, started, window));
                 held.changed = false;
                 held.rewrite = if is_final || last_chance { Mono(u64::MAX) } else { now + REWRITE_EVERY };
             }
@@ -140,18 +152,23 @@ impl Recent {
     }
 
     /// Every chunk that has changed since history last had it, for an orderly stop.
-    pub fn changed(&self, window: Window, touch: Touch) -> Vec<Chunk> {
+    pub fn changed(&self, started: Window, window: Window, touch: Touch) -> Vec<Chunk> {
         let touch = touch.and(Touch { from: Window(0), until: window });
         let begun =
             self.held.values().filter(|held| held.changed && held.chunk.key.windows().start <= window);
-        begun.map(|held| graded(&held.chunk, touch, window)).chain(self.overdue.values().cloned()).collect()
+        begun
+            .map(|held| graded(&held.chunk, touch, started, window))
+            .chain(self.overdue.values().cloned())
+            .collect()
     }
 }
 
-fn graded(chunk: &Chunk, touch: Touch, now: Window) -> Chunk {
+fn graded(chunk: &Chunk, touch: Touch, started: Window, now: Window) -> Chunk {
     let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (_, row))| {
         let unknown = **row == Row::default() && (window < touch.from || window > now);
         (if unknown { Grade::Missing } else { grade(touch, window, now) }, row.clone())
     });
-    Chunk { key: chunk.key, rows: rows.collect() }
+    let whole = chunk.key.row_starts().map(|window| is_logged(window, started) && window < now);
+    let logged = whole.enumerate().map(|(row, whole)| u64::from(whole) << row).sum();
+    Chunk { key: chunk.key, rows: rows.collect(), logged }
 }

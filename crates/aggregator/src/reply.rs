@@ -289,6 +289,9 @@ pub struct CommandPage {
     pub commands: Vec<Command>,
     /// The aggregator wasn't listening for part of the range, and has not yet asked the others.
     pub stale: bool,
+    /// Spans of this page, each a start and an end, whose commands may be missing: no aggregator was running,
+    /// all lost power before they wrote them, or retention has removed them.
+    pub gaps: Vec<[u64; 2]>,
     /// The `from` of the next page, if there is one.
     pub next: Option<u64>,
 }

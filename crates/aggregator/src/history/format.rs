@@ -1,7 +1,8 @@
 //! The file that holds one chunk.
 //!
 //! A fixed header (magic, version, key, summary, the body's CRC-32C, its own CRC-32C), then the rows in
-//! postcard. Each cell is stored as its difference from the row before, which makes its varints short.
+//! postcard, then the `logged` bits. Each cell is stored as its difference from the row before, which makes
+//! its varints short.
 
 use std::sync::Arc;
 
@@ -63,6 +64,7 @@ pub fn encode(chunk: &Chunk) -> Vec<u8> {
         bytes = postcard::to_extend(&stored, bytes).expect("a row always encodes");
         before = row;
     }
+    bytes.extend(chunk.logged.to_le_bytes());
     let (header, body) = bytes.split_at_mut(HEADER);
     let ChunkSummary { readings, commands, grades } = chunk.summary();
     let mut fields = [MAGIC.as_slice(), &[VERSION, chunk.key.step as u8]].concat();
@@ -82,7 +84,8 @@ pub fn decode_header(header: &[u8; HEADER]) -> Result<(ChunkKey, ChunkSummary), 
         return Err(FormatError::Version(fields[6]));
     }
     let step = *Step::ALL.get(usize::from(fields[7])).ok_or(FormatError::Damaged)?;
-    let [number, readings, commands, grades] = [1, 2, 3, 4].map(|n| u64::from_le_bytes(fields.as_chunks().0[n]));
+    let [number, readings, commands, grades] =
+        [1, 2, 3, 4].map(|n| u64::from_le_bytes(fields.as_chunks().0[n]));
     Ok((ChunkKey { step, number }, ChunkSummary { readings, commands, grades }))
 }
 
@@ -101,6 +104,7 @@ pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
         before = Arc::new(Row { cells: cells.collect(), commands });
         (*place, body) = ((grade, before.clone()), rest);
     }
+    chunk.logged = u64::from_le_bytes(body.try_into().map_err(|_| FormatError::Damaged)?);
     Ok(chunk)
 }
 
@@ -118,9 +122,13 @@ mod tests {
             watt_eighths,
             frequency_sum_mhz: sum,
         });
-        let row = vec(cell, 0..4).prop_map(|cells| (Grade::Open, Arc::new(Row { cells, commands: Vec::new() })));
-        (any::<u64>(), vec(row, 50))
-            .prop_map(|(number, rows)| Chunk { key: ChunkKey { step: Step::Window, number }, rows })
+        let row =
+            vec(cell, 0..4).prop_map(|cells| (Grade::Open, Arc::new(Row { cells, commands: Vec::new() })));
+        (any::<u64>(), vec(row, 50)).prop_map(|(number, rows)| Chunk {
+            key: ChunkKey { step: Step::Window, number },
+            rows,
+            logged: number >> 14,
+        })
     }
 
     proptest! {

@@ -42,6 +42,11 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         if view.map.settings.revoked_tokens.contains(&token.id) {
             return Err(TokenError::Revoked.into());
         }
+        if view.misses_a_revocation() {
+            return Err(Failure::unavailable(
+                "a token has been revoked, and this aggregator has not heard which",
+            ));
+        }
         token.require(TokenRole::ALL[ROLE])?;
         let key = request.headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
         Ok(Self { api: api.clone(), view, token, bearer: bearer.trim().to_owned(), key })

@@ -11,6 +11,9 @@ use crate::{Selection, View};
 
 /// The length of a range that gives no `from`.
 const DEFAULT_SPAN_MS: u64 = 10_000;
+/// A view's time is up to a tenth of a second old, and a device's clock may be ahead. So "until now" reaches
+/// this far past it, and takes in every reading that has been acked.
+pub const AHEAD_MS: u64 = 5_000;
 
 /// Milliseconds since 1970, RFC 3339, or a span before now such as `-90s`.
 fn time_ms(name: &str, text: &str, now: ClusterTime) -> Result<u64, Failure> {
@@ -30,11 +33,13 @@ fn time_ms(name: &str, text: &str, now: ClusterTime) -> Result<u64, Failure> {
 
 pub fn range_ms(from: Option<&str>, to: Option<&str>, now: ClusterTime) -> Result<Range<u64>, Failure> {
     let from = from.map(|text| time_ms("from", text, now)).transpose()?;
-    let to = to.map(|text| time_ms("to", text, now)).transpose()?.unwrap_or(now.ms().max(from.unwrap_or(0)));
-    match from.unwrap_or(to.saturating_sub(DEFAULT_SPAN_MS)) {
-        from if from > to => Err(Failure::invalid(format!("`from` ({from}) is after `to` ({to})"))),
-        from => Ok(from..to),
+    let to = to.map(|text| time_ms("to", text, now)).transpose()?;
+    let from = from.unwrap_or(to.unwrap_or(now.ms()).saturating_sub(DEFAULT_SPAN_MS));
+    let to = to.unwrap_or(from.max(now.ms() + AHEAD_MS));
+    if from > to {
+        return Err(Failure::invalid(format!("`from` ({from}) is after `to` ({to})")));
     }
+    Ok(from..to)
 }
 
 /// The windows that overlap a range of milliseconds.
@@ -66,6 +71,12 @@ pub fn limit(asked: Option<usize>, default: usize, most: usize) -> Result<usize,
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_range_without_an_end_takes_in_what_is_newer_than_the_view() {
+        let range = range_ms(None, None, ClusterTime(100_000_000)).ok().unwrap();
+        assert!(range.start == 90_000 && range.contains(&100_500));
+    }
 
     #[test]
     fn times_are_read_in_three_forms_and_never_in_a_guessed_zone() {

@@ -78,7 +78,7 @@ async fn readings(
     }
 
     let asked = params::windows_of(&range);
-    let end = asked.end.min(view.time.window().plus(1));
+    let end = asked.end.min(Window::of_ms(view.time.ms() + params::AHEAD_MS));
     let span = (FEEDER_READINGS_PER_PAGE / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
     let start = skip_empty(&api, &sources, asked.start..end, span).await?;
     let page = start..end.min(start.plus(span));
@@ -123,7 +123,8 @@ async fn blocks(
 #[utoipa::path(get, path = "/v1/roster", responses((status = OK, content_type = "application/json")))]
 async fn roster(caller: Viewer, headers: HeaderMap) -> Result<Response, Failure> {
     let roster = caller.view.census.roster.clone();
-    super::query(caller.api.enter(&caller.api.rosters)?, super::accepts_postcard(&headers), || Ok(roster)).await
+    super::query(caller.api.enter(&caller.api.rosters)?, super::accepts_postcard(&headers), || Ok(roster))
+        .await
 }
 
 /// One gateway that may have readings from one of a device's seats.

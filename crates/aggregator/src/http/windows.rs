@@ -136,8 +136,10 @@ async fn windows(
     let range = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let (step, limit) = (query.step.unwrap_or_default(), params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?);
     let (place, compact) = (caller.api.enter(&caller.api.queries)?, super::accepts_postcard(headers));
-super::query(place, compact, move || Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?))
-        .await
+    super::query(place, compact, move || {
+        Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?)
+    })
+    .await
 }
 
 /// The commands that controllers signed in a time range.
@@ -152,7 +154,7 @@ async fn commands(
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let limit = params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?;
     let (place, compact) = (caller.api.enter(&caller.api.queries)?, super::accepts_postcard(&headers));
-super::query(place, compact, move || Ok(Reader::new(&shelf, &view).commands(region, range, limit)?)).await
+    super::query(place, compact, move || Ok(Reader::new(&shelf, &view).commands(region, range, limit)?)).await
 }
 
 /// Server-sent events: each region window as it becomes current, and revisions of the last 10 seconds.
@@ -178,7 +180,7 @@ fn live(caller: Viewer, scope: Scope, ids: Vec<u16>) -> Result<Response, Failure
         let told_of = told.as_ref().map(|(view, _)| view.current);
         let view =
             views.wait_for(|view| view.as_ref().map(|view| view.current) > told_of).await.ok()?.clone()?;
-        if view.map.settings.revoked_tokens.contains(&token) {
+        if view.map.settings.revoked_tokens.contains(&token) || view.misses_a_revocation() {
             return None;
         }
         let selection = view.select(scope, &ids).ok()?;

@@ -17,6 +17,7 @@ pub enum HistoryMessage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkSummary {
     pub readings: u64,
+    /// Its commands, plus the rows for which its log of them is whole.
     pub commands: u64,
     /// The sum of its rows' grades.
     pub grades: u64,
