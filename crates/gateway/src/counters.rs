@@ -10,8 +10,9 @@ macro_rules! counters {
         }
 
         impl Counters {
+            /// Adds to what the report has.
             pub fn add_to(&self, report: &mut Report) {
-                $(report.counters.insert(concat!("gateway_", stringify!($name)).to_owned(), self.$name);)*
+                $(*report.counters.entry(concat!("gateway_", stringify!($name)).to_owned()).or_default() += self.$name;)*
             }
         }
     };

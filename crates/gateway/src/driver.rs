@@ -1,5 +1,5 @@
-//! Runs a gateway on real sockets and a real disk: one thread for the state machine, one that writes the
-//! log, and two that read it.
+//! Runs a gateway on real sockets and a real disk: one thread for the state machine, a few that help it
+//! under load, one that writes the log, and two that read it.
 
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -13,6 +13,7 @@ use nordlicht_core::{Outbox, Role};
 use nordlicht_runtime::{Handle, Node, NodeConfig, RecvBatch, SendBatch, random};
 use nordlicht_store::{Reader, Retention, Store};
 
+use crate::crew::MOST_HANDS;
 use crate::storage::{Done, Read, Write, Writer};
 use crate::{Gateway, Ledgers, Replies};
 
@@ -21,10 +22,10 @@ use crate::{Gateway, Ledgers, Replies};
 const SHORTEST_NAP: Duration = Duration::from_micros(200);
 const LONGEST_NAP: Duration = Duration::from_micros(3000);
 const IDLE_WAIT: Duration = Duration::from_millis(10);
-/// The longest that deferred work keeps the socket waiting. Under a flood it is also what that work gets,
-/// after as long on the socket.
+/// The socket and deferred work take turns of about this length. If the socket's turn runs over, as in a flood,
+/// deferred work gets as long.
 const SLICE: Duration = Duration::from_micros(500);
-const RECEIVE_SLOTS: usize = 64;
+const RECEIVE_SLOTS: usize = 256;
 /// Beyond this, reads are dropped, and whoever asked asks again.
 const QUEUED_READS: usize = 256;
 /// Time for the last commits to land and be acked after an orderly stop.
@@ -56,6 +57,12 @@ pub fn run(config: &NodeConfig) -> Result<()> {
     let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
     let mut gateway =
         Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.state());
+    let threads = (thread::available_parallelism()?.get() / 2).clamp(1, MOST_HANDS);
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(threads.max(2) - 1)
+        .thread_name(|_| "crew".into())
+        .build_global()?;
+    gateway.set_threads(threads);
     let disk = DiskThreads::start(writer, &reader, &node.handle())?;
     let socket = node.device_socket()?;
 
@@ -81,7 +88,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         gateway.tick(now, add_counters, &mut out);
         node.flush(&mut out);
 
-        let start = now;
+        let (slice, start) = (now.since(start).max(SLICE), now);
         loop {
             let mut worked = gateway.work(now, &mut replies, &mut out);
             socket.send(&mut replies);
@@ -94,7 +101,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
                 worked = true;
             }
             now = node.now();
-            if !worked || now.since(start) >= SLICE {
+            if !worked || now.since(start) >= slice {
                 more |= worked;
                 break;
             }

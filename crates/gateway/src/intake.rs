@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use arrayvec::ArrayVec;
-use nordlicht_control::live::LiveView;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::Roll;
 use nordlicht_runtime::prefetch;
@@ -15,9 +14,9 @@ use nordlicht_wire::{
 
 use crate::admission::{Admission, MOST_REFUSALS, Quota, Sort, shed};
 use crate::counters::Counters;
-use crate::credit::Credit;
+use crate::crew::Hand;
 use crate::ledger::{Ledger, claim};
-use crate::receipts::{Receipt, Receipts, Replies};
+use crate::receipts::{Receipt, Receipts};
 
 /// How far back a bundle's source is looked for among those already noted.
 const SOURCES_SEARCHED: usize = 64;
@@ -46,16 +45,14 @@ struct Note {
     slots: u32,
 }
 
-/// What the desks share while they take one datagram.
-pub struct Context<'a, R> {
+/// What a desk needs to take one datagram.
+pub struct Context<'a> {
     pub time: ClusterTime,
     pub from: SocketAddr,
     pub roll: &'a Roll,
     pub ledger: &'a mut Ledger,
-    pub live: &'a mut LiveView,
-    pub credit: &'a mut Credit,
-    pub counters: &'a mut Counters,
-    pub replies: &'a mut R,
+    pub credit: u8,
+    pub hand: &'a mut Hand,
 }
 
 /// An authenticated reading.
@@ -128,24 +125,24 @@ impl Desk {
     ///
     /// All are opened before any is accepted, because the cipher waits for every earlier write to reach the
     /// cache, and the writes of an accepted reading often miss it.
-    pub fn take(&mut self, frames: &[[u8; Reading::LEN]], context: &mut Context<'_, impl Replies>) {
+    pub fn take(&mut self, frames: &[[u8; Reading::LEN]], context: &mut Context<'_>) {
         let mut opened = ArrayVec::<Opened, { Self::MOST_TAKEN }>::new();
-        let mut admission =
-            Admission::new(context.time, context.credit.per_reading, context.roll, context.ledger);
+        let mut admission = Admission::new(context.time, context.credit, context.roll, context.ledger);
         for (index, frame) in frames.iter().enumerate() {
             if let Some(later) = frames.get(index + LOOK_AHEAD) {
                 self.warm_chair(later);
             }
             let head = Reading::head_of(frame);
             let Some(chair) = self.chairs.get(head.seat.index as usize) else {
-                context.counters.rejected_unknown_seat += 1;
+                context.hand.counters.rejected_unknown_seat += 1;
                 continue;
             };
-            let Some(sort) = admission.sort(&head, &chair.quota, chair.limited, context.counters) else {
+            let Some(sort) = admission.sort(&head, &chair.quota, chair.limited, &mut context.hand.counters)
+            else {
                 continue;
             };
             let Ok(reading) = Reading::open(frame, &chair.key) else {
-                context.counters.rejected_forged += 1;
+                context.hand.counters.rejected_forged += 1;
                 continue;
             };
             let sort = if reading.values.is_valid() {
@@ -173,7 +170,7 @@ impl Desk {
 
     /// Takes new readings of one sort, window and slot.
     #[inline]
-    fn accept(&mut self, alike: &[Opened], source: u32, context: &mut Context<'_, impl Replies>) {
+    fn accept(&mut self, alike: &[Opened], source: u32, context: &mut Context<'_>) {
         let Self { chairs, rows, late, .. } = self;
         let Opened { sort, reading: Reading { head, .. } } = alike[0];
         let (window, slot, before) = (head.window(), head.slot(), rows.len());
@@ -186,7 +183,7 @@ impl Desk {
             } = *reading;
             // One datagram may hold a reading twice.
             if !claim(bits, seat) {
-                context.counters.shed_duplicates += 1;
+                context.hand.counters.shed_duplicates += 1;
                 continue;
             }
             rows.push(Row { window, seat, offset_ms: (time_ms - window.start_ms()) as u8, interval, values });
@@ -197,26 +194,26 @@ impl Desk {
                 note(late, seat, source, window, slot);
             }
             if sort == Sort::Live {
-                context.live.observe(context.time, reading);
+                context.hand.live.push(*reading);
             } else {
                 chair.quota.old = chair.quota.old.saturating_add(interval.eighths());
-                context.credit.spent += 1;
+                context.hand.credit_spent += 1;
             }
         }
         self.accepted += (rows.len() - before) as u32;
     }
 
-    fn repeat(&mut self, head: &ReadingHead, source: u32, context: &mut Context<'_, impl Replies>) {
+    fn repeat(&mut self, head: &ReadingHead, source: u32, context: &mut Context<'_>) {
         let quota = &mut self.chairs[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths());
-        context.credit.spent += 1;
-        context.counters.duplicates_accepted += 1;
+        context.hand.credit_spent += 1;
+        context.hand.counters.duplicates_accepted += 1;
         note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
     }
 
     #[cold]
-    fn refuse(&mut self, head: &ReadingHead, verdict: Verdict, context: &mut Context<'_, impl Replies>) {
-        let counters = &mut *context.counters;
+    fn refuse(&mut self, head: &ReadingHead, verdict: Verdict, context: &mut Context<'_>) {
+        let counters = &mut context.hand.counters;
         *match verdict {
             Verdict::Refused(Refusal::TooOld) => &mut counters.refused_too_old,
             Verdict::Refused(Refusal::FutureDated) => &mut counters.refused_future_dated,
@@ -227,9 +224,9 @@ impl Desk {
         let chair = &mut self.chairs[head.seat.index as usize];
         if chair.quota.refusals < MOST_REFUSALS {
             chair.quota.refusals += 1;
-            let (slots, credit) = (bit(0, head.slot()), context.credit.per_reading);
+            let (slots, credit) = (bit(0, head.slot()), context.credit);
             let ack = Ack { seat: head.seat, verdict, first: head.window(), slots, credit };
-            context.replies.reply(context.from, &ack.seal(&chair.key));
+            context.hand.refusals.push((context.from, ack.seal(&chair.key)));
         }
     }
 

@@ -242,6 +242,10 @@ impl Ledgers {
         &mut self.feeders[index]
     }
 
+    pub(crate) fn all_mut(&mut self) -> &mut [Ledger] {
+        &mut self.feeders
+    }
+
     pub(crate) fn all(&self) -> &[Ledger] {
         &self.feeders
     }

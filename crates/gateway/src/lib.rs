@@ -8,6 +8,7 @@ mod admission;
 pub mod cli;
 mod counters;
 mod credit;
+mod crew;
 mod doubt;
 mod driver;
 mod flights;

@@ -6,18 +6,29 @@ use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
+use crate::crew;
 use crate::flights::Cargo;
 
 impl Gateway {
-    pub(super) fn commit(&mut self, feeder: FeederId, time: ClusterTime) {
-        let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) else { return };
-        let floor = self.ledgers.floor();
-        let (blocks, ledger) = (owned.encode(&mut self.encoder), self.ledgers.of(feeder));
-        blocks.iter().for_each(|block| ledger.add_own(block));
-        let (parcel, cargo) = owned.pack(&blocks, ledger, floor, time.window(), self.credit.per_reading);
-        blocks.into_iter().for_each(|block| self.log.append(block));
-        self.counters.readings_accepted += cargo.receipts.readings;
-        self.flights.board(owned.placement.copy, parcel, cargo);
+    /// `feeders` are sorted.
+    pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
+        let (floor, credit, hands) =
+            (self.ledgers.floor(), self.credit.per_reading, self.hands_for(feeders.len()));
+        let mut jobs =
+            crew::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
+        crew::share(&mut self.hands[..hands], &mut jobs, 1, |hand, jobs| {
+            for (owned, ledger, packed) in jobs {
+                let blocks = owned.encode(&mut hand.encoder);
+                blocks.iter().for_each(|block| ledger.add_own(block));
+                *packed = Some((owned.pack(&blocks, ledger, floor, time.window(), credit), blocks));
+            }
+        });
+        for (owned, _, packed) in jobs {
+            let Some(((parcel, cargo), blocks)) = packed else { continue };
+            blocks.into_iter().for_each(|block| self.log.append(block));
+            self.counters.readings_accepted += cargo.receipts.readings;
+            self.flights.board(owned.placement.copy, parcel, cargo);
+        }
     }
 
     pub(super) fn depart(&mut self, now: Mono, out: &mut Outbox) {

@@ -83,7 +83,7 @@ impl Gateway {
             }
             // A reading on the desk has its bit in the ledger, and must be in the log before that is searched.
             if self.owned_mut(feeder).is_some_and(|owned| !owned.desk.rows.is_empty()) {
-                self.commit(feeder, time);
+                self.commit(&[feeder], time);
             }
             self.log.unite(block);
         }

@@ -3,40 +3,47 @@
 use std::net::SocketAddr;
 
 use nordlicht_core::{ClusterTime, Mono};
-use nordlicht_wire::{Key, Kind, MAX_DATAGRAM, Reading, Route, Seat, frames};
+use nordlicht_wire::{FeederId, Key, Kind, MAX_DATAGRAM, Reading, Route, Seat, frames};
 
 use super::Gateway;
+use crate::crew;
 use crate::intake::Context;
 use crate::receipts::Replies;
 
-/// The waits for memory of this many datagrams overlap.
-const WARMED_TOGETHER: usize = 8;
+/// The waits for memory of this many feeders overlap.
+const WARMED_TOGETHER: usize = 4;
+/// Fewer frames are not worth another thread.
+const FRAMES_FOR_A_HAND: usize = 1500;
+
+/// Consecutive readings of one owned feeder in one datagram.
+struct Run<'a> {
+    feeder: FeederId,
+    from: SocketAddr,
+    frames: &'a [[u8; Reading::LEN]],
+}
 
 impl Gateway {
     /// Takes datagrams from devices and concentrators.
     pub fn on_datagrams<'a>(
         &mut self,
         now: Mono,
-        datagrams: impl Iterator<Item = (SocketAddr, &'a [u8])> + Clone,
+        datagrams: impl Iterator<Item = (SocketAddr, &'a [u8])>,
         replies: &mut impl Replies,
     ) {
         let Some(time) = self.member.time(now).filter(|_| self.view.is_some()) else {
             self.counters.shed_not_ready += datagrams.map(|(_, it)| frames(it).count() as u64).sum::<u64>();
             return;
         };
-        let mut ahead = datagrams.clone();
-        for (index, (from, mut rest)) in datagrams.enumerate() {
-            if index % WARMED_TOGETHER == 0 {
-                ahead.by_ref().take(WARMED_TOGETHER).for_each(|(_, datagram)| self.warm(datagram));
-            }
+        let mut runs = Vec::with_capacity(datagrams.size_hint().0);
+        for (from, mut rest) in datagrams {
             while let Some(frame) = frames(rest).next() {
                 let taken = match frame {
-                    Ok((Kind::Reading, _)) => self.on_readings(
-                        time,
-                        from,
-                        Reading::run(&rest[..rest.len().min(MAX_DATAGRAM)]),
-                        replies,
-                    ),
+                    Ok((Kind::Reading, _)) => {
+                        let frames = Reading::run(&rest[..rest.len().min(MAX_DATAGRAM)]);
+                        let run = Run { feeder: Reading::head_of(&frames[0]).seat.feeder, from, frames };
+                        runs.extend(self.if_for_a_desk(run, replies));
+                        size_of_val(frames)
+                    }
                     Ok((Kind::Join, frame)) => self.on_join(from, frame, replies),
                     Ok((_, frame)) => self.malformed(frame),
                     Err(_) => self.malformed(rest),
@@ -44,18 +51,7 @@ impl Gateway {
                 rest = &rest[taken..];
             }
         }
-    }
-
-    /// Only a hint, so it takes the datagram for one feeder's readings without checking.
-    #[inline]
-    fn warm(&self, datagram: &[u8]) {
-        let frames = datagram.as_chunks().0;
-        let Some(feeder) = frames.first().map(|it| usize::from(Reading::head_of(it).seat.feeder)) else {
-            return;
-        };
-        if let (Some(Some(owned)), Some(ledger)) = (self.owned.get(feeder), self.ledgers.all().get(feeder)) {
-            owned.desk.warm(frames, ledger);
-        }
+        self.take_runs(time, runs, replies);
     }
 
     fn malformed(&mut self, bytes: &[u8]) -> usize {
@@ -64,34 +60,48 @@ impl Gateway {
     }
 
     #[inline]
-    fn on_readings(
-        &mut self,
-        time: ClusterTime,
-        from: SocketAddr,
-        run: &[[u8; Reading::LEN]],
-        replies: &mut impl Replies,
-    ) -> usize {
-        let feeder = Reading::head_of(&run[0]).seat.feeder;
-        let roll = self.view.as_ref().and_then(|(_, roster)| roster.roll(feeder));
-        if let (Some(Some(owned)), Some(roll)) = (self.owned.get_mut(usize::from(feeder)), roll) {
-            owned.offered += run.len() as u32;
-            if owned.roster_version.is_none() {
-                self.counters.shed_not_ready += run.len() as u64;
-            } else if self.log.is_behind() {
-                self.counters.shed_disk_behind += run.len() as u64;
-            } else {
-                let Self { ledgers, live, credit, counters, .. } = self;
-                let ledger = ledgers.of(feeder);
-                owned
-                    .desk
-                    .take(run, &mut Context { time, from, roll, ledger, live, credit, counters, replies });
+    fn if_for_a_desk<'a>(&mut self, run: Run<'a>, replies: &mut impl Replies) -> Option<Run<'a>> {
+        let Some(Some(owned)) = self.owned.get_mut(usize::from(run.feeder)) else {
+            for frame in run.frames {
+                self.on_stray(run.from, Kind::Reading, frame, Reading::head_of(frame).seat, replies);
             }
+            return None;
+        };
+        owned.offered += run.frames.len() as u32;
+        if owned.roster_version.is_none() {
+            self.counters.shed_not_ready += run.frames.len() as u64;
+        } else if self.log.is_behind() {
+            self.counters.shed_disk_behind += run.frames.len() as u64;
         } else {
-            for frame in run {
-                self.on_stray(from, Kind::Reading, frame, Reading::head_of(frame).seat, replies);
-            }
+            return Some(run);
         }
-        size_of_val(run)
+        None
+    }
+
+    fn take_runs(&mut self, time: ClusterTime, mut runs: Vec<Run<'_>>, replies: &mut impl Replies) {
+        let hands =
+            self.hands_for(runs.iter().map(|run| run.frames.len()).sum::<usize>() / FRAMES_FOR_A_HAND);
+        let (Some((_, roster)), credit) = (&self.view, self.credit.per_reading) else { return };
+        runs.sort_by_key(|run| run.feeder);
+        let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
+        let mut jobs = crew::jobs(&mut self.owned, self.ledgers.all_mut(), by_feeder);
+        crew::share(&mut self.hands[..hands], &mut jobs, WARMED_TOGETHER, |hand, jobs| {
+            jobs.iter().for_each(|(owned, ledger, runs)| owned.desk.warm(runs[0].frames, ledger));
+            for (owned, ledger, runs) in jobs {
+                let Some(roll) = roster.roll(owned.feeder) else { continue };
+                for (index, &Run { from, frames, .. }) in runs.iter().enumerate() {
+                    if let Some(next) = runs.get(index + 1) {
+                        owned.desk.warm(next.frames, ledger);
+                    }
+                    owned.desk.take(frames, &mut Context { time, from, credit, roll, ledger, hand });
+                }
+            }
+        });
+        for hand in &mut self.hands[..hands] {
+            hand.live.drain(..).for_each(|reading| self.live.observe(time, &reading));
+            hand.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
+            self.credit.spent += std::mem::take(&mut hand.credit_spent);
+        }
     }
 
     fn on_join(&mut self, from: SocketAddr, frame: &[u8], replies: &mut impl Replies) -> usize {

@@ -14,11 +14,12 @@ use nordlicht_control::live::LiveView;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_store::{Encoder, Span};
+use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, MasterKey};
 
 use crate::counters::Counters;
 use crate::credit::Credit;
+use crate::crew::{Hand, MOST_HANDS};
 use crate::doubt::Doubt;
 use crate::flights::Flights;
 use crate::ledger::Ledgers;
@@ -36,6 +37,8 @@ use crate::unshared::Unshared;
 const TICK: Duration = Duration::from_millis(50);
 /// Each feeder commits once in this many ticks, so that one ack covers two readings of a device.
 const TURNS: u64 = 8;
+/// A gateway that works less than this share of the time wakes no other thread.
+const SHARE_FROM_BUSY: f32 = 0.5;
 const TICKS_A_SECOND: u64 = 20;
 /// After a long outage the ledger keeps its old windows this long, so that they are compared and published.
 const OLD_LEDGER_KEPT: Duration = Duration::from_secs(30);
@@ -50,7 +53,7 @@ pub struct Gateway {
     /// Indexed by feeder.
     owned: Vec<Option<Box<Owned>>>,
     ledgers: Ledgers,
-    encoder: Encoder,
+    hands: Vec<Hand>,
     log: Log,
     reads: Vec<Read>,
     flights: Flights,
@@ -96,7 +99,7 @@ impl Gateway {
             view: None,
             owned: Vec::new(),
             ledgers,
-            encoder: Encoder::default(),
+            hands: vec![Hand::default()],
             log: Log::new(log),
             reads: Vec::new(),
             flights: Flights::new(boot),
@@ -120,6 +123,11 @@ impl Gateway {
             idle: Duration::ZERO,
             busy: 0.0,
         }
+    }
+
+    /// Lets it use up to four threads under load, the caller's and those of rayon's global pool.
+    pub fn set_threads(&mut self, threads: usize) {
+        self.hands.resize_with(threads.clamp(1, MOST_HANDS), Hand::default);
     }
 
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {
@@ -180,14 +188,19 @@ impl Gateway {
     /// Does one short piece of deferred work. False when there is none.
     pub fn work(&mut self, now: Mono, replies: &mut impl Replies, out: &mut Outbox) -> bool {
         let Some(time) = self.member.time(now) else { return false };
+        // Acks go out whatever else waits, or an overload would breed retries.
+        let acked = self.postbox.send_some(replies);
         if let Some(feeder) = self.to_enrol.pop_front() {
             self.enrol(feeder, time);
-        } else if let Some(feeder) = self.to_commit.pop_front() {
-            self.commit(feeder, time);
+        } else if !self.to_commit.is_empty() {
+            let count = self.to_commit.len().min(2 * self.hands_for(MOST_HANDS));
+            let mut feeders: Vec<FeederId> = self.to_commit.drain(..count).collect();
+            feeders.sort_unstable();
+            self.commit(&feeders, time);
         } else if self.departure_due {
             self.depart(now, out);
         } else {
-            return self.postbox.send_some(replies);
+            return acked;
         }
         true
     }
@@ -253,6 +266,11 @@ impl Gateway {
             self.ledgers.raise_floor(floor);
             self.unshared.forget_before(floor);
         }
+    }
+
+    /// How many threads to use for work that could keep `wanted` busy.
+    fn hands_for(&self, wanted: usize) -> usize {
+        if self.busy < SHARE_FROM_BUSY { 1 } else { wanted.clamp(1, self.hands.len()) }
     }
 
     fn owned_mut(&mut self, feeder: FeederId) -> Option<&mut Owned> {

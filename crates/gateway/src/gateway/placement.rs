@@ -62,10 +62,11 @@ impl Gateway {
         let pairing = self.next_unique() as u64;
         if placement.owner != self.me.index {
             // What is on the desk is still saved and acked, with the old copy.
-            self.commit(feeder, time);
+            self.commit(&[feeder], time);
             self.owned[usize::from(feeder)] = None;
             return;
         }
+        self.ledgers.of(feeder);
         let owned = &mut self.owned[usize::from(feeder)];
         let owned = owned.get_or_insert_with(|| Box::new(Owned::new(feeder, *placement, time.window())));
         (owned.placement, owned.compare_all) = (*placement, Some(pairing));

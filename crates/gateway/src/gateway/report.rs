@@ -46,6 +46,7 @@ impl Gateway {
         let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };
         report.counters.insert("gateway_damaged_blocks".to_owned(), self.log.state.damaged);
         self.counters.add_to(&mut report);
+        self.hands.iter().for_each(|hand| hand.counters.add_to(&mut report));
         report
     }
 }
