@@ -31,14 +31,14 @@ impl Clock {
         DeviceTime(run_us.wrapping_add(self.offset_us))
     }
 
-    /// The first true time at which it reads `reading` or more.
+    /// The true time from `now_us` until it reads `reading`, which is not positive once it has.
     #[inline]
-    pub fn when(self, reading: DeviceTime) -> u64 {
-        let run_us = reading.0.wrapping_sub(self.offset_us);
+    pub fn until(self, now_us: u64, reading: DeviceTime) -> i64 {
+        let own_us = reading.0.wrapping_sub(self.read(now_us).0).cast_signed();
         match self.drift_ppm {
-            0 => run_us,
+            0 => own_us,
             ppm => {
-                (u128::from(run_us) * MILLION as u128).div_ceil((MILLION + i128::from(ppm)) as u128) as u64
+                (i128::from(own_us) * MILLION / (MILLION + i128::from(ppm))) as i64 + i64::from(own_us > 0)
             }
         }
     }
@@ -55,8 +55,8 @@ mod tests {
             assert_eq!(clock.read(9_000_000_000).0, 5);
             assert_eq!(clock.read(9_001_000_000).0 as i64, 1_000_005 + i64::from(ppm));
             for reading in (100..2_000_000).step_by(7919).map(DeviceTime) {
-                let at = clock.when(reading);
-                assert!(clock.read(at) >= reading && clock.read(at - 1) < reading);
+                let at = 9_001_000_000u64.saturating_add_signed(clock.until(9_001_000_000, reading));
+                assert!(clock.read(at).0.abs_diff(reading.0) <= 2);
             }
         }
     }

@@ -29,6 +29,9 @@ use crate::wheel::{Wheel, tick_after};
 /// A device's clock starts anywhere below this: about a month.
 const MAX_CLOCK_START_US: u64 = 1 << 41;
 
+/// The wheel has a slot for every tick up to its last entry, and cluster time might leap back.
+const LONGEST_ALARM_US: i64 = 2_000_000;
+
 /// What gives devices their keys.
 pub struct Factory {
     pub telemetry: MasterKey,
@@ -160,7 +163,8 @@ pub struct Home {
 const _: () = assert!(size_of::<Household>() == 64);
 /// What to prefetch for one kind of visit.
 pub struct Footprint {
-    pub bytes: [Range<usize>; 2],
+    /// Beside the household.
+    pub bytes: Range<usize>,
     /// How many of the newest readings of a long backlog, if it touches that at all.
     pub backlog: Option<usize>,
 }
@@ -168,18 +172,15 @@ pub struct Footprint {
 type Firmware = Device<ShortBacklog>;
 
 pub const FOR_SAMPLE: Footprint =
-    Footprint { bytes: with_household(Firmware::SAMPLE_BYTES, RARELY_USED), backlog: Some(0) };
+    Footprint { bytes: in_home(Firmware::SAMPLE_BYTES, RARELY_USED), backlog: Some(0) };
 pub const FOR_ACK: Footprint =
-    Footprint { bytes: with_household(Firmware::ACK_BYTES, RARELY_USED), backlog: Some(32) };
-pub const FOR_COMMAND: Footprint =
-    Footprint { bytes: with_household(Firmware::COMMAND_BYTES, 0), backlog: None };
-pub const FOR_ALL: Footprint = Footprint { bytes: [0..0, 0..size_of::<Home>()], backlog: Some(0) };
+    Footprint { bytes: in_home(Firmware::ACK_BYTES, RARELY_USED), backlog: Some(32) };
+pub const FOR_COMMAND: Footprint = Footprint { bytes: in_home(Firmware::COMMAND_BYTES, 0), backlog: None };
+pub const FOR_ALL: Footprint =
+    Footprint { bytes: size_of::<Household>()..size_of::<Home>(), backlog: Some(0) };
 
-const fn with_household(device: Range<usize>, less: usize) -> [Range<usize>; 2] {
-    [
-        0..size_of::<Household>(),
-        offset_of!(Home, device) + device.start..offset_of!(Home, device) + device.end - less,
-    ]
+const fn in_home(device: Range<usize>, less: usize) -> Range<usize> {
+    offset_of!(Home, device) + device.start..offset_of!(Home, device) + device.end - less
 }
 
 impl Home {
@@ -229,7 +230,7 @@ impl Home {
         self.boot = world.factory.boot;
         self.device = Device::boot(&provision, self.boot, start, ShortBacklog::default());
         world.hold(index, 1);
-        self.set_alarm(world, index);
+        self.set_alarm(world, index, now_us);
     }
 
     pub fn power_off(&mut self, world: &mut World, index: u32, now_us: u64) {
@@ -260,7 +261,7 @@ impl Home {
     pub fn set_drift(&mut self, world: &mut World, index: u32, now_us: u64, ppm: i32) {
         self.household.clock = Clock::new(now_us, self.household.clock.read(now_us), ppm);
         if self.household.powered {
-            self.set_alarm(world, index);
+            self.set_alarm(world, index, now_us);
         }
     }
 
@@ -282,9 +283,10 @@ impl Home {
     }
 
     #[inline]
-    fn set_alarm(&mut self, world: &mut World, index: u32) {
+    fn set_alarm(&mut self, world: &mut World, index: u32, now_us: u64) {
         self.household.alarm = self.household.alarm.wrapping_add(1);
-        let due_us = self.household.clock.when(self.device.next_wake());
+        let wait_us = self.household.clock.until(now_us, self.device.next_wake()).min(LONGEST_ALARM_US);
+        let due_us = now_us.saturating_add_signed(wait_us);
         world.alarms.push(tick_after(due_us), (index, self.household.alarm));
     }
 }

@@ -12,7 +12,8 @@ const FREQUENCY_NOISE_MHZ: f32 = 5.0;
 const POWER_NOISE_W: f32 = 21.0;
 const WINDOW_US: u64 = WINDOW_MS * 1000;
 /// A device that is later than this skips the windows that it has missed, or a stall would never end.
-const MAX_CATCH_UP_US: u64 = 1_000_000;
+/// So does one whose cluster time has leapt.
+const MAX_CATCH_UP_US: i64 = 1_000_000;
 /// Activations that may wait to be acted on. Further ones are lost.
 const MAX_DEFERRED: usize = 16 << 20;
 
@@ -162,26 +163,30 @@ impl World {
 }
 
 impl Home {
+    /// `late_us` is how late the alarm is.
     #[inline]
-    pub fn wake(&mut self, world: &mut World, (index, alarm): (u32, u32), now_us: u64) {
+    pub fn wake(&mut self, world: &mut World, (index, alarm): (u32, u32), now_us: u64, late_us: u64) {
         let Self { household, device, .. } = self;
         if household.alarm != alarm {
             return;
         }
         let (mut due, clock) = (device.next_wake(), household.clock);
-        let late_us = clock.read(now_us).0.saturating_sub(due.0);
-        if late_us > MAX_CATCH_UP_US {
-            world.late(Work::Samples, late_us, 1);
-            due.0 += late_us / WINDOW_US * WINDOW_US;
+        match clock.until(now_us, due) {
+            1.. => return self.set_alarm(world, index, now_us),
+            early_us if early_us < -MAX_CATCH_UP_US => {
+                world.late(Work::Samples, late_us, 1);
+                due.0 = due.0.wrapping_add(early_us.unsigned_abs() / WINDOW_US * WINDOW_US);
+            }
+            _ => {}
         }
         household.set_following(world, device.order(clock.read(now_us)).is_some());
         device.set_interval(world.network.lines[index as usize].interval);
-        let due_us = clock.when(due);
+        let due_us = now_us.saturating_add_signed(clock.until(now_us, due));
         device.wake(
             due,
             &mut Sampling { world, household, index, now_us, due_us, true_power_w: 0, fresh: None },
         );
-        self.set_alarm(world, index);
+        self.set_alarm(world, index, now_us);
     }
 
     #[inline]
@@ -211,7 +216,7 @@ impl Home {
             &mut Hearing::new(world, index, now_us, None),
         );
         if self.device.next_wake() != planned {
-            self.set_alarm(world, index);
+            self.set_alarm(world, index, now_us);
         }
         if !self.household.seated && self.device.attachment().is_some() {
             self.household.seated = true;

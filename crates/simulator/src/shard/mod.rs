@@ -29,7 +29,7 @@ const ACKS: usize = 1024;
 const BOOTS: usize = 256;
 /// How many homes ahead the loop fetches, and how many share one reading of the clock.
 const AHEAD: usize = 8;
-const PER_CLOCK_READING: usize = 32;
+const BATCH: usize = 16;
 /// A sleep costs some 40 µs of processor time, so an idle shard wakes only for every other tick.
 const WAKE_US: u64 = 2 * TICK_US;
 const PUBLISH_US: u64 = 50_000;
@@ -87,22 +87,32 @@ fn visit<T>(
     (index, footprint): (impl Fn(&T) -> u32, Footprint),
     mut work: impl FnMut(&mut Home, &mut World, &T, u64),
 ) {
-    let fetch = |homes: &[Home], world: &World, entry: &T| {
+    let touch = |homes: &[Home], world: &World, entry: &T| {
         let index = index(entry) as usize;
-        footprint.bytes.iter().for_each(|part| prefetch_bytes(&homes[index], part.clone()));
+        prefetch(&homes[index].household);
         prefetch(&world.network.lines[index]);
         if let Some(recorder) = &world.recorder {
             prefetch(&recorder.states()[index]);
         }
     };
-    entries.iter().take(AHEAD).for_each(|entry| fetch(homes, world, entry));
+    let fetch =
+        |homes: &[Home], entry: &T| prefetch_bytes(&homes[index(entry) as usize], footprint.bytes.clone());
+    entries.iter().take(AHEAD).for_each(|entry| {
+        touch(homes, world, entry);
+        fetch(homes, entry);
+    });
     let mut now_us = 0;
     for (place, entry) in entries.iter().enumerate() {
-        if place % PER_CLOCK_READING == 0 {
+        if place % BATCH == 0 {
             now_us = true_monotonic_us();
+            // A prefetch waits for its page walk, and only walks that start together overlap.
+            let walked = if place == 0 { AHEAD } else { place + BATCH };
+            for entry in entries.iter().take(place + 2 * BATCH).skip(walked) {
+                touch(homes, world, entry);
+            }
         }
         if let Some(next) = entries.get(place + AHEAD) {
-            fetch(homes, world, next);
+            fetch(homes, next);
         }
         if let Some((next, newest)) = entries.get(place + AHEAD / 2).zip(footprint.backlog) {
             homes[index(next) as usize].prefetch_backlog(newest);
@@ -261,7 +271,7 @@ impl Shard {
         due.copy_from_slice(alarms);
         let fetch = (|alarm: &(u32, u32)| alarm.0, home::FOR_SAMPLE);
         visit(&mut self.homes, &mut self.world, due, fetch, |home, world, &alarm, now_us| {
-            home.wake(world, alarm, now_us)
+            home.wake(world, alarm, now_us, late_us)
         });
         // The recorder counts each sample's lag itself.
         self.world.status.lag.add(Work::Samples, late_us, due.len());
