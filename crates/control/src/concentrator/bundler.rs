@@ -6,29 +6,46 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_wire::{Kind, MAX_DATAGRAM};
 
-/// A feeder of 1,700 devices fills a datagram with readings in about this time.
-const READING_LINGER: Duration = Duration::from_millis(4);
+/// Full datagrams wait for this many in all. Sent back to back, they cost the kernel little more than one, at
+/// both ends. Sentinels lead the control loop, and they never wait.
+const TRAIN: usize = 3;
+/// A feeder of 1,700 devices fills a train with readings in about this time.
+const READING_LINGER: Duration = Duration::from_millis(11);
 /// Short, because a hello's wait skews its device's clock by half as much.
 const HELLO_LINGER: Duration = Duration::from_millis(2);
 /// Bundles open at once. To open another, the one that is due first goes early.
 const MAX_BUNDLES: usize = 16;
 const NEVER: Mono = Mono(u64::MAX);
 
+#[repr(C)]
 struct Bundle {
     server: SocketAddr,
     /// [`NEVER`] while it is empty.
     due: Mono,
-    len: usize,
-    bytes: [u8; MAX_DATAGRAM],
+    /// The datagram being filled, and the length of each.
+    open: usize,
+    lens: [usize; TRAIN],
+    datagrams: [[u8; MAX_DATAGRAM]; TRAIN],
 }
 
 impl Bundle {
     #[inline]
     fn send(&mut self, send: &mut impl FnMut(SocketAddr, &[u8])) {
-        if self.len > 0 {
-            send(self.server, &self.bytes[..self.len]);
+        for (datagram, &len) in self.datagrams.iter().zip(&self.lens).filter(|(_, len)| **len > 0) {
+            send(self.server, &datagram[..len]);
         }
-        (self.len, self.due) = (0, NEVER);
+        (self.open, self.lens, self.due) = (0, [0; TRAIN], NEVER);
+    }
+
+    /// Moves on to the next datagram if this one has no room for `len` more, and sends them if it was the last.
+    #[inline(always)]
+    fn make_room(&mut self, len: usize, send: &mut impl FnMut(SocketAddr, &[u8])) {
+        if self.lens[self.open] + len > MAX_DATAGRAM {
+            self.open += 1;
+            if self.open == TRAIN {
+                self.send(send);
+            }
+        }
     }
 }
 
@@ -45,7 +62,7 @@ impl Bundler {
         Self::default()
     }
 
-    /// Adds one frame. `send` gets any datagram that is ready at once: a full one, or one with a sentinel.
+    /// Adds one frame. `send` gets the datagrams that are ready at once: a full train, or one with a sentinel.
     #[inline(always)]
     pub fn push(
         &mut self,
@@ -59,18 +76,19 @@ impl Bundler {
             self.last = self.find(server, &mut send);
         }
         let bundle = &mut self.bundles[self.last];
-        if bundle.len + frame.len() > MAX_DATAGRAM {
-            bundle.send(&mut send);
-        }
+        bundle.make_room(frame.len(), &mut send);
         let kind = first & 0xF0;
-        if bundle.len == 0 {
+        if bundle.due == NEVER {
             bundle.due = now + if kind == Kind::Hello as u8 { HELLO_LINGER } else { READING_LINGER };
         }
-        bundle.bytes[bundle.len..bundle.len + frame.len()].copy_from_slice(frame);
-        bundle.len += frame.len();
+        let len = &mut bundle.lens[bundle.open];
+        bundle.datagrams[bundle.open][*len..*len + frame.len()].copy_from_slice(frame);
+        *len += frame.len();
         // In a large region a concentrator sees a sentinel every 20 ms, so waiting would bundle nothing.
-        if kind == Kind::Sentinel as u8 || bundle.len + frame.len() > MAX_DATAGRAM {
+        if kind == Kind::Sentinel as u8 {
             bundle.send(&mut send);
+        } else {
+            bundle.make_room(frame.len(), &mut send);
         }
     }
 
@@ -91,10 +109,16 @@ impl Bundler {
         if let Some(index) = position(&|bundle| bundle.server == server) {
             return index;
         }
-        let index = match position(&|bundle| bundle.len == 0) {
+        let index = match position(&|bundle| bundle.due == NEVER) {
             Some(empty) => empty,
             None if self.bundles.len() < MAX_BUNDLES => {
-                self.bundles.push(Bundle { server, due: NEVER, len: 0, bytes: [0; MAX_DATAGRAM] });
+                self.bundles.push(Bundle {
+                    server,
+                    due: NEVER,
+                    open: 0,
+                    lens: [0; TRAIN],
+                    datagrams: [[0; MAX_DATAGRAM]; TRAIN],
+                });
                 self.bundles.len() - 1
             }
             None => (0..MAX_BUNDLES).min_by_key(|&index| self.bundles[index].due).unwrap_or(0),
@@ -119,14 +143,15 @@ mod tests {
     fn readings_wait_for_company_and_sentinels_do_not() {
         let (mut bundler, mut sent) = (Bundler::new(), Vec::new());
         let mut send = |to: SocketAddr, bytes: &[u8]| sent.push((to.port(), bytes.len()));
-        for _ in 0..33 {
+        for _ in 0..95 {
             bundler.push(Mono(0), server(1), &[Kind::Reading as u8; Reading::LEN], &mut send);
         }
         bundler.push(Mono(0), server(2), &[Kind::Sentinel as u8; 34], &mut send);
-        bundler.flush(Mono(3999), &mut send);
-        assert_eq!(bundler.next_due(), Some(Mono(4000)));
-        bundler.flush(Mono(4000), &mut send);
-        assert_eq!(sent, [(1, 31 * Reading::LEN), (2, 34), (1, 2 * Reading::LEN)]);
+        bundler.flush(Mono(10_999), &mut send);
+        assert_eq!(bundler.next_due(), Some(Mono(11_000)));
+        bundler.flush(Mono(11_000), &mut send);
+        let full = (1, 31 * Reading::LEN);
+        assert_eq!(sent, [full, full, full, (2, 34), (1, 2 * Reading::LEN)]);
         assert_eq!(bundler.next_due(), None);
     }
 
@@ -137,7 +162,7 @@ mod tests {
             bundler.push(Mono(port.into()), server(port), &[0x10; 38], |to, _| sent.push(to.port()));
         }
         assert_eq!(bundler.bundles.len(), MAX_BUNDLES);
-        bundler.flush(Mono(10_000), |to, _| sent.push(to.port()));
+        bundler.flush(Mono(20_000), |to, _| sent.push(to.port()));
         sent.sort_unstable();
         assert_eq!(sent, (0..100).collect::<Vec<_>>());
     }
