@@ -7,7 +7,8 @@ use nordlicht_runtime::true_monotonic_us;
 use nordlicht_scenario::{DeviceEffect, DeviceSet};
 use nordlicht_wire::{Interval, WINDOW_MS};
 
-use super::{Feeder, Shard, visit};
+use super::work::visit;
+use super::{Feeder, Shard};
 use crate::home::{FOR_ALL, Home, World};
 use crate::network::{ADDRESSES, CommandId, Parsed, fault};
 use crate::protocol::Fault;

@@ -1,35 +1,24 @@
-//! One thread's loop. It works in short turns, so that nothing waits long behind something less urgent.
+//! One thread: its homes and network, and the loop that obeys orders, works and sleeps.
 
 mod faults;
 mod setup;
+mod work;
 
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use nordlicht_runtime::{prefetch, prefetch_bytes, true_monotonic_us};
+use nordlicht_runtime::true_monotonic_us;
 use nordlicht_wire::Class;
 
 use self::faults::Faults;
-use crate::grid::law;
-use crate::home::{self, Footprint, Home, LAG_US, World};
+use crate::home::{Home, LAG_US, World};
 use crate::network::{Directory, Downlinks};
 use crate::plan::Plan;
 use crate::protocol::Order;
-use crate::status::{Edge, Status, Work};
+use crate::status::Status;
 use crate::wheel::{TICK_US, Wheel};
 
-/// How much of each kind of work one turn does. Each takes a few hundred microseconds at most.
-const SAMPLES: usize = 1024;
-const COMMANDS: usize = 4096;
-const FAN_OUT: usize = 32_000;
-const FRAMES_UP: usize = 4096;
-const NOTICES: usize = 1024;
-const ACKS: usize = 1024;
-const BOOTS: usize = 256;
-/// How many homes ahead the loop fetches, and how many share one reading of the clock.
-const AHEAD: usize = 8;
-const BATCH: usize = 16;
 /// A sleep costs some 40 µs of processor time, so an idle shard wakes only for every other tick.
 const WAKE_US: u64 = 2 * TICK_US;
 const PUBLISH_US: u64 = 50_000;
@@ -75,60 +64,6 @@ pub struct Shard {
     /// A home to power on, and whether that ends a fault.
     boots: Wheel<(u32, bool)>,
     faults: Faults,
-}
-
-/// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next
-/// visit, so the `footprint` of each is fetched while earlier ones are at work.
-#[inline(always)]
-fn visit<T>(
-    homes: &mut [Home],
-    world: &mut World,
-    entries: &[T],
-    (index, footprint): (impl Fn(&T) -> u32, Footprint),
-    mut work: impl FnMut(&mut Home, &mut World, &T, u64),
-) {
-    let touch = |homes: &[Home], world: &World, entry: &T| {
-        let index = index(entry) as usize;
-        prefetch(&homes[index].household);
-        prefetch(&world.network.lines[index]);
-        if let Some(recorder) = &world.recorder {
-            prefetch(&recorder.states()[index]);
-        }
-    };
-    let fetch =
-        |homes: &[Home], entry: &T| prefetch_bytes(&homes[index(entry) as usize], footprint.bytes.clone());
-    entries.iter().take(AHEAD).for_each(|entry| {
-        touch(homes, world, entry);
-        fetch(homes, entry);
-    });
-    let mut now_us = 0;
-    for (place, entry) in entries.iter().enumerate() {
-        if place % BATCH == 0 {
-            now_us = true_monotonic_us();
-            // A prefetch waits for its page walk, and only walks that start together overlap.
-            let walked = if place == 0 { AHEAD } else { place + BATCH };
-            for entry in entries.iter().take(place + 2 * BATCH).skip(walked) {
-                touch(homes, world, entry);
-            }
-        }
-        if let Some(next) = entries.get(place + AHEAD) {
-            fetch(homes, next);
-        }
-        if let Some((next, newest)) = entries.get(place + AHEAD / 2).zip(footprint.backlog) {
-            homes[index(next) as usize].prefetch_backlog(newest);
-        }
-        work(&mut homes[index(entry) as usize], world, entry, now_us);
-    }
-}
-
-/// Takes steps until `most` things are done or none is due. Says whether any may be left.
-#[inline]
-fn turn(mut most: usize, mut step: impl FnMut(u64, usize) -> Option<usize>) -> bool {
-    while most > 0 {
-        let Some(done) = step(true_monotonic_us(), most) else { return false };
-        most = most.saturating_sub(done);
-    }
-    true
 }
 
 impl Shard {
@@ -214,120 +149,6 @@ impl Shard {
             recorder.tick(now_us);
         }
         self.tend_faults(now_us);
-    }
-
-    fn take_steps(&mut self, now_us: u64) {
-        let Self { plan, world, feeders, .. } = self;
-        while let Some((at_us, step)) = world.grid.take_step(now_us) {
-            let in_region = feeders
-                .iter()
-                .filter(|feeder| plan.scenario.fleet.region(feeder.directory.feeder) == step.region);
-            let devices = in_region.map(|feeder| feeder.directory.homes.len() as u64).sum();
-            Edge::step(
-                &mut world.status.edge,
-                at_us,
-                world.grid.zero_us,
-                &step,
-                law(&plan.scenario, step.region),
-                devices,
-            );
-            if let Some(recorder) = &mut world.recorder {
-                recorder.step(at_us, step.region, step.from_hz, step.to_hz);
-            }
-        }
-    }
-
-    /// One turn at each kind of work, the most urgent first. Says whether any is left.
-    fn work(&mut self, new_tick: bool) -> bool {
-        let mut busy = self.world.network.receive(true_monotonic_us, &mut self.down);
-        let now_us = true_monotonic_us();
-        self.world.network.release(now_us, &mut self.down);
-        busy |= self.world.network.fan_out(now_us, FAN_OUT, &mut self.down);
-        busy |= turn(SAMPLES, |now_us, most| self.sample(now_us, most));
-        busy |= turn(FRAMES_UP, |now_us, most| {
-            self.world
-                .network
-                .carry_up(now_us, most)
-                .map(|(late_us, count)| self.world.late(Work::FramesUp, late_us, count))
-        });
-        if new_tick {
-            self.world.network.close_bundles(true_monotonic_us());
-        }
-        self.world.network.flush();
-        busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
-        busy |= turn(COMMANDS, |now_us, most| {
-            self.release_held(now_us, most).or_else(|| self.deliver_commands(now_us, most))
-        });
-        busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
-        busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
-        busy || self.replay_commands() | self.flood()
-    }
-
-    fn sample(&mut self, now_us: u64, most: usize) -> Option<usize> {
-        self.take_steps(now_us);
-        let mut due = [(0, 0); SAMPLES];
-        let (late_us, alarms) = self.world.alarms.take(now_us, most)?;
-        let due = &mut due[..alarms.len()];
-        due.copy_from_slice(alarms);
-        let fetch = (|alarm: &(u32, u32)| alarm.0, home::FOR_SAMPLE);
-        visit(&mut self.homes, &mut self.world, due, fetch, |home, world, &alarm, now_us| {
-            home.wake(world, alarm, now_us, late_us)
-        });
-        // The recorder counts each sample's lag itself.
-        self.world.status.lag.add(Work::Samples, late_us, due.len());
-        Some(due.len())
-    }
-
-    fn deliver_commands(&mut self, now_us: u64, most: usize) -> Option<usize> {
-        let Self { homes, world, down: Downlinks { known, commands, .. }, faults, .. } = self;
-        let (late_us, due) = commands.take(now_us, most)?;
-        let mut parsed = (due[0].1, known.get(due[0].1));
-        visit(homes, world, due, (|entry| entry.0, home::FOR_COMMAND), |home, world, &entry, now_us| {
-            if parsed.0 != entry.1 {
-                parsed = (entry.1, known.get(entry.1));
-            }
-            faults.deliver(home, world, parsed.1.as_ref(), entry, now_us);
-        });
-        Some(world.late(Work::Commands, late_us, due.len()))
-    }
-
-    fn deliver_acks(&mut self, now_us: u64, most: usize) -> Option<usize> {
-        let (late_us, due) = self.down.acks.take(now_us, most)?;
-        visit(
-            &mut self.homes,
-            &mut self.world,
-            due,
-            (|ack| ack.home, home::FOR_ACK),
-            |home, world, ack, now_us| {
-                home.hear_ack(world, ack.home, now_us, ack.bytes());
-            },
-        );
-        Some(self.world.late(Work::Acks, late_us, due.len()))
-    }
-
-    fn deliver_notices(&mut self, now_us: u64, most: usize) -> Option<usize> {
-        let (late_us, due) = self.down.notices.take(now_us, most)?;
-        visit(
-            &mut self.homes,
-            &mut self.world,
-            due,
-            (|frame| frame.home, home::FOR_ALL),
-            |home, world, frame, now_us| {
-                home.hear_notice(world, frame.home, now_us, frame.bytes());
-            },
-        );
-        Some(self.world.late(Work::Notices, late_us, due.len()))
-    }
-
-    fn boot(&mut self, now_us: u64, most: usize) -> Option<usize> {
-        let (_, due) = self.boots.take(now_us, most)?;
-        for &(home, ends_fault) in due {
-            self.homes[home as usize].power_on(&mut self.world, home, now_us);
-            if let Some(recorder) = self.world.recorder.as_mut().filter(|_| ends_fault) {
-                recorder.undisturb(home as usize, now_us);
-            }
-        }
-        Some(due.len())
     }
 
     fn publish(&mut self, now_us: u64, overflows: u64, published: &mut Status) {
