@@ -34,6 +34,7 @@ fn a_step_is_seen_in_time_with_much_of_the_region_lost() {
         World { stuck: stuck(0.4, Who::Scattered, 0), ..world },
         World { stuck: stuck(0.45, Who::Scattered, 300), ..world },
         World::new(4, 300),
+        World { stuck: stuck(0.33, Who::Scattered, 400), ..World::new(4, 300) },
     ];
     for (index, world) in worlds.iter().enumerate() {
         let ms = world.step_ms(-250);

@@ -12,8 +12,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const SILENCE: Duration = Duration::from_millis(70);
 /// A command that travels longer has expired at most devices.
 const USABLE_ROUND_TRIP: Duration = Duration::from_millis(250);
-/// A longer one puts the loop's deadline at risk, so a controller with a shorter one should take over.
-const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(40);
+/// If no probe this recent has been answered, the loop's deadline is at risk, and a controller with a quicker
+/// link should take over.
+const PROMPT: Duration = Duration::from_millis(50);
 /// After this, commands no longer name the relay, which tells its devices to look for another.
 const FORGET: Duration = Duration::from_millis(1000);
 
@@ -69,9 +70,9 @@ impl Relays {
 
     pub fn contact(&self, now: Mono, relay: u16) -> Contact {
         let answer = self.answers.get(&relay).filter(|answer| now.since(answer.heard) < SILENCE);
-        match answer.map(|answer| answer.heard.since(answer.asked)) {
-            Some(round_trip) if round_trip < PROMPT_ROUND_TRIP => Contact::Prompt,
-            Some(round_trip) if round_trip < USABLE_ROUND_TRIP => Contact::Slow,
+        match answer {
+            Some(answer) if now.since(answer.asked) < PROMPT => Contact::Prompt,
+            Some(answer) if answer.heard.since(answer.asked) < USABLE_ROUND_TRIP => Contact::Slow,
             _ => Contact::None,
         }
     }

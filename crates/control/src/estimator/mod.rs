@@ -33,6 +33,13 @@ pub enum Path {
     Relays,
 }
 
+/// See [`Sample`].
+#[derive(Clone, Copy, PartialEq)]
+enum Rule {
+    Quick,
+    Strict,
+}
+
 pub struct Estimator {
     /// Indexed by [`Path`].
     paths: [Tally; 2],
@@ -100,11 +107,14 @@ impl Estimator {
     pub fn update(&mut self, now: ClusterTime) {
         let review = now.ms() >= self.reviewed_ms + REVIEW_MS;
         let longest_ms = if review { WINDOW_MS } else { SHORT_SPAN_MS };
+        // A gateway hears whole feeders, so bad ones can have its path to themselves. Sentinels come mixed.
+        if !self.turnout.contested() {
+            let last_ms = self.paths[Path::Relays as usize].ripe_ms(now.0);
+            self.scan(now, Path::Relays as usize, Rule::Quick, last_ms, longest_ms);
+        }
         for path in [Path::Relays as usize, Path::Gateways as usize] {
             for last_ms in [self.paths[path].ripe_ms(now.0), self.paths[path].settled_ms(now.0)] {
-                if let Some((estimate, since_ms)) = self.scan(now, path, last_ms, longest_ms) {
-                    self.move_to(now, estimate, since_ms);
-                }
+                self.scan(now, path, Rule::Strict, last_ms, longest_ms);
             }
         }
         if review {
@@ -151,53 +161,59 @@ impl Estimator {
         self.paths.iter().map(|path| path.dropped).sum()
     }
 
-    /// Finds the shortest span up to `last_ms` that moves the estimate, and returns where to, and its start.
-    fn scan(&mut self, now: ClusterTime, path: usize, last_ms: u64, longest_ms: u64) -> Option<(i16, u64)> {
-        // A gateway hears whole feeders, so bad ones can have its path to themselves. Sentinels come mixed.
-        let may_be_quick = path == Path::Relays as usize && !self.turnout.contested();
-        let path = &self.paths[path];
+    /// Moves the estimate by the shortest span up to `last_ms` that satisfies the rule, if there is one.
+    fn scan(&mut self, now: ClusterTime, path: usize, rule: Rule, last_ms: u64, longest_ms: u64) {
+        let tally = &self.paths[path];
+        let newest_ms = last_ms + if rule == Rule::Quick { tally.unripe_ms() } else { 0 };
         let oldest_ms = self.since_ms.max(now.ms().saturating_sub(OLDEST_MS));
         let mut count = Count::default();
+        (last_ms + 1..=newest_ms).for_each(|ms| count += tally.count(ms));
         for (length_ms, first_ms) in (1..=longest_ms).zip((oldest_ms..=last_ms).rev()) {
-            count += path.count(first_ms);
-            let movers = count.above.max(count.below);
+            count += tally.count(first_ms);
+            let (movers, rising) = (count.above.max(count.below), count.above > count.below);
             if 2 * movers <= count.all {
                 continue;
             }
-            let is_homeward =
-                self.estimate.unsigned_abs() > JUMP_MHZ / 2 && (movers == count.above) == (self.estimate < 0);
             let sample = |alive: f64, is_step| Sample {
                 heard: count.all,
-                expected: path.rate * alive * length_ms as f64,
+                expected: tally.rate * alive * length_ms as f64,
                 length_ms,
-                share: path.share,
-                is_homeward,
+                share: tally.share,
+                is_homeward: self.estimate.unsigned_abs() > JUMP_MHZ / 2 && rising == (self.estimate < 0),
                 is_step,
             };
             // Bad meters close to the truth show as no dissent, so only a large step gets the lower bars.
-            let strict = sample(self.turnout.usual, false).strict();
-            let lately = sample(self.turnout.alive, true);
-            let for_step = lately.strict().min(if may_be_quick { lately.quick() } else { u32::MAX });
-            let needed = if movers >= strict { strict } else { for_step };
+            let (for_any, for_step) = match rule {
+                Rule::Quick => (u32::MAX, sample(self.turnout.alive, true).quick()),
+                Rule::Strict => {
+                    (sample(self.turnout.usual, false).strict(), sample(self.turnout.alive, true).strict())
+                }
+            };
+            // Votes far on the other side show just as well that the honest majority has left the estimate.
+            // If they were there before it left, they are not where it went.
+            let opposed = if rising { count.far_below } else { count.far_above };
+            let excused = if self.turnout.is_bad_side(!rising) { opposed } else { 0 };
+            let needed = if movers >= for_any {
+                for_any
+            } else {
+                for_step.saturating_sub(excused).max(count.all / 2 + 1)
+            };
             if movers < needed {
                 continue;
             }
-            path.gather(first_ms, last_ms, &mut self.scratch);
+            tally.gather(first_ms, newest_ms, &mut self.scratch);
             let (votes, needed) = (&self.scratch, needed as usize);
             // The furthest value that the needed votes all reach.
-            let proven = if movers == count.above { votes[votes.len() - needed] } else { votes[needed - 1] };
+            let proven = if rising { votes[votes.len() - needed] } else { votes[needed - 1] };
             let distance = proven.abs_diff(self.estimate);
-            if movers >= strict || distance >= JUMP_MHZ {
+            if movers >= for_any || distance >= JUMP_MHZ {
                 // The median is more exact, but may be a bad meter's. So it may only add a little.
                 let reach = (distance / 3).min(10) as i16;
                 let median = votes[votes.len() / 2];
-                return Some((
-                    median.clamp(proven.saturating_sub(reach), proven.saturating_add(reach)),
-                    first_ms,
-                ));
+                let estimate = median.clamp(proven.saturating_sub(reach), proven.saturating_add(reach));
+                return self.move_to(now, estimate, first_ms);
             }
         }
-        None
     }
 
     /// Whether most of the last window's votes doubt the estimate, on the path that hears the larger share.
@@ -213,6 +229,9 @@ impl Estimator {
     }
 
     fn move_to(&mut self, now: ClusterTime, estimate: i16, since_ms: u64) {
+        if estimate.abs_diff(self.estimate) >= JUMP_MHZ {
+            self.turnout.on_step();
+        }
         (self.estimate, self.since_ms, self.doubted) = (estimate, since_ms, false);
         for path in &mut self.paths {
             path.recount(since_ms, now.ms() + MAX_LEAD_MS, estimate);

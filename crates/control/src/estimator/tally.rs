@@ -4,12 +4,16 @@ use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::Vote;
 use nordlicht_wire::WINDOW_MS;
 
+use super::JUMP_MHZ;
 use crate::votes::{MAX_LEAD_MS, fresh_ms};
 
 const RING: usize = 512;
 const _: () = assert!(MAX_LEAD_MS + super::OLDEST_MS < RING as u64);
 /// Ten times what a bucket should get. Votes beyond it are dropped and counted.
 const MAX_VOTES: usize = 1024;
+/// Less than the shortest real link takes, and more than rounds and jitter spread one kind of link.
+const CLOSE_MS: f32 = 3.3;
+const UNRIPE_MS: u64 = 3;
 /// A vote this close to the estimate agrees with it. Without it, noise would flip the last digit.
 const TOLERANCE_MHZ: i16 = 1;
 /// A vote this close to the estimate never doubts it.
@@ -20,6 +24,9 @@ pub struct Count {
     pub all: u32,
     pub above: u32,
     pub below: u32,
+    /// Those of them that are a whole step away.
+    pub far_above: u32,
+    pub far_below: u32,
     /// Those that are far nearer to 50 Hz than the estimate, or beyond it.
     pub doubts: u32,
 }
@@ -31,6 +38,8 @@ impl Count {
         self.above += u32::from(vote > estimate.saturating_add(TOLERANCE_MHZ));
         self.below += u32::from(vote < estimate.saturating_sub(TOLERANCE_MHZ));
         let (vote, estimate) = (i32::from(vote), i32::from(estimate));
+        self.far_above += u32::from(vote - estimate >= JUMP_MHZ.into());
+        self.far_below += u32::from(estimate - vote >= JUMP_MHZ.into());
         self.doubts += u32::from((estimate - vote) * estimate.signum() > (estimate.abs() / 2).max(DOUBT_MHZ));
     }
 }
@@ -41,6 +50,8 @@ impl std::ops::AddAssign for Count {
         self.all += other.all;
         self.above += other.above;
         self.below += other.below;
+        self.far_above += other.far_above;
+        self.far_below += other.far_below;
         self.doubts += other.doubts;
     }
 }
@@ -60,7 +71,8 @@ pub struct Tally {
     pub share: f64,
     /// Votes in each bucket when every enrolled device is heard.
     pub rate: f64,
-    delays: [Delay; 2],
+    /// Early, ripe and settled.
+    delays: [Delay; 3],
     pub dropped: u64,
 }
 
@@ -71,7 +83,7 @@ impl Tally {
             votes: vec![Vec::new(); RING],
             share: 1.0,
             rate: 0.0,
-            delays: [Delay { share: 0.51, ms: 8.0 }, Delay { share: 0.88, ms: 20.0 }],
+            delays: [(0.2, 4.0), (0.51, 8.0), (0.88, 20.0)].map(|(share, ms)| Delay { share, ms }),
             dropped: 0,
         }
     }
@@ -88,9 +100,9 @@ impl Tally {
         votes: impl IntoIterator<Item = Vote>,
         estimate: i16,
     ) -> Option<u64> {
-        let (fresh_ms, marks_ms) =
-            (fresh_ms(ClusterTime(now_us)), [self.ripe_ms(now_us), self.settled_ms(now_us)]);
-        let (mut newest_ms, mut taken, mut sooner) = (0, 0, [0; 2]);
+        let fresh_ms = fresh_ms(ClusterTime(now_us));
+        let marks_ms = self.delays.map(|delay| Self::bucket_at(now_us, delay.ms));
+        let (mut newest_ms, mut taken, mut sooner) = (0, 0, [0; 3]);
         for Vote { age_ms, deviation_mhz } in votes {
             let time_ms = made_ms.saturating_add_signed(-i64::from(age_ms));
             if !fresh_ms.contains(&time_ms) {
@@ -109,7 +121,7 @@ impl Tally {
             votes.push(deviation_mhz);
             count.add(deviation_mhz, estimate);
             (newest_ms, taken) = (newest_ms.max(time_ms), taken + 1);
-            sooner = [0, 1].map(|mark| sooner[mark] + u32::from(time_ms > marks_ms[mark]));
+            sooner = [0, 1, 2].map(|mark| sooner[mark] + u32::from(time_ms > marks_ms[mark]));
         }
         let step_ms = (0.5 / self.rate as f32).min(0.1);
         for (delay, sooner) in self.delays.iter_mut().zip(sooner) {
@@ -120,17 +132,23 @@ impl Tally {
 
     /// The newest bucket that usually has about half its votes. In newer ones, a minority on fast links is alone.
     pub fn ripe_ms(&self, now_us: u64) -> u64 {
-        Self::bucket_at(now_us, self.delays[0].ms)
+        Self::bucket_at(now_us, self.delays[1].ms)
+    }
+
+    /// How many buckets newer than the ripe one may count with it. None, if a fifth of the votes come well
+    /// ahead of the rest.
+    pub fn unripe_ms(&self) -> u64 {
+        if self.delays[1].ms - self.delays[0].ms <= CLOSE_MS { UNRIPE_MS } else { 0 }
     }
 
     /// The newest bucket that usually has nearly all its votes.
     pub fn settled_ms(&self, now_us: u64) -> u64 {
-        Self::bucket_at(now_us, self.delays[1].ms)
+        Self::bucket_at(now_us, self.delays[2].ms)
     }
 
     /// The usual age of a vote on arrival, if this path has votes.
     pub fn delay_ms(&self, now_us: u64) -> Option<f32> {
-        (self.heard(self.ripe_ms(now_us), WINDOW_MS) > 0).then_some(self.delays[0].ms.max(0.0))
+        (self.heard(self.ripe_ms(now_us), WINDOW_MS) > 0).then_some(self.delays[1].ms.max(0.0))
     }
 
     fn bucket_at(now_us: u64, age_ms: f32) -> u64 {

@@ -22,17 +22,29 @@ pub struct Turnout {
     /// The same, but it takes a second to fall.
     pub usual: f64,
     pub dissent: f64,
+    /// The dissent above the estimate, less that below it.
+    lean: f64,
     pub has_all_sentinels: bool,
     returned_ms: u64,
 }
 
 impl Turnout {
     pub fn new() -> Self {
-        Self { alive: 1.0, usual: 1.0, dissent: 0.0, has_all_sentinels: false, returned_ms: 0 }
+        Self { alive: 1.0, usual: 1.0, dissent: 0.0, lean: 0.0, has_all_sentinels: false, returned_ms: 0 }
     }
 
     pub fn contested(&self) -> bool {
         self.dissent > CONTESTED
+    }
+
+    /// Whether bad meters are known to be on this side of the estimate.
+    pub fn is_bad_side(&self, above: bool) -> bool {
+        (if above { self.lean } else { -self.lean }) > CONTESTED
+    }
+
+    /// A move may have taken the estimate past the bad meters.
+    pub fn on_step(&mut self) {
+        self.lean = 0.0;
     }
 
     pub fn on_return(&mut self, now_ms: u64) {
@@ -72,6 +84,11 @@ impl Turnout {
         if let Some(median) = median {
             let apart = scratch.iter().filter(|vote| vote.abs_diff(median) > JUMP_MHZ).count();
             let dissent = apart as f64 / scratch.len() as f64;
+            if median.abs_diff(estimate) <= JUMP_MHZ {
+                let above =
+                    scratch.iter().filter(|&&vote| vote > median && vote.abs_diff(median) > JUMP_MHZ).count();
+                self.lean += 0.15 * (2.0 * above as f64 / scratch.len() as f64 - dissent - self.lean);
+            }
             if trusted || dissent > self.dissent {
                 self.dissent += 0.15 * (dissent - self.dissent);
             }
