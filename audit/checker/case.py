@@ -6,6 +6,8 @@ from . import rows, tally
 from .health import Health, Span
 from .record import MS, Record, group
 
+LONGEST_TRANSIT = 500 * MS
+
 
 class Case:
     def __init__(self, record: Record) -> None:
@@ -45,14 +47,25 @@ class Case:
     def void(self) -> bool:
         return self.record.lag_us(0.99) > 5 * MS
 
+    @cached_property
+    def holdups(self) -> list[tuple[int, int, int]]:
+        """From when, until when and by how much the scenario could delay a command, or the readings behind it."""
+        return [
+            (fault.at_us, fault.until_us + LONGEST_TRANSIT, LONGEST_TRANSIT if fault.do == "pause" else fault.delay_us)
+            for fault in self.record.faults
+            if fault.do == "pause" or (fault.do == "cut" and fault.delay_us)
+            if not all(node.startswith(("coordinator", "aggregator")) for node in fault.nodes)
+        ]
+
+    @cached_property
+    def clock_error_us(self) -> int:
+        errors = sorted(host["error_us"] for host in self.record.run["hosts"].values())
+        return sum(errors[-2:]) if len(errors) > 1 else 0
+
     def transit_us(self, received_us: int) -> int:
         """How long the scenario or a stalled simulator may have kept a command from being seen to arrive."""
-        transit = self.stall_us if self.void else 0
-        for fault in self.record.faults:
-            if fault.at_us <= received_us <= fault.until_us + 500 * MS and fault.do in ("cut", "pause"):
-                carriers = [node for node in fault.nodes if not node.startswith(("coordinator", "aggregator"))]
-                transit += bool(carriers) * (500 * MS if fault.do == "pause" else fault.delay_us)
-        return min(transit, 500 * MS) + self.record.clock_error_us
+        transit = sum(delay for start, end, delay in self.holdups if start <= received_us <= end)
+        return min(transit + self.stall_us * self.void, LONGEST_TRANSIT) + self.clock_error_us
 
     def law(self, region: int, hz: float) -> float:
         law = self.record.run["laws"][region]

@@ -17,7 +17,7 @@ def recent_frequencies(case: Case, lookback_us: int) -> Iterator[tuple[Command, 
         values = [50.0] + [row.hz for row in courses.get(region, [])]
         for c in commands:
             since = c.received_us - lookback_us - case.transit_us(c.received_us)
-            until = c.received_us + case.record.clock_error_us + MS
+            until = c.received_us + case.clock_error_us + MS
             seen = values[bisect_right(times, since) : bisect_right(times, until) + 1]
             yield c, min(seen), max(seen)
 

@@ -96,7 +96,7 @@ def last_command(r: Record) -> Command:
 
 def depose_early(r: Record) -> Record:
     command = last_command(r)
-    return grant(r, command.epoch + 1, command.last_applied_us - r.clock_error_us - 1)
+    return grant(r, command.epoch + 1, command.last_applied_us - Case(r).clock_error_us - 1)
 
 
 def invent_epoch(r: Record) -> Record:
@@ -166,7 +166,7 @@ def follow_after_reboot(r: Record) -> Record:
 
 def renew_blindly(r: Record) -> Record:
     deaf_from = max(row.until_us for row in r.heard)
-    return add_command(r, last_command(r)._replace(received_us=deaf_from + 1600 * MS + r.clock_error_us))
+    return add_command(r, last_command(r)._replace(received_us=deaf_from + 1600 * MS + Case(r).clock_error_us))
 
 
 def revert_needlessly(r: Record) -> Record:

@@ -35,7 +35,7 @@ def rising_pairs(case: Case) -> Iterator[str]:
 
 
 def deposed_is_ignored(case: Case) -> Iterator[str]:
-    error = case.record.clock_error_us
+    error = case.clock_error_us
     for what, region, epoch, _, last_us in applications(case):
         for lease in case.leases[region]:
             if lease.epoch > epoch and last_us > lease.at_us + error:
@@ -44,7 +44,7 @@ def deposed_is_ignored(case: Case) -> Iterator[str]:
 
 
 def only_under_lease(case: Case) -> Iterator[str]:
-    error = case.record.clock_error_us
+    error = case.clock_error_us
     for what, region, epoch, first_us, _ in applications(case):
         if not any(lease.epoch == epoch and lease.at_us <= first_us + error for lease in case.leases[region]):
             yield f"{what}: applied at {seconds(first_us)}, when no majority had granted its epoch"
@@ -53,7 +53,7 @@ def only_under_lease(case: Case) -> Iterator[str]:
 def epoch_issued_once(case: Case) -> Iterator[str]:
     for region, leases in case.leases.items():
         for a, b in combinations(leases, 2):
-            if b.epoch == a.epoch or (b.epoch < a.epoch and b.at_us > a.at_us + case.record.clock_error_us):
+            if b.epoch == a.epoch or (b.epoch < a.epoch and b.at_us > a.at_us + case.clock_error_us):
                 yield f"region {region}: epoch {b.epoch} was granted at {seconds(b.at_us)}, after epoch {a.epoch}"
     for same in group(case.record.commands, lambda c: (c.region, c.epoch, c.seq)).values():
         distinct = {(c.first_feeder, c.last_feeder, c.activation, c.boost, c.hold_ms) for c in same}

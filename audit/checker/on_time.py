@@ -67,6 +67,6 @@ def quick_takeover(case: Case) -> Iterator[str]:
                 continue
             epoch = max((lease.epoch for lease in case.leases[region] if lease.at_us <= start), default=0)
             first = min((c.first_applied_us for c in commands.get(region, []) if c.epoch > epoch), default=NEVER)
-            if first > due + case.record.clock_error_us:
+            if first > due + case.clock_error_us:
                 took = "never" if first == NEVER else f"{(first - start) // MS} ms later"
                 yield f"region {region}: {node} halted at {seconds(start)}, and a successor was obeyed {took}"

@@ -70,11 +70,6 @@ class Record:
     def ended_us(self) -> int:
         return int(max(part["ended_us"] - zero(self.run, part["host"]) for part in self.parts))
 
-    @property
-    def clock_error_us(self) -> int:
-        errors = sorted(host["error_us"] for host in self.run["hosts"].values())
-        return sum(errors[-2:]) if len(errors) > 1 else 0
-
     def region_of(self, feeder: int) -> int:
         return int(self.run["feeders"][feeder]["region"])
 

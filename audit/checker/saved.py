@@ -49,7 +49,7 @@ def synced_before_ack(case: Case) -> Iterator[str]:
     if not all(disk.witnessed for disk in record.disks):
         return
     wipes = [(f.at_us, n) for f in record.faults if f.damaged for n in f.nodes if n.startswith("gateway")]
-    error = record.clock_error_us
+    error = case.clock_error_us
     for cell in retained(case):
         start = min((part.start_us for part in cell.parts), default=0)
         needed = 2 - len({node for at_us, node in wipes if at_us > start})

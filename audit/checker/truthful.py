@@ -112,16 +112,18 @@ def steady_cluster_time(case: Case) -> Iterator[str]:
         for a, b in pairwise(sorted(windows)):
             leap = (b.window - a.window) * WINDOW - (b.start_us - a.start_us)
             if abs(leap) > SECOND // 2 + abs(b.start_us - a.start_us) // 500:
-                yield f"feeder {feeder}: cluster time leaps by {seconds(leap)} between windows {a.window} and {b.window}"
+                yield f"feeder {feeder}: cluster time leaps by {seconds(leap)} after window {a.window}"
 
 
 def every_window_published(case: Case) -> Iterator[str]:
     record, found = case.record, series(case)
     excused = case.health.whenever(lambda moment: not moment.aggregators())
+    halts = [(f.at_us, f.at_us) for f in record.faults if f.do in HALTS and any("aggregator" in n for n in f.nodes)]
     can_answer = not overlaps(excused, record.ended_us, NEVER)
     by_window = group((w for w in record.windows if 0 <= w.start_us < record.duration_us), lambda w: w.window)
     if not by_window:
         return
+    owners = [(region, feeder) for region in case.regions for feeder in (None, *record.feeders_of(region))]
     first = min(by_window)
     for window in range(first, min(max(by_window), first + record.duration_us // WINDOW + 10) + 1):
         start = by_window[window][0].start_us if window in by_window else None
@@ -129,15 +131,10 @@ def every_window_published(case: Case) -> Iterator[str]:
         for region in case.regions:
             times = [p.at_us for p in found.get((region, None, window), []) if not p.afterwards]
             due = end + PUBLISHED_WITHIN + case.stall_us * case.void
-            halts = [(f.at_us, f.at_us) for f in record.faults if f.do in HALTS and "aggregator:" in str(f.nodes)]
             due += PUBLISHED_WITHIN * overlaps(halts, end - PUBLISHED_WITHIN, due)
             if min(times, default=NEVER) > due and not overlaps(excused, end, due):
                 when = f"at {seconds(min(times))}" if times else "not during the run"
                 yield f"region {region}, window {window}: ended at {seconds(end)}, and was published {when}"
-        wanted = [(region, None) for region in case.regions if can_answer]
-        for region, feeder in [
-            *wanted,
-            *((f["region"], n) for n, f in enumerate(record.run["feeders"]) if can_answer),
-        ]:
+        for region, feeder in owners if can_answer else []:
             if not any(p.afterwards for p in found.get((region, feeder, window), [])):
                 yield f"region {region}, feeder {feeder}, window {window}: not published after the run"
