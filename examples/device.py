@@ -167,9 +167,9 @@ class Device:
     def greeting_interval(self, now: int) -> int:
         if self.clock_offset is None or any(relay not in self.clocks for relay in self.relays):
             return 300 * MS
-        if now - self.applied > 900 * MS:
-            return 900 * MS
-        return 3 * SECOND if now - self.acked > 3 * SECOND else 30 * SECOND
+        silences = (now - self.applied, 900 * MS), (now - self.acked, 3 * SECOND)
+        waits = [min(max(patience, silence // 3), 8 * SECOND) for silence, patience in silences if silence > patience]
+        return min(waits, default=30 * SECOND)
 
     def greet(self, now: int) -> None:
         self.greeted = now
@@ -312,6 +312,8 @@ class Device:
             if (age := max(0, clock.latest(now) - issued)) < accept
         ]
         if not ages:
+            if now - self.greeted >= 900 * MS:
+                self.greet(now)
             return "stale"
 
         order = activation + boost
