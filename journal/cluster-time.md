@@ -26,7 +26,20 @@ These were reasoned and then tested in simulated time. No rival was built.
 - **Of two wall clocks that disagree, the earlier,** after waiting 1 s for a third, and unless it is behind the mark. A leap
   forward can't be taken back.
 
+## A wrong guess: that wall clocks would do after a blackout
+
+The first design fell back on the wall clocks' median. Scenarios that step all of them while every server is off
+(`audit/scenarios/dark-leap-*.toml`) broke it both ways. Set back, time resumed from the mark, 7.8 s behind the devices, and 8,221
+valid readings were refused as future-dated. Set forward, the backlog never drained. A step 100 ms before the power cut did
+the same, since the mark was older; a step now saves one at once.
+
+Only devices keep time through a blackout, and their sentinels already carry it, authenticated. A relay needs the roster to check
+them, so coordinators now serve it before they have the time. They can't start on a provisional time: the floor of
+epochs comes from it, and an hour's leap would block leases for an hour. Devices only overrule, because their time is late by a link's delay.
+
 ## Limits
+
+With no device in reach, a stepped majority of wall clocks still moves cluster time. Then 25 stolen device keys could too.
 
 Nothing steers cluster time to UTC, since steering would let a stepped majority move it. A stalled disk saves no
 marks, so if every wall clock is then set back during a blackout, time resumes from the newest mark that any coordinator has.

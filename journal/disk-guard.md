@@ -26,8 +26,13 @@ Each was taken out once. Without the witnesses, both "does not help a stale one 
 the age, `even_old_disks_everywhere_reuse_no_epoch` fails. At first it passed anyway, since the boots after the blackout
 reserved as many epochs as were forgotten; it now forgets more.
 
-What is left needs an old disk, a stale second voter, an absent third, and a restart of every other node. Orders are then
-lost. If the third was only cut off, it has applied entries that the new leader lacks, and the two histories can't be merged.
+That first left a hole: an old disk, a stale second voter, an absent third, and a power cut of every witness lost confirmed
+orders, such as an emergency stop. Witnesses with disks would close it, but would also block for good a cluster whose
+coordinators were all restored. Instead each coordinator saves, twice a second, when it was last in a working majority. Disks
+that lost power together agree on that, and a backup doesn't, unless it was taken just as the other voter went away. The price:
+after staggered failures and then a blackout, a bare majority waits for the third, or for an operator.
+
+An operator who overrules the guard may be wrong. If the third was only cut off, it has applied entries that the new leader lacks.
 Each call is therefore checked for an entry of a later leader at an index already applied. On finding
 one, the coordinator wipes its log and catches up.
 
@@ -55,7 +60,8 @@ Both were guessed from the configuration's documentation, and then shown by a te
 |---|---|---|
 | 587 / 686 / 773 | 429 / 638 / 756 | 829 / 997 / 1,135 |
 
-The 401 ms of sitting out run alongside the election. A bare majority also waits 250 ms for the third.
+These figures are from before a blackout included the wait for the devices' time (`cluster-time.md`), which is 400 ms where no
+device runs. The 401 ms of sitting out run alongside the election. A bare majority also waits 250 ms for the third.
 
 ## Sources
 

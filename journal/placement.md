@@ -35,6 +35,17 @@ the gateways that have a site to themselves. The first placement now runs the ba
 stood idle. That one had just restarted, and its former partners still named it as out of reach. Such a complaint now counts
 only while the two are paired, and a doubtful copy is preferred to none.
 
+## Fleeing congestion made it permanent
+
+On separate machines with each gateway's link capped at 1 Gbit/s, a flood and a power cut ended in a collapse: once the dead gateway
+returned, all 240 feeders piled on one gateway, and acks fell from 2 million a second to a quarter of a million. A model of it
+(`congestion_does_not_pile_every_feeder_on_a_gateway_that_returns`) ended the same way. The two loaded gateways lost acks and copies,
+as if cut off. The idle one lost none, so they were "unlike most others", and it was given everything.
+
+Now an idle gateway is no yardstick, busy gateways are excused, and most can't be ill at once. That ended the pile but left 1,440
+moves a minute, as pairs were tried in turn. Pairs are now changed only while some pair works or some gateway is untried, which leaves
+at most one move a feeder. This was shown in the model; the capped links were not run again for this page.
+
 ## Enrolment
 
 Rows go through the log in parts of 50,000, and one entry applies them. Nodes fetch the roster in pages of 16,384 runs, with

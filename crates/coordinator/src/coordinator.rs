@@ -144,7 +144,7 @@ impl Coordinator {
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
         self.watch.liveness.tick(now);
         let voters = self.voters().clone();
-        self.timekeeper.tick(now, &voters);
+        self.timekeeper.tick(now, &voters, self.leader.is_some());
         self.gossip(now, out);
         let Some(time) = self.time(now) else { return };
         let state = self.state.clone();
@@ -152,6 +152,10 @@ impl Coordinator {
         let Some(cluster) = state.cluster.as_ref().filter(|_| caught_up) else {
             return self.start(now, time, caught_up, out);
         };
+        if voters.majority(|voter| self.peers.recent(now, voter).map(|gossip| gossip.caught_up)) == Some(true)
+        {
+            self.timekeeper.in_majority = time;
+        }
         let used = self.grantor.highest();
         if state.epochs.runs_low(used) && self.reserve_pace.take(now, state.epochs.ceiling) {
             self.propose(Command::Reserve { used }, out);
@@ -204,18 +208,20 @@ impl Coordinator {
     }
 
     fn on_member(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
-        let cluster = self.state.cluster.as_ref().filter(|_| self.floor.is_some());
-        match (message, cluster) {
+        let state = self.state.clone();
+        match (message, state.cluster.as_ref().filter(|_| self.serves_maps(now))) {
             (MemberMessage::Heartbeat(beat), _) => {
                 self.watch.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
-                self.timekeeper.on_heartbeat(now, from, beat.time);
+                self.timekeeper.on_heartbeat(now, from, &beat);
                 self.seen_version = self.seen_version.max(beat.map_version);
                 if beat.wants_echo || beat.map_version < self.state.map_version() {
                     self.echo(now, from, beat.boot, beat.sent, out);
                 }
             }
             (MemberMessage::Leave { boot }, _) => self.watch.liveness.on_leave(from, boot),
-            (MemberMessage::Report(report), Some(cluster)) if from.role == Role::Gateway => {
+            (MemberMessage::Report(report), Some(cluster))
+                if from.role == Role::Gateway && self.floor.is_some() =>
+            {
                 if let Some(report) = report.gateway {
                     self.watch.liveness.on_report(from);
                     self.watch.on_report(now, from, report, cluster);
@@ -249,13 +255,18 @@ impl Coordinator {
         self.watch.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
         self.timekeeper.on_guess(now, from.index, gossip.guess);
         self.ceiling = self.ceiling.max(gossip.ceiling);
-        self.seen_version = self.seen_version.max(gossip.map_version);
+
         self.echo(now, from, gossip.boot, gossip.sent, out);
         self.peers.hear(now, from.index, gossip);
     }
 
+    /// Catching up needs the time. After a blackout, relays need the roster first, to get that from the devices.
+    fn serves_maps(&self, now: Mono) -> bool {
+        self.floor.is_some() || self.leader.is_some() && self.time(now).is_none()
+    }
+
     fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {
-        let map_version = self.cluster().map_or(0, |cluster| cluster.map.version);
+        let map_version = if self.serves_maps(now) { self.state.map_version() } else { 0 };
         out.send(
             to,
             Message::Member(MemberMessage::Echo(Echo { boot, sent, time: self.time(now), map_version })),
@@ -279,7 +290,6 @@ impl Coordinator {
             caught_up: cluster.is_some(),
             ceiling: self.ceiling,
             voters_version: self.state.epochs.voters.version,
-            map_version: self.state.map_version(),
             opinion,
         };
         let message = PeerMessage::Gossip(gossip.clone()).encode();

@@ -81,6 +81,7 @@ impl Driver {
     /// Until the node is stopped.
     pub fn run(mut self) {
         let [mut next_tick, mut next_mark, mut next_report] = [self.node.now(); 3];
+        let mut saved_mark = self.replica.mark();
         while !self.node.stopping() {
             let mut taken = 0;
             while taken < BATCH
@@ -95,7 +96,12 @@ impl Driver {
                 self.coordinator.tick(now, &mut self.out);
                 self.replica.set_seen_version(self.coordinator.seen_version());
             }
-            if let Some(mark) = self.coordinator.mark(now, self.node.wall()).filter(|_| now >= next_mark) {
+            if let Some(mark) = self
+                .coordinator
+                .mark(now, self.node.wall())
+                .filter(|mark| now >= next_mark || mark.outdates(&saved_mark))
+            {
+                saved_mark = mark;
                 next_mark = now + MARK_EVERY;
                 self.replica.save_mark(mark);
             }

@@ -30,7 +30,7 @@ pub struct Gossip {
     /// A committed ceiling. It lets a coordinator with a stalled disk grant epochs that it has not yet applied.
     pub ceiling: u64,
     pub voters_version: u64,
-    pub map_version: u64,
+
     pub opinion: Opinion,
 }
 

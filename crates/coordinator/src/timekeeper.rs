@@ -1,14 +1,17 @@
 //! A coordinator's share of cluster time: how it starts, and how it survives a blackout.
 //!
 //! A starting coordinator takes the time from another that has it. Failing that it takes it from the nodes that
-//! outlived the coordinators, and only failing that from the wall clocks of a majority.
+//! outlived the coordinators. Failing that it takes it from the wall clocks of a majority, unless the devices,
+//! whose clocks ran on, say that those have been stepped.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::member::{Clock, HEARTBEAT};
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::{ClusterTime, Mono, NodeId};
+use nordlicht_core::message::member::Heartbeat;
+use nordlicht_core::{ClusterTime, Mono, NodeId, Role};
+use nordlicht_wire::MAX_DRIFT_PPM;
 use serde::{Deserialize, Serialize};
 
 /// How often a [`Mark`] is saved.
@@ -19,6 +22,15 @@ const LISTEN: Duration = HEARTBEAT.saturating_add(Duration::from_millis(20));
 /// If the wall clocks of a bare majority disagree by more than this, they wait a while for the rest.
 const AGREEMENT_US: u64 = 100_000;
 const PATIENCE: Duration = Duration::from_millis(1000);
+/// Once relays can fetch the roster, how long they have to tell the devices' time. If the wall clocks say that
+/// the blackout ended before it began, or lasted over a minute, it is worth waiting longer.
+const HEARSAY_WAIT: Duration = Duration::from_millis(400);
+const SUSPICIOUS_WAIT: Duration = Duration::from_millis(2500);
+const LIKELY_BLACKOUT_US: u64 = 60_000_000;
+/// Devices' time arrives late by a link's delay. Within this, and their drift, the wall clocks are the better.
+const HEARSAY_ERROR_US: u64 = 150_000;
+/// A mark is out of date at once when the wall clock has stepped by more.
+const STEP_US: u64 = 50_000;
 
 /// What a coordinator saves about the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +39,13 @@ pub struct Mark {
     not_before: ClusterTime,
     /// Cluster time minus the wall clock, which cancels the steps that the wall clock has made.
     offset_us: i64,
+    /// When the coordinator was last part of a majority that had caught up.
+    pub in_majority: ClusterTime,
+}
+
+impl Mark {
+    /// Whether it should be saved without waiting: the wall clock has stepped, or a majority has just been joined.
+pub fn outdates(&self, saved: &Self) -> bool { self.offset_us.abs_diff(saved.offset_us) > STEP_US || self.in_majority.0.abs_diff(saved.in_majority.0) > MARK_AHEAD_US }
 }
 
 /// The time by one coordinator's wall clock and last mark.
@@ -53,8 +72,11 @@ pub struct Timekeeper {
     clock: Clock,
     own: Reading,
     not_before: ClusterTime,
+    pub in_majority: ClusterTime,
     guesses: BTreeMap<u16, Reading>,
     survivors: BTreeMap<NodeId, Reading>,
+    hearsay: BTreeMap<NodeId, Reading>,
+    serving_since: Option<Mono>,
     /// Another coordinator has the time, and the clock is about to take it.
     led_at: Option<Mono>,
 }
@@ -68,8 +90,11 @@ impl Timekeeper {
             clock: Clock::default(),
             own,
             not_before: mark.not_before,
+            in_majority: mark.in_majority,
             guesses: BTreeMap::from([(me, own)]),
             survivors: BTreeMap::new(),
+            hearsay: BTreeMap::new(),
+            serving_since: None,
             led_at: None,
         }
     }
@@ -82,6 +107,7 @@ impl Timekeeper {
         let time = self.time(now)?.0;
         Some(Mark {
             not_before: ClusterTime(time + MARK_AHEAD_US),
+            in_majority: self.in_majority,
             offset_us: time.wrapping_sub(wall_us).cast_signed(),
         })
     }
@@ -102,22 +128,54 @@ impl Timekeeper {
         self.led_at = Some(now);
     }
 
-    pub fn on_heartbeat(&mut self, now: Mono, from: NodeId, time: Option<ClusterTime>) {
-        if let Some(time) = time.filter(|_| self.time(now).is_none()) {
-            self.survivors.insert(from, Reading(time, now));
+    pub fn on_heartbeat(&mut self, now: Mono, from: NodeId, heartbeat: &Heartbeat) {
+        if self.time(now).is_none() {
+            self.survivors.extend(heartbeat.time.map(|time| (from, Reading(time, now))));
+            self.hearsay.extend(
+                heartbeat.hearsay.filter(|_| from.role == Role::Relay).map(|time| (from, Reading(time, now))),
+            );
         }
     }
 
-    pub fn tick(&mut self, now: Mono, voters: &Voters) {
+    /// `serving` says that relays can fetch the roster.
+    pub fn tick(&mut self, now: Mono, voters: &Voters, serving: bool) {
+        if serving {
+            self.serving_since.get_or_insert(now);
+        }
         let led = self.led_at.is_some_and(|at| now.since(at) < PATIENCE);
         if self.time(now).is_some() || led || now.since(self.started) < LISTEN {
             return;
         }
         if let Some(time) = voters.majority(|voter| self.guesses.get(&voter).map(drop)).and_then(|()| {
-            median(&sorted(now, self.survivors.values())).or_else(|| self.by_wall_clocks(now, voters))
+            median(&sorted(now, self.survivors.values())).or_else(|| self.after_blackout(now, voters))
         }) {
             self.clock.start(now, time);
         }
+    }
+
+    fn after_blackout(&self, now: Mono, voters: &Voters) -> Option<ClusterTime> {
+        let by_walls = self.by_wall_clocks(now, voters);
+        let dark_us = |time: ClusterTime| time.0.saturating_sub(self.not_before.0);
+        let time = match median(&sorted(now, self.hearsay.values())).filter(|&time| self.is_possible(time)) {
+            Some(heard) => {
+                let error_us = HEARSAY_ERROR_US + dark_us(heard) / 1_000_000 * MAX_DRIFT_PPM;
+                by_walls.filter(|time| time.0.abs_diff(heard.0) <= error_us).unwrap_or(heard)
+            }
+            // A new cluster has no devices to ask.
+            None if self.not_before == ClusterTime(0) => by_walls?,
+            None => {
+                let likely = by_walls? != self.not_before && dark_us(by_walls?) < LIKELY_BLACKOUT_US;
+                let wait = if likely { HEARSAY_WAIT } else { SUSPICIOUS_WAIT };
+                by_walls.filter(|_| self.serving_since.is_some_and(|since| now.since(since) >= wait))?
+            }
+        };
+        // After a short blackout, waiting for the mark keeps the time true where jumping to it would not.
+        (time >= self.not_before).then_some(time)
+    }
+
+    /// A clock that is well behind the mark has been set back.
+    fn is_possible(&self, time: ClusterTime) -> bool {
+        time.0.saturating_add(MARK_AHEAD_US) >= self.not_before.0
     }
 
     fn by_wall_clocks(&self, now: Mono, voters: &Voters) -> Option<ClusterTime> {
@@ -127,13 +185,8 @@ impl Timekeeper {
         if !all_here && !agreed && now.since(self.started) < PATIENCE {
             return None;
         }
-        // A wall clock that is well behind the mark has been set back.
-        guesses.retain(|guess| guess.0.saturating_add(MARK_AHEAD_US) >= self.not_before.0);
-        match median(&guesses) {
-            // After a short blackout, waiting for the mark keeps the time true where jumping to it would not.
-            Some(time) => (time >= self.not_before).then_some(time),
-            None => Some(self.not_before),
-        }
+        guesses.retain(|&guess| self.is_possible(guess));
+        median(&guesses).or(Some(self.not_before))
     }
 }
 

@@ -28,6 +28,7 @@ pub struct Member {
     boot: u64,
     coordinators: Vec<NodeId>,
     clock: Clock,
+    hearsay: Clock,
     fetcher: Fetcher,
     next_heartbeat: Mono,
     next_echo: Mono,
@@ -42,6 +43,7 @@ impl Member {
             boot,
             coordinators,
             clock: Clock::default(),
+            hearsay: Clock::default(),
             fetcher: Fetcher::new(me.index.into()),
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
@@ -87,6 +89,7 @@ impl Member {
             boot: self.boot,
             sent: now,
             time,
+            hearsay: self.hearsay.time(now).filter(|_| time.is_none()),
             map_version,
             wants_echo: !settled || now >= self.next_echo,
         };
@@ -100,6 +103,11 @@ impl Member {
     #[inline]
     pub fn time(&self, now: Mono) -> Option<ClusterTime> {
         self.clock.time(now)
+    }
+
+    /// Offers coordinators that have no time the time by the devices' clocks.
+    pub fn pass_on_hearsay(&mut self, now: Mono, time: ClusterTime) {
+        self.hearsay.start(now, time);
     }
 
     /// The first map comes with the first roster, and the two always have the same feeders.

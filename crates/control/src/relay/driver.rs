@@ -12,7 +12,7 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 
-use super::{Dispatch, Reception, Relay};
+use super::{Dispatch, Hearsay, Reception, Relay};
 use crate::lock;
 
 const MAX_SENDERS: usize = 4;
@@ -29,14 +29,15 @@ const COUNTING: Duration = Duration::from_millis(200);
 struct Membership {
     map: Arc<ClusterMap>,
     roster: Arc<Roster>,
-    /// One instant on both clocks.
-    clocks: (Mono, ClusterTime),
+    /// One instant on both clocks, once the coordinators have the time.
+    clocks: Option<(Mono, ClusterTime)>,
 }
 
 struct Shared {
     node: Handle,
     socket: DeviceSocket,
     membership: Mutex<Option<Membership>>,
+    hearsay: Mutex<Hearsay>,
     reception_counters: Mutex<Report>,
     dispatch: Mutex<Dispatch>,
     has_commands: Condvar,
@@ -49,6 +50,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         node: node.handle(),
         socket: node.device_socket()?,
         membership: Mutex::default(),
+        hearsay: Mutex::new(Hearsay::new(config.secrets.control_key()?)),
         reception_counters: Mutex::default(),
         dispatch: Mutex::new(Dispatch::new(node.boot)),
         has_commands: Condvar::new(),
@@ -91,10 +93,15 @@ impl Shared {
             }
             let (now, member) = (node.now(), &mut relay.member);
             member.tick(now, &mut out);
-            if let (Some(map), Some(roster), Some(time)) = (member.map(), member.roster(), member.time(now)) {
+            if let (Some(map), Some(roster)) = (member.map(), member.roster()) {
                 node.set_peers(map);
+                let clocks = member.time(now).map(|time| (now, time));
                 *lock(&self.membership) =
-                    Some(Membership { map: map.clone(), roster: roster.clone(), clocks: (now, time) });
+                    Some(Membership { map: map.clone(), roster: roster.clone(), clocks });
+                if let Some(time) = clocks.is_none().then(|| lock(&self.hearsay).time(now, roster)).flatten()
+                {
+                    member.pass_on_hearsay(now, time);
+                }
             }
             if member.report_due(now) {
                 let mut report = lock(&self.reception_counters).clone();
@@ -133,7 +140,10 @@ impl Shared {
         while !self.node.stopping() {
             self.socket.recv(&mut arrived);
             let membership = lock(&self.membership).clone();
-            if let Some(Membership { map, roster, clocks }) = membership {
+            if let Some(Membership { roster, clocks: None, .. }) = &membership {
+                let (now, mut hearsay) = (self.node.now(), lock(&self.hearsay));
+                arrived.iter().for_each(|(_, datagram)| hearsay.on_datagram(now, roster, datagram));
+            } else if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
                 let now = self.node.now();
                 let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
                 reception.configure(now, &map, &roster);

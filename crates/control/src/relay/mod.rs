@@ -4,11 +4,13 @@
 
 mod dispatch;
 pub(crate) mod driver;
+mod hearsay;
 mod reception;
 mod subscriptions;
 
 use bytes::Bytes;
 pub use dispatch::{Batch, Dispatch};
+pub use hearsay::Hearsay;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::control::{ControlMessage, Purpose};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};

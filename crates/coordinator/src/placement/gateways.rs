@@ -11,7 +11,7 @@ use super::{
 };
 
 /// A gateway less busy than this has time to spare.
-const COOL: f32 = 0.6;
+pub const COOL: f32 = 0.6;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -24,6 +24,7 @@ struct Load {
 pub struct Holders<'a> {
     map: &'a ClusterMap,
     conditions: &'a Conditions,
+    several_machines: bool,
     loads: FxHashMap<u16, Load>,
     /// What the second would inherit if the first died.
     heirs: FxHashMap<[u16; 2], u64>,
@@ -31,7 +32,15 @@ pub struct Holders<'a> {
 
 impl<'a> Holders<'a> {
     pub fn new(map: &'a ClusterMap, conditions: &'a Conditions) -> Self {
-        let mut holders = Self { map, conditions, loads: FxHashMap::default(), heirs: FxHashMap::default() };
+        let mut addresses = map.with_role(Role::Gateway).map(|(_, info)| info.peer.ip());
+        let several_machines = addresses.next().is_some_and(|first| addresses.any(|other| other != first));
+        let mut holders = Self {
+            map,
+            conditions,
+            several_machines,
+            loads: FxHashMap::default(),
+            heirs: FxHashMap::default(),
+        };
         for (feeder, placement) in map.placements.iter().enumerate() {
             holders.count(feeder, [placement.owner, placement.copy], 1);
         }
@@ -190,7 +199,10 @@ impl<'a> Holders<'a> {
     /// Prefers another site, then a light load, and spreads one owner's copies so that its death does too.
     fn best_copy(&self, owner: u16, worst: Fitness, allowed: impl Fn(u16) -> bool) -> Option<u16> {
         let able = self.conditions.gateways.iter().filter(|&(&gateway, condition)| {
-            gateway != owner && condition.fitness <= worst && allowed(gateway)
+            gateway != owner
+                && !self.share_a_machine(owner, gateway)
+                && condition.fitness <= worst
+                && allowed(gateway)
         });
         let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
             let burden =
@@ -203,6 +215,12 @@ impl<'a> Holders<'a> {
             )
         };
         able.map(rank).min().map(|rank| rank.3)
+    }
+
+    /// Two copies on one machine are one copy, unless the whole cluster is a rehearsal on that machine.
+    fn share_a_machine(&self, owner: u16, copy: u16) -> bool {
+        let address = |gateway| self.map.nodes.get(&Role::Gateway.node(gateway)).map(|info| info.peer.ip());
+        self.several_machines && address(owner) == address(copy)
     }
 
     fn are_apart(&self, owner: u16, copy: u16) -> bool {

@@ -7,6 +7,7 @@ mod relays;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use gateways::COOL;
 use gateways::Holders;
 use nordlicht_core::{ClusterMap, NodeState, Placement, Role, Roster};
 use nordlicht_wire::{FeederId, WINDOW_MS};

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nordlicht_core::Mono;
+use nordlicht_core::{ClusterTime, Mono};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,9 @@ use super::{Index, LogId, Vote};
 const PATIENCE: Duration = Duration::from_millis(250);
 /// A coordinator that falls silent no longer sets the bar, since its last entries may never have been committed.
 const ANSWER_LIFE: Duration = Duration::from_millis(500);
+
+/// Disks that lost power together last saved their marks within this of each other.
+const TOGETHER_US: u64 = 1_200_000;
 
 /// What one coordinator has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +33,8 @@ pub struct Standing {
     pub whole: bool,
     /// It has caught up since it started.
     pub trusted: bool,
+    /// By its disk, when it was last part of a working majority.
+    pub in_majority: ClusterTime,
 }
 
 impl Standing {
@@ -41,7 +46,14 @@ impl Standing {
         let members =
             in_log.or(contents.snapshot.as_ref().map(|(meta, _)| meta.last_membership.membership()));
         let voters = members.map(|members| members.get_joint_config().clone()).unwrap_or_default();
-        Self { vote: contents.vote, last_log: contents.last_log_id(), voters, whole: contents.whole, trusted }
+        Self {
+            vote: contents.vote,
+            last_log: contents.last_log_id(),
+            voters,
+            whole: contents.whole,
+            trusted,
+            in_majority: contents.mark.in_majority,
+        }
     }
 }
 
@@ -96,17 +108,21 @@ impl Guard {
         let newest = known.values().max_by_key(|standing| standing.last_log)?;
         let sets =
             if newest.voters.is_empty() { std::slice::from_ref(&self.configured) } else { &newest.voters };
+        let last_majority = known.values().map(|standing| standing.in_majority).max()?;
         let enough = |voters: &BTreeSet<Index>| {
-            let count = |holds: fn(&Standing) -> bool| {
+            let count = |holds: &dyn Fn(&Standing) -> bool| {
                 voters.iter().filter(|voter| known.get(voter).is_some_and(|standing| holds(standing))).count()
             };
-            let (answered, majority) = (count(|_| true), voters.len() / 2 + 1);
+            let (answered, majority) = (count(&|_| true), voters.len() / 2 + 1);
             // Then every majority that this coordinator was part of has another member among those heard.
             let certain =
-                answered == voters.len() || count(|standing| standing.trusted) + majority > voters.len();
-            // A bare majority must be able to serve. If its disks have gaps, running nodes must vouch for its log.
+                answered == voters.len() || count(&|standing| standing.trusted) + majority > voters.len();
+            // A bare majority must be able to serve, if running nodes vouch for its log or its disks stopped
+            // together. One that stopped earlier may be a backup, of a time before entries that only it shared.
             let vouched =
-                count(|standing| standing.whole) >= majority || answered >= majority && seen_version > 0;
+                count(&|standing| standing.whole && standing.in_majority.0 + TOGETHER_US >= last_majority.0)
+                    >= majority
+                    || answered >= majority && seen_version > 0;
             certain || vouched && now.since(self.started) >= PATIENCE
         };
         let vote = known.values().filter_map(|standing| standing.vote).max_by_key(|vote| vote.leader_id);

@@ -229,7 +229,7 @@ impl Task {
             tracing::warn!(
                 "not serving yet: {}",
                 match bar {
-                    None => "too few coordinators with a whole disk answer",
+                    None => "too few coordinators answer whose disks are whole and stopped together",
                     Some(bar) if bar.is_blank() =>
                         "no cluster exists; to form one, start a founder once with --form",
                     Some(bar) if !bar.admits(own.last_log) =>

@@ -1,6 +1,6 @@
 //! Grey failures: gateways that run, but can't do their work.
 //!
-//! A symptom counts only if it lasts, and only if other gateways are free of it. What ails them all is not
+//! A symptom counts only if it lasts, and only if other gateways with work are free of it. What ails them all is not
 //! cured by moving feeders.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterMap, Mono, NodeState, Placement, Role};
 
 use super::feeders::REPORT_LIFE;
-use crate::placement::{Conditions, Fitness};
+use crate::placement::{COOL, Conditions, Fitness};
 
 const SLOW_COMMIT_MS: u32 = 250;
 const SATURATED: f32 = 0.9;
@@ -64,6 +64,8 @@ struct Gateway {
     mute: Ailment,
     /// Whether devices of most of its feeders are looking for another gateway.
     deserted: bool,
+    /// It reaches the copy of some feeder that it owns, or holds nothing and so is untried.
+    may_pair: bool,
     unreachable: BTreeMap<u16, Ailment>,
 }
 
@@ -75,9 +77,13 @@ impl Symptoms {
         let mut gateway = self.0.remove(&index).unwrap_or_default();
         let others: Vec<&Gateway> =
             self.0.values().filter(|other| now.since(other.reported) < REPORT_LIFE).collect();
+        // An idle gateway shows no symptom, and so proves nothing.
         let unlike_most = |ails: &dyn Fn(&Gateway) -> bool| {
-            2 * others.iter().filter(|other| !ails(other)).count() >= others.len().max(1)
+            let working = others.iter().filter(|other| !other.report.owned.is_empty());
+            2 * working.clone().filter(|other| !ails(other)).count() > working.count()
         };
+        // Congestion loses acks and copies as a cut does, and moving feeders would add to it.
+        let calm = report.busy < COOL;
         // Without work, its last word on its disk may be stale for good.
         let works =
             map.placements.iter().any(|placement| placement.owner == index || placement.copy == index);
@@ -110,18 +116,26 @@ impl Symptoms {
         let unheard = sought_elsewhere.filter(|owned| owned.offered_per_s == 0).count();
         gateway.deaf.observe(now, 2 * unheard > report.owned.len(), 400);
         // Lost acks on the devices' own links look the same and pass, so this waits longer.
-        gateway.mute.observe(now, gateway.deserted && unlike_most(&|other| other.deserted), 4000);
+        gateway.mute.observe(now, calm && gateway.deserted && unlike_most(&|other| other.deserted), 4000);
 
         for (other, info) in map.with_role(Role::Gateway) {
             // A gateway goes on naming a former partner that was dead, for a while after it is back.
             let paired = |placement: &Placement| (placement.owner, placement.copy) == (index, other.index);
-            let showing = info.state != NodeState::Down
+            let showing = calm
+                && self.0.get(&other.index).is_none_or(|other| other.report.busy < COOL)
+                && info.state != NodeState::Down
                 && report.unreachable.contains(&other)
                 && map.placements.iter().any(paired);
             if showing || gateway.unreachable.contains_key(&other.index) {
                 gateway.unreachable.entry(other.index).or_default().observe(now, showing, 900);
             }
         }
+        let mut copies = map
+            .placements
+            .iter()
+            .filter(|placement| placement.owner == index)
+            .map(|placement| Role::Gateway.node(placement.copy));
+        gateway.may_pair = !works || copies.any(|copy| !report.unreachable.contains(&copy));
         (gateway.report, gateway.reported) = (report, now);
         self.0.insert(index, gateway);
     }
@@ -132,7 +146,10 @@ impl Symptoms {
         };
         let able =
             conditions.gateways.iter().filter(|(index, condition)| well(index, condition.fitness)).count();
-        let all_saturated = self.0.values().all(|gateway| gateway.report.busy >= SATURATED);
+
+        // Where no pair works, new pairs would not either.
+        let may_pair =
+            self.0.values().any(|gateway| gateway.may_pair && now.since(gateway.reported) < REPORT_LIFE);
         for (&index, condition) in &mut conditions.gateways {
             let Some(gateway) = self.0.get(&index) else { continue };
             let fresh = now.since(gateway.reported) < REPORT_LIFE;
@@ -147,14 +164,18 @@ impl Symptoms {
             condition.saturated = fresh && gateway.saturated.confirmed;
             // Nothing moves back to a gateway just because its relief worked.
             condition.busy = if gateway.saturated.lingers(now) { 1.0 } else { gateway.report.busy };
-            for (&other, ailment) in gateway.unreachable.iter().filter(|_| !all_saturated) {
-                // A slow or overworked gateway answers late too, and has its own remedy.
-                let excused =
-                    self.0.get(&other).is_some_and(|other| other.has_bad_disk() || other.saturated.confirmed);
-                if ailment.lingers(now) && !excused {
+            for (&other, ailment) in gateway.unreachable.iter() {
+                // A gateway with a slow disk answers late too, and has its own remedy.
+                let excused = self.0.get(&other).is_some_and(Gateway::has_bad_disk);
+                if may_pair && ailment.lingers(now) && !excused {
                     conditions.apart.extend([(index, other), (other, index)]);
                 }
             }
+        }
+        // If most can't own, the fault is not theirs, and the few others could not carry the fleet.
+        let running = conditions.gateways.values().filter(|condition| condition.fitness != Fitness::Gone);
+        if 2 * running.clone().filter(|condition| condition.cannot_own).count() > running.count() {
+            conditions.gateways.values_mut().for_each(|condition| condition.cannot_own = false);
         }
     }
 }

@@ -265,15 +265,36 @@ fn a_voter_whose_fsync_outlasts_an_election_timeout_can_still_elect() {
     assert_eq!(cluster.order(limit(2)).settings.limit_w_per_device, 2);
 }
 
-/// Beyond what the guard can see: as above with an old disk, but every node that knew of the entry restarts too.
+/// As above with an old disk, but every node that knew of the entry loses power, and A is slow to return.
+#[test]
+fn after_a_blackout_an_old_disk_and_a_stale_one_wait_for_the_third() {
+    let mut cluster = Cluster::start();
+    cluster.order(limit(1));
+    let marker = cluster.log_path(1).with_file_name(nordlicht_runtime::FORM_CLUSTER);
+    let old =
+        until("the log is whole", || (!marker.exists()).then(|| fs::read(cluster.log_path(1)).unwrap()));
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.stop_coordinator(2);
+    cluster.order(limit(2));
+    cluster.stop_members();
+    (0..2).for_each(|index| cluster.stop_coordinator(index));
+    fs::write(cluster.log_path(1), old).unwrap();
+    (1..3).for_each(|index| cluster.start_coordinator(index));
+    cluster.start_members();
+    std::thread::sleep(Duration::from_secs(3));
+    cluster.start_coordinator(0);
+    assert_eq!(cluster.audit(), [limit(1), limit(2)]);
+}
+
+/// An operator gives A up for lost, and overrules the guard by copying C's file to B. But A was only cut off.
 #[test]
 fn a_coordinator_that_alone_remembers_a_lost_entry_rejoins() {
     let mut cluster = Cluster::start();
     cluster.order(limit(1));
     let a = cluster.leader();
     let [b, c] = others(a);
-    let marker = cluster.log_path(b).with_file_name(nordlicht_runtime::FORM_CLUSTER);
-    let old = until("the log is whole", || fs::read(cluster.log_path(b)).ok().filter(|_| !marker.exists()));
+    let marker = cluster.log_path(c).with_file_name(nordlicht_runtime::FORM_CLUSTER);
+    until("the log is whole", || (!marker.exists()).then_some(()));
     let cut = Cut { with: vec![Party::All], direction: Direction::Both, delay_ms: None };
     let isolated = Faults { cuts: vec![cut], ..Faults::default() };
     cluster.stop_coordinator(c);
@@ -283,7 +304,7 @@ fn a_coordinator_that_alone_remembers_a_lost_entry_rejoins() {
     cluster.set_faults(a, &isolated);
     cluster.stop_members();
     cluster.stop_coordinator(b);
-    fs::write(cluster.log_path(b), old).unwrap();
+    fs::copy(cluster.log_path(c), cluster.log_path(b)).unwrap();
     // Lets the cut take hold, so that A tells nobody.
     std::thread::sleep(Duration::from_secs(1));
     [b, c].into_iter().for_each(|index| cluster.start_coordinator(index));

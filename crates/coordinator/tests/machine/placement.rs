@@ -313,3 +313,51 @@ fn a_gateway_that_was_lately_out_of_reach_is_better_than_no_copy() {
     world.run(600);
     assert!(!holds_anything(&world, 1));
 }
+
+/// Two gateways' links are full: acks and copies are lost, and devices look elsewhere. Then a third returns, idle.
+#[test]
+fn congestion_does_not_pile_every_feeder_on_a_gateway_that_returns() {
+    for busy in [0.3, 0.75] {
+        let mut world = World::start(founding(3, 2, 240, 3));
+        world.kill(gateway(2));
+        world.run(1000);
+        world.ailment = Box::new(move |index, map, report| {
+            report.strays = (0..)
+                .zip(&map.placements)
+                .filter(|(_, placement)| placement.owner != index)
+                .map(|(feeder, _)| (feeder, 900))
+                .collect();
+            report.owned.iter_mut().for_each(|feeder| feeder.two_copies = false);
+            if !report.owned.is_empty() {
+                report.busy = busy;
+                let copies = map.placements.iter().filter(|placement| placement.owner == index);
+                report.unreachable = copies.map(|placement| gateway(placement.copy)).collect();
+            }
+        });
+        world.run(10_000);
+        let moves = world.moves;
+        world.boot(gateway(2));
+        for _ in 0..60 {
+            world.run(1000);
+            let owned = owned(&world);
+            assert!(owned.values().all(|&seats| 3 * seats <= 2 * owned.values().sum::<u32>()), "{owned:?}");
+        }
+        // While the two seem idle, they can't be told from two that are cut off from each other.
+        assert!(world.moves - moves <= if busy < 0.5 { 240 } else { 0 }, "{} moves", world.moves - moves);
+    }
+}
+
+#[test]
+fn two_gateways_on_one_machine_are_never_a_pair() {
+    let mut nodes = founding(3, 2, 30, 3);
+    std::sync::Arc::make_mut(&mut nodes)
+        .nodes
+        .get_mut(&gateway(2))
+        .unwrap()
+        .peer
+        .set_ip([127, 0, 0, 9].into());
+    let mut world = World::start(nodes);
+    world.kill(gateway(2));
+    world.run(5000);
+    assert!(world.map().placements.iter().all(|placement| placement.owner != 2 && placement.copy == 2));
+}

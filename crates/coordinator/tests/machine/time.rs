@@ -21,7 +21,7 @@ fn blackout(world: &mut World, ms: u64, wall_steps_s: [i64; 3], hit: impl Fn(Nod
     world.run(ms);
     world.wall_steps_s = wall_steps_s;
     nodes.iter().for_each(|&node| world.boot(node));
-    world.run(1500);
+    world.run(if world.devices_run { 800 } else { 3000 });
 }
 
 #[test]
@@ -61,9 +61,19 @@ fn nodes_that_outlive_the_coordinators_hand_the_time_back() {
 }
 
 #[test]
-fn time_does_not_retreat_when_every_clock_is_set_back_in_a_blackout() {
+fn without_devices_time_does_not_retreat_when_every_clock_is_set_back_in_a_blackout() {
     let mut world = World::start(founding(2, 2, 4, 1));
     blackout(&mut world, 4000, [-3600; 3], |_| true);
     // It goes on from where it stopped.
-    assert!((-4100..-3000).contains(&error_ms(&world)), "{}", error_ms(&world));
+    assert!((-6600..-3000).contains(&error_ms(&world)), "{}", error_ms(&world));
+}
+
+#[test]
+fn devices_overrule_wall_clocks_that_all_stepped_in_a_blackout() {
+    for (step, error) in [(3600, -8), (-3600, -8), (2, -8), (-2, -8), (0, 0)] {
+        let mut world = World::start(founding(2, 2, 4, 1));
+        world.devices_run = true;
+        blackout(&mut world, 4000, [step; 3], |_| true);
+        assert_eq!(error_ms(&world), error);
+    }
 }

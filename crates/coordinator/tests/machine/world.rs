@@ -54,6 +54,8 @@ pub struct World {
     /// A coordinator that hears only the other coordinators.
     pub cut_off: BTreeSet<u16>,
     pub wall_steps_s: [i64; 3],
+    /// Then relays hear the true time from them, 8 ms late.
+    pub devices_run: bool,
     pub ailment: Ailment,
     /// Changes of owner or copy so far.
     pub moves: usize,
@@ -75,6 +77,7 @@ impl World {
             members: BTreeMap::new(),
             cut_off: BTreeSet::new(),
             wall_steps_s: [0; 3],
+            devices_run: false,
             ailment: Box::new(|_, _, _| {}),
             moves: 0,
             leader: Some(0),
@@ -170,6 +173,9 @@ impl World {
             let now = Mono(self.now);
             for node in self.members.keys().copied().collect::<Vec<_>>() {
                 let (mut out, mut member) = (Outbox::default(), self.members.remove(&node).unwrap());
+                if self.devices_run && node.role == Role::Relay && member.roster().is_some() {
+                    member.pass_on_hearsay(now, ClusterTime(WALL_US + self.now - 8000));
+                }
                 member.tick(now, &mut out);
                 if let Some(map) =
                     member.map().filter(|_| node.role == Role::Gateway && member.report_due(now))
@@ -184,6 +190,9 @@ impl World {
                 let (mut out, wall) = (Outbox::default(), self.wall(index));
                 let coordinator = self.coordinators.get_mut(&index).unwrap();
                 coordinator.on_leader(self.leader.map_or(0, u64::from), self.leader);
+                if coordinator.time(now).is_none() {
+                    coordinator.on_state(now, self.state.clone(), &mut out);
+                }
                 coordinator.tick(now, &mut out);
                 if let Some(mark) = coordinator.mark(now, wall).filter(|_| now.0.is_multiple_of(500_000)) {
                     self.marks[usize::from(index)] = mark;

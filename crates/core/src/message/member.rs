@@ -56,6 +56,8 @@ pub struct Heartbeat {
     pub sent: Mono,
     /// The sender's cluster time, from which coordinators that all restarted take theirs.
     pub time: Option<ClusterTime>,
+    /// From a relay that has no time yet: the time by its devices' clocks.
+    pub hearsay: Option<ClusterTime>,
     /// The version of the map that it works by, or 0.
     pub map_version: u64,
     /// Otherwise it is answered only if there is a newer map. Each answer costs the sender a wake-up.

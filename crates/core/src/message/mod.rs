@@ -45,7 +45,9 @@ impl Message {
             Self::Member(message) => message.lane(),
             Self::Control(message) => message.lane(),
             Self::Lease(_) => Lane::Urgent,
-            Self::Copy(_) | Self::Windows(_) | Self::Query(_) | Self::Admin(_) | Self::History(_) => Lane::Bulk,
+            Self::Copy(_) | Self::Windows(_) | Self::Query(_) | Self::Admin(_) | Self::History(_) => {
+                Lane::Bulk
+            }
         }
     }
 }
