@@ -50,7 +50,7 @@ pub struct Device<B> {
     sentinel_every: u16,
     credit: u8,
     bundled: bool,
-    /// A newer reading than the oldest has been acked, so the oldest or its ack was lost.
+    /// The oldest reading or its ack was lost: a newer one has been acked, or the gateway has changed.
     overtaken: bool,
     last_ack: DeviceTime,
     owner: SocketAddr,
@@ -66,6 +66,8 @@ pub struct Device<B> {
     joins: u32,
     has_concentrator: bool,
     turned_away: bool,
+    /// A gateway has refused its seat.
+    unseated: bool,
 }
 
 impl<B: Backlog> Device<B> {
@@ -102,6 +104,7 @@ impl<B: Backlog> Device<B> {
             joins: 0,
             has_concentrator: provision.has_concentrator,
             turned_away: false,
+            unseated: false,
         }
     }
 
@@ -350,7 +353,8 @@ impl<B: Backlog> Device<B> {
                 Verdict::Saved => host.note(Event::Acked(reading)),
                 Verdict::Refused(refusal) => {
                     host.note(Event::Refused(reading, refusal));
-                    if refusal == Refusal::FutureDated {
+                    self.unseated |= refusal == Refusal::NotEnrolled;
+                    if matches!(refusal, Refusal::FutureDated | Refusal::NotEnrolled) {
                         self.greet_at = self.greet_at.min(self.session.last_sent().plus_ms(LOST_MS));
                     }
                 }
@@ -372,6 +376,7 @@ impl<B: Backlog> Device<B> {
         }
         if route.gateways[0] != self.owner {
             self.resend_all();
+            self.overtaken = true;
         }
         (self.route_version, [self.owner, self.fallback]) = (route.version, route.gateways);
     }
@@ -385,23 +390,33 @@ impl<B: Backlog> Device<B> {
     }
 
     fn on_welcome(&mut self, now: DeviceTime, welcome: &Welcome, host: &mut impl Host) {
-        let answered = self.session.answered_by(welcome.counter);
-        let Some((relay, attempt)) = answered.filter(|_| welcome.boot == self.boot) else { return };
+        if welcome.boot != self.boot {
+            return;
+        }
+        let Some((relay, attempt)) = self.session.answered_by(now, welcome.counter) else { return };
         let round_trip_ms = now.ms_since(attempt.at);
         if !self.schedule.synced && round_trip_ms > FIRST_ROUND_TRIP_MS {
             return;
         }
-        self.turned_away = welcome.place.is_none();
-        self.orders.join(welcome.place.map(|place| (place.region, place.seat.feeder)));
+        // One relay's roster may be out of date, so its word alone takes nothing away.
+        self.turned_away = welcome.place.is_none() && self.orders.disown(relay);
         let Some(place) = &welcome.place else {
-            self.greet_at = now.plus_ms(NOT_ENROLLED_RETRY_MS);
+            if self.session.complete(welcome.counter) || self.turned_away {
+                self.greet_at = now.plus_ms(NOT_ENROLLED_RETRY_MS);
+            }
             return;
         };
+        let current = place.version >= self.route_version;
+        if current {
+            self.orders.join(place.region, place.seat.feeder);
+        }
         self.orders.learn(relay, welcome.relay_boot, welcome.relay_clock_us, attempt.at);
         if self.schedule.synced {
             let quick = round_trip_ms <= u64::from(self.session.round_trip_ms) + 5;
             self.schedule.correct(now, attempt.at, welcome.cluster_time_us, quick);
-            self.change_seat_when_drained(place.seat);
+            if current {
+                self.change_seat_when_drained(place.seat);
+            }
         } else {
             self.attach(now, attempt.at, welcome.cluster_time_us, place.seat, host);
         }
@@ -446,10 +461,11 @@ impl<B: Backlog> Device<B> {
 
     /// A reading counts on the seat that its window belongs to, so the old seat's readings go first.
     fn change_seat_when_drained(&mut self, seat: Seat) {
-        if seat == self.seat || self.backlog.count() == 0 || self.backlog.at(0).status != Status::Moved {
+        let drained = self.backlog.count() > 0 && self.backlog.at(0).status == Status::Moved;
+        if seat == self.seat || !(drained || self.unseated) {
             return;
         }
-        (self.seat, self.route_version) = (seat, 0);
+        (self.seat, self.unseated) = (seat, false);
         self.schedule.set_phase(phase_ms(seat));
         for index in 0..self.backlog.count() {
             let held = self.backlog.at_mut(index);

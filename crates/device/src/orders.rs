@@ -74,11 +74,17 @@ impl Orders {
     }
 
     /// Epochs compare only within a region, so a device that changes region starts as after a boot.
-    pub fn join(&mut self, group: Option<(RegionId, FeederId)>) {
-        if self.group.map(|(region, _)| region) != group.map(|(region, _)| region) {
+    pub fn join(&mut self, region: RegionId, feeder: FeederId) {
+        if self.group.is_some_and(|(known, _)| known != region) {
             *self = Self::default();
         }
-        self.group = group;
+        self.group = Some((region, feeder));
+    }
+
+    /// A relay doesn't know the device. True if neither does, and then the order lapses by itself.
+    pub fn disown(&mut self, relay: usize) -> bool {
+        self.bounds[relay] = None;
+        self.bounds.iter().all(Option::is_none)
     }
 
     pub fn learn(&mut self, relay: usize, relay_boot: u64, clock_us: u64, asked: DeviceTime) {

@@ -94,13 +94,15 @@ impl Schedule {
         self.phase_ms = phase_ms;
     }
 
-    /// Corrects the clock from a round trip, unless that was slow and agrees with it.
+    /// Corrects the clock from a round trip. A slow one moves it no further than it must.
     pub fn correct(&mut self, now: DeviceTime, asked: DeviceTime, cluster_us: u64, quick: bool) {
         let round_trip_us = now.0 - asked.0;
-        let agrees = now.0.wrapping_add(self.offset_us).wrapping_sub(cluster_us) <= round_trip_us;
-        if quick || !agrees {
-            self.offset_us = (cluster_us + (round_trip_us / 2).min(LONGEST_WAY_DOWN_US)).wrapping_sub(now.0);
-        }
+        let time_us = if quick {
+            cluster_us + (round_trip_us / 2).min(LONGEST_WAY_DOWN_US)
+        } else {
+            now.0.wrapping_add(self.offset_us).clamp(cluster_us, cluster_us + round_trip_us)
+        };
+        self.offset_us = time_us.wrapping_sub(now.0);
     }
 
     /// Sets the clock for the first time. `last_blind_ms` is the newest sample so far, on the device's clock.

@@ -9,12 +9,16 @@ const REFRESH_WINDOWS: u64 = 150;
 /// Chores happen once a window, so this means "at the next one".
 const SOON_MS: u64 = WINDOW_MS / 2;
 const WITH_ONE_RELAY_MS: u64 = 5000;
+/// A slower answer proves too little about any clock.
+const LONGEST_ROUND_TRIP_MS: u64 = 1000;
 const BOTH: u8 = 0b11;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Attempt {
     pub at: DeviceTime,
     pub bundled: bool,
+    /// A bit for each relay whose answer has been taken.
+    taken: u8,
 }
 
 /// A round of greetings is a run of attempts, each one hello to each relay, until both have answered.
@@ -72,7 +76,7 @@ impl Session {
             1 | 2 => concentrator_suspect,
             attempts => attempts % 8 == 7,
         };
-        self.sent = [Attempt { at: now, bundled: has_concentrator && !direct }, self.sent[0]];
+        self.sent = [Attempt { at: now, bundled: has_concentrator && !direct, taken: 0 }, self.sent[0]];
         self.serial += 1;
         self.introduced = self.round_trip_ms > 0;
         self.attempts = self.attempts.checked_add(1).unwrap_or(8);
@@ -84,10 +88,13 @@ impl Session {
         (self.sent[0], now.plus_ms(wait_ms))
     }
 
-    /// The relay and attempt that a welcome answers, unless it is too old to be of use.
-    pub fn answered_by(&self, counter: u32) -> Option<(usize, Attempt)> {
-        let back = self.serial.checked_sub(counter >> 1)?;
-        Some(((counter & 1) as usize, *self.sent.get(back as usize).filter(|_| counter >= 2)?))
+    /// The relay and attempt that a welcome answers, unless it is a repeat or too old to be of use.
+    pub fn answered_by(&mut self, now: DeviceTime, counter: u32) -> Option<(usize, Attempt)> {
+        let (back, relay) = (self.serial.checked_sub(counter >> 1)?, counter & 1);
+        let attempt = self.sent.get_mut(back as usize).filter(|_| counter >= 2)?;
+        let fresh = attempt.taken & 1 << relay == 0 && now.ms_since(attempt.at) <= LONGEST_ROUND_TRIP_MS;
+        attempt.taken |= 1 << relay;
+        fresh.then_some((relay as usize, *attempt))
     }
 
     /// Notes an answer, and says whether it completed the round.

@@ -79,14 +79,14 @@ impl Bench {
             for (to, bundled, frame) in sent {
                 if let (Ok(hello), true) = (Hello::open(&frame, &CONTROL), self.answers[usize::from(bundled)])
                 {
-                    self.welcome(to, &hello);
+                    self.receive(&self.welcome(to, &hello));
                 }
             }
         }
         self.now = end;
     }
 
-    fn welcome(&mut self, relay: SocketAddr, hello: &Hello) {
+    fn welcome(&self, relay: SocketAddr, hello: &Hello) -> [u8; Welcome::LEN] {
         let (gateways, relays) = ([address(10), address(11)], [address(1), address(2)]);
         let welcome = Welcome {
             device: 1,
@@ -104,7 +104,7 @@ impl Bench {
                 relays,
             }),
         };
-        self.receive(&welcome.seal(&CONTROL, self.now.0.into()));
+        welcome.seal(&CONTROL, self.now.0.into())
     }
 
     fn receive(&mut self, datagram: &[u8]) {
@@ -259,4 +259,27 @@ fn goes_direct_when_its_concentrator_dies_and_returns_to_it() {
         bench.run_ms(ms);
         assert_eq!(bench.device.attachment().unwrap().1.bundled, concentrator_works);
     }
+}
+
+#[test]
+fn takes_its_new_seat_after_being_revoked_and_enrolled_again() {
+    let mut bench = Bench::attached();
+    bench.seat = Seat { feeder: 4, index: 10 };
+    bench.give(Verdict::Refused(Refusal::NotEnrolled), &bench.sampled()[0]);
+    bench.run_ms(3400);
+    assert_eq!(bench.device.attachment().unwrap().0, bench.seat);
+}
+
+#[test]
+fn a_replayed_welcome_changes_nothing() {
+    let mut bench = Bench::attached();
+    let (relay, _, frame) =
+        bench.wires.sent.iter().rfind(|(.., it)| Hello::peek(it).is_ok()).unwrap().clone();
+    let (due, now) = (bench.device.next_wake(), bench.now);
+    // Its time is that of the original, so a device that believed it would set its clock back.
+    bench.now = DeviceTime(0);
+    let replay = bench.welcome(relay, &Hello::peek(&frame).unwrap());
+    bench.now = now;
+    bench.receive(&replay);
+    assert_eq!(bench.device.next_wake(), due);
 }

@@ -37,6 +37,7 @@ pub struct Admission<'a> {
     now_ms: u64,
     oldest_ms: u64,
     allowance: u8,
+    may_repeat: bool,
     roll: &'a Roll,
     ledger: &'a Ledger,
     /// The last slot looked up, with its bits. A datagram's frames nearly always share it.
@@ -44,13 +45,14 @@ pub struct Admission<'a> {
 }
 
 impl<'a> Admission<'a> {
-    pub fn new(time: ClusterTime, credit: u8, roll: &'a Roll, ledger: &'a Ledger) -> Self {
+    pub fn new(time: ClusterTime, credit: u8, may_repeat: bool, roll: &'a Roll, ledger: &'a Ledger) -> Self {
         let oldest_ms = time.window().minus(HORIZON_WINDOWS).start_ms();
         // A commit spans two windows of eight eighths each.
         Self {
             now_ms: time.ms(),
             oldest_ms,
             allowance: credit * 16,
+            may_repeat,
             roll,
             ledger,
             slot: ((Window::NEVER, 0), &[]),
@@ -73,7 +75,8 @@ impl<'a> Admission<'a> {
             Some(Verdict::Refused(Refusal::FutureDated))
         } else if head.time_ms < self.oldest_ms {
             Some(Verdict::Refused(Refusal::TooOld))
-        } else if limited {
+        } else if limited && !self.holds(head) {
+            // What a gateway with an older roster has saved must not be saved again on another seat.
             unenrolled(self.roll, head)
         } else {
             None
@@ -87,15 +90,8 @@ impl<'a> Admission<'a> {
             };
         }
         let live = head.time_ms + LIVE_MS > self.now_ms;
-        if !live && quota.repeated >= self.allowance && quota.old >= self.allowance + 16 {
-            return shed(&mut counters.shed_over_credit);
-        }
-        let (window, slot) = (head.window(), head.slot());
-        if self.slot.0 != (window, slot) {
-            self.slot = ((window, slot), self.ledger.get(window).map_or(&[], |entry| entry.bits(slot)));
-        }
-        if holds(self.slot.1, head.seat.index) {
-            let allowed = !live && quota.repeated < self.allowance;
+        if self.holds(head) {
+            let allowed = !live && self.may_repeat && quota.repeated < self.allowance;
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
         } else if live {
             Some(Sort::Live)
@@ -104,6 +100,15 @@ impl<'a> Admission<'a> {
         } else {
             shed(&mut counters.shed_over_credit)
         }
+    }
+
+    #[inline]
+    fn holds(&mut self, head: &ReadingHead) -> bool {
+        let (window, slot) = (head.window(), head.slot());
+        if self.slot.0 != (window, slot) {
+            self.slot = ((window, slot), self.ledger.get(window).map_or(&[], |entry| entry.bits(slot)));
+        }
+        holds(self.slot.1, head.seat.index)
     }
 }
 

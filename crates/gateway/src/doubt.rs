@@ -2,7 +2,7 @@
 //!
 //! It has to be all of them: one that handed a feeder over may be the last to hold its readings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::copy::CopyMessage;
@@ -15,16 +15,26 @@ pub struct Doubt {
     id: u64,
     damaged: bool,
     heard: BTreeSet<u16>,
+    /// The id of each peer's own last doubt.
+    theirs: BTreeMap<u16, u64>,
     due: Mono,
 }
 
 impl Doubt {
     pub fn new(me: NodeId, boot: u64) -> Self {
-        Self { me, id: boot, damaged: false, heard: BTreeSet::new(), due: Mono(0) }
+        Self { me, id: boot, damaged: false, heard: BTreeSet::new(), theirs: BTreeMap::new(), due: Mono(0) }
     }
 
     pub fn on_damage(&mut self) {
-        *self = Self { damaged: true, ..Self::new(self.me, self.id.wrapping_add(1)) };
+        (self.id, self.damaged, self.due) = (self.id.wrapping_add(1), true, Mono(0));
+        self.heard.clear();
+    }
+
+    /// A peer that has restarted has forgotten the damage, perhaps before it had offered everything.
+    pub fn on_doubt(&mut self, peer: u16, id: u64) {
+        if self.theirs.insert(peer, id) != Some(id) && self.damaged {
+            self.heard.remove(&peer);
+        }
     }
 
     pub fn on_answer(&mut self, peer: u16, id: u64) {

@@ -12,6 +12,8 @@ use crate::storage::Ticket;
 
 /// A flight that takes longer is given up. Its devices send again, and its windows are compared again.
 const LONGEST_FLIGHT: Duration = Duration::from_secs(4);
+/// Answers that wait for a stalled disk. The oldest go first, since their flights have been given up.
+const MOST_ANSWERS: usize = 1024;
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 
 /// What waits for one parcel to land.
@@ -22,6 +24,8 @@ pub struct Cargo {
     pub totals: Vec<(Window, Totals)>,
     /// The pairing whose whole ledger the parcel compares, if it does.
     pub compares_all: Option<u64>,
+    /// The last such pairing for which a parcel had left.
+    pub after_comparing: Option<u64>,
 }
 
 pub struct Flight {
@@ -93,6 +97,9 @@ impl Flights {
 
     pub fn answer_after(&mut self, ticket: Ticket, to: NodeId, id: u64, comparison: Comparison) {
         let message = CopyMessage::Copied { id, comparison };
+        if self.answers.len() == MOST_ANSWERS {
+            self.answers.pop_front();
+        }
         self.answers.push_back(Answer { ticket, to, message });
     }
 

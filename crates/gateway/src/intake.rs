@@ -73,6 +73,7 @@ pub struct Desk {
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
     repeats: Vec<Note>,
+    joins: usize,
 }
 
 impl Desk {
@@ -80,8 +81,8 @@ impl Desk {
     pub const MOST_TAKEN: usize = MAX_DATAGRAM / Reading::LEN;
 
     pub fn new(feeder: FeederId, now: Window) -> Self {
-        let (chairs, rows, accepted, sources, late, repeats) = Default::default();
-        Self { feeder, chairs, first: now.minus(1), rows, accepted, sources, late, repeats }
+        let (chairs, rows, accepted, sources, late, repeats, joins) = Default::default();
+        Self { feeder, chairs, first: now.minus(1), rows, accepted, sources, late, repeats, joins }
     }
 
     /// Adds the roll's new seats, and notes whose enrolment is limited.
@@ -127,7 +128,10 @@ impl Desk {
     /// cache, and the writes of an accepted reading often miss it.
     pub fn take(&mut self, frames: &[[u8; Reading::LEN]], context: &mut Context<'_>) {
         let mut opened = ArrayVec::<Opened, { Self::MOST_TAKEN }>::new();
-        let mut admission = Admission::new(context.time, context.credit, context.roll, context.ledger);
+        // At the least credit, duplicates would take most of the time of a gateway that is short of it.
+        let may_repeat = context.credit > 1 || self.repeats.len() < self.chairs.len().div_ceil(2);
+        let mut admission =
+            Admission::new(context.time, context.credit, may_repeat, context.roll, context.ledger);
         for (index, frame) in frames.iter().enumerate() {
             if let Some(later) = frames.get(index + LOOK_AHEAD) {
                 self.warm_chair(later);
@@ -232,6 +236,11 @@ impl Desk {
 
     /// The key with which to answer a join, if it is genuine and the device has not found its owner anyway.
     pub fn admit_join(&mut self, seat: SeatId, frame: &[u8], counters: &mut Counters) -> Option<Key> {
+        // More joins than seats are a flood. Devices that it crowds out learn their route from a relay.
+        self.joins += 1;
+        if self.joins > self.chairs.len() + 16 {
+            return shed(&mut counters.shed_joins);
+        }
         let Some(chair) = self.chairs.get_mut(seat as usize) else {
             return shed(&mut counters.rejected_unknown_seat);
         };
@@ -275,12 +284,18 @@ impl Desk {
             }
             (chair.slots, chair.quota) = (0, Quota::default());
         }
+        // A retry's ack goes out twice while there are few, so that a second loss seldom costs another commit.
+        for notes in [&mut self.late, &mut self.repeats] {
+            if notes.len() <= 8 + self.chairs.len() / 8 {
+                notes.extend_from_within(..);
+            }
+        }
         let key = |note: &Note| &self.chairs[note.seat as usize].key;
         fresh.extend(self.late.drain(..).map(|note| receipt(key(&note), note)));
         let repeats = self.repeats.drain(..).map(|note| (receipt(key(&note), note), note.first, note.slots));
         let (repeats, readings) = (repeats.collect(), self.rows.len() as u64);
         self.rows.clear();
-        self.first = now.minus(1);
+        (self.first, self.joins) = (now.minus(1), 0);
         Receipts { sources: std::mem::take(&mut self.sources), fresh, repeats, readings }
     }
 }

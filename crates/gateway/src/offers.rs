@@ -11,7 +11,8 @@ use nordlicht_core::{Message, Mono, Outbox, Role};
 use nordlicht_store::Span;
 use nordlicht_wire::FeederId;
 
-use crate::storage::Read;
+use crate::log::Log;
+use crate::storage::{Read, Ticket};
 
 /// An offer is repeated at this interval until all of it is taken.
 const REPEAT: Duration = Duration::from_millis(500);
@@ -31,6 +32,10 @@ struct Walk {
     /// The id of the step in progress, and where the next one starts, once that is known.
     step: (u64, Option<Span>),
     retry: Mono,
+    /// The commit that holds whatever caused this walk.
+    after: Ticket,
+    /// It could not wait for that commit, so it has to be done again.
+    early: bool,
 }
 
 pub struct Offers {
@@ -69,21 +74,31 @@ impl Offers {
     }
 
     /// `ledger_from` is the first span that the marks in commits cover whole.
-    pub fn tick(&mut self, now: Mono, ledger_from: Span, reads: &mut Vec<Read>) {
-        for (key, feeders) in
-            self.due.extract_if(.., |key, _| !self.walks.contains_key(key)).collect::<Vec<_>>()
-        {
+    pub fn tick(&mut self, now: Mono, ledger_from: Span, log: &Log, reads: &mut Vec<Read>) {
+        let starting: Vec<_> = self.due.extract_if(.., |key, _| !self.walks.contains_key(key)).collect();
+        for (key, feeders) in starting {
             let before = if key.1 == Depth::History { ledger_from } else { Span(u64::MAX) };
-            self.walks.insert(
-                key,
-                Walk { feeders: feeders.into_iter().collect(), before, step: (0, None), retry: now },
-            );
+            let (feeders, step) = (feeders.into_iter().collect(), (self.next_id(), None));
+            self.walks
+                .insert(key, Walk { feeders, before, step, retry: now, after: log.barrier(), early: false });
         }
         for walk in self.walks.values_mut().filter(|walk| now >= walk.retry) {
-            self.next_id = self.next_id.wrapping_add(1);
-            (walk.step, walk.retry) = ((self.next_id, None), now + REPEAT);
-            reads.push(Read::List { id: self.next_id, feeders: walk.feeders.clone(), before: walk.before });
+            // A disk that takes no writes must still hand over what it has.
+            if log.state.committed >= walk.after || log.state.failed {
+                walk.early |= log.state.committed < walk.after;
+                walk.retry = now + REPEAT;
+                reads.push(Read::List {
+                    id: walk.step.0,
+                    feeders: walk.feeders.clone(),
+                    before: walk.before,
+                });
+            }
         }
+    }
+
+    fn next_id(&mut self) -> u64 {
+        self.next_id = self.next_id.wrapping_add(1);
+        self.next_id
     }
 
     pub fn on_listed(
@@ -106,13 +121,15 @@ impl Offers {
     }
 
     pub fn on_taken(&mut self, now: Mono, peer: u16, id: u64) {
-        self.walks.retain(|key, walk| match walk.step {
-            (step, _) if key.0 != peer || step != id => true,
-            (_, Some(rest)) => {
-                (walk.before, walk.retry) = (rest, now);
-                true
-            }
-            (_, None) => false,
-        });
+        let next_id = self.next_id();
+        let Some((&key, walk)) = self.walks.iter_mut().find(|(key, walk)| (key.0, walk.step.0) == (peer, id))
+        else {
+            return;
+        };
+        if let Some(rest) = walk.step.1 {
+            (walk.before, walk.step, walk.retry) = (rest, (next_id, None), now);
+        } else if let Some(walk) = self.walks.remove(&key).filter(|walk| walk.early) {
+            self.due.entry(key).or_default().extend(walk.feeders);
+        }
     }
 }

@@ -11,6 +11,9 @@ use crate::flights::Cargo;
 use crate::intake::Desk;
 use crate::ledger::Ledger;
 
+/// Unsettled windows are compared again this many in a commit, the newest first.
+const MOST_UNSETTLED_MARKS: usize = 512;
+
 pub struct Owned {
     pub feeder: FeederId,
     pub placement: Placement,
@@ -21,6 +24,8 @@ pub struct Owned {
     pub turn: u64,
     /// Set until the whole ledger has been compared with the copy's. The number names the request.
     pub compare_all: Option<u64>,
+    /// The request that a parcel in flight answers.
+    pub comparing: Option<u64>,
     /// Windows in which the two may hold different readings.
     pub unsettled: BTreeSet<Window>,
     /// Frames since the last report.
@@ -29,9 +34,9 @@ pub struct Owned {
 
 impl Owned {
     pub fn new(feeder: FeederId, placement: Placement, now: Window) -> Self {
-        let (roster_version, turn, compare_all, unsettled, offered) = Default::default();
+        let (roster_version, turn, compare_all, comparing, unsettled, offered) = Default::default();
         let desk = Desk::new(feeder, now);
-        Self { feeder, placement, desk, roster_version, turn, compare_all, unsettled, offered }
+        Self { feeder, placement, desk, roster_version, turn, compare_all, comparing, unsettled, offered }
     }
 
     /// Turns the desk's readings into blocks, one for each span.
@@ -57,8 +62,14 @@ impl Owned {
         self.unsettled = self.unsettled.split_off(&floor);
         let mut windows: Vec<Window> =
             blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
-        windows.extend(self.desk.repeated_windows().chain(self.unsettled.iter().copied()));
-        if self.compare_all.is_some() {
+        windows.extend(
+            self.desk
+                .repeated_windows()
+                .chain(self.unsettled.iter().rev().take(MOST_UNSETTLED_MARKS).copied()),
+        );
+        let compares_all = self.compare_all.filter(|request| self.comparing != Some(*request));
+        if compares_all.is_some() {
+            self.comparing = compares_all;
             windows.extend(ledger.since(floor).map(|(window, _)| window));
         }
         windows.sort_unstable();
@@ -68,12 +79,15 @@ impl Owned {
             epoch: self.placement.epoch,
             blocks: blocks.iter().map(|block| block.bytes().clone()).collect(),
             marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
-            complete_from: self.compare_all.map(|_| floor),
+            complete_from: compares_all.map(|_| floor),
         };
         let totals =
             |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());
         let totals = windows.into_iter().map(totals).collect();
         let receipts = self.desk.close(now, credit);
-        (parcel, Cargo { feeder: self.feeder, receipts, totals, compares_all: self.compare_all })
+        (
+            parcel,
+            Cargo { feeder: self.feeder, receipts, totals, compares_all, after_comparing: self.comparing },
+        )
     }
 }

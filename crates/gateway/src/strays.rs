@@ -6,6 +6,7 @@ use nordlicht_core::roster::Roll;
 use nordlicht_wire::{FeederId, Join, Key, Kind, MasterKey, Reading, Seat};
 
 use crate::counters::Counters;
+use crate::ledger::claim;
 
 /// Strays opened in one tick, over all feeders. Each costs a key derivation too.
 const MOST_IN_A_TICK: u32 = 25_000;
@@ -14,14 +15,20 @@ const MOST_IN_A_TICK: u32 = 25_000;
 pub struct Strays {
     opened: BTreeMap<FeederId, u32>,
     opened_in_all: u32,
-    /// Genuine joins since the last report, by feeder.
-    pub joins: BTreeMap<FeederId, u32>,
+    /// A bit for each seat with a genuine join since the last report, so that a replayed one counts once.
+    joins: BTreeMap<FeederId, Vec<u64>>,
 }
 
 impl Strays {
     pub fn tick(&mut self) {
         self.opened.clear();
         self.opened_in_all = 0;
+    }
+
+    /// How many devices of each feeder have sent a join since the last call.
+    pub fn take_joins(&mut self) -> impl Iterator<Item = (FeederId, u32)> + use<> {
+        let count = |seats: Vec<u64>| seats.iter().map(|word| word.count_ones()).sum();
+        std::mem::take(&mut self.joins).into_iter().map(move |(feeder, seats)| (feeder, count(seats)))
     }
 
     /// The key with which to answer, if the frame is genuine and its feeder has not had its share.
@@ -43,15 +50,18 @@ impl Strays {
             counters.shed_strays += 1;
             return None;
         }
-        (*opened, self.opened_in_all) = (*opened + 1, self.opened_in_all + 1);
+        self.opened_in_all += 1;
         let key = master.device_key(device);
         let genuine = match kind {
             Kind::Join => Join::open(frame, &key).is_ok(),
             _ => Reading::open(frame, &key).is_ok(),
         };
         counters.rejected_forged += u64::from(!genuine);
+        *opened += u32::from(genuine);
         if genuine && kind == Kind::Join {
-            *self.joins.entry(seat.feeder).or_default() += 1;
+            let seats = self.joins.entry(seat.feeder).or_default();
+            seats.resize(seats.len().max(roll.seats().div_ceil(64) as usize), 0);
+            claim(seats, seat.index);
         }
         genuine.then_some(key)
     }

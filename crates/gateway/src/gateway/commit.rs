@@ -52,8 +52,14 @@ impl Gateway {
         while let Some(flight) = self.flights.overdue(now) {
             self.counters.copies_unconfirmed += 1;
             for cargo in flight.cargo {
-                if let Some(owned) = self.owned_mut(cargo.feeder) {
-                    owned.unsettled.extend(cargo.totals.iter().map(|(window, _)| window));
+                match self.owned_mut(cargo.feeder) {
+                    Some(owned)
+                        if cargo.compares_all.is_some() && cargo.compares_all == owned.compare_all =>
+                    {
+                        owned.comparing = None;
+                    }
+                    Some(owned) => owned.unsettled.extend(cargo.totals.iter().map(|(window, _)| window)),
+                    None => {}
                 }
             }
         }
@@ -91,6 +97,9 @@ impl Gateway {
             }
             if owned.compare_all == cargo.compares_all {
                 owned.compare_all = None;
+            } else if cargo.compares_all.is_none() && cargo.after_comparing == owned.comparing {
+                // Commits land in order, so the one that compared everything was lost.
+                owned.comparing = None;
             }
         }
         cargo.receipts.confirm(|window| window < floor || differs(window));

@@ -30,7 +30,9 @@ impl Gateway {
             CopyMessage::Offer { id, spans } => self.reads.push(Read::Compare { from, id, spans }),
             CopyMessage::Taken { id, all: true } => self.offers.on_taken(now, from.index, id),
             CopyMessage::Taken { .. } => {}
+            CopyMessage::Doubt { .. } if self.view.is_none() => {}
             CopyMessage::Doubt { id, damaged } => {
+                self.doubt.on_doubt(from.index, id);
                 self.compare_again(from.index, if damaged { Depth::Everything } else { Depth::History });
                 out.send(from, Message::Copy(CopyMessage::Doubted { id }));
             }

@@ -249,7 +249,7 @@ impl Gateway {
         if !self.log.is_behind() {
             self.mender.ask(now, out);
         }
-        self.offers.tick(now, Ledgers::history_before(time.window()), &mut self.reads);
+        self.offers.tick(now, Ledgers::history_before(time.window()), &self.log, &mut self.reads);
         if self.ticks.is_multiple_of(TICKS_A_SECOND) {
             self.log.writes.push(Write::Maintain(time.window()));
             self.age_ledgers(now, time);

@@ -24,7 +24,7 @@ impl Gateway {
         });
         let owned = owned.collect();
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
-        let joins = std::mem::take(&mut self.strays.joins);
+        let joins = self.strays.take_joins();
         let gateway = GatewayReport {
             busy: self.busy,
             commit_ms: self.log.commit_ms(now),
@@ -33,7 +33,7 @@ impl Gateway {
             disk_failed: self.log.state.failed,
             unreachable: unreachable.chain(self.publisher.unreachable(now)).collect(),
             owned,
-            strays: joins.into_iter().map(|(feeder, joins)| (feeder, per_s(joins))).collect(),
+            strays: joins.map(|(feeder, joins)| (feeder, per_s(joins))).collect(),
         };
         let gauges = [
             ("gateway_busy_ratio", f64::from(gateway.busy)),
