@@ -13,6 +13,8 @@ use rand::{Rng, SeedableRng};
 const START_MS: u64 = 1_800_000_000_000;
 const GATEWAYS: u16 = 3;
 const FEEDERS: u32 = 20;
+/// A concentrator sends its readings on at this interval.
+const TRAIN_MS: f64 = 11.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Who {
@@ -94,7 +96,7 @@ impl World {
                 }
                 let gateway = meter.seat.feeder % GATEWAYS;
                 let is_dead = gateway < self.dead_gateways.1 && stamp_ms >= self.dead_gateways.0;
-                let bundled = arrives + 4.0 * rng.random::<f64>();
+                let bundled = arrives + (f64::from(meter.seat.feeder) * 4.3 - arrives).rem_euclid(TRAIN_MS);
                 for (sent, path, arrives, node) in [
                     (by_gateway && !is_dead, Path::Gateways, bundled, gateway),
                     (is_sentinel, Path::Relays, arrives, 0),
