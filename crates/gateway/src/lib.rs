@@ -23,6 +23,7 @@ mod publisher;
 mod receipts;
 pub mod storage;
 mod strays;
+mod trial;
 mod unshared;
 
 pub use gateway::Gateway;

@@ -82,7 +82,8 @@ impl Watch {
             return None;
         }
         self.next_repair = now + REPAIR_ROUND;
-        let by_choice = running.is_empty() && now >= self.next_choice;
+        let fixed = std::env::var_os("FIXED_PLACEMENT").is_some();
+        let by_choice = !fixed && running.is_empty() && now >= self.next_choice;
         if by_choice {
             self.next_choice = now + CHOICE_ROUND;
         }
@@ -118,7 +119,9 @@ impl Watch {
             *condition = fitness(Role::Relay.node(index), *condition, RELAY_ABSENCE);
         }
         self.feeders.describe(now, &mut conditions.feeders);
-        self.symptoms.describe(now, &mut conditions);
+        if std::env::var_os("FIXED_PLACEMENT").is_none() {
+            self.symptoms.describe(now, &mut conditions);
+        }
         conditions
     }
 }
