@@ -90,10 +90,6 @@ impl<'a> Admission<'a> {
             };
         }
         let live = head.time_ms + LIVE_MS > self.now_ms;
-        if *crate::trial::NO_CREDITS {
-            let new = if live { Sort::Live } else { Sort::Old };
-            return Some(if self.holds(head) { Sort::Repeated } else { new });
-        }
         if self.holds(head) {
             let allowed = !live && self.may_repeat && quota.repeated < self.allowance;
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }

@@ -32,7 +32,6 @@ pub struct Flight {
     id: u64,
     pub peer: u16,
     left: Mono,
-    copies: u8,
     ticket: Ticket,
     pub cargo: Vec<Cargo>,
     /// The copy's answer.
@@ -69,29 +68,22 @@ impl Flights {
     }
 
     /// Sends what has boarded. `ticket` is the commit that will put it on this gateway's disk.
-    pub fn depart(&mut self, now: Mono, ticket: Ticket, me: u16, out: &mut Outbox) {
+    pub fn depart(&mut self, now: Mono, ticket: Ticket, out: &mut Outbox) {
         for (peer, (parcels, cargo)) in std::mem::take(&mut self.boarding) {
             self.next_id = self.next_id.wrapping_add(1);
             let id = self.next_id;
-            if let Some(third) = (0..3).find(|it| *crate::trial::TWO_OF_THREE && ![me, peer].contains(it)) {
-                let parcels = parcels.clone();
-                out.send(Role::Gateway.node(third), Message::Copy(CopyMessage::Copy { id, parcels }));
-            }
             out.send(Role::Gateway.node(peer), Message::Copy(CopyMessage::Copy { id, parcels }));
-            self.flying.push_back(Flight { id, peer, left: now, copies: 0, ticket, cargo, comparison: None });
+            self.flying.push_back(Flight { id, peer, left: now, ticket, cargo, comparison: None });
             self.silent_since.entry(peer).or_insert(now);
         }
     }
 
     pub fn on_copied(&mut self, peer: u16, id: u64, comparison: Comparison) {
-        let Some(flight) = self.flying.iter_mut().find(|flight| flight.id == id)
+        let Some(flight) = self.flying.iter_mut().find(|flight| (flight.peer, flight.id) == (peer, id))
         else {
             return;
         };
-        flight.comparison.get_or_insert(comparison);
-        flight.copies += 1;
-        let _ = peer;
-        let peer = flight.peer;
+        flight.comparison = Some(comparison);
         let left = flight.left;
         match self
             .flying
@@ -120,7 +112,7 @@ impl Flights {
     /// A flight that is on both disks.
     pub fn landed(&mut self, committed: Ticket) -> Option<Flight> {
         let index =
-            self.flying.iter().position(|flight| u8::from(flight.ticket <= committed) + flight.copies >= 2);
+            self.flying.iter().position(|flight| flight.ticket <= committed && flight.comparison.is_some());
         self.flying.remove(index?)
     }
 

@@ -23,7 +23,6 @@ mod publisher;
 mod receipts;
 pub mod storage;
 mod strays;
-mod trial;
 mod unshared;
 
 pub use gateway::Gateway;

@@ -82,8 +82,7 @@ impl Watch {
             return None;
         }
         self.next_repair = now + REPAIR_ROUND;
-        let fixed = std::env::var_os("FIXED_PLACEMENT").is_some();
-        let by_choice = !fixed && running.is_empty() && now >= self.next_choice;
+        let by_choice = running.is_empty() && now >= self.next_choice;
         if by_choice {
             self.next_choice = now + CHOICE_ROUND;
         }
@@ -119,9 +118,7 @@ impl Watch {
             *condition = fitness(Role::Relay.node(index), *condition, RELAY_ABSENCE);
         }
         self.feeders.describe(now, &mut conditions.feeders);
-        if std::env::var_os("FIXED_PLACEMENT").is_none() {
-            self.symptoms.describe(now, &mut conditions);
-        }
+        self.symptoms.describe(now, &mut conditions);
         conditions
     }
 }

@@ -33,7 +33,7 @@ impl Gateway {
 
     pub(super) fn depart(&mut self, now: Mono, out: &mut Outbox) {
         self.departure_due = false;
-        self.flights.depart(now, self.log.barrier(), self.me.index, out);
+        self.flights.depart(now, self.log.barrier(), out);
         self.log.commit(now);
     }
 
