@@ -26,13 +26,13 @@ impl Role {
         ["gateway", "aggregator", "controller", "relay", "coordinator", "devices"][self as usize]
     }
 
-    /// Whom it must reach to do its job.
+    /// Whom it must reach to do its job. Sentinels make up for a cut between gateways and controllers.
     fn needs(self) -> &'static [Self] {
         use Role::*;
         match self {
-            Gateway => &[Devices, Gateway, Aggregator, Controller, Coordinator],
+            Gateway => &[Devices, Gateway, Aggregator, Coordinator],
             Aggregator => &[Gateway, Controller, Coordinator],
-            Controller => &[Gateway, Aggregator, Relay, Coordinator],
+            Controller => &[Aggregator, Relay, Coordinator],
             Relay => &[Devices, Controller, Coordinator],
             Coordinator => &[Controller, Coordinator],
             Devices => &[],

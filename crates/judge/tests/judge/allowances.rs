@@ -78,6 +78,7 @@ fn only_safety_is_judged_while_too_few_nodes_are_left() {
         fault("kill", &["relay:0", "aggregator:1", "controller:1", "coordinator:0"], 800..4000),
         fault("full_disk", &["gateway:0", "gateway:1"], 800..4000),
         Fault { from: vec!["aggregator".into()], ..fault("cut", &["relay:1"], 800..4000) },
+        Fault { from: vec!["controller".into()], ..fault("cut", &["gateway:all"], 800..4000) },
     ];
     assert_eq!(with_faults(late(), &enough).report.loop_p99_ms, Some(Figure(269.0)));
 }
