@@ -18,3 +18,8 @@ pub use roster::Roster;
 pub use settings::Settings;
 pub use time::{ClusterTime, Mono};
 pub use totals::Totals;
+
+/// Release builds abort on a panic, and no holder leaves its data half changed: poisoning says nothing.
+pub fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

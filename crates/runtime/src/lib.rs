@@ -38,8 +38,3 @@ pub fn random<const N: usize>() -> [u8; N] {
         .expect("getrandom cannot fail once the kernel has booted");
     bytes
 }
-
-/// No holder of a lock in this crate leaves its data half changed, so poisoning says nothing.
-fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}

@@ -110,6 +110,7 @@ impl Handle {
         outbox.0.clear();
     }
 
+    /// From now on, nodes that the map doesn't list are not heard.
     /// Costs nothing when the map's version is the one last given.
     pub fn set_peers(&self, map: &ClusterMap) {
         self.links.set_peers(map);

@@ -9,13 +9,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use nordlicht_core::Mono;
+use nordlicht_core::{Mono, lock};
 use nordlicht_runtime::{ConcentratorConfig, DeviceSocket, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::{Command, CommandHead, Kind, frames, unwrap_envelope};
 
 use super::directory::Directory;
 use super::{Bundler, MAX_DEVICES};
-use crate::lock;
 
 const SLOTS: usize = 64;
 /// Copies sent between two looks for a newer command.

@@ -9,11 +9,10 @@ use std::thread::{self, Builder};
 use std::time::Duration;
 
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 
 use super::{Dispatch, Hearsay, Reception, Relay};
-use crate::lock;
 
 const MAX_SENDERS: usize = 4;
 /// Another sender wakes while more copies than this are waiting.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::{Disk, DiskFile};
+use crate::lock;
 
 /// Clones share one folder. After a power cut or a restore, files that were open fail every call.
 #[derive(Clone, Default)]
@@ -34,10 +35,6 @@ struct Contents {
     unsynced: Vec<Range<usize>>,
     /// The least size since the last sync.
     shortest: usize,
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics inside the disk")
 }
 
 impl MemoryDisk {

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use anyhow::{Context, Result};
-use nordlicht_core::Role;
+use nordlicht_core::{Role, lock};
 
 use super::{ClusterSpec, Fleet, NodeSpec};
-use crate::{lock, random};
+use crate::random;
 
 /// Below the ports that Linux hands to outgoing connections, so a killed node finds its own free again.
 const PORTS: Range<u16> = 10_000..32_000;

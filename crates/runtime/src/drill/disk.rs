@@ -6,10 +6,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nordlicht_core::disk::{Disk, DiskFile};
+use nordlicht_core::lock;
 
 use super::Drill;
 use super::file::{Contents, VolatileFile};
-use crate::{RealDisk, lock};
+use crate::RealDisk;
 
 /// A new file has a name with this prefix until the folder is synced.
 const UNSYNCED: &str = ".unsynced-";

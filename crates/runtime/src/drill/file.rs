@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use nordlicht_core::disk::DiskFile;
+use nordlicht_core::lock;
 use serde_json::json;
 
 use super::Drill;
-use crate::lock;
 
 const KEEP_BYTES: usize = 4 << 20;
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::inotify::{AddWatchFlags, InitFlags, Inotify};
-use nordlicht_core::NodeId;
+use nordlicht_core::{NodeId, lock};
 use serde::Serialize;
 
 pub use disk::VolatileDisk;
@@ -23,7 +23,7 @@ pub use faults::{Cut, Direction, DrillControl, Faults, Party};
 
 use self::delay::DelayLine;
 use crate::clock::boot_time_us;
-use crate::{lock, random, true_monotonic_us};
+use crate::{random, true_monotonic_us};
 
 pub struct Drill {
     id: NodeId,

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use nordlicht_core::NodeId;
+use nordlicht_core::{NodeId, lock};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::Notify;
@@ -16,7 +16,6 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::client::TlsStream;
 
 use super::Links;
-use crate::lock;
 
 /// A queue that holds this much refuses new messages.
 const QUEUE_BYTES: usize = 64 << 20;

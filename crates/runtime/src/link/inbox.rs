@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
 
-use nordlicht_core::{Message, NodeId};
+use nordlicht_core::{Message, NodeId, lock};
 use tokio::sync::OwnedSemaphorePermit;
-
-use crate::lock;
 
 /// A message's share of its sender's room in the inbox. Dropping it lets the stream be read on.
 type Place = Option<OwnedSemaphorePermit>;

@@ -18,8 +18,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterMap, Lane, Message, NodeId};
+use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::{ClusterMap, Lane, Message, NodeId, Role, lock};
 
 pub use receiver::Receiver;
 pub use thread::LinkThread;
@@ -30,10 +30,11 @@ use self::inbox::Inbox;
 use self::urgent::Sealer;
 use crate::counters::{add_to, counters};
 use crate::drill::{Drill, Fate};
-use crate::{DeviceSocket, Direction, NodeConfig, SendBatch, Waker, lock};
+use crate::{DeviceSocket, Direction, NodeConfig, SendBatch, Waker};
 
 /// The largest bulk message, encoded.
 pub const MAX_MESSAGE_BYTES: usize = 128 << 20;
+const NO_MAP: u64 = u64::MAX;
 
 counters!(Counters {
     bulk_sent,
@@ -52,6 +53,8 @@ counters!(Counters {
     dropped_replayed,
     /// Authentic, but no message that this version knows.
     dropped_undecodable,
+    /// From a node that has been removed, or not yet added.
+    dropped_not_in_map,
     dropped_by_drill,
 });
 
@@ -94,7 +97,7 @@ impl Links {
             peers: Mutex::new(
                 listed.map(|(id, address)| (id, Peer { address, listed: true, queue: None })).collect(),
             ),
-            map_version: AtomicU64::new(u64::MAX),
+            map_version: AtomicU64::new(NO_MAP),
             inbox: Inbox::default(),
             waker: Waker::new()?,
             stopping: AtomicBool::new(false),
@@ -116,10 +119,11 @@ impl Links {
     }
 
     pub fn set_peers(&self, map: &ClusterMap) {
-        if self.map_version.swap(map.version, Ordering::Relaxed) == map.version {
+        if self.map_version.load(Ordering::Relaxed) == map.version {
             return;
         }
         let mut peers = lock(&self.peers);
+        self.map_version.store(map.version, Ordering::Relaxed);
         for (id, peer) in peers.iter_mut() {
             peer.listed = *id == self.me;
         }
@@ -218,12 +222,16 @@ impl Links {
         }
     }
 
-    /// Decodes an authenticated message. `None` if it is malformed, or a drill lost or delayed it.
+    /// Decodes an authenticated message. `None` if it is malformed or not allowed, or a drill lost or delayed it.
     fn admit(self: &Arc<Self>, from: NodeId, encoded: &[u8]) -> Option<Message> {
         let Ok(message) = postcard::from_bytes(encoded) else {
             self.counters.dropped_undecodable.add(1);
             return None;
         };
+        if !self.outsider_may_send(from, &message) && self.is_outsider(from) {
+            self.counters.dropped_not_in_map.add(1);
+            return None;
+        }
         match self.fate(from, Direction::In) {
             Fate::Pass => return Some(message),
             Fate::Lose => {}
@@ -233,6 +241,23 @@ impl Links {
             }),
         }
         None
+    }
+
+    /// A removed node's keys stay valid until the next rotation, so only the map tells it from a member.
+    fn is_outsider(&self, id: NodeId) -> bool {
+        let peers = lock(&self.peers);
+        self.map_version.load(Ordering::Relaxed) != NO_MAP && !peers.get(&id).is_some_and(|peer| peer.listed)
+    }
+
+    /// A coordinator's own map may be the old one. Then heartbeats tell it so, and the leader that teaches it
+    /// may be one that it has never heard of.
+    fn outsider_may_send(&self, from: NodeId, message: &Message) -> bool {
+        self.me.role == Role::Coordinator
+            && match message {
+                Message::Member(MemberMessage::Heartbeat(_) | MemberMessage::FetchMap) => true,
+                Message::Member(MemberMessage::Raft(_)) => from.role == Role::Coordinator,
+                _ => false,
+            }
     }
 
     fn fate(&self, peer: NodeId, direction: Direction) -> Fate {
@@ -268,6 +293,6 @@ fn id_bytes(id: NodeId) -> [u8; 3] {
 }
 
 fn id_from_bytes([role, low, high]: [u8; 3]) -> Option<NodeId> {
-    let role = nordlicht_core::Role::ALL.into_iter().find(|known| *known as u8 == role)?;
+    let role = Role::ALL.into_iter().find(|known| *known as u8 == role)?;
     Some(role.node(u16::from_le_bytes([low, high])))
 }

@@ -5,11 +5,11 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::{Message, NodeId};
+use nordlicht_core::{Message, NodeId, lock};
 
 use super::Links;
 use super::urgent::{Opener, Refused};
-use crate::{RecvBatch, lock};
+use crate::RecvBatch;
 
 const SLOTS: usize = 32;
 

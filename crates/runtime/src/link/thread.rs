@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use nordlicht_core::lock;
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use super::{Links, accept};
-use crate::lock;
 
 /// How long queued messages get to leave a node that stops.
 const LINGER: Duration = Duration::from_millis(200);

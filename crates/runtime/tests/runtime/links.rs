@@ -2,12 +2,13 @@ use std::io::Write;
 use std::net::{Ipv6Addr, TcpStream, UdpSocket};
 
 use nordlicht_core::Outbox;
+use nordlicht_core::message::member::MemberMessage;
 use nordlicht_runtime::{MAX_MESSAGE_BYTES, NodeSpec, RotationStep, free_port};
 
 use crate::*;
 
 #[test]
-fn a_peer_outside_the_map_is_answered_on_either_lane() {
+fn before_the_first_map_any_peer_is_answered_on_either_lane() {
     for (question, answer) in [(urgent(1), bulk(2, 9)), (bulk(1, 9), urgent(2))] {
         let cluster = Cluster::new();
         let (mut coordinator, mut gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
@@ -18,6 +19,30 @@ fn a_peer_outside_the_map_is_answered_on_either_lane() {
         coordinator.send(GATEWAY, &answer);
         assert_eq!(next(&mut gateway), (COORDINATOR, 2));
     }
+}
+
+#[test]
+fn a_removed_node_is_heard_only_asking_for_the_map_until_it_is_added_again() {
+    let cluster = Cluster::new();
+    let (mut coordinator, mut gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
+    coordinator.set_peers(&cluster.map());
+    assert_linked(&mut gateway, &mut coordinator);
+
+    let mut without = ClusterMap { version: 2, ..cluster.map() };
+    without.nodes.remove(&GATEWAY);
+    coordinator.set_peers(&without);
+    for message in [urgent(2), bulk(2, 9), Message::Member(MemberMessage::Raft(vec![0].into()))] {
+        gateway.send(COORDINATOR, &message);
+    }
+    until(|| {
+        assert!(coordinator.try_recv().is_none());
+        (counter(&coordinator, "dropped_not_in_map") == 3).then_some(())
+    });
+    gateway.send(COORDINATOR, &Message::Member(MemberMessage::FetchMap));
+    assert!(matches!(until(|| coordinator.try_recv()), (GATEWAY, Message::Member(MemberMessage::FetchMap))));
+
+    coordinator.set_peers(&ClusterMap { version: 3, ..cluster.map() });
+    assert_linked(&mut gateway, &mut coordinator);
 }
 
 #[test]
