@@ -144,7 +144,8 @@ impl Client {
         step: Step,
     ) -> impl Iterator<Item = Result<WindowPage, Error>> + use<'_> {
         let (ids, to) = (list(ids), range.end.start_ms());
-        let path = format!("/v1/{}/windows?ids={ids}&step={}&limit=100000&to={to}", scope.name(), step.name());
+        let path =
+            format!("/v1/{}/windows?ids={ids}&step={}&limit=100000&to={to}", scope.name(), step.name());
         let stale = |page: &WindowPage| page.windows.iter().any(|window| window.stale);
         let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
         pages(range.start.start_ms(), fetch, |page| page.next)

@@ -31,7 +31,8 @@ impl From<String> for BadFile {
 impl BadFile {
     pub fn of_lines(count: usize, lines: Vec<String>) -> Self {
         let bad = if count == 1 { "1 line is bad".to_owned() } else { format!("{count} lines are bad") };
-        let shown = if count > lines.len() { format!("; the first {} follow", lines.len()) } else { String::new() };
+        let shown =
+            if count > lines.len() { format!("; the first {} follow", lines.len()) } else { String::new() };
         Self { cause: format!("{bad}, so nothing was changed{shown}"), lines }
     }
 }
@@ -47,7 +48,8 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
     let text = text.as_bytes();
     let mut record = ByteRecord::new();
     let readers = b",;\t|".map(|delimiter| {
-        let mut reader = ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
+        let mut reader =
+            ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
         let header = (0..MAX_TITLE_ROWS).find_map(|_| {
             reader.read_byte_record(&mut record).ok().filter(|more| *more).and_then(|_| Header::of(&record))
         });
@@ -81,7 +83,10 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
         _ if bad > 0 => Err(BadFile::of_lines(bad, named)),
         0 => Err("the file has a header and no rows".to_owned().into()),
         1..=MAX_ROWS_PER_ENROLMENT => Ok(enrolment),
-        rows => Err(format!("{rows} rows are more than the {MAX_ROWS_PER_ENROLMENT} that one file may have").into()),
+        rows => {
+            Err(format!("{rows} rows are more than the {MAX_ROWS_PER_ENROLMENT} that one file may have")
+                .into())
+        }
     }
 }
 
@@ -154,15 +159,18 @@ fn clipped(text: &str) -> String {
 }
 
 /// `12.0` is 12. `12.000` may be twelve thousand, and `1.2E+06` has lost digits, so both are refused.
-fn number<T: std::str::FromStr + std::fmt::Display>(name: &str, text: &str, most: T) -> Result<Option<T>, String> {
+fn number<T: std::str::FromStr + std::fmt::Display>(
+    name: &str,
+    text: &str,
+    most: T,
+) -> Result<Option<T>, String> {
     let text = text.trim();
     let whole = match text.split_once(['.', ',']) {
         Some((whole, "0" | "00")) => whole,
         _ => text,
     };
-    let refuse = |_| {
-        format!("the {name} {:?} is not a whole number from 0 to {most}, in plain digits", clipped(text))
-    };
+    let refuse =
+        |_| format!("the {name} {:?} is not a whole number from 0 to {most}, in plain digits", clipped(text));
     (!text.is_empty()).then(|| whole.parse().map_err(refuse)).transpose()
 }
 

@@ -14,6 +14,7 @@ mod enrolment;
 mod feed;
 pub mod history;
 mod http;
+pub mod moment;
 mod reader;
 mod recent;
 pub mod reply;

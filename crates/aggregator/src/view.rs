@@ -119,17 +119,20 @@ impl View {
 
     /// What a subscriber who was last told of `before` doesn't know yet.
     pub fn news(&self, selection: &Selection, before: Option<(&Self, &Selection)>) -> LiveEvent {
-        let first = before.map_or(self.current, |(old, _)| old.known_from.max(self.current.minus(LIVE_WINDOWS)));
+        let first =
+            before.map_or(self.current, |(old, _)| old.known_from.max(self.current.minus(LIVE_WINDOWS)));
         let mut windows = Vec::new();
         for window in (first.0..=self.current.0).map(Window) {
             let old = before.filter(|(old, _)| window <= old.current);
             let same = |old: &Self| {
-                old.touches == self.touches && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
+                old.touches == self.touches
+                    && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
             };
             if old.is_some_and(|(old, _)| same(old)) {
                 continue;
             }
-            let told = old.and_then(|(old, selection)| old.window(selection, window).ok()).unwrap_or_default();
+            let told =
+                old.and_then(|(old, selection)| old.window(selection, window).ok()).unwrap_or_default();
             let now = self.window(selection, window).unwrap_or_default().into_iter().enumerate();
             windows.extend(now.filter(|(place, new)| told.get(*place) != Some(new)).map(|(_, new)| new));
         }

@@ -8,13 +8,13 @@ use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use nordlicht_aggregator::cli::Target;
 use nordlicht_aggregator::client::{Client, Scope};
+use nordlicht_aggregator::moment::{self, Moment};
 use nordlicht_aggregator::reply::Step;
 use nordlicht_wire::{FeederId, RegionId};
 
 use crate::output::Output;
 use crate::selection::Selection;
 use crate::table::{self, Table};
-use crate::time::{self, Moment};
 use crate::{history, readings};
 
 #[derive(clap::Subcommand)]
@@ -82,11 +82,12 @@ impl Command {
         match export {
             Export::Readings { options, allow_missing } => {
                 options.export("readings", table::READINGS, |client, selection, output, bar| {
-                    let missing = readings::export(client, selection, allow_missing, output, bar)?;
-                    if missing > 0 {
-                        bar.suspend(|| {
-                            eprintln!("warning: {} published readings are missing", HumanCount(missing))
-                        });
+                    let doubts = readings::export(client, selection, allow_missing, output, bar)?;
+                    let unchecked = "readings are unchecked: no window of their time is left to show that none is lacking";
+                    for (count, what) in [(doubts.missing, "published readings are missing"), (doubts.unchecked, unchecked)] {
+                        if count > 0 {
+                            bar.suspend(|| eprintln!("warning: {} {what}", HumanCount(count)));
+                        }
                     }
                     Ok(())
                 })
@@ -134,8 +135,8 @@ impl Options {
         println!(
             "Wrote {} {what} from {} to {} to {} in {:.1} s",
             HumanCount(rows),
-            time::text(selection.windows.start.start_ms()),
-            time::text(selection.windows.end.start_ms()),
+            moment::text(selection.windows.start.start_ms()),
+            moment::text(selection.windows.end.start_ms()),
             self.out.display(),
             bar.elapsed().as_secs_f64(),
         );

@@ -3,9 +3,9 @@
 use std::io::Write;
 
 use anyhow::Result;
+use nordlicht_aggregator::moment;
 
 use crate::table::{Getter, Table};
-use crate::time;
 
 pub fn header<T>(table: Table<T>) -> String {
     table.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(",") + "\n"
@@ -42,7 +42,7 @@ struct Clock {
 impl Clock {
     fn write(&mut self, ms: u64, out: &mut Vec<u8>) {
         if self.second.replace(ms / 1000) != Some(ms / 1000) {
-            self.text = time::text(ms);
+            self.text = moment::text(ms);
             self.text.truncate(self.text.len() - "000Z".len());
         }
         out.extend_from_slice(self.text.as_bytes());

@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use nordlicht_aggregator::client::{Client, Error, Scope};
+use nordlicht_aggregator::moment;
 use nordlicht_aggregator::reply::{Command, Step};
 use nordlicht_wire::Window;
 
@@ -47,7 +48,7 @@ pub fn commands(
             selection.feeders.iter().filter(|&&feeder| selection.region_of(feeder) == command.region);
         feeders.any(|feeder| (command.first_feeder..=command.last_feeder).contains(feeder))
     };
-    let mut batch = output.batch();
+    let (mut batch, mut gaps) = (output.batch(), Vec::new());
     each_page(selection, bar, |from| {
         let page = retry(|_| {
             let page = client.command_pages(from..selection.windows.end).next().context("no page")??;
@@ -59,8 +60,16 @@ pub fn commands(
         for command in page.commands.into_iter().filter(addressed) {
             batch.push(command)?;
         }
+        gaps.extend(page.gaps);
         Ok(page.next)
     })?;
+    if let Some(&[start, end]) = gaps.last() {
+        let seconds = gaps.iter().map(|[start, end]| end - start).sum::<u64>() as f64 / 1000.0;
+        let (start, end) = (moment::text(start), moment::text(end));
+        bar.suspend(|| {
+            eprintln!("warning: no commands were logged for {seconds} s, last from {start} to {end}")
+        });
+    }
     batch.flush()
 }
 

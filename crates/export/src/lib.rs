@@ -9,4 +9,3 @@ mod readings;
 mod retry;
 mod selection;
 mod table;
-mod time;

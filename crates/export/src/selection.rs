@@ -3,10 +3,9 @@
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
+use nordlicht_aggregator::moment::{self, Moment};
 use nordlicht_core::Roster;
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
-
-use crate::time::{self, Moment};
 
 pub struct Selection {
     pub roster: Roster,
@@ -28,10 +27,10 @@ impl Selection {
         ensure!(
             from < now_ms,
             "--from ({}) is not before the cluster's time ({})",
-            time::text(from),
-            time::text(now_ms)
+            moment::text(from),
+            moment::text(now_ms)
         );
-        ensure!(from < to, "--from ({}) is not before --to ({})", time::text(from), time::text(to));
+        ensure!(from < to, "--from ({}) is not before --to ({})", moment::text(from), moment::text(to));
         let windows =
             Window(from.div_ceil(WINDOW_MS))..Window(to.div_ceil(WINDOW_MS)).min(Window::of_ms(now_ms));
 

@@ -71,7 +71,8 @@ impl Target {
 }
 
 fn token_role() -> impl TypedValueParser<Value = TokenRole> {
-    let named = |name: String| TokenRole::ALL.into_iter().find(|role| role.name() == name).ok_or("not a role");
+    let named =
+        |name: String| TokenRole::ALL.into_iter().find(|role| role.name() == name).ok_or("not a role");
     PossibleValuesParser::new(TokenRole::ALL.map(TokenRole::name)).try_map(named)
 }
 
@@ -100,7 +101,8 @@ impl Command {
 
 /// Cluster time, in UTC.
 fn time(ms: u64) -> String {
-    jiff::Timestamp::from_millisecond(ms.cast_signed()).map_or_else(|_| ms.to_string(), |time| format!("{time:.3}"))
+    jiff::Timestamp::from_millisecond(ms.cast_signed())
+        .map_or_else(|_| ms.to_string(), |time| format!("{time:.3}"))
 }
 
 #[cfg(test)]

@@ -122,7 +122,11 @@ pub enum Node {
 }
 
 fn region(text: &str) -> Result<String, &'static str> {
-    if text == "all" || text.parse::<u16>().is_ok() { Ok(text.to_owned()) } else { Err("write a number, or `all`") }
+    if text == "all" || text.parse::<u16>().is_ok() {
+        Ok(text.to_owned())
+    } else {
+        Err("write a number, or `all`")
+    }
 }
 
 fn give(client: &Client, path: &str, body: &impl Serialize) -> Result<String, Error> {
@@ -153,15 +157,19 @@ impl Command {
             }
             Self::DefaultLimit { cluster, limit } => give(&cluster.client()?, "default-limit", &limit)?,
             Self::Audit { cluster, json } => audit(&cluster.client()?, json)?,
-            Self::RevokeToken { cluster, token } => {
-                give(&cluster.client()?, &format!("tokens/{}/revoke", token_id(&cluster, token.trim())?), &())?
-            }
+            Self::RevokeToken { cluster, token } => give(
+                &cluster.client()?,
+                &format!("tokens/{}/revoke", token_id(&cluster, token.trim())?),
+                &(),
+            )?,
             Self::Enrol { cluster, file } => {
-                let bytes = std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+                let bytes =
+                    std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
                 let sent = cluster.client()?.post("/v1/enrolment", "text/csv", &bytes);
                 let Enrolled { from, enrolled, moved, revoked, unchanged } =
                     sent.with_context(|| file.display().to_string())?;
-                let counts = format!("{enrolled} enrolled, {moved} moved, {revoked} revoked, {unchanged} unchanged");
+                let counts =
+                    format!("{enrolled} enrolled, {moved} moved, {revoked} revoked, {unchanged} unchanged");
                 format!("{counts}, from {}.", time(from))
             }
             Self::Node(node) => node.run()?,
@@ -173,15 +181,22 @@ impl Node {
     fn run(self) -> Result<String> {
         match self {
             Self::Add { dir, node } => {
-                let info = ClusterDir::open(&dir)?.spec.node(node).map(|spec| spec.info()).with_context(|| {
-                    format!("{} has no {node}; add it to the cluster file, and run `nordlicht init`", dir.display())
-                })?;
+                let info =
+                    ClusterDir::open(&dir)?.spec.node(node).map(|spec| spec.info()).with_context(|| {
+                        format!(
+                            "{} has no {node}; add it to the cluster file, and run `nordlicht init`",
+                            dir.display()
+                        )
+                    })?;
                 let body = NewNode { peer: info.peer, public: info.public, site: info.site };
                 Ok(give(&Client::open(&dir)?, &format!("nodes/{node}/add"), &body)?)
             }
-            Self::Drain { cluster, node } => Ok(give(&cluster.client()?, &format!("nodes/{node}/drain"), &())?),
+            Self::Drain { cluster, node } => {
+                Ok(give(&cluster.client()?, &format!("nodes/{node}/drain"), &())?)
+            }
             Self::Remove { cluster, node, wait_s } => {
-                let (client, deadline) = (cluster.client()?, Instant::now() + Duration::from_secs(wait_s.into()));
+                let (client, deadline) =
+                    (cluster.client()?, Instant::now() + Duration::from_secs(wait_s.into()));
                 give(&client, &format!("nodes/{node}/drain"), &())?;
                 loop {
                     match give(&client, &format!("nodes/{node}/remove"), &()) {
@@ -216,5 +231,9 @@ fn audit(client: &Client, json: bool) -> Result<String> {
         return Ok(serde_json::to_string_pretty(&entries)?);
     }
     let lines = entries.iter().map(|e| format!("{}  {}  {}: {}", time(e.time), e.token, e.who, e.order));
-    Ok(if entries.is_empty() { "No order has been given.".to_owned() } else { lines.collect::<Vec<_>>().join("\n") })
+    Ok(if entries.is_empty() {
+        "No order has been given.".to_owned()
+    } else {
+        lines.collect::<Vec<_>>().join("\n")
+    })
 }

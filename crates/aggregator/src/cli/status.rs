@@ -49,7 +49,9 @@ fn region(region: &Region) -> String {
     let control = match (region.controller, region.activation, region.basis) {
         (None, ..) => "NO CONTROLLER".to_owned(),
         (Some(id), ..) if !region.armed => format!("controller:{id}, DISARMED"),
-        (Some(id), Some(activation), Some(basis)) => format!("controller:{id}, {} {activation:+.3}", basis.name()),
+        (Some(id), Some(activation), Some(basis)) => {
+            format!("controller:{id}, {} {activation:+.3}", basis.name())
+        }
         (Some(id), ..) => format!("controller:{id}"),
     };
     let marks = [(window.partial, "  PARTIAL"), (window.stale, "  STALE")];

@@ -213,7 +213,8 @@ impl Keeper {
 
     fn write_one(&mut self, now: Mono) -> bool {
         let Some((key, mut chunk)) = self.unsaved.pop_last() else { return false };
-        let stored = self.shelf.load(key).or_else(|error| if self.on_error(&error) { Ok(None) } else { Err(error) });
+        let stored =
+            self.shelf.load(key).or_else(|error| if self.on_error(&error) { Ok(None) } else { Err(error) });
         let written = stored.and_then(|stored| {
             stored.iter().for_each(|stored| chunk.merge(stored));
             if stored.as_ref() == Some(&chunk) { Ok(()) } else { self.shelf.store(&chunk) }
@@ -247,7 +248,8 @@ impl Keeper {
     fn retain(&mut self) {
         for step in Step::ALL {
             let age = self.retention.age[step as usize];
-            let expired = age.map_or(Window(0), |age| self.window.minus(Window::of_ms(age.as_millis() as u64).0));
+            let expired =
+                age.map_or(Window(0), |age| self.window.minus(Window::of_ms(age.as_millis() as u64).0));
             let mut until = self.removed_until[step as usize].max(expired);
             while let Some(first) = self.shelf.first_stored(step, Window(0)) {
                 let key = ChunkKey::containing(step, first);

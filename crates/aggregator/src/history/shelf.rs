@@ -102,7 +102,8 @@ impl Shelf {
 
     /// Learns the names of the stored chunks, and returns them.
     pub(super) fn list(&self) -> io::Result<Vec<ChunkKey>> {
-        let mut keys: Vec<_> = self.disk.list()?.iter().filter_map(|name| ChunkKey::from_file_name(name)).collect();
+        let mut keys: Vec<_> =
+            self.disk.list()?.iter().filter_map(|name| ChunkKey::from_file_name(name)).collect();
         keys.sort_unstable();
         *self.entries() = keys.iter().map(|key| (*key, Entry::default())).collect();
         Ok(keys)

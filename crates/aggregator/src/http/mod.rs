@@ -110,7 +110,6 @@ impl Api {
             ))
         })
     }
-
 }
 
 /// Answers a query on the low-priority threads. It keeps its `place` until the client has taken the reply.
@@ -154,7 +153,8 @@ fn encode(compact: bool, reply: &impl Serialize, place: Option<OwnedSemaphorePer
     } else {
         ("application/json", serde_json::to_vec(reply).expect("replies encode"))
     };
-    ([(header::CONTENT_TYPE, media_type)], Bytes::from_owner(Encoded { bytes, _place: place })).into_response()
+    ([(header::CONTENT_TYPE, media_type)], Bytes::from_owner(Encoded { bytes, _place: place }))
+        .into_response()
 }
 
 fn router(api: Arc<Api>) -> Router {

@@ -7,6 +7,7 @@ use nordlicht_wire::{WINDOW_MS, Window};
 
 use super::Failure;
 use crate::client::Scope;
+use crate::moment::Moment;
 use crate::{Selection, View};
 
 /// The length of a range that gives no `from`.
@@ -15,20 +16,12 @@ const DEFAULT_SPAN_MS: u64 = 10_000;
 /// this far past it, and takes in every reading that has been acked.
 pub const AHEAD_MS: u64 = 5_000;
 
-/// Milliseconds since 1970, RFC 3339, or a span before now such as `-90s`.
 fn time_ms(name: &str, text: &str, now: ClusterTime) -> Result<u64, Failure> {
-    // A plus sign that the caller didn't escape arrives as a space.
-    let stamp = || text.replace(' ', "+").parse().ok().map(jiff::Timestamp::as_millisecond);
-    let ago = || {
-        let span: jiff::SignedDuration = text.strip_prefix('-')?.parse().ok()?;
-        Some(now.ms().saturating_sub(span.as_millis().try_into().ok()?))
-    };
-    text.parse().ok().or_else(ago).or_else(|| stamp().map(|ms| ms.max(0).unsigned_abs())).ok_or_else(|| {
-        Failure::invalid(format!(
-            "`{name}` is {text:?}; write milliseconds since 1970, a time with its offset such as \
-             2027-01-04T12:00:00Z, or a span before now such as -90s"
-        ))
-    })
+    // A program's number is taken as it is. A plus sign that it didn't escape arrives as a space.
+    let moment = text.parse().map(Moment::At).or_else(|_| text.replace(' ', "+").parse::<Moment>());
+    moment
+        .map(|it| it.ms(now.ms()))
+        .map_err(|advice| Failure::invalid(format!("`{name}` is {text:?}; {advice}")))
 }
 
 pub fn range_ms(from: Option<&str>, to: Option<&str>, now: ClusterTime) -> Result<Range<u64>, Failure> {

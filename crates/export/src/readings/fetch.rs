@@ -1,6 +1,6 @@
-//! Fetching stored blocks, and proving that they hold every reading that was published.
+//! Fetching stored blocks, until they hold every reading that was published.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -10,6 +10,7 @@ use nordlicht_core::{NodeState, Role};
 use nordlicht_store::{Block, Union};
 use nordlicht_wire::{FeederId, Window};
 
+use super::check::{Missing, Published};
 use super::plan::Group;
 use crate::retry::retry;
 use crate::selection::Selection;
@@ -18,29 +19,21 @@ pub struct Fetched {
     /// Each reading is in one of them. They may reach beyond the windows asked for.
     pub blocks: Vec<Block>,
     pub missing: Option<Missing>,
+    pub unchecked: u64,
 }
 
-/// Published readings that no running gateway has.
-#[derive(Clone, Copy, Debug)]
-pub struct Missing {
-    pub readings: u64,
-    /// The last window that lacks any, and its feeder.
-    pub last: (Window, FeederId),
-}
-
-impl Missing {
-    pub fn and(self, other: Self) -> Self {
-        Self { readings: self.readings + other.readings, last: self.last.max(other.last) }
-    }
-}
-
-pub fn part(client: &Client, group: &Group, windows: &Range<Window>) -> Result<Fetched> {
+/// `first` is set for the parts at the start of the export.
+pub fn part(client: &Client, group: &Group, windows: &Range<Window>, first: bool) -> Result<Fetched> {
     retry(|failed_before| {
         // Windows only grow, and count only what is on two disks. So those read first are a lower bound.
-        let published = client.windows(Scope::Feeders, &group.feeders, windows.clone())?;
+        let published = Published::read(windows, first, |step| {
+            let pages = client.window_pages(Scope::Feeders, &group.feeders, windows.clone(), step);
+            Ok(pages.collect::<Result<Vec<_>, _>>()?.into_iter().flat_map(|page| page.windows).collect())
+        })?;
         let from = |gateways: &[u16]| {
-            let blocks = union(client, gateways, &group.feeders, windows)?;
-            anyhow::Ok(Fetched { missing: missing(&published, &blocks), blocks })
+            let blocks = union(client, gateways, &group.feeders, &published.reach())?;
+            let (missing, unchecked) = (published.missing(&blocks), published.unchecked(&blocks));
+            anyhow::Ok(Fetched { blocks, missing, unchecked })
         };
         if !failed_before && !group.gateways.is_empty() {
             let fetched = from(&group.gateways)?;
@@ -83,21 +76,7 @@ fn parse(gateway: u16, page: BlockPage) -> Result<Vec<Block>> {
     blocks.with_context(|| format!("cannot read what gateway {gateway} sent"))
 }
 
-fn missing(published: &[Aggregate], blocks: &[Block]) -> Option<Missing> {
-    let mut found = HashMap::<_, u64>::new();
-    for block in blocks {
-        for plane in block.planes() {
-            *found.entry((plane.window, block.feeder())).or_default() += u64::from(plane.totals.readings);
-        }
-    }
-    let lack = |aggregate: &Aggregate| {
-        let last = (aggregate.window(), aggregate.id);
-        Missing { readings: aggregate.revision.saturating_sub(found.get(&last).copied().unwrap_or(0)), last }
-    };
-    published.iter().map(lack).filter(|missing| missing.readings > 0).reduce(Missing::and)
-}
-
-/// The first window of the selection that was published or has a stored reading, or else its end.
+/// A window before which the selection has nothing published and no stored reading.
 /// It spares an export that starts in 1970 from asking for every hour since.
 pub fn first_window(client: &Client, selection: &Selection) -> Result<Window> {
     let Range { start, end } = selection.windows;
@@ -105,9 +84,12 @@ pub fn first_window(client: &Client, selection: &Selection) -> Result<Window> {
         return Ok(end);
     }
     retry(|_| {
+        // Minutes are there wherever any step is.
         let page =
-            client.window_pages(Scope::Feeders, &selection.feeders[..1], start..end, Step::Window).next();
-        let mut first = page.context("no page")??.windows.first().map_or(end, Aggregate::window);
+            client.window_pages(Scope::Feeders, &selection.feeders[..1], start..end, Step::Minute).next();
+        let oldest = page.context("no page")??.windows.first().map(Aggregate::window);
+        // A minute is published only once it has ended.
+        let mut first = oldest.unwrap_or(end.minus(Step::Minute.windows())).min(end);
         for gateway in every_holder(client, &selection.feeders)? {
             // A log is nearly in the order of time, so its first page nearly always has the answer.
             while start < first {

@@ -1,5 +1,6 @@
 //! Exporting readings. The gateways' blocks come through an aggregator unchanged, and are decoded here.
 
+mod check;
 mod fetch;
 mod plan;
 
@@ -9,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use nordlicht_aggregator::client::Client;
+use nordlicht_aggregator::moment;
 use nordlicht_store::Block;
 use nordlicht_wire::Window;
 
@@ -16,60 +18,73 @@ use crate::output::{Batch, Output};
 use crate::retry::retry;
 use crate::selection::Selection;
 use crate::table::Reading;
-use crate::time;
-use fetch::Missing;
+use check::Missing;
 use plan::Plan;
 
 /// More would only load the cluster: each has one request open at a time.
 const MAX_THREADS: usize = 8;
+
+/// What an export can't vouch for, in readings.
+#[derive(Default)]
+pub struct Doubts {
+    /// Published, but not found. It is 0 without `allow_missing`.
+    pub missing: u64,
+    /// Written, but of times for which no window is left to count them against.
+    pub unchecked: u64,
+}
 
 struct Export<'a> {
     client: &'a Client,
     selection: &'a Selection,
     allow_missing: bool,
     plan: Plan,
+    first: Window,
     next_part: AtomicU64,
     bar: &'a ProgressBar,
 }
 
-/// Returns how many published readings it lacks, which is 0 without `allow_missing`.
 pub fn export(
     client: &Client,
     selection: &Selection,
     allow_missing: bool,
     output: &Output<Reading>,
     bar: &ProgressBar,
-) -> Result<u64> {
+) -> Result<Doubts> {
     let windows = fetch::first_window(client, selection)?..selection.windows.end;
+    let first = windows.start;
     let plan = Plan::new(selection, windows, &retry(|_| Ok(client.placement()?))?);
     bar.set_length(plan.parts());
-    let export = Export { client, selection, allow_missing, plan, next_part: AtomicU64::new(0), bar };
+    let export = Export { client, selection, allow_missing, plan, first, next_part: AtomicU64::new(0), bar };
     let work =
         || export.work(output.batch()).inspect_err(|_| export.next_part.store(export.plan.parts(), Relaxed));
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
     std::thread::scope(|scope| {
         let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        threads.into_iter().map(|thread| thread.join().expect("no worker panics")).sum()
+        threads.into_iter().try_fold(Doubts::default(), |all, thread| {
+            let one = thread.join().expect("no worker panics")?;
+            Ok(Doubts { missing: all.missing + one.missing, unchecked: all.unchecked + one.unchecked })
+        })
     })
 }
 
 impl Export<'_> {
-    fn work(&self, mut batch: Batch<Reading>) -> Result<u64> {
-        let mut lacking = 0;
+    fn work(&self, mut batch: Batch<Reading>) -> Result<Doubts> {
+        let mut doubts = Doubts::default();
         loop {
             let number = self.next_part.fetch_add(1, Relaxed);
             if number >= self.plan.parts() {
-                return batch.flush().map(|()| lacking);
+                return batch.flush().map(|()| doubts);
             }
             let (group, windows) = self.plan.part(number);
-            let fetched = fetch::part(self.client, group, &windows)?;
+            let fetched = fetch::part(self.client, group, &windows, windows.start == self.first)?;
+            doubts.unchecked += fetched.unchecked;
             match fetched.missing {
-                Some(missing) if self.allow_missing => lacking += missing.readings,
+                Some(missing) if self.allow_missing => doubts.missing += missing.readings,
                 Some(Missing { readings, last: (window, feeder) }) => bail!(
                     "no running gateway has {readings} or more published readings, such as feeder {feeder}'s of {}. \
                      Retention has deleted them, or both their copies are down or lost. \
                      Give a later --from, or --allow-missing to export the rest",
-                    time::text(window.start_ms())
+                    moment::text(window.start_ms())
                 ),
                 None => {}
             }
