@@ -40,12 +40,6 @@ pub enum Outcome {
     Unreachable,
 }
 
-impl Outcome {
-    pub const fn is_refusal(self) -> bool {
-        matches!(self, Self::TooOld | Self::FutureDated | Self::Invalid | Self::NotEnrolled)
-    }
-}
-
 impl From<Refusal> for Outcome {
     fn from(refusal: Refusal) -> Self {
         match refusal {
