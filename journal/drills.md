@@ -37,7 +37,8 @@ One machine is the same code with a crew of one, so every ordinary drill tests t
 
 - **Clocks.** A probe bounds the offset from both sides, whatever the two ways took. Averaging round trips would give
   a better estimate and no bound. The bounds come from the start and the end, since a flood in between slows every
-  probe. On loopback the bound was 10 to 18 µs.
+  probe. A test with 100 ppm of drift showed that the last bounds, then taken over 2 s, could be older than the drill's last
+  events; they are now taken over half a second. On loopback the bound was 10 to 18 µs.
 - **Reading back.** The first plan was to fetch all blocks to the first host. But the judge needs each simulator's
   list of readings while it reads storage, and hosts exchange no records. Copying the logs out is no better: at 3 bytes
   a reading and two copies, 30 s of the whole fleet is 3.6 GB. So each simulator's host reads its own feeders through
@@ -76,3 +77,24 @@ The first full `steady.toml` was safe and void: the simulator had put 100,000 de
 and resends kept it there. `direct.toml` was void whenever it shared its cores, although they were 64% idle: one
 command is 80,000 datagrams, and it is the burst that counts. Raising the drill's priority did nothing, since the
 kernel's autogroups share time between login shells first.
+
+## What many drills found
+
+| Set | Devices | Runs | Passed | Void | Failed |
+|---|---|---|---|---|---|
+| Random seeds 1 to 124 | 6,000 or 8,000 | 124 | 76 | 45 | 3 |
+| Random seeds 201 to 290, on later code | 4,000 | 90 | 65 | 24 | 1 |
+| One cut: role × peer × direction, lost or delayed | 6,000 | 156 | see below | see below | 0 |
+| Lying meters | 6,000 | 8 | see below | see below | 2 |
+
+The last two sets together had 91 passes and 71 voids. Five or six drills shared 12 busy cores, which explains the voids,
+and a void run says nothing about speed. Every void run was safe and live.
+
+The three failures of the first set were seed 99 above, seed 43 (103 ms under a flood on direct access) and seed 68,
+where the small step at the end of a swing was answered after 272 ms. The one of the second set was the machine's own
+disk filling up. The lying meters found a false activation that the generator can't reach, since it keeps liars to a
+small share: one feeder on fibre with 47% of a region's meters. They are a minority, but their readings arrive first.
+That scenario is `drills/loud-liar.toml`.
+
+Thirty-two corner cases, such as faults at time 0 or without an end, every node dead for good and clusters
+of one, were all safe and live. A fleet of three devices was late, at 114 ms.

@@ -5,8 +5,8 @@
 
 use nordlicht_record::{Micros, SECOND};
 
-/// Probes are judged in spans of this length: long enough to hold a quick one, too short for drift to matter.
-const SPAN: Micros = 2 * SECOND;
+/// Probes are judged in spans of this length. Two of them fit into the second that follows a drill's last event.
+const SPAN: Micros = SECOND / 2;
 /// A host that joins a running drill has to take its offset from this many.
 const LEAST_PROBES: u32 = 10;
 
@@ -42,8 +42,8 @@ impl Offset {
         });
     }
 
-    /// The offset, which the first call fixes, and a bound on its error both then and now. Clocks drift
-    /// steadily, so the bound holds in between too, when a flood may have slowed every probe.
+    /// The offset, which the first call fixes, and a bound on its error from then until a second ago.
+    /// Clocks drift steadily, so bounds at both ends hold in between, when a flood may have slowed every probe.
     pub fn fix(&mut self) -> Option<(Micros, Micros)> {
         let recent = [self.closed, self.open.map(|open| open.1)].into_iter().flatten();
         let latest =
@@ -72,6 +72,6 @@ mod tests {
         let (fixed, error) = probe_until(0..SECOND);
         assert!((fixed - true_offset(SECOND)).abs() <= error && error <= 1_000);
         let (same, error) = probe_until(SECOND..60 * SECOND);
-        assert!(same == fixed && (fixed - true_offset(60 * SECOND)).abs() <= error && error < 8_000);
+        assert!(same == fixed && (fixed - true_offset(59 * SECOND)).abs() <= error && error < 8_000);
     }
 }

@@ -70,6 +70,18 @@ pub struct Setup<'a> {
     pub interrupt: Interrupt,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the fleet did not become steady, with the simulator {lag_ms:.1} ms late at p99; use more cores or fewer devices"
+)]
+struct Void {
+    lag_ms: f64,
+}
+
+impl Void {
+    const LIMIT_MS: f64 = 5.0;
+}
+
 pub fn on_this_machine(options: &DrillOptions) -> Result<ExitCode> {
     let script = Script::load(&options.scenario)?;
     let scenario = &script.scenario;
@@ -107,7 +119,9 @@ pub fn play(setup: &Setup) -> Result<ExitCode> {
     });
     Ok(outcome.unwrap_or_else(|error| {
         eprintln!("the drill failed: {error:#}\nThe logs are in {}", setup.folders.logs.display());
-        ExitCode::from(setup.interrupt.signal().map_or(1, |signal| 128 + signal))
+        ExitCode::from(
+            setup.interrupt.signal().map_or(if error.is::<Void>() { 3 } else { 1 }, |signal| 128 + signal),
+        )
     }))
 }
 
