@@ -27,6 +27,10 @@ use crate::wake::poll;
 const BUFFER_BYTES: usize = 32 << 20;
 /// How long one send waits for a full send buffer before it drops the rest.
 const PATIENCE: Duration = Duration::from_millis(2);
+/// Under 200 small datagrams. An interface's queue, of 1,000 by default, drops what it can't hold without
+/// a word. A buffer that fills first makes the sender wait instead.
+const SENDER_BUFFER_BYTES: usize = 64 << 10;
+const SENDER_PATIENCE: Duration = Duration::from_millis(100);
 
 counters!(Counters {
     datagrams_received,
@@ -72,13 +76,14 @@ impl DeviceSocket {
         // Set only after the first bind, so a second process on this port still fails.
         self.socket.set_reuse_port(true)?;
         let socket = unbound(self.shared.local)?;
+        socket.set_send_buffer_size(SENDER_BUFFER_BYTES)?;
         socket.set_reuse_port(true)?;
         socket.bind(&self.shared.local.into())?;
         // This filter hands every arrival to the port's first socket.
         let mut first = libc::sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: 0 };
         let program = libc::sock_fprog { len: 1, filter: &raw mut first };
         setsockopt(&socket, sockopt::AttachReusePortCbpf, &program)?;
-        Ok(Self { socket: Arc::new(socket), ..self.clone() })
+        Ok(Self { socket: Arc::new(socket), patience: SENDER_PATIENCE, ..self.clone() })
     }
 
     /// Makes [`RecvBatch::iter_with_local_ip`] tell the address that each IPv4 datagram was sent to. So one
