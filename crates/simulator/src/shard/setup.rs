@@ -24,7 +24,7 @@ use crate::wheel::{TICK_US, Wheel, tick_after};
 /// Left alone, a feeder carries at most this share of its limit.
 const NORMAL_LOAD: f32 = 0.6;
 /// The fleet's first boot is spread out, to this many devices a second.
-const BOOTS_PER_S: u64 = 1_000_000;
+const BOOTS_PER_S: u64 = 500_000;
 /// One shard can't take its share of that if the fleet has few.
 const SHARD_BOOTS_PER_S: u64 = 100_000;
 

@@ -38,12 +38,12 @@ pub fn visit<T>(
             prefetch(&recorder.states()[index]);
         }
     };
-    let fetch =
-        |homes: &[Home], entry: &T| prefetch_bytes(&homes[index(entry) as usize], footprint.bytes.clone());
-    entries.iter().take(AHEAD).for_each(|entry| {
+    // It touches again, since AMD processors seem to drop some of a burst's prefetches.
+    let fetch = |homes: &[Home], world: &World, entry: &T| {
         touch(homes, world, entry);
-        fetch(homes, entry);
-    });
+        prefetch_bytes(&homes[index(entry) as usize], footprint.bytes.clone());
+    };
+    entries.iter().take(AHEAD).for_each(|entry| fetch(homes, world, entry));
     let mut now_us = 0;
     for (place, entry) in entries.iter().enumerate() {
         if place % BATCH == 0 {
@@ -55,7 +55,7 @@ pub fn visit<T>(
             }
         }
         if let Some(next) = entries.get(place + AHEAD) {
-            fetch(homes, next);
+            fetch(homes, world, next);
         }
         if let Some((next, newest)) = entries.get(place + AHEAD / 2).zip(footprint.backlog) {
             homes[index(next) as usize].prefetch_backlog(newest);
@@ -118,7 +118,10 @@ impl Shard {
             self.release_held(now_us, most).or_else(|| self.deliver_commands(now_us, most))
         });
         busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
-        busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
+        // Until time 0, devices boot only as fast as the shard can attach them.
+        if !busy || now_us >= self.world.grid.zero_us {
+            busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
+        }
         busy || self.replay_commands() | self.flood()
     }
 
