@@ -45,7 +45,10 @@ pub struct Mark {
 
 impl Mark {
     /// Whether it should be saved without waiting: the wall clock has stepped, or a majority has just been joined.
-pub fn outdates(&self, saved: &Self) -> bool { self.offset_us.abs_diff(saved.offset_us) > STEP_US || self.in_majority.0.abs_diff(saved.in_majority.0) > MARK_AHEAD_US }
+    pub fn outdates(&self, saved: &Self) -> bool {
+        self.offset_us.abs_diff(saved.offset_us) > STEP_US
+            || self.in_majority.0.abs_diff(saved.in_majority.0) > MARK_AHEAD_US
+    }
 }
 
 /// The time by one coordinator's wall clock and last mark.

@@ -27,11 +27,17 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
             }
             if method == "post" {
                 let admins = operation["summary"].as_str().unwrap().ends_with("Admin.");
-                assert_eq!(cluster.http(&request, if admins { &operator } else { &viewer }).0, 403, "{request}");
+                assert_eq!(
+                    cluster.http(&request, if admins { &operator } else { &viewer }).0,
+                    403,
+                    "{request}"
+                );
             }
         }
     }
-    assert!(cluster.http("GET /metrics", &viewer).1.contains("\nnordlicht_region_coverage_ratio{region=\"0\"} "));
+    assert!(
+        cluster.http("GET /metrics", &viewer).1.contains("\nnordlicht_region_coverage_ratio{region=\"0\"} ")
+    );
     assert!(cluster.http("GET /", "").1.contains("<title>Nordlicht</title>"));
 
     // More streams than there is room for, of which only the status line is ever read.
@@ -46,11 +52,14 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
 
     // Revoking ends the token's streams too.
     cluster.run(&format!("revoke-token {viewer}"));
-    eventually("the token to be refused", || (cluster.http("GET /v1/regions", &viewer).0 == 401).then_some(()));
+    eventually("the token to be refused", || {
+        (cluster.http("GET /v1/regions", &viewer).0 == 401).then_some(())
+    });
     for mut stream in stuck {
         stream.read_to_end(&mut Vec::new()).unwrap();
     }
-    let events = eventually("room", || cluster.client.only(0).live(Scope::Regions, Duration::from_secs(60)).ok());
+    let events =
+        eventually("room", || cluster.client.only(0).live(Scope::Regions, Duration::from_secs(60)).ok());
     let ends: Vec<_> = events.take(3).map(|event| event.unwrap().window_end).collect();
     assert!(ends.len() == 3 && ends.is_sorted_by(|earlier, later| earlier < later));
 }
@@ -67,7 +76,9 @@ fn an_address_that_is_not_loopback_speaks_only_tls() {
     let _aggregator = Running(nordlicht().arg("aggregator").arg("--config").arg(config).spawn().unwrap());
 
     // A refusal of the token shows that a request got through.
-    let reaches = |urls, ca| matches!(Client::new(urls, "none", ca).unwrap().regions(), Err(Error::Refused { status: 401, .. }));
+    let reaches = |urls, ca| {
+        matches!(Client::new(urls, "none", ca).unwrap().regions(), Err(Error::Refused { status: 401, .. }))
+    };
     eventually("TLS", || reaches(ours.api_urls(), Some(ours.api_ca_pem())).then_some(()));
     assert!(!reaches(ours.api_urls(), Some(other.api_ca_pem())));
     assert!(!reaches(vec![ours.api_urls()[0].replace("https", "http")], None));

@@ -110,7 +110,8 @@ impl Cluster {
     /// Sends `request`, such as `GET /v1/nodes`, to the first aggregator, and leaves the reply unread.
     pub fn send(&self, request: &str, token: &str) -> TcpStream {
         let mut stream = TcpStream::connect(self.client.urls()[0].trim_start_matches("http://")).unwrap();
-        let bearer = if token.is_empty() { String::new() } else { format!("Authorization: Bearer {token}\r\n") };
+        let bearer =
+            if token.is_empty() { String::new() } else { format!("Authorization: Bearer {token}\r\n") };
         write!(stream, "{request} HTTP/1.0\r\n{bearer}\r\n").unwrap();
         stream.set_read_timeout(Some(DEADLINE)).unwrap();
         stream

@@ -19,7 +19,8 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
     await_region(&cluster, "its expiry", |region| region.basis == Some(Basis::Droop));
 
     cluster.run("disarm 1");
-    let before = await_region(&cluster, "disarming", |r| r.basis == Some(Basis::Disarmed) && r.controller.is_some());
+    let before =
+        await_region(&cluster, "disarming", |r| r.basis == Some(Basis::Disarmed) && r.controller.is_some());
     cluster.kill(Role::Controller.node(before.controller.unwrap()));
     let killed_at = cluster.client.nodes().unwrap().time;
     let successors = eventually("a successor's command", || {
@@ -29,7 +30,12 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
     assert_eq!(successors.basis, Basis::Disarmed);
 
     cluster.kill(Role::Aggregator.node(0));
-    for order in ["arm all", "droop 1 --deadband-mhz 10 --full-mhz 100", "feeder-limit 3 --watts 5000", "emergency-stop"] {
+    for order in [
+        "arm all",
+        "droop 1 --deadband-mhz 10 --full-mhz 100",
+        "feeder-limit 3 --watts 5000",
+        "emergency-stop",
+    ] {
         cluster.run(order);
     }
     await_region(&cluster, "the stop", |region| region.basis == Some(Basis::EmergencyStop) && !region.armed);
@@ -37,7 +43,8 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
     assert!(cluster.refused("setpoint 0 --activation 7 --for-s 1").contains("from -1 to 1"));
 
     let audit = cluster.json("audit --json");
-    let orders: Vec<_> = audit.as_array().unwrap().iter().map(|entry| entry["order"].as_str().unwrap()).collect();
+    let orders: Vec<_> =
+        audit.as_array().unwrap().iter().map(|entry| entry["order"].as_str().unwrap()).collect();
     let given = [
         "setpoint -0.25 for 3 s in region 1",
         "disarm region 1",
@@ -53,7 +60,9 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
 fn an_enrolment_is_all_or_nothing_and_coverage_follows_it_from_its_window_on() {
     let cluster = Cluster::start();
     let rows: String = (DEVICES..DEVICES + 100).map(|device| format!("{device};0\r\n")).collect();
-    let write = |last: &str| std::fs::write(cluster.dir().join("new.csv"), format!("May\r\nDevice;Feeder\r\n{rows}{last}"));
+    let write = |last: &str| {
+        std::fs::write(cluster.dir().join("new.csv"), format!("May\r\nDevice;Feeder\r\n{rows}{last}"))
+    };
     write("0;5\r\n").unwrap();
     assert!(cluster.refused("enrol new.csv").contains("line 103: "));
 

@@ -22,7 +22,8 @@ fn whole_windows(client: &Client, range: &Range<Window>) -> Vec<Aggregate> {
 fn assert_readings_add_up(client: &Client, windows: &[Aggregate], range: &Range<Window>) {
     let (mut count, mut watts) = (0, 0);
     for device in 0..windows[0].enrolled as u32 {
-        let page = eventually("a device's readings", || client.reading_pages(device, range.clone()).next()?.ok());
+        let page =
+            eventually("a device's readings", || client.reading_pages(device, range.clone()).next()?.ok());
         count += page.readings.len() as u64;
         watts += page.readings.iter().map(|reading| i64::from(reading.power_w)).sum::<i64>();
     }
@@ -35,17 +36,22 @@ fn windows_equal_the_readings_on_every_aggregator_through_restarts_and_moves() {
     let cluster = Cluster::start();
     let status = cluster.json("status --json");
     assert!(cluster.client.urls().iter().any(|url| status["api"] == **url));
-    assert_eq!((status["nodes"][0]["role"].as_str(), status["nodes"][0]["id"].as_u64()), (Some("gateway"), Some(0)));
+    assert_eq!(
+        (status["nodes"][0]["role"].as_str(), status["nodes"][0]["id"].as_u64()),
+        (Some("gateway"), Some(0))
+    );
     for field in ["id", "epoch", "window_start", "window_end", "coverage", "frequency_hz", "power_w"] {
         assert!(status["regions"][0][field].is_number(), "{field}");
     }
 
-    let whole = eventually("every device", || Some(cluster.client.feeders().ok()?[0]).filter(|f| f.coverage == 1.0));
+    let whole =
+        eventually("every device", || Some(cluster.client.feeders().ok()?[0]).filter(|f| f.coverage == 1.0));
     let range = whole.window()..whole.window().plus(10);
     let windows = whole_windows(&cluster.client.only(0), &range);
     assert_eq!(whole_windows(&cluster.client.only(1), &range), windows);
     assert_readings_add_up(&cluster.client, &windows, &range);
-    let first = cluster.client.reading_pages(0, Window(0)..range.end).take(2).flat_map(|page| page.unwrap().readings);
+    let first =
+        cluster.client.reading_pages(0, Window(0)..range.end).take(2).flat_map(|page| page.unwrap().readings);
     assert!(first.count() >= 10);
 
     let owner = Role::Gateway.node(cluster.client.placement().unwrap().feeders[0].owner);
@@ -55,7 +61,9 @@ fn windows_equal_the_readings_on_every_aggregator_through_restarts_and_moves() {
     assert_readings_add_up(&cluster.client, &windows, &range);
 
     // The restarted aggregator's very first answer is the whole truth.
-    let again = eventually("the restart", || cluster.client.only(0).windows(Scope::Feeders, &[0], range.clone()).ok());
+    let again = eventually("the restart", || {
+        cluster.client.only(0).windows(Scope::Feeders, &[0], range.clone()).ok()
+    });
     assert!(again.iter().map(|window| window.revision).eq(windows.iter().map(|window| window.revision)));
 
     // With one gateway left there is nowhere to put a second copy.
