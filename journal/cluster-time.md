@@ -37,6 +37,10 @@ Only devices keep time through a blackout, and their sentinels already carry it,
 them, so coordinators now serve it before they have the time. They can't start on a provisional time: the floor of
 epochs comes from it, and an hour's leap would block leases for an hour. Devices only overrule, because their time is late by a link's delay.
 
+`drills/field/bare-majority.toml` then passed for the wrong reason: its log showed that time had leapt with the wall clocks, by a
+harmless 30 s. The wait for devices had run out during the election, because after a restart openraft names the leader that is on
+its disk. The wait now starts with the first commit, and the drill leaps an hour.
+
 ## Limits
 
 With no device in reach, a stepped majority of wall clocks still moves cluster time. Then 25 stolen device keys could too.

@@ -144,7 +144,7 @@ impl Coordinator {
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
         self.watch.liveness.tick(now);
         let voters = self.voters().clone();
-        self.timekeeper.tick(now, &voters, self.leader.is_some());
+        self.timekeeper.tick(now, &voters, self.leader.is_some() && self.state.cluster.is_some());
         self.gossip(now, out);
         let Some(time) = self.time(now) else { return };
         let state = self.state.clone();

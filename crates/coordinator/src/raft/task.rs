@@ -165,9 +165,11 @@ impl Task {
 
     fn publish_leadership(&self) {
         let now = self.raft.as_ref().map_or((0, None), |raft| {
-            let metrics = raft.server_metrics();
+            let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
-            (metrics.vote.leader_id.term, metrics.current_leader.map(|index| index as u16))
+            // After a restart, Raft names the leader on its disk, which may be long gone.
+let leader = metrics.current_leader.filter(|_| metrics.cluster_committed.is_some());
+(metrics.vote.leader_id.term, leader.map(|index| index as u16))
         });
         if self.leadership.send_if_modified(|known| std::mem::replace(known, now) != now) {
             (self.wake)();
