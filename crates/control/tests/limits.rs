@@ -73,6 +73,12 @@ fn empty_batteries_get_the_full_order_promptly() {
 }
 
 #[test]
+fn a_dip_of_the_load_does_not_take_the_full_order_back() {
+    let trace = run(3000.0, 0, |s| 1.2 + 0.04 * (9.0 * s).sin());
+    assert!(trace[200..].iter().all(|(_, order)| *order == 1000));
+}
+
+#[test]
 fn the_order_follows_a_moving_load_and_lets_go_after_it() {
     let trace = run(3000.0, 0, |s| if s < 7.0 { 1.07 + 0.04 * (3.0 * s).sin() } else { 0.3 });
     assert!(trace[200..700].iter().all(|(load, _)| *load < 1.02));

@@ -104,8 +104,12 @@ impl Limiter {
         let order_for =
             |target_w: f32| (feeder.shown + FULL * (load_w - target_w) / feeder.swing_w).clamp(-FULL, FULL);
         (feeder.low, feeder.high) = (order_for(TARGET * feeder.limit_w), order_for(-TARGET * feeder.limit_w));
-        feeder.over_since = (load_w.abs() > 1.005 * feeder.limit_w).then(|| feeder.over_since.unwrap_or(now));
-        if feeder.over_since.is_some_and(|since| now.since(since) >= PATIENCE) {
+        // Once it has the full order, a feeder keeps it until it is back at the target: a noisy load dips.
+        let is_out_of_patience =
+            |since: Option<Mono>| since.is_some_and(|since| now.since(since) >= PATIENCE);
+        let bar = if is_out_of_patience(feeder.over_since) { TARGET } else { 1.005 };
+        feeder.over_since = (load_w.abs() > bar * feeder.limit_w).then(|| feeder.over_since.unwrap_or(now));
+        if is_out_of_patience(feeder.over_since) {
             (feeder.low, feeder.high) = (FULL.copysign(load_w), FULL.copysign(load_w));
         }
     }
