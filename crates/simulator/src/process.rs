@@ -58,7 +58,7 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
     plan.check()?;
     let mut flash = Flash::open(&plan.flash, plan.index)?;
     let (boot, layout) = (flash.raise()?, layout::shards(plan));
-    let sockets = network::socket_budget()? / layout.len();
+    let sockets = network::socket_budget(&plan.scenario)? / layout.len();
     // Each shard has at most one report for each instruction, so it never waits for a process that waits.
     let (sender, inputs) = mpsc::sync_channel(2 * QUEUE * (layout.len() + 1));
     let shared = Arc::new(plan.clone());

@@ -84,7 +84,9 @@ impl Bench {
             record: Some(dir.join("record")),
         };
         plan.save(&dir.join("plan.json")).unwrap();
-        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_nordlicht"));
+        let mut command = std::process::Command::new("sh");
+        // Off IPv4 loopback, this leaves too few sockets for every device to have one.
+        command.args(["-c", "ulimit -n 400; exec \"$@\"", "sh", env!("CARGO_BIN_EXE_nordlicht")]);
         command.args(["simulate", "--plan"]).arg(dir.join("plan.json"));
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let ((sender, lines), stdout) = (channel(), BufReader::new(child.stdout.take().unwrap()));
@@ -192,7 +194,7 @@ impl Bench {
         for relay in 0..2 {
             let mut listeners: Vec<_> = self.seen.iter().filter_map(|seen| seen.subscribed[relay]).collect();
             listeners.sort_unstable();
-            listeners.dedup_by(|a, b| a == b && a.1);
+            listeners.dedup();
             self.sockets[relay].send_to_many(signed, listeners.iter().map(|listener| listener.0));
         }
     }

@@ -63,8 +63,8 @@ fn bundled_devices_see_the_grid_and_obey_over_a_disorderly_link() {
 }
 
 #[test]
-fn direct_devices_have_their_own_addresses_and_come_back_from_new_ones() {
-    for address in [LOOPBACK, "[::1]:0"] {
+fn direct_devices_use_the_addresses_that_there_are_and_come_back_from_new_ones() {
+    for (address, addresses) in [(LOOPBACK, 200..=200), ("[::1]:0", 100..=101)] {
         if std::net::UdpSocket::bind(address).is_err() {
             eprintln!("{address} is not available, so shared sockets are not tested");
             continue;
@@ -72,14 +72,14 @@ fn direct_devices_have_their_own_addresses_and_come_back_from_new_ones() {
         let dir = tempdir().unwrap();
         let mut bench = Bench::start(dir.path(), address, "access = \"direct\"");
         let before = sources(&bench);
-        assert_eq!(before.len(), DEVICES as usize);
+        assert!(addresses.contains(&before.len()), "{}", before.len());
         bench.begin(0..50, DeviceEffect::Readdress);
         bench.until("subscribed again", |bench| {
             bench.all(0..50, |seen| {
                 seen.subscribed.iter().flatten().all(|(source, _)| !before.contains(source))
             })
         });
-        assert_eq!(sources(&bench).intersection(&before).count(), 150);
+        assert!(bench.all(50..200, |seen| seen.source.is_some_and(|source| before.contains(&source))));
         let part = bench.finish();
         assert_agree(&bench, &part);
     }

@@ -1,18 +1,14 @@
 //! The way down: from a socket, maybe through a concentrator, onto a device's link.
 
-use std::net::SocketAddr;
-
 use nordlicht_runtime::prefetch;
 use nordlicht_wire::{Kind, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::ports::Addressee;
-use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Line, Neighbours, Network, Trips, fault};
+use super::{ACK_BYTES, CommandId, Commands, DOWN_BYTES, Frame, Line, Network, Trips, fault};
 use crate::wheel::Wheel;
 
 const FAN_OUT_US: u64 = nordlicht_scenario::Concentrator::FAN_OUT_US_PER_DEVICE as u64;
-/// The copies of this many commands may be arriving at one shared socket at once.
-const TURNS: usize = 16;
 
 /// What is on its way to the devices. Each kind has its own wheel, so that commands can go first.
 pub struct Downlinks {
@@ -101,25 +97,6 @@ fn leaves_at(sent_us: u64, concentrator: &Concentrator) -> Option<u64> {
     }
 }
 
-impl Neighbours {
-    /// A command names no device, so a relay's copies go in turn to the devices that subscribed directly.
-    fn next_subscriber(&mut self, copy: (CommandId, SocketAddr, u8), lines: &[Line]) -> Option<u32> {
-        let homes = self.directory.homes.clone();
-        let known = self.turns.iter().position(|(known, _)| *known == copy);
-        let index = known.unwrap_or_else(|| {
-            self.turns.truncate(TURNS - 1);
-            self.turns.push_front((copy, homes.start));
-            0
-        });
-        let next = &mut self.turns[index].1;
-        let subscribed =
-            |&home: &u32| lines[home as usize].greeted_directly && lines[home as usize].address == copy.2;
-        let home = (*next..homes.end).chain(homes.start..*next).find(subscribed)?;
-        *next = home + 1;
-        Some(home)
-    }
-}
-
 impl Network {
     /// Puts what has reached the sockets on the links, and says whether more may be waiting.
     pub fn receive(&mut self, mut clock: impl FnMut() -> u64, down: &mut Downlinks) -> bool {
@@ -134,25 +111,33 @@ impl Network {
                 };
             }
             for (kind, bytes) in frames(datagram).flatten() {
-                let id = if kind == Kind::Command { down.known.add(now_us, bytes) } else { None };
-                let (home, address) = match addressee {
-                    Addressee::Neighbours { group, address } => {
-                        let group = &mut exchange.neighbours[group as usize];
-                        let subscriber = id.and_then(|id| group.next_subscriber((id, from, address), lines));
-                        (subscriber.or_else(|| group.directory.addressee(kind, bytes)), address)
+                let group = match addressee {
+                    Addressee::Neighbours { group, .. } => Some(&exchange.neighbours[group as usize]),
+                    _ => None,
+                };
+                let (homes, address) = match (addressee, group) {
+                    // A relay sends one copy to an address, and a command names no device.
+                    (Addressee::Neighbours { address, .. }, Some(group)) if kind == Kind::Command => {
+                        (group.homes.clone(), address)
                     }
-                    Addressee::Device { home, address } => (Some(home), address),
-                    Addressee::Concentrator(_) => return,
+                    (Addressee::Neighbours { address, .. }, Some(group)) => {
+                        (group.addressee(kind, bytes).map_or(0..0, |home| home..home + 1), address)
+                    }
+                    (Addressee::Device { home, address }, _) => (home..home + 1, address),
+                    _ => return,
                 };
-                let Some((home, line)) = home.and_then(|home| Some((home, lines.get_mut(home as usize)?)))
-                else {
-                    continue;
-                };
-                match id {
-                    _ if line.address != address => {}
-                    Some(id) => down.command(now_us, home, line, id, trips),
-                    None if kind != Kind::Command => down.frame(now_us, home, line, (kind, bytes), trips),
-                    None => {}
+                let id = if kind == Kind::Command { down.known.add(now_us, bytes) } else { None };
+                for home in homes {
+                    let Some(line) = lines.get_mut(home as usize).filter(|line| line.address == address)
+                    else {
+                        continue;
+                    };
+                    match id {
+                        Some(_) if group.is_some() && !line.greeted_directly => {}
+                        Some(id) => down.command(now_us, home, line, id, trips),
+                        None if kind != Kind::Command => down.frame(now_us, home, line, (kind, bytes), trips),
+                        None => {}
+                    }
                 }
             }
         })

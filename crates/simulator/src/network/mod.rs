@@ -8,7 +8,7 @@ mod line;
 mod ports;
 mod up;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use anyhow::ensure;
@@ -74,18 +74,11 @@ impl<const N: usize> Frame<N> {
     }
 }
 
-/// Devices that share a socket.
-struct Neighbours {
-    directory: Directory,
-    /// For recent commands, by relay and address: the link at which to look for the next copy's device.
-    turns: VecDeque<((CommandId, SocketAddr, u8), u32)>,
-}
-
 /// The far ends of the links.
 pub struct Exchange {
     concentrators: Vec<Concentrator>,
-    /// Empty on loopback.
-    neighbours: Vec<Neighbours>,
+    /// The devices that share each socket. Empty on loopback.
+    neighbours: Vec<Directory>,
     /// By due time and serial number: a packet and its concentrator.
     delayed: BTreeMap<(u64, u64), (u16, Packet)>,
     serial: u64,
@@ -118,7 +111,8 @@ pub struct Network {
 }
 
 impl Network {
-    /// `feeders` and `concentrators` list the devices of each. `sockets` is how many it may open.
+    /// `feeders` and `concentrators` list the devices of each. `sockets` is how many it may open
+    /// for their first addresses.
     pub fn open(
         now_us: u64,
         lines: Vec<Line>,
@@ -132,9 +126,13 @@ impl Network {
         ensure!(concentrators.len() < NO_CONCENTRATOR.into(), "one thread can't drive so many feeders");
         let mut neighbours = Vec::new();
         if !relays.iter().all(|relay| relay.is_ipv4() && relay.ip().is_loopback()) {
-            let groups = (sockets.saturating_sub(concentrators.len()) / usize::from(ADDRESSES)).max(1);
-            let groups = feeders.iter().flat_map(|feeder| feeder.split(devices.div_ceil(groups as u32)));
-            neighbours.extend(groups.map(|directory| Neighbours { directory, turns: VecDeque::new() }));
+            let size = devices.div_ceil(sockets.saturating_sub(concentrators.len()).max(1) as u32);
+            if size > 1 && concentrators.is_empty() {
+                eprintln!(
+                    "warning: {size} devices share each port, so relays send that many times fewer commands"
+                );
+            }
+            neighbours.extend(feeders.iter().flat_map(|feeder| feeder.split(size.max(1))));
         }
         let ports = Ports::open(relays, concentrators.len(), devices, neighbours.len())?;
         let exchange = Exchange {

@@ -10,6 +10,7 @@ use anyhow::Context;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nordlicht_runtime::{DeviceSocket, RecvBatch, SendBatch};
+use nordlicht_scenario::{Action, DeviceEffect, Fault, Scenario};
 
 /// A device that is readdressed goes round this many addresses.
 pub const ADDRESSES: u8 = 3;
@@ -27,11 +28,14 @@ const OTHER_FILES: u64 = 256;
 /// A socket that holds more than this is read again in the next pass.
 const READS_PER_PASS: usize = 2;
 
-/// How many sockets the process may open.
-pub fn socket_budget() -> anyhow::Result<usize> {
+/// How many sockets the process may open for first addresses.
+pub fn socket_budget(scenario: &Scenario) -> anyhow::Result<usize> {
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, hard, hard).context("cannot raise the limit on open files")?;
-    Ok(hard.saturating_sub(OTHER_FILES).min(MAX_SOCKETS) as usize)
+    let readdresses =
+        |fault: &Fault| matches!(fault.action, Action::Devices { effect: DeviceEffect::Readdress, .. });
+    let addresses = if scenario.faults.iter().any(readdresses) { ADDRESSES } else { 1 };
+    Ok(hard.saturating_sub(OTHER_FILES).min(MAX_SOCKETS) as usize / usize::from(addresses))
 }
 
 /// Whom a datagram came for.

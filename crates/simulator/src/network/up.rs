@@ -140,9 +140,9 @@ impl Exchange {
         if self.neighbours.is_empty() {
             return ports.send_as_device(frame.home, frame.address, server, frame.bytes());
         }
-        let group = self.neighbours.partition_point(|group| group.directory.homes.end <= frame.home);
+        let group = self.neighbours.partition_point(|group| group.homes.end <= frame.home);
         if let Some(Ok((kind, bytes))) = frames(frame.bytes()).next() {
-            self.neighbours[group].directory.learn(frame.home, kind, bytes);
+            self.neighbours[group].learn(frame.home, kind, bytes);
         }
         ports.send_as_neighbour(group as u32, frame.address, server, frame.bytes());
     }
