@@ -65,6 +65,10 @@ fn main() {
         step("the same, all gateways dead", -250, |world| World { stuck, dead_gateways: (1450, 3), ..world });
     }
     step("0.4 stuck at 50.3 Hz", -250, |world| World { stuck: stuck(0.4, Who::Scattered, 300), ..world });
+    step("one fibre feeder of 0.47 stuck at 50.3 Hz", -250, |world| World {
+        stuck: stuck(0.47, Who::OneFeeder, 300),
+        ..world
+    });
     step("0.4 stuck at 49 Hz", -250, |world| World { stuck: stuck(0.4, Who::Scattered, -1000), ..world });
     for digest_ms in [[1, 1], [10, 1], [10, 2], [10, 4], [10, 10], [20, 2]] {
         step(&format!("digests every {digest_ms:?} ms"), -250, |world| World { digest_ms, ..world });
@@ -72,10 +76,12 @@ fn main() {
     header(&format!("runs of {SEEDS} with a false activation"));
     for (name, who) in [
         ("scattered", Who::Scattered),
+        ("fibre feeders", Who::FibreFeeders),
+        ("one fibre feeder", Who::OneFeeder),
         ("fast feeders", Who::FastFeeders),
         ("others stall", Who::FeedersWhileOthersStall),
     ] {
-        for share in [0.3, 0.4, 0.45, 0.49] {
+        for share in [0.4, 0.45, 0.47, 0.49] {
             false_activations(&format!("{share} at 49.7 Hz, {name}"), |world| World {
                 stuck: stuck(share, who, -300),
                 ..world

@@ -53,7 +53,7 @@ fn regions_of_a_few_meters_are_followed_too() {
 #[test]
 fn a_large_minority_moves_nothing() {
     for devices in [300, 2500, 25_000] {
-        for who in [Who::Scattered, Who::FastFeeders, Who::FeedersWhileOthersStall] {
+        for who in [Who::Scattered, Who::FibreFeeders, Who::FastFeeders, Who::FeedersWhileOthersStall] {
             for (seed, (share, deviation_mhz)) in (0..).zip([(0.3, -300), (0.4, 5000), (0.45, 25)]) {
                 assert_unmoved(World {
                     stuck: stuck(share, who, deviation_mhz),
@@ -61,6 +61,15 @@ fn a_large_minority_moves_nothing() {
                 });
             }
         }
+    }
+}
+
+#[test]
+fn one_feeder_of_nearly_half_neither_moves_a_region_nor_holds_it_back() {
+    for (seed, devices) in (0..12).zip([1000, 3650, 18_000].into_iter().cycle()) {
+        let world = World { stuck: stuck(0.48, Who::OneFeeder, -1000), ..World::new(seed, devices) };
+        assert_unmoved(world);
+        assert!(world.step_ms(250).is_some_and(|ms| ms <= 55), "{world:?}");
     }
 }
 

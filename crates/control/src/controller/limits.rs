@@ -80,7 +80,7 @@ impl Limiter {
     }
 
     /// Each feeder, with its enrolled devices.
-    pub fn feeders(&self) -> impl Iterator<Item = (FeederId, u32)> {
+    pub fn feeders(&self) -> impl Iterator<Item = (FeederId, u32)> + Clone {
         self.feeders.iter().map(|feeder| (feeder.id, feeder.enrolled))
     }
 

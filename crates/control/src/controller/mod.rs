@@ -180,13 +180,13 @@ impl Controller {
         if self.configured.replace((map.version, roster.version)) == Some((map.version, roster.version)) {
             return;
         }
-        for (id, enrolled) in (0..=RegionId::MAX).zip(region_sizes(roster)) {
+        for id in (0..=RegionId::MAX).take(region_sizes(roster).len()) {
             if self.regions.len() == usize::from(id) {
                 self.regions.push(Region::new(id));
             }
             let region = &mut self.regions[usize::from(id)];
-            region.estimator.set_enrolled(enrolled);
             region.limiter.configure(id, roster, &map.settings);
+            region.estimator.configure(region.limiter.feeders().map(|(_, enrolled)| enrolled));
         }
     }
 

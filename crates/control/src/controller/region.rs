@@ -49,16 +49,7 @@ pub struct Region {
 impl Region {
     pub fn new(id: RegionId) -> Self {
         let (limiter, pace) = Default::default();
-        Self {
-            id,
-            estimator: Estimator::new(0),
-            limiter,
-            pace,
-            seq: 0,
-            binds: false,
-            changes: 0,
-            renewals: 0,
-        }
+        Self { id, estimator: Estimator::new(), limiter, pace, seq: 0, binds: false, changes: 0, renewals: 0 }
     }
 
     /// Keeps the limiter in step. A standby acts as if it gave the orders, so it can take over without a jolt.

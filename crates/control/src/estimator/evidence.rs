@@ -6,8 +6,8 @@
 
 use nordlicht_wire::WINDOW_MS;
 
-/// The share of bad meters against which the full margins hold.
-const BAD_SHARE: f64 = 0.45;
+/// The share of bad meters against which the full margins hold, unless a single feeder has more.
+pub const BAD_SHARE: f64 = 0.45;
 
 /// Margins, in standard deviations.
 const ABOVE_HALF: f64 = 4.0;
@@ -15,7 +15,7 @@ const ABOVE_BAD_SHARE: f64 = 6.0;
 const ABOVE_BAD_EXPECTED: f64 = 4.5;
 
 const QUICK_ABOVE_BAD_SHARE: f64 = 4.5;
-const QUICK_OF_HEARD: f64 = 0.85;
+const QUICK_OF_HEARD: f64 = 0.94;
 const QUICK_OF_EXPECTED: f64 = 0.35;
 
 /// The votes of a span of sample time.
@@ -23,6 +23,8 @@ pub struct Sample {
     pub heard: u32,
     pub expected: f64,
     pub length_ms: u64,
+    /// At least [`BAD_SHARE`].
+    pub bad_share: f64,
     /// The share of the region's votes that take this path. At 1 it is a census.
     pub share: f64,
     /// The move would be towards 50 Hz.
@@ -43,11 +45,12 @@ impl Sample {
             (false, false) => 1.0,
         };
         let shrink = (1.0 - self.length_ms as f64 / WINDOW_MS as f64).max(least).sqrt();
-        let (heard, bad) = (f64::from(self.heard), BAD_SHARE * self.expected);
+        let (heard, bad) = (f64::from(self.heard), self.bad_share * self.expected);
         let deviation = shrink * heard.sqrt() / 2.0;
         let bad_variance = if self.is_step { bad * (1.0 - self.share).max(0.25) } else { bad };
-        let needed = (BAD_SHARE * heard + ABOVE_BAD_SHARE * deviation)
+        let needed = (self.bad_share * heard + ABOVE_BAD_SHARE * deviation)
             .max(0.5 * heard + ABOVE_HALF * deviation)
+            .max(if self.is_homeward { 0.0 } else { 0.5 * self.expected })
             .max(bad + ABOVE_BAD_EXPECTED * shrink * bad_variance.sqrt());
         needed as u32 + 1
     }
@@ -57,7 +60,7 @@ impl Sample {
     pub fn quick(&self) -> u32 {
         let heard = f64::from(self.heard);
         let unseen = 1.0 - self.share.min(1.0) * self.length_ms as f64 / WINDOW_MS as f64;
-        let needed = (BAD_SHARE * heard + QUICK_ABOVE_BAD_SHARE * (unseen * heard).sqrt() / 2.0)
+        let needed = (self.bad_share * heard + QUICK_ABOVE_BAD_SHARE * (unseen * heard).sqrt() / 2.0)
             .max(QUICK_OF_HEARD * heard)
             .max(QUICK_OF_EXPECTED * self.expected);
         needed as u32 + 1

@@ -12,7 +12,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_core::message::control::Vote;
 use nordlicht_wire::WINDOW_MS;
 
-use self::evidence::Sample;
+use self::evidence::{BAD_SHARE, Sample};
 use self::tally::{Count, Tally};
 use self::turnout::Turnout;
 use crate::votes::{MAX_LEAD_MS, NOMINAL_MHZ, gateway_share, sentinel_every};
@@ -23,6 +23,10 @@ const OLDEST_MS: u64 = 270;
 const JUMP_MHZ: u16 = 25;
 /// The longest span tried at every update. Longer ones are tried at each review.
 const SHORT_SPAN_MS: u64 = 24;
+/// A larger feeder on fast links would have most of the freshest votes.
+const QUICK_LARGEST_SHARE: f64 = 0.3;
+/// Doubt counts once it rests on this much sample time.
+const DOUBT_MS: u64 = 100;
 const REVIEW_MS: u64 = 8;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
 const SILENCE_MS: u64 = 60;
@@ -37,7 +41,10 @@ pub enum Path {
 #[derive(Clone, Copy, PartialEq)]
 enum Rule {
     Quick,
-    Strict,
+    /// Strict. Slow links are still missing from these votes, so any minority may be a majority of them.
+    Ripe,
+    /// Strict.
+    Settled,
 }
 
 pub struct Estimator {
@@ -45,6 +52,8 @@ pub struct Estimator {
     paths: [Tally; 2],
     turnout: Turnout,
     enrolled: u32,
+    /// The share of the largest feeder that is a minority. All its meters may go bad at once, and be heard first.
+    largest_share: f64,
     /// Above 50 Hz.
     estimate: i16,
     /// The start of the span that last moved the estimate. Earlier votes are history.
@@ -60,12 +69,19 @@ pub struct Estimator {
     scratch: Vec<i16>,
 }
 
+impl Default for Estimator {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Estimator {
-    pub fn new(enrolled: u32) -> Self {
-        let mut estimator = Self {
+    pub fn new() -> Self {
+        Self {
             paths: [Tally::new(), Tally::new()],
             turnout: Turnout::new(),
-            enrolled,
+            enrolled: 0,
+            largest_share: 0.0,
             estimate: 0,
             since_ms: 0,
             last_vote_ms: 0,
@@ -75,13 +91,14 @@ impl Estimator {
             enough: false,
             doubted: false,
             scratch: Vec::new(),
-        };
-        estimator.set_enrolled(enrolled);
-        estimator
+        }
     }
 
-    pub fn set_enrolled(&mut self, enrolled: u32) {
-        self.enrolled = enrolled;
+    /// Takes the number of devices enrolled on each of the region's feeders.
+    pub fn configure(&mut self, feeders: impl Iterator<Item = u32> + Clone) {
+        let enrolled: u32 = feeders.clone().sum();
+        let largest = feeders.filter(|&size| size < enrolled - size).max().unwrap_or(0);
+        (self.enrolled, self.largest_share) = (enrolled, f64::from(largest) / f64::from(enrolled.max(1)));
         self.paths[Path::Gateways as usize].configure(enrolled, gateway_share(enrolled));
         self.paths[Path::Relays as usize].configure(enrolled, 1.0 / f64::from(sentinel_every(enrolled)));
     }
@@ -108,14 +125,13 @@ impl Estimator {
         let review = now.ms() >= self.reviewed_ms + REVIEW_MS;
         let longest_ms = if review { WINDOW_MS } else { SHORT_SPAN_MS };
         // A gateway hears whole feeders, so bad ones can have its path to themselves. Sentinels come mixed.
-        if !self.turnout.contested() {
+        if !self.turnout.contested() && self.largest_share < QUICK_LARGEST_SHARE {
             let last_ms = self.paths[Path::Relays as usize].ripe_ms(now.0);
             self.scan(now, Path::Relays as usize, Rule::Quick, last_ms, longest_ms);
         }
         for path in [Path::Relays as usize, Path::Gateways as usize] {
-            for last_ms in [self.paths[path].ripe_ms(now.0), self.paths[path].settled_ms(now.0)] {
-                self.scan(now, path, Rule::Strict, last_ms, longest_ms);
-            }
+            self.scan(now, path, Rule::Ripe, self.paths[path].ripe_ms(now.0), longest_ms);
+            self.scan(now, path, Rule::Settled, self.paths[path].settled_ms(now.0), longest_ms);
         }
         if review {
             let known =
@@ -170,14 +186,24 @@ impl Estimator {
         (last_ms + 1..=newest_ms).for_each(|ms| count += tally.count(ms));
         for (length_ms, first_ms) in (1..=longest_ms).zip((oldest_ms..=last_ms).rev()) {
             count += tally.count(first_ms);
-            let (movers, rising) = (count.above.max(count.below), count.above > count.below);
-            if 2 * movers <= count.all {
+            // Votes on the side of known bad meters show that the honest majority has left the estimate just as
+            // well as the others do. But they were there before it left, so they are not where it went.
+            let excuses =
+                [(true, count.far_above, count.far_below), (false, count.far_below, count.far_above)];
+            let excuse = excuses
+                .into_iter()
+                .find(|&(rising, movers, _)| 3 * movers > count.all && self.turnout.is_bad_side(!rising));
+            let rising = excuse.map_or(count.above > count.below, |(rising, ..)| rising);
+            let (movers, excused) =
+                (if rising { count.above } else { count.below }, excuse.map_or(0, |(.., opposed)| opposed));
+            if 2 * (movers + excused) <= count.all {
                 continue;
             }
             let sample = |alive: f64, is_step| Sample {
                 heard: count.all,
                 expected: tally.rate * alive * length_ms as f64,
                 length_ms,
+                bad_share: if rule == Rule::Ripe { 0.52 } else { BAD_SHARE.max(self.largest_share) },
                 share: tally.share,
                 is_homeward: self.estimate.unsigned_abs() > JUMP_MHZ / 2 && rising == (self.estimate < 0),
                 is_step,
@@ -185,18 +211,14 @@ impl Estimator {
             // Bad meters close to the truth show as no dissent, so only a large step gets the lower bars.
             let (for_any, for_step) = match rule {
                 Rule::Quick => (u32::MAX, sample(self.turnout.alive, true).quick()),
-                Rule::Strict => {
+                Rule::Ripe | Rule::Settled => {
                     (sample(self.turnout.usual, false).strict(), sample(self.turnout.alive, true).strict())
                 }
             };
-            // Votes far on the other side show just as well that the honest majority has left the estimate.
-            // If they were there before it left, they are not where it went.
-            let opposed = if rising { count.far_below } else { count.far_above };
-            let excused = if self.turnout.is_bad_side(!rising) { opposed } else { 0 };
             let needed = if movers >= for_any {
                 for_any
             } else {
-                for_step.saturating_sub(excused).max(count.all / 2 + 1)
+                for_step.saturating_sub(excused).max(count.all / 3 + 1)
             };
             if movers < needed {
                 continue;
@@ -209,7 +231,8 @@ impl Estimator {
             if movers >= for_any || distance >= JUMP_MHZ {
                 // The median is more exact, but may be a bad meter's. So it may only add a little.
                 let reach = (distance / 3).min(10) as i16;
-                let median = votes[votes.len() / 2];
+                let middle = (votes.len() - excused as usize) / 2;
+                let median = votes[if rising { middle + excused as usize } else { middle }];
                 let estimate = median.clamp(proven.saturating_sub(reach), proven.saturating_add(reach));
                 return self.move_to(now, estimate, first_ms);
             }
@@ -219,6 +242,9 @@ impl Estimator {
     /// Whether most of the last window's votes doubt the estimate, on the path that hears the larger share.
     fn is_doubted(&self, now: ClusterTime) -> bool {
         let first_ms = self.since_ms.max(now.ms().saturating_sub(OLDEST_MS));
+        if first_ms + DOUBT_MS > now.ms() {
+            return false;
+        }
         let counts = self.paths.iter().map(|path| {
             let (mut count, last_ms) = (Count::default(), path.settled_ms(now.0));
             (first_ms.max(last_ms.saturating_sub(WINDOW_MS - 1))..=last_ms)

@@ -37,9 +37,9 @@ impl Turnout {
         self.dissent > CONTESTED
     }
 
-    /// Whether bad meters are known to be on this side of the estimate.
+    /// Whether bad meters are known to be on this side of the estimate, and hardly any on the other.
     pub fn is_bad_side(&self, above: bool) -> bool {
-        (if above { self.lean } else { -self.lean }) > CONTESTED
+        (if above { self.lean } else { -self.lean }) > CONTESTED.max(0.5 * self.dissent)
     }
 
     /// A move may have taken the estimate past the bad meters.

@@ -21,6 +21,10 @@ pub enum Who {
     Scattered,
     /// Whole feeders, on links without delay: their votes are the freshest of all.
     FastFeeders,
+    /// Whole feeders, all on fibre.
+    FibreFeeders,
+    /// One huge feeder, all on fibre.
+    OneFeeder,
     /// Whole feeders, while all others stall for 40 ms five times a second.
     FeedersWhileOthersStall,
 }
@@ -69,7 +73,9 @@ impl World {
         let mut rng = SmallRng::seed_from_u64(self.seed);
         let meters = self.meters(&mut rng);
         let (share, every) = (gateway_share(self.devices), sentinel_every(self.devices));
-        let mut estimator = Estimator::new(self.devices);
+        let (mut estimator, mut sizes) = (Estimator::new(), [0; FEEDERS as usize]);
+        meters.iter().flatten().for_each(|meter| sizes[usize::from(meter.seat.feeder)] += 1);
+        estimator.configure(sizes.into_iter());
         // By the millisecond in which they reach the controller: (path, sample time, vote).
         let mut under_way: BTreeMap<u64, Vec<(Path, u64, i16)>> = BTreeMap::new();
         let mut estimates = Vec::new();
@@ -143,10 +149,15 @@ impl World {
         }
         for (rank, device) in order.into_iter().enumerate() {
             let size = self.devices.div_ceil(FEEDERS);
-            let seat = Seat { feeder: (device / size) as u16, index: device % size };
             let stuck = self.stuck.filter(|stuck| (rank as f64) < stuck.share * f64::from(self.devices));
+            let who = stuck.map(|stuck| stuck.who);
+            let seat = match who {
+                Some(Who::OneFeeder) => Seat { feeder: 0, index: device },
+                _ => Seat { feeder: (device / size) as u16, index: device % size },
+            };
             let (delay_ms, jitter_ms, loss) = match rng.random_range(0..100) {
-                _ if stuck.is_some_and(|stuck| stuck.who == Who::FastFeeders) => (0.0, 0.0, 0.0),
+                _ if who == Some(Who::FastFeeders) => (0.0, 0.0, 0.0),
+                _ if matches!(who, Some(Who::FibreFeeders | Who::OneFeeder)) => (4.0, 2.0, 0.0005),
                 0..55 => (4.0, 2.0, 0.0005),
                 55..90 => (11.0, 6.0, 0.002),
                 _ => (24.0, 16.0, 0.01),

@@ -35,7 +35,7 @@ impl Bench {
             settings: Settings::new(1, Droop::default()),
         };
         let mut region = Region::new(0);
-        region.estimator.set_enrolled(3000);
+        region.estimator.configure([10; FEEDERS as usize].into_iter());
         region.limiter.configure(0, &Roster::numbered(&[10; FEEDERS as usize], 1), &map.settings);
         Self { ms: START_MS, map, relay_count, relays: Relays::new(1), region }
     }
