@@ -12,7 +12,7 @@ pub const BAD_SHARE: f64 = 0.45;
 /// Margins, in standard deviations.
 const ABOVE_HALF: f64 = 4.0;
 const ABOVE_BAD_SHARE: f64 = 6.0;
-const ABOVE_BAD_EXPECTED: f64 = 4.5;
+const ABOVE_BAD_EXPECTED: f64 = 5.5;
 
 const QUICK_ABOVE_BAD_SHARE: f64 = 4.5;
 const QUICK_OF_HEARD: f64 = 0.94;
