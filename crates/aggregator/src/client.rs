@@ -153,7 +153,7 @@ impl Client {
 
     pub fn command_pages(&self, range: Range<Window>) -> impl Iterator<Item = Result<CommandPage, Error>> {
         let path = format!("/v1/commands?to={}", range.end.start_ms());
-        let stale = |page: &CommandPage| page.stale;
+        let stale = |page: &CommandPage| page.repairing;
         let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
         pages(range.start.start_ms(), fetch, |page| page.next)
     }

@@ -115,7 +115,8 @@ impl<'a> Reader<'a> {
         }
         let repairing =
             !self.shelf.is_whole() || view.time.window() < view.started.plus(COMMANDS_REPAIRED_WINDOWS);
-        page.stale = repairing && range.start < view.started.end_ms();
+        page.repairing = repairing && range.start < view.started.end_ms();
+        page.stale = page.repairing || !page.gaps.is_empty();
         Ok(page)
     }
 

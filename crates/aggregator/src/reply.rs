@@ -287,8 +287,10 @@ pub struct Command {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct CommandPage {
     pub commands: Vec<Command>,
-    /// The aggregator wasn't listening for part of the range, and has not yet asked the others.
+    /// Commands may be missing: it has `gaps`, or is `repairing`.
     pub stale: bool,
+    /// The aggregator wasn't listening for part of the range, and has not yet asked the others.
+    pub repairing: bool,
     /// Spans of this page, each a start and an end, whose commands may be missing: no aggregator was running,
     /// all lost power before they wrote them, or retention has removed them.
     pub gaps: Vec<[u64; 2]>,

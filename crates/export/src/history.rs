@@ -52,7 +52,7 @@ pub fn commands(
     each_page(selection, bar, |from| {
         let page = retry(|_| {
             let page = client.command_pages(from..selection.windows.end).next().context("no page")??;
-            if page.stale {
+            if page.repairing {
                 Err(Error::Unavailable("they have just started, and may lack some commands".into()))?;
             }
             Ok(page)
@@ -64,11 +64,9 @@ pub fn commands(
         Ok(page.next)
     })?;
     if let Some(&[start, end]) = gaps.last() {
-        let seconds = gaps.iter().map(|[start, end]| end - start).sum::<u64>() as f64 / 1000.0;
-        let (start, end) = (moment::text(start), moment::text(end));
-        bar.suspend(|| {
-            eprintln!("warning: no commands were logged for {seconds} s, last from {start} to {end}")
-        });
+        let (count, start, end) = (gaps.len(), moment::text(start), moment::text(end));
+        let what = "commands may be missing where no aggregator logged them";
+        bar.suspend(|| eprintln!("warning: {what}. Gaps: {count}, the last from {start} to {end}"));
     }
     batch.flush()
 }

@@ -183,7 +183,7 @@ fn the_command_log_has_each_command_once_even_those_missed_while_down() {
         .commands(None, World::span(0, 0).start.start_ms()..u64::MAX, 1000)
         .unwrap();
     assert_eq!(page.commands.iter().map(|command| command.seq).collect::<Vec<_>>(), Vec::from_iter(0..40));
-    assert!(!page.stale);
+    assert!(!page.repairing);
     assert!(page.gaps.iter().all(|[_, end]| *end < World::span(0, 2).end.start_ms()), "{:?}", page.gaps);
 }
 
@@ -197,5 +197,6 @@ fn the_command_log_names_the_span_that_a_power_cut_of_all_aggregators_took() {
     let (view, shelf) = (world.view(0), world.replica(0).shelf.clone());
     let at = |seconds| World::span(0, seconds).end.start_ms();
     let page = Reader::new(&shelf, &view).commands(None, at(5)..at(60), 1000).unwrap();
-    assert_eq!((page.stale, page.gaps), (false, vec![[at(20), at(33) + 400]]));
+    assert_eq!((page.stale, page.repairing, page.gaps), (true, false, vec![[at(20), at(33) + 400]]));
+    assert!(!Reader::new(&shelf, &view).commands(None, at(5)..at(20), 1000).unwrap().stale);
 }

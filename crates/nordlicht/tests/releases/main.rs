@@ -1,0 +1,155 @@
+//! The data folders of every release still open whole. `keep` makes them, and notes what that release exported.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use nordlicht_aggregator::chunk::ChunkKey;
+use nordlicht_aggregator::history::{self, Keeper, Shelf};
+use nordlicht_aggregator::reply::Step;
+use nordlicht_coordinator::raft::{Options, Replica};
+use nordlicht_coordinator::timekeeper::Mark;
+use nordlicht_core::disk::{Disk, MemoryDisk};
+use nordlicht_core::{Mono, Outbox};
+use nordlicht_store::{Retention, Store};
+use nordlicht_wire::Window;
+
+struct Release {
+    folder: PathBuf,
+    exported: BTreeMap<String, i64>,
+}
+
+fn paths(folder: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn name(path: &Path) -> &str {
+    path.file_name().unwrap().to_str().unwrap()
+}
+
+fn releases() -> Vec<Release> {
+    let folders = paths(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases"));
+    let read = |folder: PathBuf| {
+        let exported = serde_json::from_slice(&std::fs::read(folder.join("exported.json")).unwrap()).unwrap();
+        Release { folder, exported }
+    };
+    let releases: Vec<_> = folders.into_iter().filter(|path| path.is_dir()).map(read).collect();
+    assert!(!releases.is_empty());
+    releases
+}
+
+impl Release {
+    /// A copy of each data folder of a role, in the order of the nodes.
+    fn disks(&self, role: &str) -> Vec<Arc<MemoryDisk>> {
+        let copy = |folder: &PathBuf| {
+            let disk = MemoryDisk::new();
+            for file in paths(folder) {
+                disk.create(name(&file)).unwrap().write_all_at(&std::fs::read(&file).unwrap(), 0).unwrap();
+            }
+            Arc::new(disk)
+        };
+        let disks: Vec<_> =
+            paths(&self.folder).iter().filter(|it| name(it).starts_with(role)).map(copy).collect();
+        assert!(disks.len() >= 2);
+        disks
+    }
+
+    fn until(&self) -> Window {
+        Window::of_ms(self.exported["until_ms"] as u64)
+    }
+
+    fn sums(&self) -> [i64; 3] {
+        ["readings", "power_w", "frequency_mhz"].map(|column| self.exported[column])
+    }
+}
+
+#[test]
+fn gateways_hold_two_copies_of_every_exported_reading() {
+    for release in releases() {
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for disk in release.disks("gateway") {
+            assert!(disk.list().unwrap().iter().any(|name| name.ends_with(".idx")));
+            let store = Store::open(disk, Retention::FOREVER).unwrap();
+            for block in store.reader().scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).unwrap().blocks {
+                let mut rows = Vec::new();
+                block.rows(&mut rows).unwrap();
+                for row in rows.into_iter().filter(|row| row.window < release.until()) {
+                    copies
+                        .entry((block.feeder(), row.seat, row.window, row.slot()))
+                        .or_default()
+                        .push(row.values);
+                }
+            }
+            assert_eq!(store.damaged(), 0);
+        }
+        assert!(copies.values().all(|values| values.len() >= 2 && values.iter().all(|it| *it == values[0])));
+        let power = copies.values().map(|it| i64::from(it[0].power_w)).sum();
+        let frequency = copies.values().map(|it| i64::from(it[0].frequency_mhz)).sum();
+        assert_eq!([copies.len() as i64, power, frequency], release.sums());
+    }
+}
+
+#[test]
+fn aggregators_hold_the_sums_of_those_readings_and_the_commands() {
+    for release in releases() {
+        let mut most_commands = 0;
+        for disk in release.disks("aggregator") {
+            let shelf = Arc::new(Shelf::new(disk.clone()));
+            let mut keeper = Keeper::new(shelf.clone(), history::Retention::default());
+            keeper.tick(Mono(0), release.until(), &[], &mut Outbox::default());
+            let (mut sums, mut commands) = ([0; 3], 0);
+            for name in disk.list().unwrap() {
+                let key = ChunkKey::from_file_name(&name).unwrap_or_else(|| panic!("{name} is no chunk"));
+                let chunk = shelf.load(key).unwrap().unwrap();
+                let rows = key.row_starts().zip(&chunk.rows);
+                for (_, (_, row)) in
+                    rows.filter(|(start, _)| key.step == Step::Window && *start < release.until())
+                {
+                    commands += row.commands.len() as i64;
+                    for cell in &row.cells {
+                        sums[0] += i64::from(cell.readings);
+                        sums[1] += cell.watt_eighths / 8;
+                        sums[2] += cell.frequency_sum_mhz as i64;
+                    }
+                }
+            }
+            assert_eq!(sums, release.sums());
+            most_commands = commands.max(most_commands);
+        }
+        assert_eq!(most_commands, release.exported["commands"]);
+    }
+}
+
+#[test]
+fn coordinators_recover_the_roster_the_settings_and_the_time() {
+    for release in releases() {
+        let (post, packets) = mpsc::channel();
+        let start = |(me, disk): (u16, Arc<MemoryDisk>)| {
+            let sender = post.clone();
+            let post = Box::new(move |to, bytes| _ = sender.send((me, to, bytes)));
+            let (coordinators, wake) = ((0..3).collect(), Box::new(|| ()));
+            Replica::start(Options { me, boot: 1, coordinators, form: false, disk, post, wake }).unwrap()
+        };
+        let mut replicas: Vec<_> = (0..).zip(release.disks("coordinator")).map(start).collect();
+        assert!(replicas.iter().all(|replica| replica.mark() != Mark::default()));
+
+        // The enrolment is in a snapshot, and the limit in an entry after it.
+        let (deadline, mut recovered) = (Instant::now() + Duration::from_secs(60), [false; 3]);
+        while recovered != [true; 3] {
+            assert!(Instant::now() < deadline, "recovered: {recovered:?}");
+            if let Ok((from, to, bytes)) = packets.recv_timeout(Duration::from_millis(10)) {
+                replicas[usize::from(to)].on_packet(from, bytes);
+            }
+            for (replica, recovered) in replicas.iter_mut().zip(&mut recovered) {
+                let Some(cluster) = replica.new_state().and_then(|state| state.cluster.clone()) else {
+                    continue;
+                };
+                let seats: u32 = cluster.roster.feeders().iter().map(|roll| roll.seats()).sum();
+                *recovered = seats == 25 && cluster.map.settings.feeder_limits_w.get(&0) == Some(&123_456);
+            }
+        }
+    }
+}
