@@ -19,7 +19,7 @@ These were reasoned and then tested in simulated time. No rival was built.
 - **Of an even number, the highest index is ignored.** Two coordinators that each counted themselves would drift apart for ever.
 - **Not the Raft leader's clock.** An election would then be a step or a stall for every node.
 - **Survivors before wall clocks.** When only the coordinators lose power, every other node still has the right time, and
-  sends it with each heartbeat. A starting coordinator listens for 120 ms before it looks at its wall clock.
+  tells it when asked. A starting coordinator listens for 120 ms before it looks at its wall clock.
 - **The saved mark holds the difference from the wall clock,** so a step made while the cluster ran is cancelled after a
   blackout. It also holds a time 700 ms ahead, saved every 500 ms. After a very short blackout the coordinators *wait* for that
   time. Jumping to it would leave cluster time ahead for good.
@@ -40,6 +40,10 @@ epochs comes from it, and an hour's leap would block leases for an hour. Devices
 `drills/field/bare-majority.toml` then passed for the wrong reason: its log showed that time had leapt with the wall clocks, by a
 harmless 30 s. The wait for devices had run out during the election, because after a restart openraft names the leader that is on
 its disk. The wait now starts with the first commit, and the drill leaps an hour.
+
+At first the survivors' time rode on their heartbeats. Deterministic seeds 4010 and 12110 ended in a false activation: a
+heartbeat from *before* the blackout, 1.2 s on its way, passed for a survivor's, and set the time back so far that resent readings looked
+fresh. It is now an answer to the coordinator's own stamp, and counts only within 100 ms.
 
 ## Limits
 

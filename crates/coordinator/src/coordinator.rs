@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
-use nordlicht_core::message::lease::{LeaseMessage, Request, Voters};
+use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, MemberMessage};
 use nordlicht_core::roster::PageCursor;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
@@ -212,11 +212,15 @@ impl Coordinator {
         match (message, state.cluster.as_ref().filter(|_| self.serves_maps(now))) {
             (MemberMessage::Heartbeat(beat), _) => {
                 self.watch.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
-                self.timekeeper.on_heartbeat(now, from, &beat);
+
                 self.seen_version = self.seen_version.max(beat.map_version);
-                if beat.wants_echo || beat.map_version < self.state.map_version() {
+                if beat.wants_echo || self.time(now).is_none() || beat.map_version < self.state.map_version()
+                {
                     self.echo(now, from, beat.boot, beat.sent, out);
                 }
+            }
+            (MemberMessage::Time { stamp, time, hearsay }, _) if stamp.boot == self.boot => {
+                self.timekeeper.on_told(from, stamp.clock, now, time, hearsay);
             }
             (MemberMessage::Leave { boot }, _) => self.watch.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(cluster))
@@ -269,7 +273,13 @@ impl Coordinator {
         let map_version = if self.serves_maps(now) { self.state.map_version() } else { 0 };
         out.send(
             to,
-            Message::Member(MemberMessage::Echo(Echo { boot, sent, time: self.time(now), map_version })),
+            Message::Member(MemberMessage::Echo(Echo {
+                boot,
+                sent,
+                time: self.time(now),
+                stamp: Stamp { boot: self.boot, clock: now },
+                map_version,
+            })),
         );
     }
 

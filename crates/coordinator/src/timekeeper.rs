@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use nordlicht_core::member::{Clock, HEARTBEAT};
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::message::member::Heartbeat;
 use nordlicht_core::{ClusterTime, Mono, NodeId, Role};
 use nordlicht_wire::MAX_DRIFT_PPM;
 use serde::{Deserialize, Serialize};
@@ -19,6 +18,7 @@ pub const MARK_EVERY: Duration = Duration::from_millis(500);
 const MARK_AHEAD_US: u64 = 700_000;
 /// Long enough for every running node's heartbeat.
 const LISTEN: Duration = HEARTBEAT.saturating_add(Duration::from_millis(20));
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// If the wall clocks of a bare majority disagree by more than this, they wait a while for the rest.
 const AGREEMENT_US: u64 = 100_000;
 const PATIENCE: Duration = Duration::from_millis(1000);
@@ -131,12 +131,12 @@ impl Timekeeper {
         self.led_at = Some(now);
     }
 
-    pub fn on_heartbeat(&mut self, now: Mono, from: NodeId, heartbeat: &Heartbeat) {
-        if self.time(now).is_none() {
-            self.survivors.extend(heartbeat.time.map(|time| (from, Reading(time, now))));
-            self.hearsay.extend(
-                heartbeat.hearsay.filter(|_| from.role == Role::Relay).map(|time| (from, Reading(time, now))),
-            );
+    /// A node read `time` between `asked` and `now`. One that was long on its way would set the time back.
+    pub fn on_told(&mut self, from: NodeId, asked: Mono, now: Mono, time: ClusterTime, hearsay: bool) {
+        let round_trip = now.since(asked);
+        if round_trip < LONGEST_ROUND_TRIP && (!hearsay || from.role == Role::Relay) {
+            let told = if hearsay { &mut self.hearsay } else { &mut self.survivors };
+            told.insert(from, Reading(time, asked + round_trip / 2));
         }
     }
 

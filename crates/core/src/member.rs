@@ -61,6 +61,10 @@ impl Member {
                 if let Some(time) = echo.time {
                     self.clock.sample(from.index, echo.sent, now, time);
                     self.clock.steer(now, None);
+                } else if let Some(time) = self.time(now).or(self.hearsay.time(now)) {
+                    let told =
+                        MemberMessage::Time { stamp: echo.stamp, time, hearsay: self.time(now).is_none() };
+                    out.send(from, Message::Member(told));
                 }
                 self.fetcher.on_offer(now, from, echo.map_version);
             }
@@ -88,8 +92,6 @@ impl Member {
         let heartbeat = Heartbeat {
             boot: self.boot,
             sent: now,
-            time,
-            hearsay: self.hearsay.time(now).filter(|_| time.is_none()),
             map_version,
             wants_echo: !settled || now >= self.next_echo,
         };

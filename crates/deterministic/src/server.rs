@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use nordlicht_aggregator::Aggregator;
 use nordlicht_control::controller::Controller;
-use nordlicht_control::relay::{Dispatch, Reception, Relay};
+use nordlicht_control::relay::{Dispatch, Hearsay, Reception, Relay};
 use nordlicht_coordinator::state::Founding;
 use nordlicht_coordinator::timekeeper::{MARK_EVERY, Mark};
 use nordlicht_coordinator::{Coordinator, Setup};
@@ -36,7 +36,7 @@ pub enum Machine {
     Gateway(Box<GatewayProcess>),
     Aggregator(Box<Aggregator>),
     Controller(Box<Controller>),
-    Relay(Box<(Relay, Reception, Dispatch)>),
+    Relay(Box<(Relay, Reception, Dispatch, Hearsay)>),
     Coordinator(Box<Coordinator>),
 }
 
@@ -155,7 +155,12 @@ impl Server {
             }
             Role::Relay => {
                 let reception = Reception::new(me, boot, CONTROL);
-                Machine::Relay(Box::new((Relay::new(me, coordinators, boot), reception, Dispatch::new(boot))))
+                Machine::Relay(Box::new((
+                    Relay::new(me, coordinators, boot),
+                    reception,
+                    Dispatch::new(boot),
+                    Hearsay::new(CONTROL),
+                )))
             }
             Role::Coordinator => {
                 let (founding, wall_us) = (Some(founding.clone()), self.wall_us + network.now);
@@ -190,13 +195,15 @@ impl Server {
                 process.gateway.on_datagrams(now, [(from.address(), bytes.as_slice())].into_iter(), replies);
             }
             (from, Payload::Datagram(bytes), Machine::Relay(parts)) => {
-                let (relay, reception, _) = &mut **parts;
+                let (relay, reception, _, hearsay) = &mut **parts;
                 if let (Some(map), Some(roster), Some(time)) =
                     (relay.member.map(), relay.member.roster(), relay.member.time(now))
                 {
                     reception.configure(now, map, roster);
                     let from = from.address();
                     reception.on_datagram(now, time, from, &bytes, |frame| replies.reply(from, frame));
+                } else if let Some(roster) = relay.member.roster() {
+                    hearsay.on_datagram(now, roster, &bytes);
                 }
             }
             _ => {}
@@ -218,8 +225,11 @@ impl Server {
             }
             Some(Machine::Controller(controller)) => controller.tick(now, out),
             Some(Machine::Relay(parts)) => {
-                let (relay, reception, dispatch) = &mut **parts;
+                let (relay, reception, dispatch, hearsay) = &mut **parts;
                 let member = &mut relay.member;
+                if let Some(time) = member.roster().and_then(|roster| hearsay.time(now, roster)) {
+                    member.pass_on_hearsay(now, time);
+                }
                 member.tick(now, out);
                 if member.report_due(now) {
                     member.report(now, Report::default(), out);

@@ -10,6 +10,7 @@ use nordlicht_aggregator::history::{Keeper, Retention, Shelf};
 use nordlicht_aggregator::reply::{Aggregate, Step};
 use nordlicht_aggregator::{Aggregator, Reader, Unknown, View};
 use nordlicht_core::disk::MemoryDisk;
+use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::message::member::{Echo, FeederReport, GatewayReport, MemberMessage, Report};
 use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
 use nordlicht_core::settings::Droop;
@@ -237,7 +238,13 @@ impl World {
             let answer = match message {
                 Message::Member(MemberMessage::Heartbeat(beat)) => {
                     let time = Some(ClusterTime(EPOCH_US + self.now.0));
-                    MemberMessage::Echo(Echo { boot: beat.boot, sent: beat.sent, time, map_version: 1 })
+                    MemberMessage::Echo(Echo {
+                        boot: beat.boot,
+                        sent: beat.sent,
+                        time,
+                        stamp: Stamp { boot: 1, clock: beat.sent },
+                        map_version: 1,
+                    })
                 }
                 Message::Member(MemberMessage::FetchMap) => MemberMessage::Map(self.map.clone()),
                 Message::Member(MemberMessage::FetchRoster { cursor, .. }) => {

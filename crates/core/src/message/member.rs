@@ -8,6 +8,7 @@ use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use super::lease::Stamp;
 use crate::roster::{Page, PageCursor};
 use crate::{ClusterMap, ClusterTime, Mono, NodeId};
 
@@ -16,6 +17,12 @@ pub enum MemberMessage {
     /// Every node to every coordinator, ten times a second.
     Heartbeat(Heartbeat),
     Echo(Echo),
+    /// The answer to an echo without a time. `hearsay` is a relay's, by its devices' clocks.
+    Time {
+        stamp: Stamp,
+        time: ClusterTime,
+        hearsay: bool,
+    },
     /// The sender is stopping in order.
     Leave {
         boot: u64,
@@ -54,10 +61,7 @@ impl MemberMessage {
 pub struct Heartbeat {
     pub boot: u64,
     pub sent: Mono,
-    /// The sender's cluster time, from which coordinators that all restarted take theirs.
-    pub time: Option<ClusterTime>,
-    /// From a relay that has no time yet: the time by its devices' clocks.
-    pub hearsay: Option<ClusterTime>,
+
     /// The version of the map that it works by, or 0.
     pub map_version: u64,
     /// Otherwise it is answered only if there is a newer map. Each answer costs the sender a wake-up.
@@ -71,6 +75,7 @@ pub struct Echo {
     pub boot: u64,
     pub sent: Mono,
     pub time: Option<ClusterTime>,
+    pub stamp: Stamp,
     /// 0 until the coordinator has caught up.
     pub map_version: u64,
 }
