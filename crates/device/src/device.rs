@@ -52,6 +52,8 @@ pub struct Device<B> {
     bundled: bool,
     /// The oldest reading or its ack was lost: a newer one has been acked, or the gateway has changed.
     overtaken: bool,
+    /// A gateway has refused its seat, and has saved nothing since.
+    unseated: bool,
     last_ack: DeviceTime,
     owner: SocketAddr,
     backlog: B,
@@ -66,8 +68,6 @@ pub struct Device<B> {
     joins: u32,
     has_concentrator: bool,
     turned_away: bool,
-    /// A gateway has refused its seat.
-    unseated: bool,
 }
 
 impl<B: Backlog> Device<B> {
@@ -350,7 +350,10 @@ impl<B: Backlog> Device<B> {
             (self.last_ack, self.credit, newest_ms) = (now, ack.credit, Some(held.time_ms));
             self.backlog.at_mut(index).status = Status::Settled;
             match ack.verdict {
-                Verdict::Saved => host.note(Event::Acked(reading)),
+                Verdict::Saved => {
+                    self.unseated = false;
+                    host.note(Event::Acked(reading));
+                }
                 Verdict::Refused(refusal) => {
                     host.note(Event::Refused(reading, refusal));
                     self.unseated |= refusal == Refusal::NotEnrolled;

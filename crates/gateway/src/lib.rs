@@ -14,6 +14,8 @@ mod driver;
 mod flights;
 mod gateway;
 mod intake;
+#[cfg(test)]
+mod intake_tests;
 mod ledger;
 mod log;
 mod mender;

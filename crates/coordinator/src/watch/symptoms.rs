@@ -13,6 +13,8 @@ use super::feeders::REPORT_LIFE;
 use crate::placement::{COOL, Conditions, Fitness};
 
 const SLOW_COMMIT_MS: u32 = 250;
+/// With commits this slow, acks are about to stop.
+const STALLED_COMMIT_MS: u32 = 2000;
 const SATURATED: f32 = 0.9;
 /// A gateway that has given up its work shows no symptom, so it is tried again after this, doubled each time.
 const FIRST_PENALTY: Duration = Duration::from_secs(5);
@@ -147,6 +149,11 @@ impl Symptoms {
         let able =
             conditions.gateways.iter().filter(|(index, condition)| well(index, condition.fitness)).count();
 
+        // Late acks from one gateway are better than an overload of all the others.
+        let busy: f32 =
+            self.0.values().filter(|it| now.since(it.reported) < REPORT_LIFE).map(|it| it.report.busy).sum();
+        let others_have_room = busy < COOL * able as f32;
+
         // Where no pair works, new pairs would not either.
         let may_pair =
             self.0.values().any(|gateway| gateway.may_pair && now.since(gateway.reported) < REPORT_LIFE);
@@ -154,14 +161,16 @@ impl Symptoms {
             let Some(gateway) = self.0.get(&index) else { continue };
             let fresh = now.since(gateway.reported) < REPORT_LIFE;
             // A slow copy is better than none.
-            if fresh && (gateway.failed_disk.confirmed || gateway.slow_disk.confirmed && able >= 2) {
+            let worth_leaving =
+                able >= 2 && (others_have_room || gateway.report.commit_ms >= STALLED_COMMIT_MS);
+            if fresh && (gateway.failed_disk.confirmed || gateway.slow_disk.confirmed && worth_leaving) {
                 condition.fitness = Fitness::Gone;
             } else if !fresh || gateway.failed_disk.lingers(now) || gateway.slow_disk.lingers(now) {
                 condition.fitness = condition.fitness.max(Fitness::Wary);
             }
             condition.cannot_own =
                 [gateway.no_aggregator, gateway.deaf, gateway.mute].iter().any(|cut| cut.lingers(now));
-            condition.saturated = fresh && gateway.saturated.confirmed;
+            condition.saturated = fresh && (gateway.saturated.confirmed || gateway.slow_disk.confirmed);
             // Nothing moves back to a gateway just because its relief worked.
             condition.busy = if gateway.saturated.lingers(now) { 1.0 } else { gateway.report.busy };
             for (&other, ailment) in gateway.unreachable.iter() {

@@ -154,6 +154,18 @@ fn a_failed_or_slow_disk_loses_its_feeders_and_is_retried_ever_more_rarely() {
 }
 
 #[test]
+fn a_slow_disk_keeps_its_feeders_while_the_others_are_busy_unless_it_stalls() {
+    for (commit_ms, keeps) in [(500, true), (2500, false)] {
+        let mut world = World::start(founding(4, 2, 120, 3));
+        world.ailment = Box::new(move |index, _, report| {
+            (report.busy, report.commit_ms) = (0.7, if index == 0 { commit_ms } else { 2 });
+        });
+        world.run(3000);
+        assert_eq!((holds_anything(&world, 0), world.moves == 0), (keeps, keeps));
+    }
+}
+
+#[test]
 fn what_ails_every_gateway_moves_nothing() {
     let mut world = World::start(founding(4, 2, 120, 3));
     world.ailment = Box::new(|index, map, report| {

@@ -1,0 +1,125 @@
+//! What a desk does with each kind of frame.
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::roster::{Roll, Run};
+use nordlicht_wire::*;
+
+use crate::crew::Hand;
+use crate::intake::{Context, Desk};
+use crate::ledger::Ledger;
+
+const MASTER: MasterKey = MasterKey([7; 32]);
+const NOW_MS: u64 = 1_800_000_000_100;
+const NOW: Window = Window::of_ms(NOW_MS);
+const CREDIT: u8 = 2;
+
+struct Bench {
+    desk: Desk,
+    roll: Roll,
+    ledger: Ledger,
+    hand: Hand,
+}
+
+/// Seat `n` is device `n`. Seats 0 to 9 are enrolled, 10 was revoked and 11 moved, both ten windows ago.
+fn bench() -> Bench {
+    let run = |first, count, until, moved| Run {
+        first_seat: first,
+        first_device: first,
+        count,
+        from: Window(0),
+        until,
+        moved,
+    };
+    let runs = vec![
+        run(0, 10, Window::NEVER, false),
+        run(10, 1, NOW.minus(10), false),
+        run(11, 1, NOW.minus(10), true),
+    ];
+    let (mut desk, roll) = (Desk::new(0, NOW), Roll { region: 0, runs });
+    desk.enrol(&roll, &MASTER, NOW);
+    Bench { desk, roll, ledger: Ledger::default(), hand: Hand::default() }
+}
+
+fn reading(index: u32, age_ms: i64) -> Reading {
+    let (seat, time_ms) = (Seat { feeder: 0, index }, NOW_MS.strict_sub_signed(age_ms));
+    let head = ReadingHead { seat, time_ms, interval: Interval::Ms200, boot: 1 };
+    Reading { head, values: Values { power_w: 100, frequency_mhz: 50_000, state: State(0) } }
+}
+
+fn sealed(reading: Reading) -> [u8; Reading::LEN] {
+    reading.seal(&MASTER.device_key(reading.head.seat.index))
+}
+
+fn opened(frame: &[u8]) -> Ack {
+    Ack::open(frame, &MASTER.device_key(Kind::Ack.seat(frame).unwrap().index)).unwrap()
+}
+
+impl Bench {
+    fn take(&mut self, frames: &[[u8; Reading::LEN]]) {
+        let Self { desk, roll, ledger, hand } = self;
+        let (time, from) = (ClusterTime(NOW_MS * 1000), ([127, 0, 0, 1], 1).into());
+        desk.take(frames, &mut Context { time, from, credit: CREDIT, roll, ledger, hand });
+    }
+
+    fn refusals(&self) -> Vec<Verdict> {
+        self.hand.refusals.iter().map(|(_, frame)| opened(frame).verdict).collect()
+    }
+}
+
+#[test]
+fn a_reading_that_cannot_count_is_refused_with_its_reason() {
+    let mut bench = bench();
+    let absurd = Reading { values: Values { power_w: i32::MIN, ..reading(2, 0).values }, ..reading(2, 0) };
+    bench.take(&[reading(0, 601_000), reading(1, -6000), absurd, reading(10, 0), reading(11, 0)].map(sealed));
+    let refused =
+        [Refusal::TooOld, Refusal::FutureDated, Refusal::Invalid, Refusal::NotEnrolled].map(Verdict::Refused);
+    assert_eq!(bench.refusals(), [&refused[..], &[Verdict::Moved]].concat());
+    assert!(bench.desk.close(NOW, CREDIT).fresh.is_empty());
+
+    bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
+    assert_eq!(bench.desk.rows.len(), 3, "a refusal doesn't take the slot, and older windows were enrolled");
+}
+
+#[test]
+fn forged_unknown_and_early_frames_change_nothing() {
+    let mut bench = bench();
+    let forged = (0..20).map(|step| reading(0, 200 * step).seal(&MASTER.device_key(1)));
+    bench.take(&forged.chain([reading(12, 0), reading(0, -1000)].map(sealed)).collect::<Vec<_>>());
+    let counters = &bench.hand.counters;
+    assert_eq!((counters.rejected_forged, counters.rejected_unknown_seat, counters.shed_early), (20, 1, 1));
+    assert!(bench.desk.rows.is_empty() && bench.refusals().is_empty() && bench.hand.live.is_empty());
+
+    bench.take(&[reading(0, 0), reading(0, 1000)].map(sealed));
+    assert_eq!(bench.desk.rows.len(), 2, "neither the slots nor the quota were spent");
+}
+
+#[test]
+fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
+    let mut bench = bench();
+    let frames = [reading(0, 2000), reading(0, 2000), reading(1, 3000), reading(2, 0)].map(sealed);
+    bench.take(&frames);
+    assert_eq!(bench.desk.close(NOW, CREDIT).readings, 3);
+
+    bench.take(&frames);
+    assert_eq!(bench.hand.live.len(), 1, "a replay has no second vote");
+    let mut receipts = bench.desk.close(NOW, CREDIT);
+    assert!(receipts.readings == 0 && receipts.fresh.is_empty());
+    receipts.confirm(|window| window == NOW.minus(15));
+    assert!(!receipts.fresh.is_empty());
+    for ack in receipts.fresh.iter().map(|receipt| opened(&receipt.frame)) {
+        assert_eq!((ack.seat.index, ack.first, ack.slots), (0, NOW.minus(10), 1));
+    }
+}
+
+#[test]
+fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
+    let mut bench = bench();
+    (2..100).for_each(|step| bench.take(&[sealed(reading(0, 200 * step))]));
+    bench.take(&[reading(0, 0), reading(1, 5000)].map(sealed));
+    let taken = usize::from(2 * CREDIT + 2);
+    assert_eq!((bench.desk.rows.len(), bench.hand.counters.shed_over_credit), (taken + 2, 98 - taken as u64));
+
+    let acks: Vec<Ack> = bench.desk.close(NOW, CREDIT).fresh.iter().map(|it| opened(&it.frame)).collect();
+    let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
+    assert_eq!((2..100).filter(covered).count(), taken, "nothing shed is acked");
+}
