@@ -1,0 +1,54 @@
+# Making the gateway cheap
+
+## The problem
+
+Gateways are three quarters of the servers' CPU. At the baseline one cost about 300 ns a reading, and the whole budget
+is 250. All profiles here are `perf record` on a gateway of a running drill with about 285,000 devices, or 142,000 where
+the machine was shared.
+
+## What the profiles said, in order
+
+| Step | Evidence | Change | Result |
+|---|---|---|---|
+| 1 | `Desk::take` had 24% of the samples, and two thirds of those waited on three pointers to the ledger's bits | Prefetch that chain for several datagrams at once. Huge pages through mimalloc. Sleep 3 ms, not 1 | 2.44 to 2.81 million readings a CPU-second (medians of three; the worst run, under `perf`, gained nothing) |
+| 2 | Opening a frame took 130 ns, against 47 in a loop of its own. Two thirds sat on one load in the library | Open a whole datagram, then accept it (`cipher.md`) | 44 ns, but `take` rose from 9% to 19% |
+| 3 | No single miss was left, only the same chain walked twice for each reading | Look the slot's bits up once for a datagram | `take` 13% |
+| 4 | In the heatwave four gateways used 3.5 cores before any fault, and the backlog took 22 s to drain | Share feeders among four threads, only when half busy | 6.5 s, and 2.9 s once feeders stayed put (`overload.md`) |
+
+I had expected the seats' keys to be the cache problem, since they are 10 MB, and had prefetched them from the start. The
+ledger's bits are only 200 bytes a feeder, and I had assumed that they would stay in the cache. They don't: a feeder's
+datagrams come 4 ms apart, with 170 other feeders and the kernel in between.
+
+Huge pages raised a gateway's memory from 61 to 110 MB in a short drill.
+
+## Threads
+
+A gateway began as one thread, on the argument that more gateways are cheaper than more threads. That holds for
+steady load, and fails in the heatwave, where the count of gateways is given. Three ways were considered:
+
+- A thread that only receives. It takes away about a sixth of the work, and moves every byte between cores.
+- Independent shards with their own sockets and logs. That is a second level of placement.
+- **Fork and join over feeders,** for intake and for commits. Desks and ledgers are already disjoint, so it needs no
+  lock for a reading, and with one hand it is the same code. Only this one was built.
+
+Waking a thread costs 40 µs, so the extra hands stay asleep at the fleet's normal load and cost it nothing.
+
+## Where a reading's time goes
+
+All 14 gateways of `fleet.toml` on one saturated machine, at 7d831e0. Shares are of their samples. The nanoseconds
+scale those shares to the 203 ns that gateways cost on machines of their own, so they are estimates.
+
+| Part | Share | ns |
+|---|---|---|
+| Kernel: receiving, sending, the page cache, the scheduler | 35% | 70 |
+| Cipher: opening frames, sealing acks | 21% | 43 |
+| Intake: sorting, the ledger's bit, the row, the seat | 14% | 29 |
+| Splitting datagrams and grouping them by feeder | 4% | 8 |
+| Votes and feeder loads | 4% | 8 |
+| Encoding blocks | 6% | 12 |
+| Collecting and bundling acks | 3% | 7 |
+| Copying memory | 3% | 5 |
+| TLS, checksums, the copy's ledger, the allocator, and all else under 1% each | 10% | 21 |
+
+Cipher and kernel are 56%. What could still be had, by estimate: 20 ns from opening several frames at once, 12 from
+committing every 600 ms, and perhaps 10 from laying seats out in the order of their phase, so that they are read in sequence.
