@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::admin::{HeldLease, Overview};
+use nordlicht_core::message::admin::{HeldLease, Loss, Overview};
 use nordlicht_core::message::member::{FeederReport, Report};
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Role};
 use nordlicht_wire::{FeederId, RegionId};
@@ -16,6 +16,8 @@ use crate::view::View;
 /// What a node said longer ago than this is no longer believed.
 const FRESH: Duration = Duration::from_secs(2);
 const FRESH_OVERVIEW: Duration = Duration::from_millis(700);
+/// A gateway that is back gets this long to hand over what only it has.
+const HAND_OVER: Duration = Duration::from_secs(5);
 /// The gauge in which an aggregator tells the others how many revoked tokens it knows of.
 pub const REVOKED_TOKENS: &str = "aggregator_revoked_tokens";
 
@@ -25,6 +27,8 @@ pub struct Cluster {
     overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
     /// Each region's command with the highest fence.
     commands: BTreeMap<RegionId, (Mono, Logged)>,
+    /// When a coordinator last said that a feeder's only good copy is away.
+    out_of_reach: BTreeMap<FeederId, Mono>,
 }
 
 impl Cluster {
@@ -33,6 +37,8 @@ impl Cluster {
     }
 
     pub fn on_overview(&mut self, now: Mono, from: NodeId, overview: Overview) {
+        self.out_of_reach.retain(|_, said| now.since(*said) < HAND_OVER);
+        self.out_of_reach.extend(overview.out_of_reach.iter().map(|feeder| (*feeder, now)));
         self.overviews.insert(from, (now, Arc::new(overview)));
     }
 
@@ -52,6 +58,13 @@ impl View {
     pub fn report(&self, node: NodeId) -> Option<&Report> {
         let (heard, report) = self.cluster.reports.get(&node)?;
         (self.now.since(*heard) < FRESH).then_some(report)
+    }
+
+    /// Whether the feeder's gateways may hold less than was published before this aggregator started.
+    pub(crate) fn may_lack_readings(&self, feeder: FeederId) -> bool {
+        let lost = |loss: &Loss| loss.at.window() >= self.started && loss.feeders.contains(&feeder);
+        self.cluster.out_of_reach.contains_key(&feeder)
+            || self.cluster.overviews.values().any(|(_, overview)| overview.losses.iter().any(lost))
     }
 
     /// Another aggregator has heard of a revocation that this one hasn't, so any token may be the one.

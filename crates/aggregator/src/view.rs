@@ -84,6 +84,9 @@ impl View {
             if let Some(group) = groups.get_mut(id) {
                 group.feeders.push(feeder);
                 group.touch = group.touch.and(*self.touches.get(&placement.owner).unwrap_or(&Touch::NONE));
+                if self.may_lack_readings(feeder as u16) {
+                    group.touch = group.touch.and(Touch { from: self.started, ..Touch::ALL });
+                }
             }
         }
         let mut wanted = vec![ids.is_empty(); count];

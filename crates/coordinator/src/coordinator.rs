@@ -360,6 +360,7 @@ impl Coordinator {
             leader: self.leader.map(|index| Role::Coordinator.node(index)),
             leases: self.grantor.leases(now).collect(),
             losses: cluster.losses.clone(),
+            out_of_reach: self.watch.out_of_reach(now),
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {
             for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {

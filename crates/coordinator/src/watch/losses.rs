@@ -112,6 +112,16 @@ impl Losses {
             .collect()
     }
 
+    /// The feeders of which one keeper has lost its disk, and the other has missed two reports.
+    pub fn out_of_reach(&self, now: Mono) -> Vec<FeederId> {
+        let away = |gateway: u16| {
+            let reported = self.disks.get(&gateway).and_then(|disk| disk.reported);
+            reported.is_none_or(|at| now.since(at) > REPORTS_CROSS)
+        };
+        let in_doubt = |it: &Keepers| (0..2).any(|side| it.lost[side].is_some() && away(it.gateways[1 - side]));
+        (0..=FeederId::MAX).zip(&self.keepers).filter(|(_, it)| in_doubt(it)).map(|(feeder, _)| feeder).collect()
+    }
+
     pub fn newly_stocked(&self, cluster: &Cluster) -> Vec<u16> {
         let new =
             self.disks.iter().filter(|(gateway, disk)| disk.saved > 0 && !cluster.stocked.contains(gateway));

@@ -65,6 +65,10 @@ impl Watch {
         }
     }
 
+    pub fn out_of_reach(&self, now: Mono) -> Vec<nordlicht_wire::FeederId> {
+        self.losses.out_of_reach(now)
+    }
+
     /// How many feeders are not known to be on two disks.
     pub fn short_of_a_copy(&self, now: Mono) -> usize {
         self.feeders.short_of_a_copy(now)

@@ -180,6 +180,8 @@ pub struct Overview {
     pub leases: Vec<HeldLease>,
     /// The most recent times at which both holders of a feeder lost their disks, oldest first.
     pub losses: Vec<Loss>,
+    /// Feeders of which one holder has lost its disk while the other is away, so their gateways may lack readings.
+    pub out_of_reach: Vec<FeederId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
