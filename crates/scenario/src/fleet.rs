@@ -104,10 +104,6 @@ impl Fleet {
         feeder % self.regions
     }
 
-    pub fn feeders_in(&self, region: RegionId) -> impl Iterator<Item = FeederId> + use<> {
-        (region..self.feeders.len() as FeederId).step_by(self.regions.into())
-    }
-
     pub fn devices_on(&self, feeder: FeederId) -> Range<DeviceId> {
         let feeder = &self.feeders[usize::from(feeder)];
         feeder.first_device..feeder.first_device + feeder.devices

@@ -17,6 +17,7 @@ pub const NAME: &str = "raft.log";
 const FORMAT: u32 = 1;
 /// The body's length, that length's CRC-32C, and the body's.
 const HEAD: usize = 12;
+const EIO: i32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
@@ -143,10 +144,12 @@ impl Contents {
         };
         match read() {
             Ok(bytes) if !bytes.is_empty() => Self::decode(&bytes),
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            Err(error) if error.raw_os_error() == Some(EIO) => {
                 tracing::error!("cannot read {NAME}: {error}");
                 Ok((Self::default(), Ending::Damaged))
             }
+            // A wrong owner, say. The file may be sound, and starting without it would overwrite it.
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ => Ok((Self::default(), Ending::Missing)),
         }
     }

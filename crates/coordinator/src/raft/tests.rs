@@ -111,3 +111,13 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_log_that_cannot_be_opened_stops_the_start_and_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join(super::file::NAME);
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let disk = nordlicht_runtime::RealDisk::open(folder.path()).unwrap();
+    assert!(Store::open(Arc::new(disk), false).is_err());
+    assert!(path.is_symlink());
+}

@@ -118,8 +118,13 @@ impl Losses {
             let reported = self.disks.get(&gateway).and_then(|disk| disk.reported);
             reported.is_none_or(|at| now.since(at) > REPORTS_CROSS)
         };
-        let in_doubt = |it: &Keepers| (0..2).any(|side| it.lost[side].is_some() && away(it.gateways[1 - side]));
-        (0..=FeederId::MAX).zip(&self.keepers).filter(|(_, it)| in_doubt(it)).map(|(feeder, _)| feeder).collect()
+        let in_doubt =
+            |it: &Keepers| (0..2).any(|side| it.lost[side].is_some() && away(it.gateways[1 - side]));
+        (0..=FeederId::MAX)
+            .zip(&self.keepers)
+            .filter(|(_, it)| in_doubt(it))
+            .map(|(feeder, _)| feeder)
+            .collect()
     }
 
     pub fn newly_stocked(&self, cluster: &Cluster) -> Vec<u16> {

@@ -16,6 +16,7 @@ use losses::Losses;
 use nordlicht_core::message::admin::Loss;
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
+use nordlicht_wire::FeederId;
 use symptoms::Symptoms;
 
 use crate::placement::{self, Conditions, Fitness};
@@ -65,7 +66,7 @@ impl Watch {
         }
     }
 
-    pub fn out_of_reach(&self, now: Mono) -> Vec<nordlicht_wire::FeederId> {
+    pub fn out_of_reach(&self, now: Mono) -> Vec<FeederId> {
         self.losses.out_of_reach(now)
     }
 

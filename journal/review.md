@@ -1,0 +1,75 @@
+# A review by reading
+
+The wire, device and gateway code was read against the five promises, and the runtime, store and Raft storage
+against what their libraries and system calls promise. The faults below were found by reading, and most were
+never reproduced: each needs a sequence or an age that no drill had.
+
+## Devices and gateways
+
+All but the last were changed in 216fd74.
+
+| Fault | Sequence |
+|---|---|
+| An acked reading stays on one disk, and out of its window | Both holders are replaced. The old owner lands one more commit on the old copy, which plans an offer and lists its log *before* that block is committed. The old owner dies |
+| A reading counts twice | A gateway with an old roster saves a moved device's reading on its old seat. The ack is lost, and the next gateway answers "moved" before it looks for a duplicate |
+| A device is refused until it reboots | It is revoked and enrolled again. Only "moved" made it take a new seat |
+| A replayed welcome stops a device for up to 30 s | It was valid any number of times, and a clock that had drifted ahead was reset to the replay's time |
+| One relay with an old roster reverts a device at each greeting | Its "not enrolled" erased the order, the fence and the other relay's bound |
+| A failover floods the copy, once a cluster is 10 minutes old | Every commit repeated up to 3,200 marks a feeder until one was answered: an estimated 54 MB/s for 340 feeders |
+| Recorded or forged joins steer placement, or crowd out real ones | One join a feeder counted as its devices leaving, and a feeder's share was spent before the tag was checked |
+| Damaged blocks wait for the hourly round | The partner had no map yet when it was told, or restarted while offering |
+| Offers never get past their first step | With a round trip over 500 ms, each answer named a step that had been replaced |
+| Forged frames count as a feeder's load | Left so: they cost the gateway as much as real ones |
+
+No nonce that repeats with another text was found, no panic or overflow from a device's bytes, and no ack before
+two fsyncs.
+
+## Libraries and system calls
+
+One mismatch. A coordinator took any error in reading `raft.log` for damage, started empty, and renamed a new file
+over the old. A restore with the wrong owner on all three would have erased the cluster's state. Now only `EIO`
+counts as damage, and any other error stops the start.
+
+These were read and found in order: partial `sendmmsg`, the limits on segmented sends, slot sizes under GRO, ICMP
+errors (an unconnected socket gets none), rewriting after a failed `fdatasync`, folder syncs around creating and
+renaming, client certificates in TLS 1.3, AEGIS nonces, and `verify_strict`. This was against the calls' known
+behaviour. The libraries' own sources were not opened.
+
+## Does the deterministic simulation catch bugs?
+
+Five patches of `planted/` were applied to 1842ec0. Without one, all 96 seeds pass.
+
+| Patch | Seeds 0 to 95 that fail |
+|---|---|
+| `ack-with-one-copy`, `ack-before-fsync`, `no-deduplication`, `no-fsync` | 96 each |
+| `no-command-deadline` | **None.** Of seeds 96 to 795, seven: 123, 157, 202, 345, 490, 568 and 712 |
+
+The oracle counts as fsynced what a power cut would leave of a disk at each start. That is sound: a write that
+survived is on the disk. It is lax in two older ways. It never forgets an fsync when a disk comes back empty, so a
+duplicate acked on one real copy would pass until the final count. And during a run it believes the writer rather
+than the disk, so `no-fsync` is caught only at the end.
+
+## Decisions
+
+**Removed nodes.** The links drop whatever a node outside the map sends. A new node needs no exception: it is added
+first, and everything is retried. Coordinators still take heartbeats, requests for the map, and Raft from any
+coordinator, because a coordinator with an old disk has an old map, and must learn so from nodes that it doesn't
+know. Remembering removed nodes instead was rejected, since a restart would forget them.
+
+**Exports of old readings.** The example configuration keeps readings for 7 days and 200 ms windows for one, so most
+of what can be exported was unchecked. Failing there would have made `--allow-missing` a habit. The export now
+counts against 1 s or 1 min windows, and prints how many readings had no window at all. Unit tests cover this; no
+real cluster was run until its retention struck.
+
+**A revision that falls.** With both aggregators and one gateway emptied while another is paused, an empty owner and
+its new copy agree, and the aggregator took that for whole. It can't tell by itself: every gateway of a new cluster
+also reports an empty log. The coordinators can, so they name such feeders, and their earlier windows are stale
+until 5 s after the missing gateway is back. The 5 s are a guess at the hand-over, which nothing reports.
+
+**Gaps in the command log** now make a page `stale`, so that a client which reads only that flag is not misled.
+
+**The judge** excused a cut between gateways and controllers, which is what sentinels are for. It now scores those
+edges. `audit/scenarios/deaf-controller.toml` still passes, at a loop p99 of 60.8 ms on a busy machine.
+
+**Code written twice.** Three `lock` helpers and two parsers of times became one each. The two `counters!` macros
+stay: the gateway's are plain integers on the hot path, and the runtime's are atomics shared by threads.
