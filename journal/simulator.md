@@ -17,10 +17,13 @@ Xeon VM at a load of 50 to 110, where the same binary's cost varied by a third f
 | `storm.toml`, 65 million frames a second offered | bec06e5 | 19.9 | 2.3 ms | 60 ms |
 | `heatwave.toml` | bec06e5 | 12.7 | 177 ms, void | 103 ms |
 | `heatwave.toml` | 9f909ed | not taken at the peak | 3.3 ms | 61 ms |
+| `fleet.toml`, cut to 1.5 million devices | b5a1a65 | 8.0 | 2.1 ms | 58 ms |
 | `fleet.toml` | bec06e5 | 19.3 | 185 ms, void | 192 ms |
 | `fleet.toml`, cut to 18 s | 9f909ed | 20.8 | 438 ms, void | 209 ms |
 
-The gateways changed between those commits too, so the heatwave's gain is not the simulator's alone.
+The gateways changed between those commits too, so the heatwave's gain is not the simulator's alone. The
+largest fleet that fits lies between 1.5 and 4 million devices. A run of 2 million was void while the VM lost 46% of
+its time to its host, and one of 3 million never became steady (see below).
 
 ## What stops the whole fleet
 
@@ -77,9 +80,11 @@ Huge pages in the guest didn't remove them.
   bundled devices go direct at ten times the cost. Threads are now planned for that.
 - **Hard-coded prefetch offsets** went stale with the first new field in `Device`, and cost 8% in silence. The library
   now states its own.
-- **A million boots a second.** In one of four starts of the whole fleet the machine saturated in the kernel, with the
-  relays at 4.6 cores, and the fleet never became steady; devices had probably timed out and gone direct. Boots are now
-  half as fast, and wait while a shard is behind.
+- **A large fleet's first boot is fragile, and that is not settled.** In two of seven starts of 1.5 to 4 million devices
+  on the idle machine, the kernel saturated, the relays took 4 cores and the fleet never became steady. That fits
+  devices that timed out and went direct, but I did not confirm it. After the first, boots were made half as fast, and
+  wait while a shard is behind. The second came after that, on a VM that was losing time to its host. Now no device
+  boots until every shard is built, which takes seconds of page faults. Whether that cures it has not been measured.
 - **One command datagram for each device on a shared port.** I gave each copy to the next device in turn, and my mock
   relay agreed with me. The real one sends one copy to an address. Separate machines found it.
 

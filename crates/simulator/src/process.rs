@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, Write};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Barrier, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -62,14 +62,18 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
     // Each shard has at most one report for each instruction, so it never waits for a process that waits.
     let (sender, inputs) = mpsc::sync_channel(2 * QUEUE * (layout.len() + 1));
     let shared = Arc::new(plan.clone());
+    // Building takes seconds of page faults, which would stall the shards that had begun to attach devices.
+    let built = Arc::new(Barrier::new(layout.len()));
     let mut shards = Vec::new();
     for (number, feeders) in layout.into_iter().enumerate() {
         let (instructions, received) = mpsc::sync_channel(QUEUE);
         let (plan, reports, status) = (shared.clone(), sender.clone(), Arc::<Mutex<Status>>::default());
         shards.push(Remote { instructions, status: status.clone() });
+        let built = built.clone();
         std::thread::Builder::new().name(format!("shard-{number}")).spawn(move || {
             let report = |report| drop(reports.send(Input::Report(report)));
             let shard = Shard::new(plan, number, &feeders, boot, sockets);
+            built.wait();
             report(Report::Finished(shard.and_then(|shard| shard.run(&received, report, &status))));
         })?;
     }

@@ -74,6 +74,7 @@ impl Shard {
         report: impl Fn(Report),
         published: &Mutex<Status>,
     ) -> anyhow::Result<String> {
+        self.schedule_boots();
         let (mut ticked_us, mut published_us, mut counted_us) = (0, 0, 0);
         let (mut island, mut overflows, mut hz) = (false, 0, Vec::new());
         loop {

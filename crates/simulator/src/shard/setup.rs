@@ -117,13 +117,8 @@ impl Shard {
             overload_w: vec![0.0; feeders.len()],
         };
 
-        let (now_us, count) = (true_monotonic_us(), count as u64);
-        let spread_us = 1_000_000 * (u64::from(fleet.devices) * SHARD_BOOTS_PER_S).max(count * BOOTS_PER_S)
-            / BOOTS_PER_S
-            / SHARD_BOOTS_PER_S;
-        let mut boots = Wheel::new(now_us);
-        (0..count)
-            .for_each(|home| boots.push(tick_after(now_us + spread_us * home / count), (home as u32, false)));
+        let now_us = true_monotonic_us();
+        let boots = Wheel::new(now_us);
         let (down, faults) = (Downlinks::new(now_us), Faults::default());
         Ok(Self {
             plan,
@@ -137,6 +132,16 @@ impl Shard {
             boots,
             faults,
         })
+    }
+
+    /// Spreads the first boots out from now.
+    pub(super) fn schedule_boots(&mut self) {
+        let (now_us, count) = (true_monotonic_us(), self.homes.len() as u64);
+        let fleet = u64::from(self.plan.scenario.fleet.devices);
+        let spread_us = (1_000_000 * fleet / BOOTS_PER_S).max(1_000_000 * count / SHARD_BOOTS_PER_S);
+        for home in 0..count {
+            self.boots.push(tick_after(now_us + spread_us * home / count), (home as u32, false));
+        }
     }
 }
 
