@@ -26,14 +26,18 @@ two fsyncs.
 
 ## Libraries and system calls
 
-One mismatch. A coordinator took any error in reading `raft.log` for damage, started empty, and renamed a new file
+Two mismatches. Certificates began in 1975, the default of rcgen, so rustls would have kept a node whose wall
+clock starts in 1970 out of the cluster. They now begin in 1970.
+
+And a coordinator took any error in reading `raft.log` for damage, started empty, and renamed a new file
 over the old. A restore with the wrong owner on all three would have erased the cluster's state. Now only `EIO`
 counts as damage, and any other error stops the start.
 
-These were read and found in order: partial `sendmmsg`, the limits on segmented sends, slot sizes under GRO, ICMP
-errors (an unconnected socket gets none), rewriting after a failed `fdatasync`, folder syncs around creating and
-renaming, client certificates in TLS 1.3, AEGIS nonces, and `verify_strict`. This was against the calls' known
-behaviour. The libraries' own sources were not opened.
+Found in order, against the libraries' sources: the contract of openraft's `RaftLogStorage` (ordered writes, a vote
+on disk before the call returns, and no serving from the older state that a restart brings back), aegis's
+`decrypt_in_place`, `verify_strict`, and rustls's own key update after 2^24 records. Found in order against the calls'
+known behaviour, with no experiment: partial `sendmmsg`, the limits on segmented sends, slot sizes under GRO, ICMP
+errors (an unconnected socket gets none), rewriting after a failed `fdatasync`, and folder syncs.
 
 ## Does the deterministic simulation catch bugs?
 
@@ -64,7 +68,8 @@ real cluster was run until its retention struck.
 **A revision that falls.** With both aggregators and one gateway emptied while another is paused, an empty owner and
 its new copy agree, and the aggregator took that for whole. It can't tell by itself: every gateway of a new cluster
 also reports an empty log. The coordinators can, so they name such feeders, and their earlier windows are stale
-until 5 s after the missing gateway is back. The 5 s are a guess at the hand-over, which nothing reports.
+until 5 s after the missing gateway is back. The 5 s are a guess at the hand-over, which nothing reports. In one run of
+`audit/scenarios/forgetful.toml`, 148 answers had a lower revision than before, and all of them were stale.
 
 **Gaps in the command log** now make a page `stale`, so that a client which reads only that flag is not misled.
 

@@ -69,6 +69,8 @@ fn authority(name: &str) -> CertificateParams {
 fn server(name: &str, names: Vec<String>) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, name);
+    // The default is 1975, and a machine whose clock has no battery starts in 1970.
+    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
     params.use_authority_key_identifier_extension = true;
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
@@ -79,4 +81,34 @@ fn ed25519(seed: Key32) -> Result<KeyPair> {
     /// What precedes the seed in an Ed25519 key in PKCS #8.
     const PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
     Ok(KeyPair::try_from([PREFIX, &seed.0].concat())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use nordlicht_core::Role;
+    use rustls::pki_types::pem::PemObject;
+    use rustls::pki_types::{CertificateDer, UnixTime};
+    use rustls::server::ParsedCertificate;
+
+    use super::*;
+
+    #[test]
+    fn a_node_is_recognised_whatever_the_wall_clock_says() {
+        let root = Key32([7; 32]);
+        let authority = LinkAuthority::new(1, &root).unwrap();
+        let der = |pem: String| CertificateDer::from_pem_slice(pem.as_bytes()).unwrap();
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(der(authority.pem())).unwrap();
+        let node = der(authority.certify(Role::Gateway.node(0)).unwrap().0);
+        let node = ParsedCertificate::try_from(&node).unwrap();
+        #[allow(deprecated, reason = "the provider that the links use")]
+        let algorithms = rustls::crypto::ring::default_provider().signature_verification_algorithms.all;
+        for seconds in [0, 1 << 35] {
+            let now = UnixTime::since_unix_epoch(Duration::from_secs(seconds));
+            rustls::client::verify_server_cert_signed_by_trust_anchor(&node, &roots, &[], now, algorithms)
+                .unwrap();
+        }
+    }
 }
