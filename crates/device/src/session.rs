@@ -61,7 +61,8 @@ impl Session {
     }
 
     /// Starts an attempt, and returns it with the time of the next. Going direct multiplies the servers'
-    /// packets by thirty, so a device tries it at once only if `concentrator_suspect`, and otherwise rarely.
+    /// packets by thirty, so a device tries it at once only if `concentrator_suspect`, and otherwise
+    /// every 13 s: sooner, a fleet that starts at once would bury the relays that it is waiting for.
     pub fn attempt(
         &mut self,
         now: DeviceTime,
@@ -74,12 +75,12 @@ impl Session {
         let direct = match self.attempts {
             _ if self.answered != 0 => !self.sent[0].bundled,
             1 | 2 => concentrator_suspect,
-            attempts => attempts % 8 == 7,
+            attempts => attempts % 32 == 31,
         };
         self.sent = [Attempt { at: now, bundled: has_concentrator && !direct, taken: 0 }, self.sent[0]];
         self.serial += 1;
         self.introduced = self.round_trip_ms > 0;
-        self.attempts = self.attempts.checked_add(1).unwrap_or(8);
+        self.attempts = self.attempts.checked_add(1).unwrap_or(32);
         let wait_ms = match self.attempts {
             3.. if self.answered != 0 => WITH_ONE_RELAY_MS,
             4.. => SOON_MS + WINDOW_MS,
