@@ -1,4 +1,4 @@
-"""What design.md promises of the commands themselves."""
+"""What docs/control.md promises of the commands themselves."""
 
 from bisect import bisect_right
 from collections.abc import Iterator
