@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use nordlicht_aggregator::client::Error;
 
-const PATIENCE: Duration = Duration::from_secs(15);
+/// Longer than the 25 s for which an aggregator that has just started repairs its command log.
+const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(250);
 
 /// Repeats `attempt` while the cluster is unavailable. Its argument says whether it has failed before.
