@@ -1,0 +1,173 @@
+# Drills on separate machines
+
+**The question.** Do the promises hold with real links, real power cuts and separate clocks, and does the cost of a
+reading stay flat from 1 to 20 million devices? Current figures are in `docs/scale.md`. This page has every run.
+
+## Method
+
+- **Machines.** AMD EPYC VMs with 2 to 8 cores and 4 GiB a core, up to 216 in one drill. Traffic goes through a
+  user-space tunnel on each VM: a 2 ms round trip, MTU 60,000 unless stated, datagrams of at most 1,200 bytes
+  either way. The tunnel took three to ten times the CPU of the server behind it, and is not counted. Up to 1.8
+  cores of a VM were stolen by other tenants during a run. So every figure is one run on noisy machines.
+- **Layout.** `prepare`, `drill --host` and `collect`, as `docs/drills-on-hosts.md` gives them. One server on each
+  machine unless stated, and simulators on machines of their own. "Three sites" adds delay up to a 6 ms round
+  trip, with the simulators spread over the sites too, so most frames cross between sites on top of their home link.
+- **Scenarios** that are not in `drills/` step between 50, 49.75 and 50.25 Hz every 0.7 to 1.8 s. A fault from
+  outside can be timed only to about half a second, so some edge has to fall just after it.
+- **Load by role** is from `/proc`, sampled each second on each host between time 0 and the end of sampling.
+- **Clocks.** Each host bounds its offset from the first host by round trips at the start and at the end. The error
+  is a bound: 2.6 to 3.8 ms for a host 6 ms away, 0.6 ms within a site, and twice that between two hosts. It is small
+  beside the 27 ms or more by which the bundled runs met 100 ms. Without NTP the VMs drifted up to 45 ppm apart
+  (7.2 ms in 145 s), which would have been 80 ms in a soak. All runs after the first three had chrony.
+
+## Random scenarios
+
+`nordlicht scenario --seed N`, each on a machine of its own, judged by the drill. From `e1a44fa` on, `audit/check`
+read each record too.
+
+| Commit | Seeds | Devices, cores | Passed | Void | Failed |
+|---|---|---|---|---|---|
+| `1067ce7` with debug prints | 1 to 200 | 20,000, 4 | 132 | 63 | 43, 68, 80, 99, 192 |
+| `5864cc8` | 201 to 260 | 12,000, 8 | 37 | 21 | 225, 233 (late by 290 ms; not looked into) |
+| `1b8251e` | 1 to 108 | 12,000, 8 | 100 | 5 | 43, 80, 99 |
+| `e1a44fa` | 109 to 200, and 43, 68, 80, 99 | 12,000, 8 | 92 | 3 | 80 |
+| `b9840e2` | 1 to 200 | 12,000, 8 | 187 | 13 | None |
+
+| Found | Cause |
+|---|---|
+| The step at the end of a swing was answered 200 to 300 ms late (43, 68, 80, 192) | The controller. Fixed in `613f234`; seed 80 had a second late edge until `b9840e2` |
+| A reading twice in one log (99) | The drill: a repeating `corrupt` flipped the same bits back, and revived blocks that had been repaired (`49ac872`) |
+| A feeder over its limit for 2.4 s (194) | Only the audit calls that a failure. Its full order lapsed in dips of the load (`8f296c2`) |
+| Bundled fleets were void after a long outage | Their devices went direct, on one simulator thread (`bf78926`) |
+
+## Deterministic simulation
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `1067ce7` with debug prints | 1 to 20,000 | 4010 and 14847 (false activations), 4999 (an aggregator lacked windows) |
+| `1b8251e` | 20,001 to 47,000 | 3 false activations, among them 28862 and 45247 |
+| `e1a44fa` | 1 to 51,300 | 4010 |
+| `b9840e2` | 1 to 67,500 | 4010 and 12110: after a blackout cluster time resumed behind, and old readings looked fresh (`ddf0035`) |
+
+About one seed in 10,000 failed at first, so a quick fixed set would have found none of these.
+
+## Power loss, a partition, replaced machines
+
+`5864cc8`, MTU 1,500, 200,000 devices for 145 s. Four machines had a gateway, and three had one of each other role. In
+turn: a gateway's machine lost power, with its unsynced writes; so did a control machine; a gateway and a control
+machine were each cut off for 8 s; then one of each was destroyed, and replaced by a new machine with an empty disk.
+
+Safe, live and on time: all 145 million readings acked and on two gateways, loop p99 67.1 ms, times within 12.5 ms.
+`audit/check` holds 29 of 30 promises. It fails `quick_takeover`, at 593 and 1,074 ms, and the judge's `takeover_ms`
+agrees. Both count from the declared start of the fault. The machines really went 0.1 to 0.5 s and 0.5 to 0.8 s after
+that, which leaves 90 to 490 ms and 270 to 570 ms. So this run can't decide the 500 ms. Pauses that the drill timed
+itself gave 382 and 405 ms across machines.
+
+## A flood on the gateways' links
+
+400,000 devices on three gateways flood tenfold from 6 to 26 s. One gateway loses power at about 14.5 s and is back at 29.
+
+| Commit | Gateways' links | Offered at peak | Loop p99, 44 edges | Backlog | Times within |
+|---|---|---|---|---|---|
+| `5864cc8` | No cap, MTU 1,500 | 22.7 million frames/s | 61.4 ms | Drained in 10.2 s | 4.4 ms |
+| `5864cc8` | 1 Gbit, MTU 1,500 | 25.0 million | 63.5 ms | **15.7 million readings never acked** | 6.1 ms |
+| `30d0cea` | 1 Gbit, three sites | 25.3 million | 64.0 ms | Drained in 8.9 s | 5.1 ms |
+
+The first run didn't fill the links: the gateways' sockets dropped the excess. With the cap, 7.8 Gbit/s were offered
+to links of 3, and then 2. The cap drops more than it queues, so a gateway's round trip rose only to 10 to 30 ms.
+
+The loop never noticed. The second run found a collapse that outlived its cause, and that no drill on one machine
+had shown. When the dead gateway came back, placement fled from saturated gateways although all were saturated. The
+map changed every 3 s, all 240 feeders landed on one gateway, each move started a repair (40 to 110 MB/s), and acks fell
+from 2 million a second to 250,000. Paced repairs and greetings that back off (`f74c89a`) were enough to pass. Placement was
+hardened after that (`543a359`). The drain still misses the 5 s that `storm.toml` is held to.
+
+## Direct devices lose their gateway
+
+One VM's tunnel can't carry 300,000 direct devices (1.5 million datagrams a second), so half of the gateways, one
+failure domain, were killed at once. Three sites.
+
+| Commit | Devices; losing theirs | Gateways, relays, simulators | Loop p99, median and worst edge | All acked again | Verdict |
+|---|---|---|---|---|---|
+| `6e4c511` | 60,000; 10,000 | 6, 9, 18 | 343, 356 ms | 3.1 s | Late |
+| The same, longer transmit queue | 60,000; 10,000 | 6, 9, 18 | 80, 99.5 ms | 3.1 s | Passes |
+| `86b2642` | 200,000; 100,000 | 30, 86, 90 | 69, 80.5 ms | 3.3 s | Passes |
+| `86b2642` | 600,000; 300,000 | 34, 82, 90 | 147, 176 ms | 34 s | Late |
+| `86b2642` | 600,000; 300,000 | 84, 52, 70 | 233 ms, infinite | 3.2 s on 69 hosts, 15 s on one | Late, and 10,288 reversions on that host |
+
+"All acked again" is when the last device had an ack for a reading that it took after the fault. All five were safe.
+
+**300,000 is a miss.** The largest that passed is 100,000. Edges at 600,000 were late before the fault too: a changed
+command is 1.2 million datagrams, 15,000 to 23,000 for each relay's tunnel. With 34 gateways, the survivors each had to take
+176,000 datagrams a second and the resends. With 84 they coped, but one simulator's host dropped 47,000 of its own
+datagrams a second. More machines would be needed than the 256 that this network serves without extra delays. The relays
+themselves used at most 0.44 cores. Real interfaces should do far better, but that is not measured.
+
+Two faults showed only here:
+
+- A relay wrote 13,000 datagrams faster than its interface drained, and the 2,000-packet transmit queue dropped the
+  rest in silence. A quarter of the devices waited for the next renewal. The runs that followed had a queue of 30,000.
+  `1dfe168` lets a full queue slow the relay, and was not tried here with the short queue.
+- Off loopback, simulated neighbours share a port. The relay sent that port one copy, the simulator gave it to one
+  device, and fleets of over 4,000 devices a host never became steady (`b5a1a65`). The first guess was the transmit queue.
+
+Direct access cost the gateways 2.7 to 3.6 µs a reading, and the relays 5.4 to 8.6 µs, for 77,000 to 111,000 readings a
+CPU-second. A reading is one datagram in and about half a datagram out. At the design's 0.85 µs to receive and 2.8 µs
+to send, the kernel alone would take 2.3 µs of the gateway's share.
+
+## Four million devices in three sites
+
+| Commit | Scenario | Servers (gateways, relays) | Loop p99 | Readings a CPU-second | Verdict |
+|---|---|---|---|---|---|
+| `1b8251e` | A gateway loses power | 33 (15, 9) | | | The read-back failed |
+| `79ad466` | A gateway loses power | 33 (15, 9) | 120.9 ms; the other 35 edges at most 65.1 | 3.79 million | **Late** |
+| `79ad466` | `worst-day.toml` | 28 (14, 4) | 70.0 ms, takeover 382 ms | 3.85 million | Passes |
+| `ae00508` | `fleet.toml` | 28 (14, 4) | 65.0 ms | 3.79 million | Passes, and the audit too |
+
+- The read-back asked for 252 pages at once, where an aggregator serves 64 (`79ad466`).
+- The late edge came 7 s after the fault. Of one simulator host's devices 56% waited over 80 ms, in all regions, and
+  on every other host at most 0.2%. That points to a stall of that VM or its tunnel, which was not proved.
+- The goals of 4 million readings a CPU-second, and of a loop within 15 ms of the floor, are **missed** here. The loop is
+  22 to 28 ms above a floor that leaves out the three trips between machines, up to 9 ms. In one site the soak was 13
+  to 20 ms above it.
+- `backlog_drain_s` read 18 and 30 s. Among 20 million readings a second some reading on a lossy link is nearly always
+  2 s old, so that figure hardly ends at this size. The simulators' threads, taken singly, were clear in a median of 3.5
+  and 3.8 s after the kill.
+
+## Growth
+
+Twenty seconds, no fault, three sites, four gateways and two relays for each million devices, and three of each other
+role. 1 and 4 million ran on `ae00508`, and 20 million on `86b2642`. All three pass, and `audit/check` agrees. The figures
+are in `docs/scale.md`, and none of them is extrapolated.
+
+- **CPU a reading** was 351, 278 and 286 ns. From 4 to 20 million it is flat within 3%. One million costs 26% more, which
+  misses the 20%: the nine central servers use 0.35 cores there, and 0.5 at four times the load.
+- **The busiest process** is always a gateway, at 0.29, 0.34 and 0.41 cores: 20% and 18% more at each step, and so a
+  **miss** over the whole range. The mean is 0.28, 0.27 and 0.30. Part of the gap is taking the worst of 4, 16 and 80
+  unequal VMs. Part is real: a gateway's copies spread over all the others, and its log and link threads rose from 17 to
+  34 ns a reading.
+- **Controllers** hear from every gateway and relay: 5,000, 9,000 and 34,000 datagrams a second, for 0.09, 0.12 and 0.19
+  cores. With 86 relays and 30 gateways it was 49,000. That follows the number of servers and not of devices, and is the
+  first thing that would need a tree.
+- **Coordinators** went from 0.02 to 0.08 cores and from 33 to 71 MB, with members and feeders.
+- **Aggregators** are replicas, so each grows with the feeders: 0.02 to 0.18 cores.
+
+## Soak
+
+`drills/soak.toml`: a million devices for 30 minutes on 13 servers in one site, with a fault about every minute and
+retention after 13 minutes. Each cell is the highest value of any such server in the two minutes around that time.
+
+| `1b8251e`, minute | 1 | 5 | 10 | 15 | 20 | 25 | 29 |
+|---|---|---|---|---|---|---|---|
+| Gateway memory, MB | 282 | 389 | 629 | 701 | 752 | 784 | 755 |
+| Gateway data, GB | 1.1 | 2.8 | 5.7 | 7.5 | 8.8 | 9.3 | 8.4 |
+| Aggregator memory, MB | 63 | 95 | 268 | 148 | 139 | 237 | 145 |
+| Aggregator data, MB | 4 | 8 | 14 | 21 | 28 | 34 | 40 |
+
+It passes: 9.0 billion readings acked, all 20 edges between 55.9 and 62.2 ms with no trend, takeover 405 ms, 3.06
+million readings a CPU-second. The median ack took 255 to 326 ms in each five minutes. Controllers, relays and
+coordinators stayed within 4 MB of 25, 64 and 33 MB. An aggregator peaks after its restart, as it refills.
+
+Gateways' memory did not stop at the horizon, but rose by another quarter until minute 20, and peaked at 880 MB. Their
+data levels off above the 5.9 GB of an even share, because a gateway that has been down takes long to get its share back, and
+moved feeders leave a third copy. That would have filled an 8 GiB disk.
