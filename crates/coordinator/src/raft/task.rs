@@ -168,8 +168,8 @@ impl Task {
             let metrics = raft.metrics();
             let metrics = metrics.borrow_watched();
             // After a restart, Raft names the leader on its disk, which may be long gone.
-let leader = metrics.current_leader.filter(|_| metrics.cluster_committed.is_some());
-(metrics.vote.leader_id.term, leader.map(|index| index as u16))
+            let leader = metrics.current_leader.filter(|_| metrics.cluster_committed.is_some());
+            (metrics.vote.leader_id.term, leader.map(|index| index as u16))
         });
         if self.leadership.send_if_modified(|known| std::mem::replace(known, now) != now) {
             (self.wake)();

@@ -1,0 +1,224 @@
+//! One device: it samples, sends, resends, finds its gateway and obeys.
+
+mod greetings;
+mod readings;
+
+use core::mem::offset_of;
+use core::net::SocketAddr;
+use core::ops::Range;
+
+use nordlicht_wire::{
+    Ack, Command, DeviceId, Interval, Key, Kind, Reading, ReadingHead, Rejected, Route, Seat, Welcome,
+    Window, frames,
+};
+
+use crate::backlog::Status;
+use crate::orders::Orders;
+use crate::schedule::Schedule;
+use crate::session::Session;
+use crate::{Backlog, DeviceTime, Event, Held, Host, Order, Path};
+
+/// A reading is sent again when it has gone unacked this long.
+const RESEND_MS: u32 = 1200;
+/// After this long without an ack, the device stops resending and asks the other gateway who the owner is.
+const ACK_SILENCE_MS: u64 = 1000;
+/// After this long without an ack it asks its relays too, at this interval.
+const LOST_MS: u64 = 3000;
+/// Longer than a controller's takeover, and short enough to subscribe again before the setpoint lapses.
+const COMMAND_SILENCE_MS: u64 = 900;
+const LONGEST_PATIENCE_MS: u64 = 8000;
+const NOT_ENROLLED_RETRY_MS: u64 = 5000;
+
+/// What a factory or installer gives a device.
+#[derive(Clone, Copy)]
+pub struct Provision {
+    pub id: DeviceId,
+    pub telemetry_key: Key,
+    pub control_key: Key,
+    /// Any two relays. The first answer names the device's own two.
+    pub relays: [SocketAddr; 2],
+    pub has_concentrator: bool,
+}
+
+/// The fields are in the order of their use: commands, then sampling and acks, then greetings.
+#[repr(C)]
+pub struct Device<B> {
+    orders: Orders,
+    last_command: DeviceTime,
+    greet_at: DeviceTime,
+    telemetry_key: Key,
+    schedule: Schedule,
+    seat: Seat,
+    boot: u32,
+    sentinel_every: u16,
+    credit: u8,
+    bundled: bool,
+    /// The oldest reading or its ack was lost: a newer one has been acked, or the gateway has changed.
+    overtaken: bool,
+    /// A gateway has refused its seat, and has saved nothing since.
+    unseated: bool,
+    last_ack: DeviceTime,
+    owner: SocketAddr,
+    backlog: B,
+    control_key: Key,
+    relays: [SocketAddr; 2],
+    fallback: SocketAddr,
+    /// The relays of the provision, for when both of its own are gone.
+    first_relays: [SocketAddr; 2],
+    route_version: u64,
+    session: Session,
+    id: DeviceId,
+    joins: u32,
+    has_concentrator: bool,
+    turned_away: bool,
+}
+
+impl<B: Backlog> Device<B> {
+    /// The bytes that a command, a sample with [`Self::order`], and an ack usually touch. A host of many
+    /// devices can prefetch them.
+    pub const COMMAND_BYTES: Range<usize> = 0..offset_of!(Self, telemetry_key);
+    pub const SAMPLE_BYTES: Range<usize> = Self::ACK_BYTES.start - size_of::<Order>()..Self::ACK_BYTES.end;
+    pub const ACK_BYTES: Range<usize> = offset_of!(Self, last_command)..offset_of!(Self, control_key);
+
+    /// Starts in the safe default. `boot` must be higher than at any earlier start, and `backlog` empty.
+    pub fn boot(provision: &Provision, boot: u32, now: DeviceTime, backlog: B) -> Self {
+        Self {
+            telemetry_key: provision.telemetry_key,
+            schedule: Schedule::new(now),
+            seat: Seat::default(),
+            boot,
+            sentinel_every: 0,
+            credit: 0,
+            bundled: provision.has_concentrator,
+            overtaken: false,
+            last_ack: now,
+            last_command: now,
+            greet_at: now,
+            owner: provision.relays[0],
+            backlog,
+            orders: Orders::default(),
+            control_key: provision.control_key,
+            relays: provision.relays,
+            fallback: provision.relays[0],
+            first_relays: provision.relays,
+            route_version: 0,
+            session: Session::default(),
+            id: provision.id,
+            joins: 0,
+            has_concentrator: provision.has_concentrator,
+            turned_away: false,
+            unseated: false,
+        }
+    }
+
+    /// The command in force, or `None` for the safe default. Ask at the moment of acting.
+    #[inline]
+    pub fn order(&self, now: DeviceTime) -> Option<&Order> {
+        self.orders.in_force(now)
+    }
+
+    /// Only [`Self::wake`] and a received welcome change it.
+    #[inline]
+    pub fn next_wake(&self) -> DeviceTime {
+        self.schedule.next()
+    }
+
+    /// It takes effect with the next window that has not been scheduled.
+    pub fn set_interval(&mut self, interval: Interval) {
+        self.schedule.wanted = interval;
+    }
+
+    /// The device's seat and gateway, once a relay has named them.
+    pub fn attachment(&self) -> Option<(Seat, Path<'_>)> {
+        self.schedule.synced.then(|| (self.seat, self.path(&self.owner)))
+    }
+
+    pub fn backlog(&self) -> &B {
+        &self.backlog
+    }
+
+    /// The readings that have a sample time and no verdict, oldest first.
+    pub fn unacked(&self) -> impl DoubleEndedIterator<Item = Reading> + '_ {
+        let count = if self.schedule.synced { self.backlog.count() } else { 0 };
+        let held = (0..count).map(|index| self.backlog.at(index));
+        held.filter(|held| held.status != Status::Settled).map(|held| self.reading(held))
+    }
+
+    /// Samples if a slot is due, and does what else is due with it.
+    #[inline]
+    pub fn wake(&mut self, now: DeviceTime, host: &mut impl Host) {
+        let Some(slot) = self.schedule.take(now) else { return };
+        if self.backlog.count() == 0 {
+            // Nothing is awaited, so silence means nothing.
+            self.last_ack = now;
+        } else if slot.leads
+            && (self.overtaken
+                || slot.time_ms.saturating_sub(self.backlog.at(0).time_ms) >= u64::from(RESEND_MS))
+        {
+            self.tend_backlog(now, &slot, host);
+        }
+        if self.schedule.may_sample(&slot) {
+            self.sample(now, &slot, host);
+        }
+        let silent = now.ms_since(self.last_ack) >= ACK_SILENCE_MS
+            || now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
+        if slot.leads && (silent || now >= self.greet_at) {
+            self.seek(now, Window::of_ms(slot.time_ms), host);
+        }
+    }
+
+    /// Takes a datagram from anywhere. Only what is authenticated changes anything.
+    #[inline]
+    pub fn receive(&mut self, now: DeviceTime, datagram: &[u8], host: &mut impl Host) {
+        for frame in frames(datagram) {
+            let outcome = frame.and_then(|(kind, frame)| match kind {
+                Kind::Ack => Ack::open(frame, &self.telemetry_key).map(|ack| self.on_ack(now, &ack, host)),
+                Kind::Route => Route::open(frame, &self.telemetry_key).map(|route| self.on_route(&route)),
+                Kind::Welcome => Welcome::open(frame, &self.control_key)
+                    .map(|welcome| self.on_welcome(now, &welcome, host)),
+                Kind::Command => {
+                    Command::parse(frame).map(|command| self.receive_command(now, &command, host))
+                }
+                _ => Err(Rejected::Malformed),
+            });
+            if let Err(rejected) = outcome {
+                host.note(Event::Rejected(rejected));
+            }
+        }
+    }
+
+    /// [`Self::receive`], for a datagram that is already parsed. `now` must not be older than the call.
+    #[inline]
+    pub fn receive_command(&mut self, now: DeviceTime, command: &Command<'_>, host: &mut impl Host) {
+        let feeder = match self.orders.wants(command) {
+            Ok(feeder) => feeder,
+            Err(ignored) => return host.note(Event::Ignored(ignored)),
+        };
+        if !host.is_signed(command) {
+            return host.note(Event::Rejected(Rejected::Forged));
+        }
+        let (outcome, relay_changed) = self.orders.apply(now, command, feeder);
+        if relay_changed {
+            self.greet_at = now;
+        }
+        if outcome.is_ok() {
+            self.last_command = now;
+        } else {
+            // The bounds on the relays' clocks may have become too loose.
+            self.greet_at = self.greet_at.min(self.session.last_sent().plus_ms(COMMAND_SILENCE_MS).max(now));
+        }
+        host.note(outcome.map_or_else(Event::Ignored, Event::Applied));
+    }
+
+    #[inline]
+    fn path<'a>(&self, server: &'a SocketAddr) -> Path<'a> {
+        Path { server, bundled: self.bundled }
+    }
+
+    #[inline]
+    fn reading(&self, held: &Held) -> Reading {
+        let head =
+            ReadingHead { seat: self.seat, time_ms: held.time_ms, interval: held.interval, boot: self.boot };
+        Reading { head, values: held.values }
+    }
+}

@@ -1,0 +1,147 @@
+//! A device's readings: sampled, sent, resent and settled.
+
+use nordlicht_wire::{Ack, HORIZON_WINDOWS, Refusal, Route, Sentinel, Verdict, WINDOW_MS};
+
+use crate::backlog::{Status, first_from};
+use crate::schedule::Slot;
+use crate::{Backlog, DeviceTime, Event, Held, Host};
+
+use super::{ACK_SILENCE_MS, Device, LOST_MS, RESEND_MS};
+
+impl<B: Backlog> Device<B> {
+    #[inline]
+    pub(super) fn sample(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
+        let Some(values) = host.measure() else { return };
+        if self.backlog.is_full() {
+            self.forget_oldest(host);
+        }
+        let sent_ms = (now.0 / 1000) as u32;
+        let held =
+            Held { time_ms: slot.time_ms, values, sent_ms, interval: slot.interval, status: Status::Unacked };
+        self.backlog.push_newest(held);
+        if !self.schedule.synced {
+            return;
+        }
+        let reading = self.reading(&held);
+        host.note(Event::Sampled(reading));
+        let window = reading.head.window();
+        if slot.leads && Sentinel::is_due(self.seat, window, self.sentinel_every) {
+            let sentinel = Sentinel { head: reading.head, frequency_mhz: values.frequency_mhz };
+            let relay = &self.relays[(self.seat.index & 1) as usize];
+            host.send(self.path(relay), &sentinel.seal(&self.control_key));
+        }
+        host.send(self.path(&self.owner), &reading.seal(&self.telemetry_key));
+    }
+
+    fn forget_oldest(&mut self, host: &mut impl Host) {
+        if self.schedule.synced {
+            host.note(Event::Forgotten(self.reading(self.backlog.at(0))));
+        }
+        self.backlog.drop_oldest();
+        self.drop_settled();
+    }
+
+    #[inline]
+    fn drop_settled(&mut self) {
+        while self.backlog.count() > 0 && self.backlog.at(0).status == Status::Settled {
+            self.backlog.drop_oldest();
+        }
+    }
+
+    /// Forgets what is beyond the horizon, and resends the oldest readings within the gateway's credit,
+    /// which is for each slot. It walks the backlog, so it is done only once a window.
+    pub(super) fn tend_backlog(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
+        let horizon_ms = slot.time_ms.saturating_sub(HORIZON_WINDOWS * WINDOW_MS);
+        while self.backlog.count() > 0 && self.backlog.at(0).time_ms < horizon_ms {
+            self.forget_oldest(host);
+        }
+        if !self.schedule.synced {
+            return;
+        }
+        // One resend a window goes out whatever the credit, or a device that stopped sampling would never
+        // hear of new credit.
+        let credit = if now.ms_since(self.last_ack) < ACK_SILENCE_MS { self.credit } else { 0 };
+        let mut credit = (u16::from(credit) << slot.interval as u8).max(1);
+        let (now_ms, all_credit) = ((now.0 / 1000) as u32, credit);
+        for index in 0..self.backlog.count() {
+            if credit == 0 {
+                break;
+            }
+            let held = self.backlog.at_mut(index);
+            if held.status == Status::Unacked && now_ms.wrapping_sub(held.sent_ms) >= RESEND_MS {
+                held.sent_ms = now_ms;
+                let reading = self.reading(self.backlog.at(index));
+                host.send(self.path(&self.owner), &reading.seal(&self.telemetry_key));
+                credit -= 1;
+            }
+        }
+        // Losing the same reading twice is common enough in a fleet, so a lone gap is resent every window.
+        if self.overtaken
+            && credit == all_credit
+            && let Some(oldest) = self.unacked().next()
+        {
+            host.send(self.path(&self.owner), &oldest.seal(&self.telemetry_key));
+        }
+    }
+
+    #[inline]
+    pub(super) fn on_ack(&mut self, now: DeviceTime, ack: &Ack, host: &mut impl Host) {
+        if ack.seat != self.seat || !self.schedule.synced {
+            return;
+        }
+        let (end_ms, mut newest_ms) = (ack.first.plus(Ack::WINDOWS).start_ms(), None);
+        for index in first_from(&self.backlog, ack.first.start_ms())..self.backlog.count() {
+            let held = *self.backlog.at(index);
+            if held.time_ms >= end_ms {
+                break;
+            }
+            let reading = self.reading(&held);
+            if held.status != Status::Unacked || !ack.covers(reading.head.window(), reading.head.slot()) {
+                continue;
+            }
+            // Only news counts as a sign of life, so a replayed ack changes nothing.
+            (self.last_ack, self.credit, newest_ms) = (now, ack.credit, Some(held.time_ms));
+            self.backlog.at_mut(index).status = Status::Settled;
+            match ack.verdict {
+                Verdict::Saved => {
+                    self.unseated = false;
+                    host.note(Event::Acked(reading));
+                }
+                Verdict::Refused(refusal) => {
+                    host.note(Event::Refused(reading, refusal));
+                    self.unseated |= refusal == Refusal::NotEnrolled;
+                    if matches!(refusal, Refusal::FutureDated | Refusal::NotEnrolled) {
+                        self.greet_at = self.greet_at.min(self.session.last_sent().plus_ms(LOST_MS));
+                    }
+                }
+                Verdict::Moved => {
+                    self.backlog.at_mut(index).status = Status::Moved;
+                    self.greet_at = now;
+                }
+            }
+        }
+        self.drop_settled();
+        if let Some(newest_ms) = newest_ms {
+            self.overtaken = self.backlog.count() > 0 && self.backlog.at(0).time_ms < newest_ms;
+        }
+    }
+
+    pub(super) fn on_route(&mut self, route: &Route) {
+        if route.seat != self.seat || route.version < self.route_version {
+            return;
+        }
+        if route.gateways[0] != self.owner {
+            self.resend_all();
+            self.overtaken = true;
+        }
+        (self.route_version, [self.owner, self.fallback]) = (route.version, route.gateways);
+    }
+
+    /// Makes every held reading due again. The credit still paces them.
+    fn resend_all(&mut self) {
+        for index in 0..self.backlog.count() {
+            let held = self.backlog.at_mut(index);
+            held.sent_ms = held.sent_ms.wrapping_sub(RESEND_MS);
+        }
+    }
+}
