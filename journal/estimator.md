@@ -63,7 +63,8 @@ interval doesn't matter to a healthy step, so it is 10 ms. `priority-separation.
 ## Pacing
 
 A command is millions of deliveries. Votes within 1 mHz of the estimate agree with it, so noise alone doesn't move it.
-Under a 1 Hz swing of 0.3 Hz, a region gets 21 changes a second, and `tracking` was 0.995 at 50,000 devices.
+Under a 1 Hz swing of 0.3 Hz, a region gets 21 changes a second, and `tracking` was 0.9987 at 50,000 devices. `island.toml` held
+49.917 Hz, and with 450 ms of extra delay it swung between 49.21 and 50.55.
 
 Random drills found that the end of a swing was answered 200 to 300 ms late. The lagging order was still zero when the
 frequency stepped back to 50 Hz, so nothing changed, and the devices waited for a renewal. An estimate that moves
