@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::message::member::{FeederReport, GatewayReport};
 use nordlicht_core::{ClusterMap, Mono, NodeState, Placement, Role};
 
 use super::feeders::REPORT_LIFE;
@@ -64,7 +64,7 @@ struct Gateway {
     deaf: Ailment,
     /// Its acks don't reach them.
     mute: Ailment,
-    /// Whether devices of most of its feeders are looking for another gateway.
+    /// Whether devices of most of its active feeders are looking for another gateway.
     deserted: bool,
     /// It reaches the copy of some feeder that it owns, or holds nothing and so is untried.
     may_pair: bool,
@@ -114,9 +114,12 @@ impl Symptoms {
             .map(|stray| stray.0)
             .collect();
         let sought_elsewhere = report.owned.iter().filter(|owned| strays.contains(&owned.feeder));
-        gateway.deserted = 2 * sought_elsewhere.clone().count() > report.owned.len();
+        // A feeder whose devices send nothing to anyone doesn't speak for the gateway.
+        let active = |owned: &&FeederReport| owned.offered_per_s > 0 || strays.contains(&owned.feeder);
+        let active = report.owned.iter().filter(active).count();
+        gateway.deserted = 2 * sought_elsewhere.clone().count() > active;
         let unheard = sought_elsewhere.filter(|owned| owned.offered_per_s == 0).count();
-        gateway.deaf.observe(now, 2 * unheard > report.owned.len(), 400);
+        gateway.deaf.observe(now, 2 * unheard > active, 400);
         // Lost acks on the devices' own links look the same and pass, so this waits longer.
         gateway.mute.observe(now, calm && gateway.deserted && unlike_most(&|other| other.deserted), 4000);
 

@@ -248,6 +248,24 @@ fn a_gateway_cut_off_from_devices_or_aggregators_owns_nothing() {
 }
 
 #[test]
+fn silent_feeders_do_not_hide_a_gateway_that_is_cut_off_from_the_rest() {
+    for (deaf, within_ms) in [(true, 1500), (false, 5000)] {
+        let mut world = World::start(founding(3, 2, 60, 3));
+        let active = world.map().placements.iter().position(|placement| placement.owner == 0).unwrap() as u16;
+        world.ailment = Box::new(move |index, map, report| {
+            let unheard = report.owned.iter_mut().filter(|it| index == 0 && (deaf || it.feeder != active));
+            unheard.for_each(|feeder| feeder.offered_per_s = 0);
+            if map.placement(active).is_some_and(|placement| (placement.owner, placement.copy) == (0, index))
+            {
+                report.strays = vec![(active, 500)];
+            }
+        });
+        world.run(within_ms);
+        assert_ne!(world.map().placement(active).unwrap().owner, 0, "deaf: {deaf}");
+    }
+}
+
+#[test]
 fn a_dead_relay_is_replaced_after_a_few_seconds_and_the_other_of_each_pair_stays() {
     let mut world = World::start(founding(3, 4, 60, 3));
     let before = world.map().placements.clone();
