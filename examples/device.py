@@ -276,7 +276,8 @@ class Device:
             else:
                 del self.unacked[first + offset]
                 self.report("acked", time=reading.time_ms, verdict=verdict)
-            if verdict in ("moved", "future_dated") and now - self.greeted > 300 * MS:
+            patience = 5 * SECOND if verdict == "not_enrolled" else 300 * MS
+            if verdict in ("moved", "future_dated", "not_enrolled") and now - self.greeted > patience:
                 self.greet(now)
         self.change_seat()
 

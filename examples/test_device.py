@@ -167,3 +167,14 @@ class RealCluster(unittest.TestCase):
         sampled = {r["time"] for r in device.events("sampled") if r["time"] >= first_ack}
         wait_for("every ack", lambda: sampled <= {a["time"] for a in device.events("acked", verdict="saved")})
         self.assert_stored(device, device.events("acked", verdict="saved"))
+
+    def test_it_takes_its_new_seat_when_it_is_enrolled_again(self) -> None:
+        device = self.attach(900_005, region=1)
+        since = len(device.events())
+        self.cluster.enrol([device.id], feeder=1, region=1, action="revoke")
+        wait_for("a refusal", lambda: device.events("acked", since, verdict="not_enrolled"))
+        since = len(device.events())
+        self.cluster.enrol([device.id], feeder=1, region=1)
+        wait_for("its new seat", lambda: device.events("seated", since))
+        since = len(device.events())
+        wait_for("an ack there", lambda: device.events("acked", since, verdict="saved"))
