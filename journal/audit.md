@@ -58,3 +58,26 @@ loopback hosts was clean.
 No byte layout was wrong. The page didn't say how to enrol a device, how a welcome is matched to its relay, what to do
 with a slow welcome after the first, the credit before the first ack, which of two anchors gives the age, or whether a
 command for other classes counts as applied. Two formulas depended on the precedence of `mod` and `>>`.
+
+## The last two runs
+
+Both are whole runs of `JOBS=4 audit/run` on 12 cores of a shared 32-core VM, and took 7 minutes each.
+
+**At cf50cbd, two of the 23 drills failed.** In `forgetful.toml` a revision still fell without being marked stale, which
+024e594 mended. `for-good.toml` left 10,491 readings of two feeders unacked for good. By the coordinators' log, a gateway
+whose acks were being lost got those feeders back when its penalty ended, and balancing then gave it two more, which were
+idle since sampling had stopped. It counted as cut off only if the devices of *most* of its feeders looked elsewhere, and
+two of four is not most. aeb6fe1 counts only feeders whose devices send something, with a test that fails without it.
+
+**At aeb6fe1, with the Python device of 7bc066f, all passed and none was void.** It was run once.
+
+| Part | Result |
+|---|---|
+| The Python device | 12 of 12 tests |
+| Clients beside 6 faults | 10 of 10 promises, over 1,761 acks, 1,905 commands, 14,795 aggregates and 353 pages of readings |
+| The 17 scenarios, and seeds 9001 to 9006 | Each drill exits 0, holds all 30 checks, and has all 30 doctored copies caught |
+| Loop p99 | 48 to 77 ms, with the simulator's lag at most 3.9 ms |
+| Takeover | 359 to 463 ms in ten drills, and **673 ms** in `grey.toml` |
+
+The controller in `grey.toml` is not halted: its traffic with the coordinators is delayed by 150 ms each way. `quick_takeover`
+times only halted controllers, so that drill passes, but the 500 ms don't hold for such a fault. No edge fell into that gap.
