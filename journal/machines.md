@@ -7,7 +7,7 @@ reading stay flat from 1 to 20 million devices? Current figures are in `docs/sca
 
 - **Machines.** AMD EPYC VMs with 2 to 8 cores and 4 GiB a core, up to 216 in one drill. Traffic goes through a
   user-space tunnel on each VM: a 2 ms round trip, MTU 60,000 unless stated, datagrams of at most 1,200 bytes
-  either way. The tunnel took three to ten times the CPU of the server behind it, and is not counted. Up to 1.8
+  either way. The tunnel took three to fifteen times the CPU of the server behind it, and is not counted. Up to 1.8
   cores of a VM were stolen by other tenants during a run. So every figure is one run on noisy machines.
 - **Layout.** `prepare`, `drill --host` and `collect`, as `docs/drills-on-hosts.md` gives them. One server on each
   machine unless stated, and simulators on machines of their own. "Three sites" adds delay up to a 6 ms round
@@ -17,7 +17,7 @@ reading stay flat from 1 to 20 million devices? Current figures are in `docs/sca
 - **Load by role** is from `/proc`, sampled each second on each host between time 0 and the end of sampling.
 - **Clocks.** Each host bounds its offset from the first host by round trips at the start and at the end. The error
   is a bound: 2.6 to 3.8 ms for a host 6 ms away, 0.6 ms within a site, and twice that between two hosts. It is small
-  beside the 27 ms or more by which the bundled runs met 100 ms. Without NTP the VMs drifted up to 45 ppm apart
+  beside the 27 ms or more by which the bundled runs that passed met 100 ms. Without NTP the VMs drifted up to 45 ppm apart
   (7.2 ms in 145 s), which would have been 80 ms in a soak. All runs after the first three had chrony.
 
 ## Random scenarios
@@ -32,10 +32,20 @@ read each record too.
 | `1b8251e` | 1 to 108 | 12,000, 8 | 100 | 5 | 43, 80, 99 |
 | `e1a44fa` | 109 to 200, and 43, 68, 80, 99 | 12,000, 8 | 92 | 3 | 80 |
 | `b9840e2` | 1 to 200 | 12,000, 8 | 187 | 13 | None |
+| `aeb6fe1` | 1 to 200 | 12,000, 8 | 170 | 29 | 80 |
+| `aeb6fe1` | Those 29 void ones | 6,000, 8 | 26 | 3 (83, 101, 146) | None |
+
+The void runs of the last two commits had a lag of 5.0 to 13.8 ms. All were safe and live, and all but one on time
+(182, at 126 ms). Most are direct fleets, whose simulator shares 8 cores with every server.
+
+**Seed 80 is open.** It was late in four of its five runs, by 19 to 64 ms, and always safe and live. All that a
+controller sends is delayed by 150 ms. It gives way after 50 ms, but its last renewal reaches the coordinators late
+and holds the lease that much longer, so the takeover takes 603 ms and not 500. `docs/control.md` states the limit. The
+one pass had a luckier phase, and was taken for a fix at first.
 
 | Found | Cause |
 |---|---|
-| The step at the end of a swing was answered 200 to 300 ms late (43, 68, 80, 192) | The controller. Fixed in `613f234`; seed 80 had a second late edge until `b9840e2` |
+| The step at the end of a swing was answered 200 to 300 ms late (43, 68, 80, 192) | The controller. Fixed in `613f234` |
 | A reading twice in one log (99) | The drill: a repeating `corrupt` flipped the same bits back, and revived blocks that had been repaired (`49ac872`) |
 | A feeder over its limit for 2.4 s (194) | Only the audit calls that a failure. Its full order lapsed in dips of the load (`8f296c2`) |
 | Bundled fleets were void after a long outage | Their devices went direct, on one simulator thread (`bf78926`) |
@@ -48,6 +58,7 @@ read each record too.
 | `1b8251e` | 20,001 to 47,000 | 3 false activations, among them 28862 and 45247 |
 | `e1a44fa` | 1 to 51,300 | 4010 |
 | `b9840e2` | 1 to 67,500 | 4010 and 12110: after a blackout cluster time resumed behind, and old readings looked fresh (`ddf0035`) |
+| `aeb6fe1` | 1 to 100,100 | None |
 
 About one seed in 10,000 failed at first, so a quick fixed set would have found none of these.
 
@@ -61,7 +72,10 @@ Safe, live and on time: all 145 million readings acked and on two gateways, loop
 `audit/check` holds 29 of 30 promises. It fails `quick_takeover`, at 593 and 1,074 ms, and the judge's `takeover_ms`
 agrees. Both count from the declared start of the fault. The machines really went 0.1 to 0.5 s and 0.5 to 0.8 s after
 that, which leaves 90 to 490 ms and 270 to 570 ms. So this run can't decide the 500 ms. Pauses that the drill timed
-itself gave 382 and 405 ms across machines.
+itself gave 373 to 405 ms across machines.
+
+The same scenario on `7bc066f`, in three sites and with MTU 60,000, was safe, live and on time (95.5 ms), but **void**:
+the simulators lagged 5.9 ms. It was not repeated. Its takeovers work out at under 430 ms, and at 180 to 580 ms.
 
 ## A flood on the gateways' links
 
@@ -91,11 +105,12 @@ failure domain, were killed at once. Three sites.
 |---|---|---|---|---|---|
 | `6e4c511` | 60,000; 10,000 | 6, 9, 18 | 343, 356 ms | 3.1 s | Late |
 | The same, longer transmit queue | 60,000; 10,000 | 6, 9, 18 | 80, 99.5 ms | 3.1 s | Passes |
+| `aeb6fe1`, short queue again | 60,000; 10,000 | 6, 9, 18 | 349, 375 ms | 3.1 s | Late |
 | `86b2642` | 200,000; 100,000 | 30, 86, 90 | 69, 80.5 ms | 3.3 s | Passes |
 | `86b2642` | 600,000; 300,000 | 34, 82, 90 | 147, 176 ms | 34 s | Late |
 | `86b2642` | 600,000; 300,000 | 84, 52, 70 | 233 ms, infinite | 3.2 s on 69 hosts, 15 s on one | Late, and 10,288 reversions on that host |
 
-"All acked again" is when the last device had an ack for a reading that it took after the fault. All five were safe.
+"All acked again" is when the last device had an ack for a reading that it took after the fault. All six were safe.
 
 **300,000 is a miss.** The largest that passed is 100,000. Edges at 600,000 were late before the fault too: a changed
 command is 1.2 million datagrams, 15,000 to 23,000 for each relay's tunnel. With 34 gateways, the survivors each had to take
@@ -106,12 +121,12 @@ themselves used at most 0.44 cores. Real interfaces should do far better, but th
 Two faults showed only here:
 
 - A relay wrote 13,000 datagrams faster than its interface drained, and the 2,000-packet transmit queue dropped the
-  rest in silence. A quarter of the devices waited for the next renewal. The runs that followed had a queue of 30,000.
-  `1dfe168` lets a full queue slow the relay, and was not tried here with the short queue.
+  rest in silence. A quarter of the devices waited for the next renewal. The other runs had a queue of 30,000.
+  `1dfe168` lets a full queue slow the relay, but the tunnel's interface drops without pushing back, so it didn't help here.
 - Off loopback, simulated neighbours share a port. The relay sent that port one copy, the simulator gave it to one
   device, and fleets of over 4,000 devices a host never became steady (`b5a1a65`). The first guess was the transmit queue.
 
-Direct access cost the gateways 2.7 to 3.6 µs a reading, and the relays 5.4 to 8.6 µs, for 77,000 to 111,000 readings a
+Direct access cost the gateways 2.7 to 3.7 µs a reading, and the relays 5.4 to 8.6 µs, for 77,000 to 111,000 readings a
 CPU-second. A reading is one datagram in and about half a datagram out. At the design's 0.85 µs to receive and 2.8 µs
 to send, the kernel alone would take 2.3 µs of the gateway's share.
 
@@ -123,16 +138,24 @@ to send, the kernel alone would take 2.3 µs of the gateway's share.
 | `79ad466` | A gateway loses power | 33 (15, 9) | 120.9 ms; the other 35 edges at most 65.1 | 3.79 million | **Late** |
 | `79ad466` | `worst-day.toml` | 28 (14, 4) | 70.0 ms, takeover 382 ms | 3.85 million | Passes |
 | `ae00508` | `fleet.toml` | 28 (14, 4) | 65.0 ms | 3.79 million | Passes, and the audit too |
+| `4776a2f` | `worst-day.toml` | 28 (14, 4) | 70.6 ms, takeover 373 ms | 3.30 million | Passes, and the audit too |
+| `4776a2f` | A gateway's machine is destroyed | 33 (15, 9) | 66.8 ms | 3.29 million | Passes, and the audit too |
+
+The last row took 6.1 cores in all: gateways 4.6, relays 0.9, controllers 0.3, aggregators 0.15 and coordinators 0.13.
+The machines had 168 cores, mostly for their tunnels. Every device was acked again within 5.2 s, and all 800 million
+readings were on two of the gateways that were left.
 
 - The read-back asked for 252 pages at once, where an aggregator serves 64 (`79ad466`).
 - The late edge came 7 s after the fault. Of one simulator host's devices 56% waited over 80 ms, in all regions, and
   on every other host at most 0.2%. That points to a stall of that VM or its tunnel, which was not proved.
+- The last two rows cost 15% more CPU a reading than the earlier ones. So did the simulators, by 13%, which
+  suggests busier hosts. A regression is not ruled out.
 - The goals of 4 million readings a CPU-second, and of a loop within 15 ms of the floor, are **missed** here. The loop is
   22 to 28 ms above a floor that leaves out the three trips between machines, up to 9 ms. In one site the soak was 13
   to 20 ms above it.
-- `backlog_drain_s` read 18 and 30 s. Among 20 million readings a second some reading on a lossy link is nearly always
+- `backlog_drain_s` read 18 and 30 s on `79ad466`, and 7.4 and 8.8 s on `4776a2f`, which **misses** 5 s. Among 20 million readings a second some reading on a lossy link is nearly always
   2 s old, so that figure hardly ends at this size. The simulators' threads, taken singly, were clear in a median of 3.5
-  and 3.8 s after the kill.
+  and 3.8 s after the kill on `79ad466`.
 
 ## Growth
 
@@ -169,5 +192,17 @@ million readings a CPU-second. The median ack took 255 to 326 ms in each five mi
 coordinators stayed within 4 MB of 25, 64 and 33 MB. An aggregator peaks after its restart, as it refills.
 
 Gateways' memory did not stop at the horizon, but rose by another quarter until minute 20, and peaked at 880 MB. Their
-data levels off above the 5.9 GB of an even share, because a gateway that has been down takes long to get its share back, and
-moved feeders leave a third copy. That would have filled an 8 GiB disk.
+data levels off above the 5.9 GB of an even share: the gateway that is killed every six minutes holds less than the
+others, and all four hold a third more than two copies need, probably from moved feeders. That would have filled an
+8 GiB disk, so both soaks ran on larger ones.
+
+| `b9840e2`, minute | 1 | 5 | 10 | 15 | 20 | 25 | 29 |
+|---|---|---|---|---|---|---|---|
+| Gateway memory, MB | 255 | 408 | 649 | 691 | 718 | 725 | 711 |
+| Gateway data, GB | 1.1 | 2.7 | 5.6 | 7.3 | 8.5 | 8.4 | 7.7 |
+| Aggregator memory, MB | 60 | 92 | 204 | 140 | 134 | 236 | 135 |
+
+The second soak passes too: edges from 54.5 to 64.2 ms, takeover 384 ms, ack p99 518 ms, 2.91 million readings a
+CPU-second, and 736 MB at most. Its last ten edges average 59.6 ms against 56.7 for the first ten, and its median ack went
+from about 320 ms to 408 in the last five minutes. One run can't tell that from noise. `audit/check` did not finish the
+first soak's record within 500 s, so only the judge has read the soaks.
