@@ -93,3 +93,9 @@ caught on their first run, and their eight scenarios were safe without them; it 
 | `no-command-deadline` | `deposed_applied` 3, the first 511 ms after the successor's grant |
 | `device-has-no-fence`, `device-forgets-fence` | `out_of_order_applied` 7,886 and 3,278 |
 | `device-never-reverts`, `blind-controller-renews` | `held_past_lease` 2 and 12 |
+
+On the code of aeb6fe1, nine were caught again. With `no-deduplication` the drill exited 1 before it could judge: a feeder
+never showed two copies, so the fleet never became steady. The first guess, acks lost in the warm-up, was wrong, since
+ideal links changed nothing. Devices also resend as they attach, and a doubled reading would part the copies' marks for good. The patch
+now doubles only readings over 2 s old. With the scenario unchanged it was caught in two runs of two, the first as
+`double_counted` 25,891.
