@@ -70,3 +70,13 @@ The rules that the timer starts at the request, that a restarted grantor sits ou
 lease come from PaxosLease and its 2026 revision (github.com/mtrencseni/paxoslease-revisited-2026). They reached this
 project through a summary, and the originals were not opened for this page. The model has a variant without each of
 the first two, and one that renews after a lapse. openraft 0.10.2's source was read for its election timing.
+
+## Open: a delayed holder
+
+If a holder's messages are delayed by 150 ms instead of lost, its last renewal arrives late and the promise runs from then.
+Takeovers took 603 ms (random scenario 80) and 673 ms (`audit/scenarios/grey.toml`). Two remedies were considered, and neither built:
+
+- Refuse a renewal whose echoed clock is over about 110 ms old. That is safe, but leases would lapse on any machine or path
+  with a 60 to 100 ms round trip, and a delay just under the limit would still overrun.
+- Date the promise from the echoed clock, and the holder's term from the request that fetched it. That bounds the takeover
+  for any delay, and costs about 50 ms of each lease. It changes the safety argument, so the model has to come first.

@@ -67,3 +67,8 @@ time, which paces them by the round trip. The same run then passed, and drained 
 A drill's drain ends when *no* reading over 2 s old is unacked. In `storm.toml` the real backlog was gone 2 s after the flood,
 and the figure read 8 to 16 s, because among 600,000 readings a second on 1% links some reading has always just lost an ack
 twice. The acks of retries, which are one in two hundred, now go out twice.
+
+It helped, and was not enough. At aeb6fe1 the three valid storm runs drained in 4.7, 5.5 and 8.5 s. In the one run traced,
+earlier, the returned gateway took its feeders back in steps for 6 to 8 s, and each step sends some devices through a redirect
+and a retry. That fits the 2.2 s with fixed placement above. Letting the old owner keep saving while it redirects should remove
+it, and the set design allows that.

@@ -48,6 +48,6 @@ of four or five. `gateway-speed.md` follows that.
 We also expected the whole fleet and its simulators to fit one 32-core machine with room to spare. The simulator
 turned out to cost more than twice as much as all the servers (`simulator.md`).
 
-Sources: the project's brief, with its measurements of NATS JetStream 2.15.1, Flink 2.3.0 and etcd 3.4.16, and its
-research notes (MillWheel's 94 ms at p95 with exactly-once, which is why control bypasses storage). We did not rerun
+Sources: measurements of NATS JetStream 2.15.1, Flink 2.3.0 and etcd 3.4.16 made before this project, and, at second hand,
+section 8 of the MillWheel paper (94 ms at p95 with exactly-once, which is why control bypasses storage). We did not rerun
 the peers, and they ran on another machine, so the comparison is for orientation.
