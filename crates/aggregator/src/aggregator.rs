@@ -129,7 +129,10 @@ impl Aggregator {
                 self.recent.mark_logged(self.recall.on_recalled(from, windows));
             }
             (_, Message::Control(message)) => self.loads.on_message(from, &message),
-            (Role::Gateway, Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows })) => {
+            (
+                Role::Gateway,
+                Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows, .. }),
+            ) => {
                 // What is ignored before the start shows as a gap, and is asked for again.
                 let Some(window) = self.reach(now) else { return };
                 let all_kept = self.revise(window, &windows);

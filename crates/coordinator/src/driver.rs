@@ -189,6 +189,9 @@ impl Driver {
         };
         self.node.add_counters(&mut report);
         report.set_revoked_tokens(&cluster.map);
+        if let Some(time) = self.coordinator.time(self.node.now()) {
+            report.set_roster(cluster.roster.version, time.window());
+        }
         for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
             self.out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));
         }

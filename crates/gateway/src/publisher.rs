@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
+use nordlicht_core::message::windows::{FeederWindow, Standing, WindowsMessage};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{FeederId, Window};
 
@@ -65,7 +65,7 @@ impl Publisher {
         }
     }
 
-    pub fn tick(&mut self, now: Mono, ledgers: &Ledgers, out: &mut Outbox) {
+    pub fn tick(&mut self, now: Mono, ledgers: &Ledgers, standing: &Standing, out: &mut Outbox) {
         if now < self.due {
             return;
         }
@@ -76,7 +76,11 @@ impl Publisher {
             subscriber.continue_refill(ledgers, &mut windows);
             subscriber.seq += 1;
             let (boot, seq, refilled) = (self.boot, subscriber.seq, subscriber.refilled);
-            out.send(*id, Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows }));
+            let standing = Some(standing.clone());
+            out.send(
+                *id,
+                Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows, standing }),
+            );
         }
         self.fresh.clear();
     }

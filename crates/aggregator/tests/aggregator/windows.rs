@@ -85,7 +85,7 @@ fn only_gateways_publish() {
     let window = world.window().minus(5);
     let totals = Totals { readings: 99, ..Totals::default() };
     let windows = vec![FeederWindow { feeder: 0, window, totals }];
-    let publish = WindowsMessage::Publish { boot: 1, seq: 1, refilled: 0, windows };
+    let publish = WindowsMessage::Publish { boot: 1, seq: 1, refilled: 0, windows, standing: None };
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
     world.assert_exact(0, Step::Window, window..window.plus(1));
 }

@@ -275,7 +275,7 @@ impl World {
         let report = GatewayReport { owned: owned.into(), ..GatewayReport::default() };
         let report = MemberMessage::Report(Report { gateway: Some(report), ..Report::default() });
         if !self.cuts.contains(&(gateway, index)) {
-            let publish = WindowsMessage::Publish { boot: 1, seq, refilled, windows };
+            let publish = WindowsMessage::Publish { boot: 1, seq, refilled, windows, standing: None };
             self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));
             self.deliver(Role::Gateway.node(gateway), index, Message::Member(report));
         }

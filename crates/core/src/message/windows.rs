@@ -1,21 +1,45 @@
 //! Gateways and aggregators: the totals of feeder windows.
 
 use nordlicht_wire::{FeederId, Window};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::Totals;
+use crate::{ClusterTime, Totals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WindowsMessage {
     /// Gateway to every aggregator, at least five times a second even when it has nothing to say.
     /// A gap in `seq`, or a new `boot`, means that some were lost.
     /// `refilled` is the id of the last refill that is complete with this message, or 0.
-    Publish { boot: u64, seq: u64, refilled: u64, windows: Vec<FeederWindow> },
+    Publish {
+        boot: u64,
+        seq: u64,
+        refilled: u64,
+        windows: Vec<FeederWindow>,
+        #[serde(deserialize_with = "if_present")]
+        standing: Option<Standing>,
+    },
     /// Aggregator to gateway: publish everything since `from` again, as far back as the horizon.
     /// Repeating an id changes nothing, and a new id replaces the refill in progress.
     Refill { id: u64, from: Window },
     /// Aggregator to gateway, a few times a second: the newest `Publish` that it has.
     Seen { boot: u64, seq: u64 },
+}
+
+/// How far a gateway's stream is complete, with the message that carries this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// When it was sent.
+    pub time: ClusterTime,
+    /// The map by which the gateway owns its feeders.
+    pub map_version: u64,
+    /// Owned feeders that may differ from their copy, in rising order. Of the others, it has published all that any
+    /// former owner can have.
+    pub uncompared: Vec<FeederId>,
+}
+
+/// For a last field that the messages of 0.2.0 end without.
+fn if_present<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Standing>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or_default())
 }
 
 /// Totals of readings that are on two disks. Of two revisions, the one with more readings stands.
@@ -24,4 +48,24 @@ pub struct FeederWindow {
     pub feeder: FeederId,
     pub window: Window,
     pub totals: Totals,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_publish_can_be_read_with_or_without_its_standing() {
+        let standing = Some(Standing { time: ClusterTime(5), map_version: 6, uncompared: vec![7] });
+        let publish = WindowsMessage::Publish { boot: 1, seq: 2, refilled: 3, windows: Vec::new(), standing };
+        let (whole, short) = (postcard::to_stdvec(&publish).unwrap(), [0, 1, 2, 3, 0]);
+        assert!(whole.starts_with(&short));
+        for (bytes, has_standing) in [(&whole[..], true), (&short[..], false)] {
+            let Ok(WindowsMessage::Publish { refilled: 3, standing, .. }) = postcard::from_bytes(bytes)
+            else {
+                panic!("{bytes:?}")
+            };
+            assert_eq!(standing.is_some(), has_standing);
+        }
+    }
 }

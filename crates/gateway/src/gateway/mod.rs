@@ -254,7 +254,8 @@ impl Gateway {
             self.doubt.tick(now, map, out);
         }
         self.land(now, out);
-        self.publisher.tick(now, &self.ledgers, out);
+        let standing = self.standing(now, time);
+        self.publisher.tick(now, &self.ledgers, &standing, out);
         if !self.log.is_behind() {
             self.mender.ask(now, out);
         }

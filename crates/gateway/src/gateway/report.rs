@@ -1,11 +1,20 @@
 //! What a gateway tells the coordinators and aggregators about itself.
 
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
-use nordlicht_core::{Mono, Role};
+use nordlicht_core::message::windows::Standing;
+use nordlicht_core::{ClusterTime, Mono, Role};
 
 use super::Gateway;
 
 impl Gateway {
+    pub(super) fn standing(&mut self, now: Mono, time: ClusterTime) -> Standing {
+        let silent = self.flights.unreachable(now);
+        let owned = self.owned.iter().flatten();
+        let uncompared = owned.filter(|owned| !owned.is_agreed() || silent.contains(&owned.placement.copy));
+        let map_version = self.view.as_ref().map_or(0, |(map, _)| map.version);
+        Standing { time, map_version, uncompared: uncompared.map(|owned| owned.feeder).collect() }
+    }
+
     pub(super) fn report(&mut self, now: Mono) -> Report {
         let seconds = now.since(std::mem::replace(&mut self.reported, now)).as_secs_f32().max(0.001);
         let per_s = |count: u32| (count as f32 / seconds) as u32;
