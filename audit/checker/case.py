@@ -1,6 +1,7 @@
 """A record, with what several checks derive from it."""
 
 from bisect import bisect_right
+from copy import copy
 from functools import cached_property
 
 from . import rows, tally
@@ -15,10 +16,33 @@ class Case:
         self.record = record
         self.regions = range(record.run["regions"])
         self.health = Health(record, self.holder)
+        self.shortages: dict[int, list[Span]] = {region: self.health.shortages(region) for region in self.regions}
+
+    def with_windows(self, record: Record) -> "Case":
+        """For the same record with some windows read. What follows from the faults is not worked out again."""
+        case = copy(self)
+        case.record = record
+        return case
 
     @cached_property
     def cells(self) -> dict[tuple[int, int], tally.Cell]:
         return tally.cells(self.record)
+
+    @cached_property
+    def series(self) -> dict[tuple[int, int | None, int], list[rows.Published]]:
+        return group(self.record.published, lambda p: (p.region, p.feeder, p.window))
+
+    @cached_property
+    def aggregates(self) -> list[tuple[rows.Published, tally.Truth]]:
+        members = {region: self.record.feeders_of(region) for region in self.regions}
+        sizes = [feeder["devices"] for feeder in self.record.run["feeders"]]
+        found = []
+        for (region, feeder, window), published in self.series.items():
+            truth = tally.Truth()
+            for f in members[region] if feeder is None else [feeder]:
+                truth.add(sizes[f], self.cells.get((f, window)))
+            found += [(p, truth) for p in published]
+        return found
 
     @cached_property
     def leases(self) -> dict[int, list[rows.Grant]]:
@@ -35,10 +59,6 @@ class Case:
     def holder(self, region: int, at_us: int) -> str | None:
         held = [lease for lease in self.leases[region] if lease.at_us <= at_us]
         return f"controller:{held[-1].controller}" if held else None
-
-    @cached_property
-    def shortages(self) -> dict[int, list[Span]]:
-        return {region: self.health.shortages(region) for region in self.regions}
 
     @cached_property
     def stall_us(self) -> int:

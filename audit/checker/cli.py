@@ -2,51 +2,30 @@
 
 import argparse
 import gc
+import os
 import sys
-from collections import Counter, defaultdict
-from collections.abc import Iterator
-from itertools import pairwise
+from functools import partial
 from pathlib import Path
 
 from .case import Case
-from .promises import PROMISES
-from .record import NEVER, WINDOW, BadRecord, Record, first_window, read, read_windows
+from .parallel import results
+from .promises import PROMISES, Promise
+from .record import NEVER, WINDOW, Record, first_window, read, read_windows
+from .sweep import sweep
+from .tables import BadRecord
 
-CELLS_AT_ONCE = 500_000
 CELLS_TO_DOCTOR = 10_000
-SHOWN = 5
 
 
-def findings(record: Record) -> Iterator[tuple[str, str]]:
-    case = Case(record)
-    yield from ((p.name, finding) for p in PROMISES if not p.by_window for finding in p.check(case))
-
-    first, length = first_window(record), max(50, CELLS_AT_ONCE // len(record.run["feeders"]))
-    sampled = 0
-    for start, end in pairwise([0, *range(first + length, first + record.duration_us // WINDOW, length), NEVER]):
-        case = Case(read_windows(record, range(start, end)))
-        sampled += sum(row.sampled for row in case.record.windows)
-        yield from ((p.name, finding) for p in PROMISES if p.by_window for finding in p.check(case))
-        del case
-        gc.collect()
-    if sampled < (counted := sum(part["sampled"] for part in record.parts)):
-        yield "whole_readings", f"the parts count {counted} readings, but their windows only {sampled}"
-
-
-def check(record: Record) -> int:
-    counts: Counter[str] = Counter()
-    evidence = defaultdict(list)
-    for name, finding in findings(record):
-        counts[name] += 1
-        if counts[name] <= SHOWN:
-            evidence[name].append(finding)
+def check(record: Record, jobs: int) -> int:
+    findings = sweep(record, jobs)
     for promise in PROMISES:
-        count = counts[promise.name]
+        count = findings.counts[promise.name]
         print(f"BROKEN  {promise.name} ({count})" if count else f"holds   {promise.name}")
-        for finding in evidence[promise.name]:
+        for finding in findings.evidence.get(promise.name, []):
             print(f"          {finding}")
 
-    broken = [promise for promise in PROMISES if counts[promise.name]]
+    broken = [promise for promise in PROMISES if findings.counts[promise.name]]
     if broken and Case(record).void and all(promise.timing for promise in broken):
         print("VOID: only promises of timing failed, and the simulator itself ran late")
         return 3
@@ -54,7 +33,12 @@ def check(record: Record) -> int:
     return int(bool(broken))
 
 
-def self_test(whole: Record) -> int:
+def new_finding(untouched: Case, promise: Promise) -> str | None:
+    known = set(promise.check(untouched))
+    return next((f for f in promise.check(Case(promise.doctor(untouched.record))) if f not in known), None)
+
+
+def self_test(whole: Record, jobs: int) -> int:
     """Doctors a copy in memory: of the control tables in full, and of the last windows of the others."""
     last = first_window(whole) + whole.duration_us // WINDOW
     length = max(10, CELLS_TO_DOCTOR // len(whole.run["feeders"]))
@@ -62,9 +46,8 @@ def self_test(whole: Record) -> int:
     if not any(row.acked for row in record.windows):
         record = read_windows(whole, range(first_window(whole) + length))
     untouched, missed = Case(record), 0
-    for promise in PROMISES:
-        known = set(promise.check(untouched))
-        new = next((f for f in promise.check(Case(promise.doctor(record))) if f not in known), None)
+    tasks = [partial(new_finding, untouched, promise) for promise in PROMISES]
+    for promise, new in zip(PROMISES, results(tasks, jobs), strict=True):
         missed += new is None
         print(f"{'caught' if new else 'MISSED'}  {promise.name}, after {promise.doctor.__name__}: {new}")
     print(f"FAIL: {missed} doctored records passed" if missed else f"PASS: all {len(PROMISES)} were caught")
@@ -78,12 +61,16 @@ def main() -> int:
     )
     parser.add_argument("dir", type=Path, help="the drill's --out, or the record/ in it")
     parser.add_argument("--self-test", action="store_true", help="break each promise in a copy, and catch it")
+    cores = min(len(os.sched_getaffinity(0)), 8)
+    parser.add_argument("--jobs", type=int, default=cores, help="processes; by default one for each core, up to 8")
     arguments = parser.parse_args()
+    if arguments.jobs < 1:
+        parser.error("--jobs must be at least 1")
     folder: Path = arguments.dir.resolve()
     gc.disable()  # Millions of rows live to the end of their range, and the collector would keep scanning them.
     try:
-        record = read(folder if (folder / "run.json").exists() else folder / "record")
-        return self_test(record) if arguments.self_test else check(record)
+        record = read(folder if (folder / "run.json").exists() else folder / "record", arguments.jobs)
+        return (self_test if arguments.self_test else check)(record, arguments.jobs)
     except BadRecord as error:
         print(f"bad record: {error}", file=sys.stderr)
     except (KeyError, IndexError) as error:

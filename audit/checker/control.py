@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from .case import Case
 from .fenced import name
 from .health import overlaps
-from .record import MS, SECOND, WINDOW, seconds
+from .record import MS, SECOND, WINDOW, group, seconds
 from .rows import Command
 
 
@@ -35,21 +35,18 @@ def follows_the_droop(case: Case) -> Iterator[str]:
 
 def feeder_limits_hold(case: Case) -> Iterator[str]:
     """A feeder may be over its limit for 2 s, and for longer only with its batteries giving all they can."""
-    record, streak = case.record, 0
-    no_loads = case.health.whenever(
-        lambda m: not all(any(m.linked(a, c) for a in m.aggregators()) for c in m.running("controller"))
-    )
-    for (feeder, window), cell in sorted(case.cells.items()):
-        if (feeder, window - 1) not in case.cells:
-            streak = 0
-        load = sum(part.load_w for part in cell.parts)
-        helping = sum(part.batteries_full_up if load > 0 else part.batteries_full_down for part in cell.parts)
-        over = abs(load) > 1.02 * record.run["feeders"][feeder]["limit_w"]
-        if not over or helping >= 0.9 * sum(part.batteries for part in cell.parts):
-            streak = 0
+    record, no_loads = case.record, case.health.without_loads
+    limits = [1.02 * feeder["limit_w"] for feeder in record.run["feeders"]]
+    streaks: dict[tuple[int, int], int] = {}
+    for (feeder, window), parts in sorted(group(record.lead_in + record.windows, lambda w: w[:2]).items()):
+        load = sum(part.load_w for part in parts)
+        if abs(load) <= limits[feeder]:
             continue
-        at_us = cell.parts[0].start_us
+        helping = sum(part.batteries_full_up if load > 0 else part.batteries_full_down for part in parts)
+        if helping >= 0.9 * sum(part.batteries for part in parts):
+            continue
+        at_us = parts[0].start_us
         excused = overlaps(no_loads + case.shortages[record.region_of(feeder)], at_us, at_us)
-        streak = 0 if excused else streak + 1
+        streaks[feeder, window] = streak = 0 if excused else streaks.get((feeder, window - 1), 0) + 1
         if streak == 2 * SECOND // WINDOW + 1:
             yield f"feeder {feeder}: at {seconds(at_us)}, over its limit for 2 s with batteries to spare"

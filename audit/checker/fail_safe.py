@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from .case import Case
 from .fenced import name
 from .health import overlaps
-from .record import MS, SECOND, group, seconds
+from .record import MS, SECOND, all_readings, group, seconds
 from .tally import is_traced
 
 LEASE, SLACK, BLIND = 2 * SECOND, 50 * MS, SECOND
@@ -29,7 +29,7 @@ def follows_only_fresh_commands(case: Case) -> Iterator[str]:
     shares = {part["trace_one_in"] for part in record.parts}
     # A reading is dated by its device's clock, which a slow welcome puts off. `reverts_in_time` has the exact limit.
     error = SLOWEST_WELCOME + case.stall_us
-    following = (reading for reading in record.readings if reading.state & FOLLOWING)
+    following = (reading for reading in all_readings(record) if reading.state & FOLLOWING)
     for (feeder, seat), readings in group(following, lambda r: (r.feeder, r.seat)).items():
         history = histories.get((feeder, seat), [])
         if not history and not all(is_traced(record.run["seed"], n, feeder, seat) for n in shares):

@@ -1,6 +1,7 @@
 """What the scenario left working, and so when a promise of liveness or speed is excused."""
 
 from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
 from itertools import groupby, pairwise
 
 from .record import MS, NEVER, SECOND, Fault, Record
@@ -88,6 +89,17 @@ class Health:
         times = sorted({-NEVER, NEVER} | {at for at in changes if at < NEVER})
         self.periods = [(start, end, Moment(record, start)) for start, end in pairwise(times)]
 
+    @cached_property
+    def without_aggregator(self) -> list[Span]:
+        return self.whenever(lambda moment: not moment.aggregators())
+
+    @cached_property
+    def without_loads(self) -> list[Span]:
+        """When some controller could not hear how loaded the feeders were."""
+        return self.whenever(
+            lambda m: not all(any(m.linked(a, c) for a in m.aggregators()) for c in m.running("controller"))
+        )
+
     def at(self, at_us: int) -> Moment:
         return Moment(self.record, at_us)
 
@@ -121,6 +133,7 @@ class Health:
             owed, since = owed + sum(row.change for row in rows), at_us
         return spans if owed else [*spans, (since, NEVER)]
 
+    @cached_property
     def untimed(self) -> list[Span]:
         """From a power cut of all coordinators until relays hear the devices again, cluster time may be behind."""
         deaf = self.whenever(lambda m: not any(m.linked(relay, "devices") for relay in m.running("relay")))
@@ -133,6 +146,7 @@ class Health:
             spans.append((start, end))
         return spans
 
+    @cached_property
     def blind_steps(self) -> list[Span]:
         """When wall clocks were wrong, and the coordinators and every device had lost their monotonic ones."""
         faults, fleet = self.record.faults, sum(part["devices"] for part in self.record.parts)

@@ -45,7 +45,7 @@ PROMISES = [
     Promise(takeover.commands_keep_coming, doctors.skip_renewals, timing=True),
     Promise(takeover.leases_stay_put, doctors.move_lease, timing=True),
     Promise(fail_safe.reverts_in_time, doctors.hold_too_long),
-    Promise(fail_safe.follows_only_fresh_commands, doctors.follow_after_reboot, by_window=True),
+    Promise(fail_safe.follows_only_fresh_commands, doctors.follow_after_reboot),
     Promise(fail_safe.blind_controller_stops, doctors.renew_blindly),
     Promise(fail_safe.no_needless_reversion, doctors.revert_needlessly, timing=True),
     Promise(control.no_false_activation, doctors.activate_falsely),
@@ -57,6 +57,6 @@ PROMISES = [
     Promise(soundness.whole_readings, doctors.remove_window_row, by_window=True),
     Promise(soundness.true_report, doctors.flatter_report),
     Promise(simulated.samples_on_schedule, doctors.skip_samples, by_window=True, timing=True),
-    Promise(simulated.scattered_and_noisy, doctors.remove_noise, by_window=True),
+    Promise(simulated.scattered_and_noisy, doctors.remove_noise),
     Promise(simulated.links_take_their_time, doctors.back_date),
 ]

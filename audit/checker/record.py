@@ -1,29 +1,24 @@
 """Loads a record. Every point in time becomes microseconds since the scenario's start."""
 
-import csv
-import gzip
 import json
 import tomllib
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar, get_args, get_type_hints
+from typing import Any, TypeVar
 
 from . import rows
+from .parallel import results
+from .tables import BadRecord, Row, Shelf, table
 
 MS, SECOND, WINDOW, NEVER = 1_000, 1_000_000, 200_000, 2**62
-LENGTHS_OF_TIME = {"after_us", "up_to_us"}
-COLUMN_NAMES = {"waits": "count"}  # A tuple already has a `count`.
+LEAD_IN = 10
 
 Json = dict[str, Any]
-Row = TypeVar("Row", bound=NamedTuple)
 Key = TypeVar("Key", bound=Hashable)
 T = TypeVar("T")
-
-
-class BadRecord(Exception):
-    pass
 
 
 @dataclass(frozen=True)
@@ -42,7 +37,7 @@ class Fault:
 
 @dataclass(frozen=True)
 class Record:
-    """The parts' tables are joined, and their steps numbered through. `read_windows` fills the last five."""
+    """The parts' tables are joined, and their steps numbered through. `read_windows` fills the last six."""
 
     folder: Path
     run: Json
@@ -60,11 +55,14 @@ class Record:
     heard: list[rows.Heard]
     frequency: list[rows.Frequency]
     delays: list[rows.Delay]
+    shelves: dict[Path, Shelf]
     published: list[rows.Published] = field(default_factory=list)
     stored: list[rows.Stored] = field(default_factory=list)
     copies: list[rows.Copy] = field(default_factory=list)
     windows: list[rows.Window] = field(default_factory=list)
     readings: list[rows.Reading] = field(default_factory=list)
+    lead_in: list[rows.Window] = field(default_factory=list)
+    """The rows of `windows` for the 2 s before them."""
 
     @property
     def duration_us(self) -> int:
@@ -114,32 +112,6 @@ def zero(run: Json, host: str) -> int:
     return int(run["hosts"][host]["zero_us"])
 
 
-def parser(name: str, hint: Any, zero_us: int) -> Callable[[str], Any]:
-    kind, *optional = get_args(hint) or (hint,)
-    parse: Callable[[str], Any] = {"true": True, "false": False}.__getitem__ if kind is bool else kind
-    if name.endswith("_us") and name not in LENGTHS_OF_TIME:
-        return lambda text: None if optional and not text else int(text) - zero_us
-    return (lambda text: parse(text) if text else None) if optional else parse
-
-
-def table(folder: Path, name: str, kind: type[Row], zero_us: int, only: range | None = None) -> Iterator[Row]:
-    path = folder / f"{name}.csv.gz"
-    try:
-        with gzip.open(path, "rt", newline="") as file:
-            lines = csv.reader(file)
-            header = next(lines)
-            columns = [
-                (header.index(COLUMN_NAMES.get(column, column)), parser(column, hint, zero_us))
-                for column, hint in get_type_hints(kind).items()
-            ]
-            window = 0 if only is None else header.index("window")
-            for line in lines:
-                if only is None or int(line[window]) in only:
-                    yield kind._make([parse(line[at]) for at, parse in columns])
-    except Exception as error:
-        raise BadRecord(f"{path}: {error!r}") from error
-
-
 def document(path: Path) -> Json:
     try:
         return dict(json.loads(path.read_text()))
@@ -162,21 +134,24 @@ def fault(entry: Json, zero_us: int) -> Fault:
     )
 
 
-def part_table(folder: Path, run: Json, name: str, kind: type[Row], only: range | None = None) -> list[list[Row]]:
+def part_table(folder: Path, run: Json, name: str, kind: type[Row]) -> list[list[Row]]:
     """One list of rows for each part."""
     homes = [folder / "devices" / part for part in run["parts"]]
-    return [list(table(at, name, kind, zero(run, document(at / "part.json")["host"]), only)) for at in homes]
+    return [table(at, name, kind, zero(run, document(at / "part.json")["host"])) for at in homes]
 
 
-def joined(folder: Path, run: Json, name: str, kind: type[Row], only: range | None = None) -> list[Row]:
-    return [row for part in part_table(folder, run, name, kind, only) for row in part]
+def joined(folder: Path, run: Json, name: str, kind: type[Row]) -> list[Row]:
+    return [row for part in part_table(folder, run, name, kind) for row in part]
 
 
-def read(folder: Path) -> Record:
-    """Everything but the tables that have a `window` column."""
+def read(folder: Path, jobs: int) -> Record:
+    """The tables that have a `window` column are only shelved."""
     run = document(folder / "run.json")
     if run.get("version") != 1:
         raise BadRecord(f"{folder}: the audit reads version 1, not {run.get('version')}")
+    paths = [folder / f"{name}.csv.gz" for name in ("published", "stored", "copies")]
+    paths += [folder / "devices" / at / f"{name}.csv.gz" for name in ("windows", "readings") for at in run["parts"]]
+    shelves = {shelf.path: shelf for shelf in results([partial(Shelf, path) for path in paths], jobs)}
     steps = part_table(folder, run, "steps", rows.Step)
     responses = part_table(folder, run, "responses", rows.Response)
     count = len(steps)
@@ -187,7 +162,7 @@ def read(folder: Path) -> Record:
         parts=[document(folder / "devices" / part / "part.json") for part in run["parts"]],
         faults=[fault(entry, zero(run, run["host"])) for entry in run["faults"]],
         grants=[g._replace(at_us=g.at_us - zero(run, g.host)) for g in table(folder, "grants", rows.Grant, 0)],
-        disks=list(table(folder, "disks", rows.Disk, 0)),
+        disks=table(folder, "disks", rows.Disk, 0),
         events=joined(folder, run, "events", rows.Event),
         commands=joined(folder, run, "commands", rows.Command),
         reversions=joined(folder, run, "reversions", rows.Reversion),
@@ -197,27 +172,44 @@ def read(folder: Path) -> Record:
         heard=joined(folder, run, "heard", rows.Heard),
         frequency=joined(folder, run, "frequency", rows.Frequency),
         delays=joined(folder, run, "delays", rows.Delay),
+        shelves=shelves,
     )
+
+
+def shelved(record: Record, name: str, kind: type[Row], only: range) -> list[Row]:
+    """From the servers' table of that name, or from every part's."""
+    run = record.run
+    hosts = {record.folder: run["host"]}
+    hosts |= {record.folder / "devices" / at: part["host"] for at, part in zip(run["parts"], record.parts, strict=True)}
+    shelves = (shelf for path, shelf in record.shelves.items() if path.name == f"{name}.csv.gz")
+    return [row for shelf in shelves for row in shelf.rows(kind, zero(run, hosts[shelf.path.parent]), only)]
 
 
 def read_windows(record: Record, only: range) -> Record:
     """Adds some windows' rows. A long drill of a large fleet doesn't fit in memory at once."""
-    folder, run = record.folder, record.run
-    zero_us = zero(run, run["host"])
     return replace(
         record,
-        published=list(table(folder, "published", rows.Published, zero_us, only)),
-        stored=list(table(folder, "stored", rows.Stored, zero_us, only)),
-        copies=list(table(folder, "copies", rows.Copy, zero_us, only)),
-        windows=joined(folder, run, "windows", rows.Window, only),
-        readings=joined(folder, run, "readings", rows.Reading, only),
+        published=shelved(record, "published", rows.Published, only),
+        stored=shelved(record, "stored", rows.Stored, only),
+        copies=shelved(record, "copies", rows.Copy, only),
+        windows=shelved(record, "windows", rows.Window, only),
+        readings=shelved(record, "readings", rows.Reading, only),
+        lead_in=shelved(record, "windows", rows.Window, range(only.start - LEAD_IN, only.start)),
     )
+
+
+def sampled_windows(record: Record) -> set[int]:
+    return {w for path, shelf in record.shelves.items() if path.name == "windows.csv.gz" for w in shelf.sizes}
 
 
 def first_window(record: Record) -> int:
     """The window in which the scenario starts."""
-    for name, part in zip(record.run["parts"], record.parts, strict=True):
-        home = record.folder / "devices" / name
-        for row in table(home, "windows", rows.Window, zero(record.run, part["host"])):
-            return row.window + -row.start_us // WINDOW
-    raise BadRecord(f"{record.folder}: no device took a reading")
+    if not (sampled := sampled_windows(record)):
+        raise BadRecord(f"{record.folder}: no device took a reading")
+    row = shelved(record, "windows", rows.Window, range(min(sampled), min(sampled) + 1))[0]
+    return row.window + -row.start_us // WINDOW
+
+
+def all_readings(record: Record) -> list[rows.Reading]:
+    """Those of the windows that have been read, or else the whole table, whose size the drill bounds."""
+    return record.readings or shelved(record, "readings", rows.Reading, range(-NEVER, NEVER))

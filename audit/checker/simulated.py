@@ -7,7 +7,7 @@ from math import sqrt
 from statistics import fmean
 
 from .case import Case
-from .record import MS, SECOND, WINDOW, group, quantile, seconds
+from .record import MS, SECOND, WINDOW, all_readings, group, quantile, seconds
 
 ENOUGH = 2_000
 """With so many samples, chance stays far inside the margins below."""
@@ -29,7 +29,7 @@ def samples_on_schedule(case: Case) -> Iterator[str]:
 
 
 def scattered_and_noisy(case: Case) -> Iterator[str]:
-    devices = group(sorted(case.record.readings), lambda r: (r.feeder, r.seat)).values()
+    devices = group(sorted(all_readings(case.record)), lambda r: (r.feeder, r.seat)).values()
     # Of an untraced device only a few unacked readings are listed, and a fault picks those by their phase.
     phases = Counter(readings[5].sampled_us % WINDOW * 4 // WINDOW for readings in devices if len(readings) > 9)
     faster = any(fault.do == "rate" for fault in case.record.faults)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import reduce
 from typing import NamedTuple
 
 from . import rows
@@ -17,9 +18,15 @@ class Tally(NamedTuple):
     checksum: int = 0
 
 
-def total(tallies: Iterable[tuple[int, ...]]) -> Tally:
-    readings, watt_eighths, frequency_sum_mhz, checksum = map(sum, zip(Tally(), *tallies, strict=True))
-    return Tally(readings, watt_eighths, frequency_sum_mhz, checksum % M)
+NOTHING = Tally()
+
+
+def plus(a: Tally, b: Tally) -> Tally:
+    return b if a is NOTHING else Tally(a[0] + b[0], a[1] + b[1], a[2] + b[2], (a[3] + b[3]) % M)
+
+
+def total(tallies: Iterable[Tally]) -> Tally:
+    return reduce(plus, tallies, NOTHING)
 
 
 def mix(x: int) -> int:
@@ -41,7 +48,7 @@ def name(r: rows.Reading | rows.Copy) -> str:
     return f"feeder {r.feeder}, window {r.window}, seat {r.seat}, slot {r.slot}"
 
 
-@dataclass
+@dataclass(slots=True)
 class Cell:
     """One feeder in one window."""
 
@@ -51,9 +58,9 @@ class Cell:
     row: rows.Stored | None = None
     listed: list[rows.Reading] = field(default_factory=list)
     copies: dict[tuple[int, int], list[rows.Copy]] = field(default_factory=dict)
-    sampled: Tally = Tally()
-    acked: Tally = Tally()
-    stored: Tally = Tally()
+    sampled: Tally = NOTHING
+    acked: Tally = NOTHING
+    stored: Tally = NOTHING
     deleted: bool = False
 
     def __str__(self) -> str:
@@ -64,9 +71,30 @@ class Cell:
 
     def expected(self) -> tuple[Tally, int]:
         """What storage must hold, and how many unlisted, unacked readings it may hold besides."""
+        if not self.listed:
+            return self.acked, self.sampled.readings - self.acked.readings
         unacked = [reading for reading in self.listed if reading.outcome != "acked"]
         kept = [tally(reading) for reading in unacked if self.copies_of(reading)]
         return total([self.acked, *kept]), self.sampled.readings - self.acked.readings - len(unacked)
+
+
+@dataclass(slots=True)
+class Truth:
+    """What an aggregate may say. Where retention has deleted the readings, all that were sampled may count."""
+
+    most: Tally = NOTHING
+    acked: int = 0
+    devices: int = 0
+    enrolled: int = 0
+    exact: bool = True
+
+    def add(self, enrolled: int, cell: Cell | None) -> None:
+        self.enrolled += enrolled
+        if cell is not None:
+            self.most = plus(self.most, cell.sampled if cell.deleted else cell.stored)
+            self.acked += cell.acked.readings
+            self.devices += cell.sampled.readings if cell.deleted else cell.row.devices if cell.row else 0
+            self.exact &= not cell.deleted
 
 
 def cells(record: Record) -> dict[tuple[int, int], Cell]:
@@ -80,9 +108,9 @@ def cells(record: Record) -> dict[tuple[int, int], Cell]:
     for w in record.windows:
         cell = at(w.feeder, w.window)
         cell.parts.append(w)
-        sampled = w.sampled, w.sampled_watt_eighths, w.sampled_frequency_sum_mhz, w.sampled_checksum
-        acked = w.acked, w.acked_watt_eighths, w.acked_frequency_sum_mhz, w.acked_checksum
-        cell.sampled, cell.acked = total([cell.sampled, sampled]), total([cell.acked, acked])
+        sampled = Tally(w.sampled, w.sampled_watt_eighths, w.sampled_frequency_sum_mhz, w.sampled_checksum)
+        acked = Tally(w.acked, w.acked_watt_eighths, w.acked_frequency_sum_mhz, w.acked_checksum)
+        cell.sampled, cell.acked = plus(cell.sampled, sampled), plus(cell.acked, acked)
     for s in record.stored:
         cell = at(s.feeder, s.window)
         cell.row, cell.stored = s, Tally(s.readings, s.watt_eighths, s.frequency_sum_mhz, s.checksum)

@@ -1,7 +1,6 @@
 """Promise 3: truthful."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
 from itertools import pairwise
 from math import isclose
 
@@ -9,30 +8,8 @@ from .case import Case
 from .health import HALTS, overlaps
 from .record import NEVER, SECOND, WINDOW, group, seconds
 from .rows import Published
-from .tally import Cell, Tally, total
 
 PUBLISHED_WITHIN = 2 * SECOND
-
-
-@dataclass
-class Truth:
-    """What an aggregate may say. Where retention has deleted the readings, all that were sampled may count."""
-
-    most: Tally
-    acked: int
-    devices: int
-    enrolled: int
-    exact: bool
-
-
-def truth(cells: list[Cell], enrolled: int) -> Truth:
-    return Truth(
-        most=total(cell.sampled if cell.deleted else cell.stored for cell in cells),
-        acked=sum(cell.acked.readings for cell in cells),
-        devices=sum(c.sampled.readings if c.deleted else c.row.devices if c.row else 0 for c in cells),
-        enrolled=enrolled,
-        exact=not any(cell.deleted for cell in cells),
-    )
 
 
 def name(p: Published) -> str:
@@ -40,23 +17,9 @@ def name(p: Published) -> str:
     return f"{whose}, window {p.window}, from aggregator {p.aggregator} at {seconds(p.at_us)}"
 
 
-def series(case: Case) -> dict[tuple[int, int | None, int], list[Published]]:
-    return group(case.record.published, lambda p: (p.region, p.feeder, p.window))
-
-
-def aggregates(case: Case) -> Iterator[tuple[Published, Truth]]:
-    members = {region: case.record.feeders_of(region) for region in case.regions}
-    sizes = [feeder["devices"] for feeder in case.record.run["feeders"]]
-    for (region, feeder, window), published in series(case).items():
-        feeders = members[region] if feeder is None else [feeder]
-        cells = [case.cells[f, window] for f in feeders if (f, window) in case.cells]
-        facts = truth(cells, sum(sizes[f] for f in feeders))
-        yield from ((p, facts) for p in published)
-
-
 def true_totals(case: Case) -> Iterator[str]:
     settled = case.health.at(case.record.ended_us).aggregators()
-    for p, facts in aggregates(case):
+    for p, facts in case.aggregates:
         stated = p.readings, p.watt_eighths, p.frequency_sum_mhz
         mean_hz = p.frequency_sum_mhz / p.readings / 1000 if p.readings else 0
         if p.readings > facts.most.readings or (p.readings == facts.most.readings and stated != facts.most[:3]):
@@ -72,7 +35,7 @@ def true_totals(case: Case) -> Iterator[str]:
 
 
 def true_coverage(case: Case) -> Iterator[str]:
-    for p, facts in aggregates(case):
+    for p, facts in case.aggregates:
         # Each reading that a revision lacks can take away one device, and a device has at most 8 in a window.
         uncounted = max(0, facts.most.readings - p.readings)
         least = max(-(-p.readings // 8), facts.devices - uncounted if facts.exact else 0)
@@ -94,7 +57,7 @@ def marked_partial(case: Case) -> Iterator[str]:
 def revisions_rise(case: Case) -> Iterator[str]:
     """Only an aggregator that has lost its disk may know less than before, and must then say that it is stale."""
     restarts = [(f.at_us, node) for f in case.record.faults if f.damaged for node in f.nodes]
-    for published in series(case).values():
+    for published in (answers for answers in case.series.values() if len(answers) > 1):
         for aggregator, answers in group(sorted(published), lambda p: p.aggregator).items():
             best = answers[0]
             for p in answers:
@@ -108,22 +71,22 @@ def revisions_rise(case: Case) -> Iterator[str]:
 
 def steady_cluster_time(case: Case) -> Iterator[str]:
     """Devices date their readings by it, so their windows start 200 ms apart unless it leaps."""
-    blind = case.health.blind_steps()
+    blind = case.health.blind_steps
     for feeder, windows in group(case.record.windows, lambda w: w.feeder).items():
         for a, b in pairwise(sorted(windows)):
             leap = (b.window - a.window) * WINDOW - (b.start_us - a.start_us)
-            if a.start_us < b.start_us and overlaps(blind, a.start_us, b.start_us):
+            if blind and a.start_us < b.start_us and overlaps(blind, a.start_us, b.start_us):
                 continue
             if abs(leap) > SECOND // 2 + abs(b.start_us - a.start_us) // 500:
                 yield f"feeder {feeder}: cluster time leaps by {seconds(leap)} after window {a.window}"
 
 
 def every_window_published(case: Case) -> Iterator[str]:
-    record, found = case.record, series(case)
-    excused = case.health.whenever(lambda moment: not moment.aggregators())
+    record, found = case.record, case.series
+    excused = list(case.health.without_aggregator)
     halts = [(f.at_us, f.at_us) for f in record.faults if f.do in HALTS and any("aggregator" in n for n in f.nodes)]
     can_answer = not overlaps(excused, record.ended_us, NEVER)
-    excused += case.health.untimed()
+    excused += case.health.untimed
     by_window = group((w for w in record.windows if 0 <= w.start_us < record.duration_us), lambda w: w.window)
     if not by_window:
         return
