@@ -12,9 +12,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::server::TlsStream;
 
 use super::dial::HANDSHAKE_WITHIN;
+use super::tls::Incoming;
 use super::{Links, MAX_MESSAGE_BYTES};
 
 /// With this many under way, a new caller ends the oldest. So idle strangers can't keep nodes out.
@@ -61,16 +61,11 @@ pub async fn serve(links: Arc<Links>, listener: TcpListener) {
     }
 }
 
-async fn answer(links: Arc<Links>, tcp: TcpStream) -> io::Result<(TlsStream<TcpStream>, NodeId, SocketAddr)> {
+async fn answer(links: Arc<Links>, tcp: TcpStream) -> io::Result<(Incoming, NodeId, SocketAddr)> {
     timeout(HANDSHAKE_WITHIN, links.tls.answer(tcp)).await?
 }
 
-async fn read(
-    links: Arc<Links>,
-    peer: NodeId,
-    mut stream: TlsStream<TcpStream>,
-    room: Arc<Semaphore>,
-) -> io::Result<()> {
+async fn read(links: Arc<Links>, peer: NodeId, mut stream: Incoming, room: Arc<Semaphore>) -> io::Result<()> {
     let mut buffer = Vec::new();
     loop {
         let len = stream.read_u32_le().await? as usize;

@@ -14,7 +14,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
@@ -27,6 +27,10 @@ const PROTOCOL: &[u8] = b"nordlicht/1";
 /// The kernel ends a connection whose data or probes go unanswered for this long.
 const DEAD_AFTER: Duration = Duration::from_secs(2);
 const PROBE_AFTER: Duration = Duration::from_secs(1);
+/// rustls alone would make a system call for every 4 KiB.
+const READ_BYTES: usize = 64 << 10;
+
+pub type Incoming = server::TlsStream<BufReader<TcpStream>>;
 
 pub struct Tls {
     pub(super) me: NodeId,
@@ -83,13 +87,10 @@ impl Tls {
     }
 
     /// Gives the caller's id, and the address at which it listens.
-    pub async fn answer(
-        &self,
-        tcp: TcpStream,
-    ) -> io::Result<(server::TlsStream<TcpStream>, NodeId, SocketAddr)> {
+    pub async fn answer(&self, tcp: TcpStream) -> io::Result<(Incoming, NodeId, SocketAddr)> {
         tune(&tcp)?;
         let mut address = tcp.peer_addr()?;
-        let mut stream = self.acceptor.accept(tcp).await?;
+        let mut stream = self.acceptor.accept(BufReader::with_capacity(READ_BYTES, tcp)).await?;
         let mut claimed = [0; 3];
         stream.read_exact(&mut claimed).await?;
         address.set_port(stream.read_u16().await?);
