@@ -23,7 +23,7 @@ pub struct Strays {
 
 impl Strays {
     pub fn tick(&mut self) {
-        self.opened.clear();
+        self.opened.fill(0);
         self.opened_in_all = 0;
     }
 
@@ -44,7 +44,9 @@ impl Strays {
         counters: &mut Counters,
     ) -> Option<Key> {
         let index = usize::from(seat.feeder);
-        self.opened.resize(self.opened.len().max(index + 1), 0);
+        if index >= self.opened.len() {
+            self.opened.resize(index + 1, 0);
+        }
         let opened = &mut self.opened[index];
         // A tick is a quarter of a window, so this answers every device once a window. A few joins are enough
         // to tell the coordinators that an owner can't be reached.
