@@ -203,9 +203,9 @@ impl Coordinator {
     fn keep_time(&mut self, now: Mono, voters: &Voters) {
         let serving = self.state.cluster.as_ref().filter(|_| self.leader.is_some());
         if serving.is_some_and(|cluster| cluster.stocked.is_empty()) {
-            self.timekeeper.expect_no_hearsay(now, false);
+            self.timekeeper.expect_no_hearsay(now);
         }
-        self.timekeeper.tick(now, voters, serving.is_some());
+        self.timekeeper.tick(now, voters, serving.map(|cluster| &*cluster.map));
         let is_tentative = self.is_tentative(now);
         if std::mem::replace(&mut self.was_tentative, is_tentative) != is_tentative {
             if is_tentative {
@@ -254,10 +254,18 @@ impl Coordinator {
             (MemberMessage::Time { stamp, time, hearsay }, _) if stamp.boot == self.boot => {
                 self.timekeeper.on_told(from, stamp.clock, now, time, hearsay);
             }
-            (MemberMessage::NoHearsay { stamp, long_wait }, _)
+            (MemberMessage::NoHearsay { stamp, .. }, _)
                 if stamp.boot == self.boot && from.role == Role::Relay =>
             {
-                self.timekeeper.expect_no_hearsay(now, long_wait);
+                self.timekeeper.expect_no_hearsay(now);
+            }
+            (MemberMessage::Waited { stamp, waited }, _)
+                if stamp.boot == self.boot && from.role == Role::Relay =>
+            {
+                self.timekeeper.on_waited(now, from, waited);
+            }
+            (MemberMessage::Saved { until }, _) if from.role == Role::Gateway => {
+                self.timekeeper.on_saved(from, until);
             }
             (MemberMessage::Leave { boot }, _) => self.watch.liveness.on_leave(from, boot),
             (MemberMessage::Report(report), Some(cluster))

@@ -4,6 +4,9 @@
 //! outlived the coordinators. Failing that it asks the devices, whose clocks ran on. The wall clocks of a
 //! majority count only if the devices agree, or have lost the time too. While no device is heard, the time is
 //! *tentative*: it goes on from where it stopped, since a step forward can be made later but never taken back.
+//!
+//! Whatever the wall clocks say, time resumes no earlier than the last saved reading, plus the time for which
+//! rebooted devices have waited. They date what they have sampled backwards from then, into unused slots.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +14,7 @@ use std::time::Duration;
 
 use nordlicht_core::member::{Clock, HEARTBEAT};
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::{ClusterTime, Mono, NodeId, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_DRIFT_PPM, WINDOW_MS};
 use serde::{Deserialize, Serialize};
 
@@ -28,19 +31,16 @@ const PATIENCE: Duration = Duration::from_millis(1000);
 /// the mark has surely passed.
 const DEVICES_WAIT: Duration = Duration::from_millis(1000);
 /// Once devices without the time are heard, how long those that have it may take. If the wall clocks say that
-/// the blackout ended before it began, or lasted over a minute, it is worth waiting longer.
+/// the blackout was shorter than it can have been, or lasted over a minute, it is worth waiting longer.
 const HEARSAY_WAIT: Duration = Duration::from_millis(200);
 const SUSPICIOUS_WAIT: Duration = Duration::from_millis(1000);
 const LIKELY_BLACKOUT_US: u64 = 60_000_000;
 /// Devices' time arrives late by a link's delay. Within this, and their drift, the wall clocks are the better.
 const HEARSAY_ERROR_US: u64 = 150_000;
-/// Coordinators lose power, and start, up to this far apart without any taking the time from another.
-const STAGGER_US: u64 = 300_000;
-/// If every wall clock has been set back, time resumes this far beyond the mark. A rebooted device dates the readings
-/// that it has kept backwards from its first welcome, and none may fall into a slot that it used before.
-const CLEAR_OF_BACKLOGS_US: u64 = (HORIZON_WINDOWS + 10) * WINDOW_MS * 1000;
-/// This will do unless a device has waited for minutes. Aggregators can then still fill in the windows skipped.
-const CLEAR_OF_SHORT_BACKLOGS_US: u64 = (HORIZON_WINDOWS - 300) * WINDOW_MS * 1000;
+/// A device keeps no older readings, so a longer wait is no reason to move the time.
+const LONGEST_WAIT: Duration = Duration::from_millis((HORIZON_WINDOWS + 10) * WINDOW_MS);
+/// Devices may have booted this long before the last saved window ended. They use no slot for twice as long.
+const BOOT_SLACK_US: u64 = 300_000;
 /// A mark is out of date at once when the wall clock has stepped by more.
 const STEP_US: u64 = 50_000;
 
@@ -95,8 +95,10 @@ pub struct Timekeeper {
     serving_since: Option<Mono>,
     /// When it became clear that the devices may be unable to tell the time.
     no_hearsay_since: Option<Mono>,
-    /// A rebooted device may have been waiting for minutes.
-    long_wait: bool,
+    /// For each relay, how long its rebooted devices had waited, and when.
+    waited: BTreeMap<NodeId, (Duration, Mono)>,
+    /// For each gateway, where the readings in its log end.
+    saved: BTreeMap<NodeId, ClusterTime>,
     /// Another coordinator has the time, and the clock is about to take it.
     led_at: Option<Mono>,
 }
@@ -116,7 +118,8 @@ impl Timekeeper {
             hearsay: BTreeMap::new(),
             serving_since: None,
             no_hearsay_since: None,
-            long_wait: false,
+            waited: BTreeMap::new(),
+            saved: BTreeMap::new(),
             led_at: None,
         }
     }
@@ -158,9 +161,16 @@ impl Timekeeper {
     }
 
     /// Relays hear devices that can't tell the time, or the cluster has never had any.
-    pub fn expect_no_hearsay(&mut self, now: Mono, long_wait: bool) {
-        self.long_wait |= long_wait;
+    pub fn expect_no_hearsay(&mut self, now: Mono) {
         self.no_hearsay_since.get_or_insert(now);
+    }
+
+    pub fn on_waited(&mut self, now: Mono, relay: NodeId, waited: Duration) {
+        self.waited.insert(relay, (waited, now));
+    }
+
+    pub fn on_saved(&mut self, gateway: NodeId, until: ClusterTime) {
+        self.saved.insert(gateway, until);
     }
 
     /// A node read `time` between `asked` and `now`. One that was long on its way would set the time back.
@@ -172,9 +182,9 @@ impl Timekeeper {
         }
     }
 
-    /// `serving` says that relays can fetch the roster.
-    pub fn tick(&mut self, now: Mono, voters: &Voters, serving: bool) {
-        if serving {
+    /// There is a map to be `served` once relays can fetch the roster.
+    pub fn tick(&mut self, now: Mono, voters: &Voters, served: Option<&ClusterMap>) {
+        if served.is_some() {
             self.serving_since.get_or_insert(now);
         }
         let led = self.led_at.is_some_and(|at| now.since(at) < PATIENCE);
@@ -184,21 +194,23 @@ impl Timekeeper {
             return;
         }
         if let Some(time) =
-            median(&sorted(now, self.survivors.values())).or_else(|| self.after_blackout(now, voters))
+            median(&sorted(now, self.survivors.values())).or_else(|| self.after_blackout(now, voters, served))
         {
             self.clock.start(now, time);
         } else if self.no_hearsay_since.is_none()
             && self.serving_since.is_some_and(|since| now.since(since) >= DEVICES_WAIT)
         {
-            self.clock.start_tentatively(now, self.not_before);
+            self.clock.start_tentatively(now, self.floor());
         }
     }
 
-    fn after_blackout(&self, now: Mono, voters: &Voters) -> Option<ClusterTime> {
-        let by_walls = self.by_wall_clocks(now, voters);
+    fn after_blackout(&self, now: Mono, voters: &Voters, map: Option<&ClusterMap>) -> Option<ClusterTime> {
+        let (floor, clear) = (self.floor(), self.clear_of_saved_readings(now, map));
+        let walls = self.wall_clocks(now, voters);
+        let by_walls = walls.as_deref().and_then(|walls| median(possible(walls, floor.max(clear))));
         let hearsay = sorted(now, self.hearsay.values());
-        let dark_us = |time: ClusterTime| time.0.saturating_sub(self.not_before.0);
-        let time = match median(&hearsay).filter(|&time| self.is_possible(time)) {
+        let dark_us = |time: ClusterTime| time.0.saturating_sub(floor.0);
+        let time = match median(possible(&hearsay, floor)) {
             Some(heard) => {
                 let error_us = HEARSAY_ERROR_US + dark_us(heard) / 1_000_000 * MAX_DRIFT_PPM;
                 // One relay's devices may be late by far more than another's.
@@ -206,38 +218,51 @@ impl Timekeeper {
                     |time: &ClusterTime| hearsay.iter().any(|heard| time.0.abs_diff(heard.0) <= error_us);
                 by_walls.filter(agrees).unwrap_or(heard)
             }
-            // A new cluster has no devices to ask.
-            None if self.not_before == ClusterTime(0) => by_walls?,
             None => {
+                walls?;
                 let awake_us = now.since(self.started).as_micros() as u64;
-                let likely = dark_us(by_walls?) < LIKELY_BLACKOUT_US + awake_us;
+                let likely = by_walls.is_some_and(|time| dark_us(time) < LIKELY_BLACKOUT_US + awake_us);
                 let wait = if likely { HEARSAY_WAIT } else { SUSPICIOUS_WAIT };
-                by_walls.filter(|_| self.no_hearsay_since.is_some_and(|since| now.since(since) >= wait))?
+                let waited = self.no_hearsay_since.is_some_and(|since| now.since(since) >= wait);
+                // A new cluster has no devices to ask.
+                (waited || self.not_before == ClusterTime(0)).then(|| by_walls.unwrap_or(floor).max(clear))?
             }
         };
         // After a short blackout, waiting for the mark keeps the time true where jumping to it would not.
-        (time >= self.not_before).then_some(time)
+        (time >= floor).then_some(time)
     }
 
-    /// A clock that is well behind the mark has been set back.
-    fn is_possible(&self, time: ClusterTime) -> bool {
-        time.0.saturating_add(MARK_AHEAD_US) >= self.not_before.0
+    /// Beyond every mark and every saved reading. Gateways may have outlived the coordinators' last marks.
+    fn floor(&self) -> ClusterTime {
+        self.saved.values().fold(self.not_before, |floor, until| floor.max(*until))
     }
 
-    fn by_wall_clocks(&self, now: Mono, voters: &Voters) -> Option<ClusterTime> {
-        let mut guesses = sorted(now, self.guesses.values().map(|(_, guess)| guess));
+    /// The earliest time from which rebooted devices can date their readings backwards. If they booted after the
+    /// last reading was saved, the true time is later still.
+    fn clear_of_saved_readings(&self, now: Mono, map: Option<&ClusterMap>) -> ClusterTime {
+        let waits = self.waited.values().map(|(waited, at)| waited.saturating_add(now.since(*at)));
+        let waited_us = waits.max().unwrap_or_default().min(LONGEST_WAIT).as_micros() as u64;
+        // Each acked reading is on two gateways, so one may be silent.
+        let silent = |map: &ClusterMap| {
+            map.with_role(Role::Gateway).filter(|(gateway, _)| !self.saved.contains_key(gateway)).count()
+        };
+        let saved = self.saved.values().max().filter(|_| map.is_some_and(|map| silent(map) <= 1));
+        let saved = saved.copied().unwrap_or_else(|| self.floor());
+        ClusterTime(saved.0.saturating_add(waited_us).saturating_sub(BOOT_SLACK_US))
+    }
+
+    /// In order. None while those of a bare majority disagree, and the rest may still come.
+    fn wall_clocks(&self, now: Mono, voters: &Voters) -> Option<Vec<ClusterTime>> {
+        let guesses = sorted(now, self.guesses.values().map(|(_, guess)| guess));
         let all_here = voters.members().all(|voter| self.guesses.contains_key(&voter));
         let agreed = guesses.last()?.0 - guesses.first()?.0 <= AGREEMENT_US;
-        if !all_here && !agreed && now.since(self.started) < PATIENCE {
-            return None;
-        }
-        // Judged as at the start: a clock that was set back a little would pass once it had run for a while.
-        let awake_us = now.since(self.started).as_micros() as u64;
-        guesses
-            .retain(|guess| self.is_possible(ClusterTime((guess.0 + STAGGER_US).saturating_sub(awake_us))));
-        let clear_us = if self.long_wait { CLEAR_OF_BACKLOGS_US } else { CLEAR_OF_SHORT_BACKLOGS_US };
-        median(&guesses).or(Some(ClusterTime(self.not_before.0 + clear_us + awake_us)))
+        (all_here || agreed || now.since(self.started) >= PATIENCE).then_some(guesses)
     }
+}
+
+/// Leaves out the clocks that are well behind `earliest`, and so have been set back.
+fn possible(sorted: &[ClusterTime], earliest: ClusterTime) -> &[ClusterTime] {
+    &sorted[sorted.partition_point(|time| time.0.saturating_add(MARK_AHEAD_US) < earliest.0)..]
 }
 
 fn sorted<'a>(now: Mono, readings: impl Iterator<Item = &'a Reading>) -> Vec<ClusterTime> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 pub use clock::Clock;
 use fetch::Fetcher;
 
+use crate::message::lease::Stamp;
 use crate::message::member::{Echo, Heartbeat, MemberMessage, Report};
 use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 
@@ -17,8 +18,8 @@ use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster
 pub enum Word {
     /// The time by their clocks.
     Time(ClusterTime),
-    /// They are there, and can't tell the time. One may have been waiting for minutes, if `long_wait`.
-    NoTime { long_wait: bool },
+    /// They are there, and can't tell the time. If enough have rebooted, the first of them have `waited` for it.
+    NoTime { waited: Option<Duration> },
 }
 
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -39,7 +40,8 @@ pub struct Member {
     clock: Clock,
     hearsay: Clock,
     hears_devices: bool,
-    long_wait: bool,
+    waited: Option<Duration>,
+    saved_until: Option<ClusterTime>,
     fetcher: Fetcher,
     next_heartbeat: Mono,
     next_echo: Mono,
@@ -56,13 +58,19 @@ impl Member {
             clock: Clock::default(),
             hearsay: Clock::default(),
             hears_devices: false,
-            long_wait: false,
+            waited: None,
+            saved_until: None,
             fetcher: Fetcher::new(me.index.into()),
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
             next_report: Mono(0),
             left: false,
         }
+    }
+
+    /// For a gateway whose log has no reading from `until` on. After a blackout, time resumes beyond it.
+    pub fn having_saved(self, until: ClusterTime) -> Self {
+        Self { saved_until: Some(until), ..self }
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
@@ -126,12 +134,18 @@ impl Member {
         self.clock.is_sure()
     }
 
+    /// From here on this node has seen cluster time keep pace with its own clock, and had saved nothing before.
+    /// Earlier, it may have resumed too soon after a blackout. None while the time is not sure.
+    pub fn steady_since(&self) -> Option<ClusterTime> {
+        Some(self.clock.steady_since()?.max(self.saved_until.unwrap_or_default()))
+    }
+
     /// For coordinators that have no sure time.
     pub fn pass_on_hearsay(&mut self, now: Mono, word: Word) {
         self.hears_devices = true;
         match word {
             Word::Time(time) => self.hearsay.start(now, time),
-            Word::NoTime { long_wait } => self.long_wait = long_wait,
+            Word::NoTime { waited } => self.waited = waited,
         }
     }
 
@@ -177,20 +191,24 @@ impl Member {
             self.clock.follow(from.index, echo.sent..now, time, tentative, None);
         }
         if tentative || echo.time.is_none() {
-            let (stamp, own) = (echo.stamp, self.sure_time(now));
-            let told = own.or(self.hearsay.time(now)).map(|time| MemberMessage::Time {
-                stamp,
-                time,
-                hearsay: own.is_none(),
-            });
-            if let Some(told) = told.or(self
-                .hears_devices
-                .then_some(MemberMessage::NoHearsay { stamp, long_wait: self.long_wait }))
-            {
-                out.send(from, Message::Member(told));
-            }
+            self.testify(now, echo.stamp, |message| out.send(from, Message::Member(message)));
         }
         self.fetcher.on_offer(now, from, echo.map_version);
+    }
+
+    /// Tells a coordinator that has no sure time all that this node knows about it.
+    fn testify(&self, now: Mono, stamp: Stamp, mut tell: impl FnMut(MemberMessage)) {
+        let own = self.sure_time(now);
+        if let Some(time) = own.or(self.hearsay.time(now)) {
+            tell(MemberMessage::Time { stamp, time, hearsay: own.is_none() });
+        } else if let Some(until) = self.saved_until {
+            tell(MemberMessage::Saved { until });
+        } else if self.hears_devices {
+            if let Some(waited) = self.waited {
+                tell(MemberMessage::Waited { stamp, waited });
+            }
+            tell(MemberMessage::NoHearsay { stamp, long_wait: true });
+        }
     }
 
     fn tell_coordinators(&self, message: &MemberMessage, out: &mut Outbox) {

@@ -1,6 +1,6 @@
 //! When a device greets its relays, and whether it goes through its concentrator.
 
-use nordlicht_wire::{Seat, WINDOW_MS, Window};
+use nordlicht_wire::{Hello, Seat, WINDOW_MS, Window};
 
 use crate::DeviceTime;
 
@@ -18,6 +18,7 @@ const BOTH: u8 = 0b11;
 pub(crate) struct Attempt {
     pub at: DeviceTime,
     pub bundled: bool,
+    serial: u32,
     /// A bit for each relay whose answer has been taken.
     taken: u8,
 }
@@ -37,8 +38,11 @@ pub(crate) enum Standing {
 pub(crate) struct Session {
     /// The newest attempt, then the one before.
     sent: [Attempt; 2],
-    /// Counts attempts since boot. A hello's counter is twice this, plus the relay's index.
+    booted: DeviceTime,
+    /// Rises with each attempt, and until the first welcome keeps up with the uptime. A hello's counter is twice
+    /// this, plus the relay's index.
     serial: u32,
+    attempts_since_boot: u8,
     /// Answers to attempts before this one don't count for the round.
     round_from: u32,
     attempts: u8,
@@ -60,6 +64,10 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    pub fn new(booted: DeviceTime) -> Self {
+        Self { booted, ..Self::default() }
+    }
+
     #[inline]
     pub fn last_sent(&self) -> DeviceTime {
         self.sent[0].at
@@ -101,8 +109,14 @@ impl Session {
             }
             attempts => attempts % 32 == 31,
         };
-        self.sent = [Attempt { at: now, bundled: has_concentrator && !direct, taken: 0 }, self.sent[0]];
         self.serial += 1;
+        if self.round_trip_ms == 0 {
+            self.serial = self.serial.max(Hello::counter_after(now.ms_since(self.booted)) >> 1);
+        }
+        let attempt =
+            Attempt { at: now, bundled: has_concentrator && !direct, serial: self.serial, taken: 0 };
+        self.sent = [attempt, self.sent[0]];
+        self.attempts_since_boot = self.attempts_since_boot.saturating_add(1);
         if self.sent[0].bundled {
             self.last_bundled = self.serial;
         }
@@ -116,7 +130,7 @@ impl Session {
             _ => SOON_MS,
         };
         // A fleet that boots at once may be more than its relays can answer, and must thin out by itself.
-        let least_ms = match self.serial {
+        let least_ms = match self.attempts_since_boot {
             40.. if !self.ever_complete => SOON_MS + 29 * WINDOW_MS,
             16.. if !self.ever_complete => SOON_MS + 4 * WINDOW_MS,
             _ => 0,
@@ -126,8 +140,8 @@ impl Session {
 
     /// The relay and attempt that a welcome answers, unless it is a repeat or too old to be of use.
     pub fn answered_by(&mut self, now: DeviceTime, counter: u32) -> Option<(usize, Attempt)> {
-        let (back, relay) = (self.serial.checked_sub(counter >> 1)?, counter & 1);
-        let attempt = self.sent.get_mut(back as usize).filter(|_| counter >= 2)?;
+        let (serial, relay) = (counter >> 1, counter & 1);
+        let attempt = self.sent.iter_mut().find(|attempt| attempt.serial == serial && serial > 0)?;
         let fresh = attempt.taken & 1 << relay == 0 && now.ms_since(attempt.at) <= LONGEST_ROUND_TRIP_MS;
         attempt.taken |= 1 << relay;
         fresh.then_some((relay as usize, *attempt))

@@ -5,6 +5,7 @@ use nordlicht_core::roster::Roll;
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
 
 use crate::counters::Counters;
+use crate::vetting::Trust;
 
 /// A younger reading is live: it needs no credit, it counts for control, and its ack is not yet due.
 const LIVE_MS: u64 = 400;
@@ -39,14 +40,30 @@ pub struct Admission<'a> {
     allowance: u16,
     may_repeat: bool,
     roll: &'a Roll,
+    trust: Trust<'a>,
 }
 
 impl<'a> Admission<'a> {
-    pub fn new(time: ClusterTime, time_is_sure: bool, credit: u8, may_repeat: bool, roll: &'a Roll) -> Self {
+    pub fn new(
+        time: ClusterTime,
+        time_is_sure: bool,
+        credit: u8,
+        may_repeat: bool,
+        roll: &'a Roll,
+        trust: Trust<'a>,
+    ) -> Self {
         let oldest_ms = time.window().minus(HORIZON_WINDOWS).start_ms();
         let latest_ms = if time_is_sure { time.ms() + FUTURE_MS } else { u64::MAX };
         // A commit spans two windows of eight eighths each.
-        Self { now_ms: time.ms(), oldest_ms, latest_ms, allowance: u16::from(credit) * 16, may_repeat, roll }
+        Self {
+            now_ms: time.ms(),
+            oldest_ms,
+            latest_ms,
+            allowance: u16::from(credit) * 16,
+            may_repeat,
+            roll,
+            trust,
+        }
     }
 
     /// `None` sheds the frame unopened. A seat is `limited` if its enrolment starts or ends near the present.
@@ -86,6 +103,8 @@ impl<'a> Admission<'a> {
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
         } else if live {
             Some(Sort::Live)
+        } else if !self.trust.covers_free(head.window()) {
+            shed(&mut counters.shed_uncompared)
         } else if quota.old < self.allowance + 16 {
             Some(Sort::Old)
         } else {

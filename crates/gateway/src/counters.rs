@@ -28,6 +28,8 @@ counters! {
     refused_invalid,
     refused_not_enrolled,
     refused_moved,
+    /// Another reading of the device has the slot.
+    refused_slot_taken,
     rejected_malformed,
     rejected_forged,
     /// No device has ever had the seat, so there is no key to answer with.
@@ -39,6 +41,8 @@ counters! {
     shed_over_credit,
     shed_duplicates,
     shed_joins,
+    /// From before this gateway's start, in a window that it has yet to compare with its copy.
+    shed_uncompared,
     /// Dated a little ahead. The device's retry will be in time.
     shed_early,
     /// For another gateway's feeder, and beyond the rate at which those are answered.

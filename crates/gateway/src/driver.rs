@@ -150,7 +150,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
 struct DiskThreads {
     /// Bounded by the state machine, which stops taking readings when too many bytes wait.
     writes: Sender<Vec<Write>>,
-    /// Repairs don't queue behind an export.
+    /// Repairs don't queue behind an export, or behind the vetting of duplicates.
     repairs: SyncSender<Read>,
     queries: SyncSender<Read>,
     done: Receiver<Done>,
@@ -194,6 +194,7 @@ impl DiskThreads {
         }
         let dropped = reads.into_iter().map(|read| match &read {
             Read::Page { to, .. } if to.role == Role::Aggregator => self.queries.try_send(read).is_err(),
+            Read::Vet { .. } => self.queries.try_send(read).is_err(),
             _ => self.repairs.try_send(read).is_err(),
         });
         Ok(dropped.map(u64::from).sum())

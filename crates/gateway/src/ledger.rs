@@ -3,8 +3,8 @@
 use std::io;
 use std::ops::Range;
 
-use nordlicht_core::Totals;
 use nordlicht_core::message::copy::Mark;
+use nordlicht_core::{ClusterTime, Totals};
 use nordlicht_runtime::prefetch;
 use nordlicht_store::{Block, Reader, Row, Span};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, SeatId, Window};
@@ -226,6 +226,12 @@ impl Ledgers {
             cursor = page.next;
         }
         Ok(ledgers)
+    }
+
+    /// The end of the newest window that has a reading.
+    pub(crate) fn end(&self) -> ClusterTime {
+        let newest = self.feeders.iter().filter_map(|ledger| Some(ledger.since(self.floor).last()?.0)).max();
+        ClusterTime(newest.map_or(0, |window| window.plus(1).start_ms() * 1000))
     }
 
     pub(crate) fn floor_at(now: Window) -> Window {

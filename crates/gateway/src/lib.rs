@@ -24,6 +24,7 @@ mod receipts;
 pub mod storage;
 mod strays;
 mod unshared;
+mod vetting;
 
 pub use gateway::Gateway;
 pub use ledger::Ledgers;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use nordlicht_core::Placement;
 use nordlicht_core::message::copy::Parcel;
+use nordlicht_core::{ClusterTime, Placement};
 use nordlicht_store::{Block, Encoder, Span};
 use nordlicht_wire::{FeederId, Window};
 
@@ -12,6 +12,7 @@ use crate::flights::Cargo;
 use crate::intake::Desk;
 use crate::ledger::Ledger;
 use crate::receipts::Receipts;
+use crate::vetting::Trust;
 
 /// Unsettled windows are compared again this many in a commit, the newest first.
 const MOST_UNSETTLED_MARKS: usize = 512;
@@ -87,6 +88,12 @@ impl Owned {
     /// Whether the copy is known to have the same ledger.
     pub fn is_agreed(&self) -> bool {
         self.full_comparison == FullComparison::Done && self.unsettled.is_empty()
+    }
+
+    /// The desk, and how far it can go by the ledger.
+    pub fn desk_with_trust(&mut self, steady_since: Option<ClusterTime>) -> (&mut Desk, Trust<'_>) {
+        let unsettled = (self.full_comparison == FullComparison::Done).then_some(&self.unsettled);
+        (&mut self.desk, Trust::new(steady_since, unsettled))
     }
 
     /// Turns the desk's readings into blocks, one for each span.

@@ -9,6 +9,8 @@ use nordlicht_core::{Message, NodeId, Role};
 use nordlicht_store::{Block, Reader, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
+use crate::vetting::{Suspect, vet};
+
 const QUERY_PAGE_BYTES: usize = 2 << 20;
 const REPAIR_PAGE_BYTES: usize = 256 << 10;
 /// Five minutes.
@@ -47,6 +49,11 @@ pub enum Read {
         id: u64,
         spans: Vec<SpanMark>,
     },
+    /// Which of these readings the log has, and which have another in their slot.
+    Vet {
+        feeder: FeederId,
+        suspects: Vec<Suspect>,
+    },
 }
 
 pub enum Done {
@@ -54,6 +61,7 @@ pub enum Done {
     Send(NodeId, Message),
     Listed { id: u64, spans: Vec<SpanMark>, rest: Option<Span> },
     Compared { from: NodeId, id: u64, differing: Vec<SpanMark> },
+    Vetted { feeder: FeederId, findings: Vec<(Suspect, bool)> },
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -158,8 +166,11 @@ impl Read {
             Self::Compare { from, id, spans } => {
                 differing(reader, spans).map(|differing| Done::Compared { from, id, differing })
             }
+            Self::Vet { feeder, suspects } => {
+                vet(reader, feeder, suspects).map(|findings| Done::Vetted { feeder, findings })
+            }
         };
-        outcome.inspect_err(|error| tracing::warn!("can't read the log's index: {error}")).ok()
+        outcome.inspect_err(|error| tracing::warn!("can't read the log: {error}")).ok()
     }
 }
 

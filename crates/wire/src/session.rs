@@ -5,13 +5,14 @@ use core::net::SocketAddr;
 
 use crate::bytes::{ADDRESS, Reader};
 use crate::frame::{open, seal};
-use crate::{DeviceId, HEADER, Key, Kind, RegionId, Rejected, Seat, TAG};
+use crate::{DeviceId, HEADER, Key, Kind, RegionId, Rejected, Seat, TAG, WINDOW_MS};
 
 /// Device to relay. A relay answers only rising (boot, counter) pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
     pub device: DeviceId,
     pub boot: u32,
+    /// Until the first welcome, it also tells the device's uptime: see [`Self::counter_after`].
     pub counter: u32,
     /// It travels through a concentrator, which needs one copy of each command for all its devices.
     pub bundled: bool,
@@ -23,6 +24,16 @@ pub struct Hello {
 
 impl Hello {
     pub const LEN: usize = HEADER + TAG;
+
+    /// The counter of a device that has waited this long for its first welcome. The next is for its other relay.
+    pub const fn counter_after(uptime_ms: u64) -> u32 {
+        (2 * (uptime_ms / WINDOW_MS + 1)) as u32
+    }
+
+    /// For how long at least the device has been up, if it has had no welcome since.
+    pub fn waited_ms(&self) -> Option<u64> {
+        (self.round_trip_ms == 0).then(|| u64::from(self.counter / 2).saturating_sub(1) * WINDOW_MS)
+    }
 
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
         seal(key, Kind::Hello as u8 | u8::from(self.bundled), |writer| {

@@ -2,6 +2,7 @@
 //!
 //! While a relay has no sure cluster time, it reads it off sentinels, and tells the coordinators.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::member::Word;
@@ -15,8 +16,11 @@ const ENOUGH_VOTES: u32 = 25;
 const LISTEN: Duration = Duration::from_millis(50);
 /// How long a few devices wait for enough others. They are too few to overrule the wall clocks.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// A device that has been greeting for nine minutes is far beyond this, however it backs off.
-const LONG_WAIT_COUNTER: u32 = 64;
+/// Those that have waited longest greet least often, so many are heard.
+const MAX_REBOOTED: usize = 1 << 16;
+/// One in this many may claim to have waited for longer than the blackout lasted, and be ignored.
+const OUTLIERS_ONE_IN: usize = 100;
+const BOOT_STEP_MS: i64 = 20;
 
 pub struct Hearsay {
     key: MasterKey,
@@ -25,8 +29,9 @@ pub struct Hearsay {
     first_vote: Option<Mono>,
     /// Devices that have had no welcome since their boot, and so have no time.
     rebooted: FxHashSet<DeviceId>,
+    /// How many of them booted when, in [`BOOT_STEP_MS`] of this node's clock.
+    boots: BTreeMap<i64, usize>,
     first_hello: Option<Mono>,
-    long_wait: bool,
 }
 
 impl Hearsay {
@@ -36,8 +41,8 @@ impl Hearsay {
             offsets_us: FxHashMap::default(),
             first_vote: None,
             rebooted: FxHashSet::default(),
+            boots: BTreeMap::new(),
             first_hello: None,
-            long_wait: false,
         }
     }
 
@@ -56,13 +61,24 @@ impl Hearsay {
         let seats: u64 = roster.feeders().iter().map(|roll| u64::from(roll.seats())).sum();
         let enough = (seats / 4).clamp(1, ENOUGH_VOTES.into()) as usize;
         if self.offsets_us.len() < enough {
+            let waited = self.longest_wait(now).filter(|_| self.rebooted.len() >= enough);
             let hopeless = self.rebooted.len() >= enough || now.since(self.first_hello?) >= PATIENCE;
-            return hopeless.then_some(Word::NoTime { long_wait: self.long_wait });
+            return hopeless.then_some(Word::NoTime { waited });
         }
         let mut offsets: Vec<i64> = self.offsets_us.values().copied().collect();
         let median = *offsets.select_nth_unstable(self.offsets_us.len() / 2).1;
         (now.since(self.first_vote?) >= LISTEN)
             .then_some(Word::Time(ClusterTime(now.0.wrapping_add_signed(median))))
+    }
+
+    /// The uptime of the rebooted devices that came first, outliers aside.
+    fn longest_wait(&self, now: Mono) -> Option<Duration> {
+        let (outliers, mut earlier) = (self.rebooted.len().div_ceil(OUTLIERS_ONE_IN), 0);
+        let (boot, _) = self.boots.iter().find(|(_, count)| {
+            earlier += **count;
+            earlier > outliers
+        })?;
+        Some(Duration::from_millis((now.0 / 1000).saturating_add_signed(-boot * BOOT_STEP_MS)))
     }
 
     fn on_sentinel(&mut self, now: Mono, roster: &Roster, frame: &[u8]) {
@@ -81,9 +97,12 @@ impl Hearsay {
             && roster.seat(device).is_some()
             && let Ok(hello) = Hello::open(frame, &self.key.device_key(device))
         {
-            if hello.round_trip_ms == 0 {
-                self.rebooted.extend((self.rebooted.len() < MAX_VOTES).then_some(device));
-                self.long_wait |= hello.counter >= LONG_WAIT_COUNTER;
+            if let Some(waited_ms) = hello.waited_ms()
+                && self.rebooted.len() < MAX_REBOOTED
+                && self.rebooted.insert(device)
+            {
+                let boot_ms = (now.0 / 1000).cast_signed() - waited_ms.cast_signed();
+                *self.boots.entry(boot_ms.div_euclid(BOOT_STEP_MS)).or_default() += 1;
             }
             self.first_hello.get_or_insert(now);
         }
@@ -117,6 +136,21 @@ mod tests {
     }
 
     #[test]
+    fn the_longest_wait_is_that_of_a_group_and_not_of_a_loud_few() {
+        let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
+        let mut hearsay = Hearsay::new(key.clone());
+        for (devices, uptime_ms) in [(0..2, 900_000), (0..2, 950_000), (2..10, 8000), (10..200, 400)] {
+            for device in devices {
+                let counter = Hello::counter_after(uptime_ms) + device % 2;
+                let hello = Hello { device, boot: 1, counter, bundled: false, round_trip_ms: 0, key_list: 0 };
+                hearsay.on_datagram(Mono(1_000_000), &roster, &hello.seal(&key.device_key(device)));
+            }
+        }
+        let waited = Some(Duration::from_secs(9));
+        assert_eq!(hearsay.word(Mono(2_000_000), &roster), Some(Word::NoTime { waited }));
+    }
+
+    #[test]
     fn devices_have_no_time_if_many_have_rebooted_or_few_are_heard_for_long() {
         let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
         let word = |devices: std::ops::Range<u32>, round_trip_ms, sealer: &MasterKey, now_s: u64| {
@@ -127,9 +161,9 @@ mod tests {
             }
             hearsay.word(Mono(now_s * 1_000_000), &roster)
         };
-        assert_eq!(word(0..25, 0, &key, 0), Some(Word::NoTime { long_wait: false }));
+        assert_eq!(word(0..25, 0, &key, 0), Some(Word::NoTime { waited: Some(Duration::ZERO) }));
         assert_eq!([word(0..24, 0, &key, 4), word(0..200, 9, &key, 4)], [None; 2]);
-        assert_eq!(word(0..1, 9, &key, 5), Some(Word::NoTime { long_wait: false }));
+        assert_eq!(word(0..1, 9, &key, 5), Some(Word::NoTime { waited: None }));
         assert_eq!([word(0..25, 0, &MasterKey([2; 32]), 9), word(200..225, 0, &key, 9)], [None; 2]);
     }
 }

@@ -62,18 +62,52 @@ fn nodes_that_outlive_the_coordinators_hand_the_time_back() {
     assert_eq!(error_ms(&world), 0);
 }
 
+/// The devices lose power with the servers, and come back after `off_ms`. Returns cluster time's error.
+fn all_dark(world: &mut World, ms: u64, off_ms: u64, wall_steps_s: [i64; 3]) -> i64 {
+    (world.saved_until, world.devices) = (world.now, Devices::Rebooted(world.now + off_ms * 1000));
+    blackout(world, ms, wall_steps_s, |_| true);
+    error_ms(world)
+}
+
 #[test]
-fn wall_clocks_that_were_set_back_leave_room_for_the_backlogs_of_rebooted_devices() {
-    let (lately, long_ago) = (Devices::Rebooted, Devices::RebootedLongAgo);
-    for (step, devices, least_ms) in
-        [(-3600, long_ago, 596_000), (-6, long_ago, 596_000), (-6, lately, 534_000)]
-    {
-        let mut world = World::start(founding(2, 2, 4, 1));
-        world.devices = devices;
-        blackout(&mut world, 4000, [step; 3], |_| true);
-        // The blackout took 4 s, and a device keeps its readings for 600.
-        assert!((least_ms..least_ms + 4000).contains(&error_ms(&world)), "{}", error_ms(&world));
+fn wall_clocks_that_were_set_back_lose_only_the_time_for_which_devices_were_off() {
+    let cases = [
+        ([-3600; 3], 1000, -1300),
+        ([-6; 3], 1000, -1300),
+        ([-6; 3], 5000, -5300),
+        ([-3600; 3], 8500, -8800),
+        // Possible, so they are believed.
+        ([-2; 3], 5000, -2000),
+        ([-6, 0, -6], 1000, 0),
+        ([0; 3], 100, 0),
+        ([0; 3], 8500, 0),
+    ];
+    for (steps, off_ms, expected) in cases {
+        let error = all_dark(&mut World::start(founding(2, 2, 4, 1)), 8000, off_ms, steps);
+        assert!(error.abs_diff(expected) <= 20, "{steps:?}, off for {off_ms} ms: {error}");
     }
+}
+
+#[test]
+fn a_wait_counts_for_no_more_than_a_backlog() {
+    assert_eq!(all_dark(&mut World::start(founding(2, 2, 4, 1)), 700_000, 0, [-3600; 3]) / 1000, -99);
+}
+
+#[test]
+fn time_resumes_beyond_readings_that_were_saved_after_the_last_mark() {
+    let mut world = World::start(founding(3, 2, 4, 1));
+    (0..3).for_each(|index| world.kill(Role::Coordinator.node(index)));
+    world.run(20_000);
+    assert!((-2400..-2200).contains(&all_dark(&mut world, 3000, 2000, [-15; 3])));
+}
+
+#[test]
+fn devices_that_waited_before_the_blackout_do_not_condemn_right_clocks() {
+    let mut world = World::start(founding(3, 2, 4, 1));
+    (world.saved_until, world.devices) = (world.now, Devices::Rebooted(world.now + 500_000));
+    world.run(20_000);
+    blackout(&mut world, 3000, [0; 3], |_| true);
+    assert_eq!(error_ms(&world), 0);
 }
 
 #[test]
@@ -110,7 +144,7 @@ fn a_tentative_time_outlives_its_coordinators_and_yields_to_the_wall_clocks_when
     blackout(&mut world, 4000, [0; 3], |_| true);
     blackout(&mut world, 1000, [0; 3], |node| node.role == Role::Coordinator);
     assert!(world.coordinators.values().all(|coordinator| coordinator.is_tentative(Mono(world.now))));
-    world.devices = Devices::Rebooted;
+    world.devices = Devices::Rebooted(world.now);
     world.run(600);
     assert_eq!(error_ms(&world), 0);
 }

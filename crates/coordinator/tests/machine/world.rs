@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use nordlicht_coordinator::state::{Command, Founding, State};
 use nordlicht_coordinator::timekeeper::Mark;
@@ -50,8 +51,10 @@ pub type Ailment = Box<dyn Fn(u16, &ClusterMap, &mut GatewayReport)>;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Devices {
     Silent,
-    Rebooted,
-    RebootedLongAgo,
+    /// Too few to say anything.
+    Few,
+    /// They booted at this moment.
+    Rebooted(u64),
     /// They tell the true time, 8 ms late.
     Running,
 }
@@ -65,6 +68,8 @@ pub struct World {
     pub cut_off: BTreeSet<u16>,
     pub wall_steps_s: [i64; 3],
     pub devices: Devices,
+    /// The moment of the last reading that gateways have saved.
+    pub saved_until: u64,
     pub ailment: Ailment,
     /// Changes of owner or copy so far.
     pub moves: usize,
@@ -86,7 +91,8 @@ impl World {
             members: BTreeMap::new(),
             cut_off: BTreeSet::new(),
             wall_steps_s: [0; 3],
-            devices: Devices::Rebooted,
+            devices: Devices::Few,
+            saved_until: 0,
             ailment: Box::new(|_, _, _| {}),
             moves: 0,
             leader: Some(0),
@@ -119,7 +125,10 @@ impl World {
             self.disks
                 .entry(me.index)
                 .and_modify(|disk| disk.0 = if me.role == Role::Gateway { disk.1 } else { disk.0 });
-            self.members.insert(me, Member::new(me, coordinators, self.now));
+            let (member, saved) =
+                (Member::new(me, coordinators, self.now), ClusterTime(WALL_US + self.saved_until));
+            self.members
+                .insert(me, if me.role == Role::Gateway { member.having_saved(saved) } else { member });
             return;
         }
         let setup = Setup {
@@ -182,16 +191,17 @@ impl World {
             let now = Mono(self.now);
             for node in self.members.keys().copied().collect::<Vec<_>>() {
                 let (mut out, mut member) = (Outbox::default(), self.members.remove(&node).unwrap());
-                if self.devices != Devices::Silent && node.role == Role::Relay && member.roster().is_some() {
-                    let time = Word::Time(ClusterTime(WALL_US + self.now - 8000));
-                    member.pass_on_hearsay(
-                        now,
-                        if self.devices == Devices::Running {
-                            time
-                        } else {
-                            Word::NoTime { long_wait: self.devices == Devices::RebootedLongAgo }
-                        },
-                    );
+                let word = match self.devices {
+                    Devices::Silent => None,
+                    Devices::Few => Some(Word::NoTime { waited: None }),
+                    Devices::Rebooted(at) => self
+                        .now
+                        .checked_sub(at)
+                        .map(|us| Word::NoTime { waited: Some(Duration::from_micros(us)) }),
+                    Devices::Running => Some(Word::Time(ClusterTime(WALL_US + self.now - 8000))),
+                };
+                if let Some(word) = word.filter(|_| node.role == Role::Relay && member.roster().is_some()) {
+                    member.pass_on_hearsay(now, word);
                 }
                 member.tick(now, &mut out);
                 if let Some(map) =

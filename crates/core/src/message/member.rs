@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_wire::{FeederId, Window};
@@ -54,8 +55,17 @@ pub enum MemberMessage {
     /// A relay's answer to an echo without a sure time: it hears devices, but they can't tell it the time.
     NoHearsay {
         stamp: Stamp,
-        /// One of them may have been waiting for minutes.
+        /// Always true. Coordinators of 0.2.0 expect it.
         long_wait: bool,
+    },
+    /// It goes with that: rebooted devices have been waiting this long for the time.
+    Waited {
+        stamp: Stamp,
+        waited: Duration,
+    },
+    /// A gateway's answer to an echo without a sure time: the readings in its log at its start end here.
+    Saved {
+        until: ClusterTime,
     },
 }
 

@@ -112,7 +112,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             control_key: provision.control_key,
             relays: provision.relays,
             first_relays: provision.relays,
-            session: Session::default(),
+            session: Session::new(now),
             id: provision.id,
             joins: 0,
             has_concentrator: provision.has_concentrator,

@@ -9,6 +9,8 @@ use nordlicht_wire::{FeederId, Window};
 use super::Gateway;
 use crate::crew;
 use crate::flights::Cargo;
+use crate::storage::Read;
+use crate::vetting::Suspect;
 
 impl Gateway {
     /// `feeders` are sorted.
@@ -33,9 +35,21 @@ impl Gateway {
                 let windows = blocks.iter().flat_map(Block::planes).map(|plane| plane.window);
                 self.unshared.note(owned.feeder, windows);
             }
+            if !owned.desk.suspects.is_empty() {
+                let suspects = std::mem::take(&mut owned.desk.suspects);
+                self.reads.push(Read::Vet { feeder: owned.feeder, suspects });
+            }
             blocks.into_iter().for_each(|block| self.log.append(block));
             self.counters.readings_accepted += cargo.receipts.readings;
             self.flights.board(owned.placement.copy, parcel, cargo);
+        }
+    }
+
+    pub(super) fn on_vetted(&mut self, feeder: FeederId, findings: Vec<(Suspect, bool)>) {
+        if let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) {
+            for (suspect, same) in findings {
+                owned.desk.on_vetted(suspect, same, &mut self.counters);
+            }
         }
     }
 

@@ -77,6 +77,7 @@ impl Gateway {
             self.hands_for(runs.iter().map(|run| run.frames.len()).sum::<usize>() / FRAMES_FOR_A_HAND);
         let (Some((_, roster)), credit) = (&self.view, self.credit.per_reading) else { return };
         let (time_is_sure, hurried) = (self.member.time_is_sure(), self.hurried);
+        let steady_since = self.member.steady_since();
         let mut trains: Vec<&[Run<'_>]> = Vec::with_capacity(runs.len());
         trains.extend(runs.chunk_by(|a, b| a.feeder == b.feeder));
         trains.sort_by_key(|train| train[0].feeder);
@@ -88,9 +89,11 @@ impl Gateway {
             for (owned, ledger, trains) in jobs {
                 let Some(roll) = roster.roll(owned.feeder) else { continue };
                 let mut tally = self.live.tally(owned.feeder);
+                let (desk, trust) = owned.desk_with_trust(steady_since);
                 let context = &mut Context {
                     time,
                     time_is_sure,
+                    trust,
                     credit,
                     hurried,
                     roll,
@@ -98,7 +101,7 @@ impl Gateway {
                     tally: &mut tally,
                     hand,
                 };
-                trains.iter().for_each(|train| owned.desk.take(train, context));
+                trains.iter().for_each(|train| desk.take(train, context));
                 hand.tallies.push(tally);
             }
         });

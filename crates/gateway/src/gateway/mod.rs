@@ -97,7 +97,7 @@ impl Gateway {
         Self {
             me,
             master,
-            member: Member::new(me, coordinators, boot),
+            member: Member::new(me, coordinators, boot).having_saved(ledgers.end()),
             live: LiveView::new(me),
             view: None,
             owned: Vec::new(),
@@ -167,6 +167,7 @@ impl Gateway {
             Done::Send(to, message) => out.send(to, message),
             Done::Listed { id, spans, rest } => self.offers.on_listed(now, id, spans, rest, out),
             Done::Compared { from, id, differing } => self.on_compared(now, from, id, &differing, out),
+            Done::Vetted { feeder, findings } => self.on_vetted(feeder, findings),
         }
     }
 

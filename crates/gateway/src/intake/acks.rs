@@ -1,7 +1,7 @@
 //! Turns what a desk has taken since its last commit into sealed acks.
 
 use nordlicht_runtime::prefetch;
-use nordlicht_wire::{Ack, Kind, Seat, SeatId, Verdict, Window};
+use nordlicht_wire::{Ack, Kind, Refusal, Seat, SeatId, Verdict, Window};
 
 use super::{Chair, Desk, LOOK_AHEAD};
 use crate::admission::Quota;
@@ -24,11 +24,11 @@ impl Desk {
     /// rows, which this has loaded into the cache while the cipher ran.
     pub fn close(&mut self, now: Window, credit: u8) -> Receipts {
         let feeder = self.feeder;
-        let draft = |Note { seat, source, first, slots }| {
-            let ack =
-                Ack { seat: Seat { feeder, index: seat }, verdict: Verdict::Saved, first, slots, credit };
+        let answer = |Note { seat, source, first, slots }, verdict| {
+            let ack = Ack { seat: Seat { feeder, index: seat }, verdict, first, slots, credit };
             Receipt { source, frame: ack.draft() }
         };
+        let draft = |note| answer(note, Verdict::Saved);
         let seal = |chairs: &[Chair], Receipt { frame, .. }: &mut Receipt| {
             let seat = Kind::Ack.seat(frame).expect("an ack names its seat");
             Ack::seal_draft(frame, &chairs[seat.index as usize].key);
@@ -58,6 +58,7 @@ impl Desk {
             }
         }
         fresh.extend(self.late.drain(..).map(draft));
+        fresh.extend(self.rivals.drain(..).map(|note| answer(note, Verdict::Refused(Refusal::Invalid))));
         let mut repeats: Vec<_> =
             self.repeats.drain(..).map(|note| (draft(note), note.first, note.slots)).collect();
         let unsealed = fresh[sealed..].iter_mut().chain(repeats.iter_mut().map(|(receipt, ..)| receipt));

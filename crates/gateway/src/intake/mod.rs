@@ -13,7 +13,7 @@ use nordlicht_runtime::prefetch;
 use nordlicht_store::Row;
 use nordlicht_wire::{
     Ack, Body, FeederId, HORIZON_WINDOWS, Join, Key, MAX_DATAGRAM, MasterKey, Reading, ReadingHead, Refusal,
-    SeatId, Verdict, Window,
+    SeatId, Values, Verdict, Window,
 };
 
 use self::acks::{Note, bit, note};
@@ -21,6 +21,7 @@ use crate::admission::{Admission, MOST_REFUSALS, Quota, Sort, shed};
 use crate::counters::Counters;
 use crate::crew::Hand;
 use crate::ledger::{Ledger, claim};
+use crate::vetting::{Suspect, Trust};
 
 /// How far back a bundle's source is looked for among those already noted.
 const SOURCES_SEARCHED: usize = 64;
@@ -54,6 +55,7 @@ pub struct Context<'a> {
     pub time: ClusterTime,
     /// Otherwise the time may be far behind.
     pub time_is_sure: bool,
+    pub trust: Trust<'a>,
     pub roll: &'a Roll,
     pub ledger: &'a mut Ledger,
     pub credit: u8,
@@ -83,6 +85,10 @@ pub struct Desk {
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
     repeats: Vec<Note>,
+    /// Duplicates, or so it seems, that have to be looked up in the log.
+    pub suspects: Vec<Suspect>,
+    /// Those that turned out to be other readings.
+    rivals: Vec<Note>,
     joins: usize,
 }
 
@@ -91,8 +97,20 @@ impl Desk {
     pub const MOST_TAKEN: usize = MAX_DATAGRAM / Reading::LEN;
 
     pub fn new(feeder: FeederId, now: Window) -> Self {
-        let (chairs, rows, accepted, sources, late, repeats, joins) = Default::default();
-        Self { feeder, chairs, first: now.minus(1), rows, accepted, sources, late, repeats, joins }
+        let (chairs, rows, accepted, sources, late, repeats, suspects, rivals, joins) = Default::default();
+        Self {
+            feeder,
+            chairs,
+            first: now.minus(1),
+            rows,
+            accepted,
+            sources,
+            late,
+            repeats,
+            suspects,
+            rivals,
+            joins,
+        }
     }
 
     /// Adds the roll's new seats, and notes whose enrolment is limited.
@@ -160,10 +178,16 @@ impl Desk {
         context: &mut Context<'_>,
     ) -> usize {
         // At the least credit, duplicates would take most of the time of a gateway that is short of it.
-        let may_repeat =
-            !context.hurried && (context.credit > 1 || self.repeats.len() < self.chairs.len().div_ceil(2));
-        let admission =
-            Admission::new(context.time, context.time_is_sure, context.credit, may_repeat, context.roll);
+        let repeats = self.repeats.len() + self.suspects.len();
+        let may_repeat = !context.hurried && (context.credit > 1 || repeats < self.chairs.len().div_ceil(2));
+        let admission = Admission::new(
+            context.time,
+            context.time_is_sure,
+            context.credit,
+            may_repeat,
+            context.roll,
+            context.trust,
+        );
         let (ledger, counters, mut count) = (&mut *context.ledger, &mut context.hand.counters, 0);
         for (index, frame) in frames.iter().enumerate() {
             let ahead = index + LOOK_AHEAD;
@@ -208,11 +232,11 @@ impl Desk {
             let frame = &run.frames[usize::from(*frame)];
             let (head, values) = (Reading::head_of(frame), body.values());
             if !matches!(sort, Sort::Live | Sort::Old) || !values.is_valid() {
-                self.turn_away(frame, *sort, values.is_valid(), source, context);
+                self.turn_away(frame, *sort, values, source, context);
                 continue;
             }
             let (seat, window, slot, interval) = (head.seat.index, head.window(), head.slot(), head.interval);
-            self.rows.push(Row { window, seat, offset_ms: head.offset_ms(), interval, values });
+            self.rows.push(row(&head, values));
             let (chair, step) = (&mut self.chairs[seat as usize], window.0.wrapping_sub(self.first.0));
             if step < Ack::WINDOWS {
                 (chair.slots, chair.source) = (chair.slots | bit(step, slot), source);
@@ -236,11 +260,11 @@ impl Desk {
         &mut self,
         frame: &[u8; Reading::LEN],
         sort: Sort,
-        valid: bool,
+        values: Values,
         source: u32,
         context: &mut Context<'_>,
     ) {
-        let head = Reading::head_of(frame);
+        let (head, valid) = (Reading::head_of(frame), values.is_valid());
         let (mut none, bit) = (0, 1 << (head.seat.index % 64));
         let word = context.ledger.word_mut(head.window(), head.slot(), head.seat.index).unwrap_or(&mut none);
         if matches!(sort, Sort::Live | Sort::Old) {
@@ -249,18 +273,37 @@ impl Desk {
         match sort {
             // What it seemed to repeat came just before it, and was invalid.
             Sort::Repeated if *word & bit == 0 => context.hand.counters.shed_duplicates += 1,
-            Sort::Repeated if valid => self.repeat(&head, source, context),
+            Sort::Repeated if valid => self.repeat(&head, values, source, context),
             Sort::Unwanted(verdict) if valid => self.refuse(&head, verdict, source, context),
             _ => self.refuse(&head, Verdict::Refused(Refusal::Invalid), source, context),
         }
     }
 
-    fn repeat(&mut self, head: &ReadingHead, source: u32, context: &mut Context<'_>) {
+    fn repeat(&mut self, head: &ReadingHead, values: Values, source: u32, context: &mut Context<'_>) {
         let quota = &mut self.chairs[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
         context.hand.credit_spent += 1;
-        context.hand.counters.duplicates_accepted += 1;
-        note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
+        if context.trust.covers_held(head.window()) {
+            context.hand.counters.duplicates_accepted += 1;
+            note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
+        } else {
+            self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
+        }
+    }
+
+    /// The log has a suspect's slot. If it has the `same` reading there, that is acked, and otherwise refused.
+    pub fn on_vetted(&mut self, Suspect { row, from }: Suspect, same: bool, counters: &mut Counters) {
+        let source = self.source(from, true);
+        let (notes, counter) = if same {
+            (&mut self.repeats, &mut counters.duplicates_accepted)
+        } else {
+            (&mut self.rivals, &mut counters.refused_slot_taken)
+        };
+        // A desk that was opened since may have no seats yet.
+        if (row.seat as usize) < self.chairs.len() {
+            note(notes, row.seat, source, row.window, row.slot());
+            *counter += 1;
+        }
     }
 
     #[cold]
@@ -307,4 +350,10 @@ impl Desk {
         }
         (self.sources.len() - 1 - back.unwrap_or(0)) as u32
     }
+}
+
+#[inline(always)]
+fn row(head: &ReadingHead, values: Values) -> Row {
+    let (window, offset_ms) = (head.window(), head.offset_ms());
+    Row { window, seat: head.seat.index, offset_ms, interval: head.interval, values }
 }

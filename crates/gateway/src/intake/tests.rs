@@ -1,13 +1,19 @@
 //! What a desk does with each kind of frame.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use nordlicht_control::live::Tally;
 use nordlicht_core::ClusterTime;
+use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::roster::{Roll, Run};
+use nordlicht_store::{Encoder, Retention, Store};
 use nordlicht_wire::*;
 
 use crate::crew::Hand;
 use crate::intake::{self, Context, Desk};
 use crate::ledger::Ledger;
+use crate::vetting::{Trust, vet};
 
 const MASTER: MasterKey = MasterKey([7; 32]);
 const NOW_MS: u64 = 1_800_000_000_100;
@@ -20,6 +26,8 @@ struct Bench {
     ledger: Ledger,
     hand: Hand,
     hurried: bool,
+    steady_since: ClusterTime,
+    unsettled: Option<BTreeSet<Window>>,
 }
 
 /// Seat `n` is device `n`. Seats 0 to 9 are enrolled, 10 was revoked and 11 moved, both ten windows ago.
@@ -39,7 +47,8 @@ fn bench() -> Bench {
     ];
     let (mut desk, roll) = (Desk::new(0, NOW), Roll { region: 0, runs: runs.into() });
     desk.enrol(&roll, &MASTER, NOW);
-    Bench { desk, roll, ledger: Ledger::default(), hand: Hand::default(), hurried: false }
+    let (ledger, hand, hurried, steady_since, unsettled) = Default::default();
+    Bench { desk, roll, ledger, hand, hurried, steady_since, unsettled }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -58,7 +67,7 @@ fn opened(frame: &[u8]) -> Ack {
 
 impl Bench {
     fn take(&mut self, frames: &[[u8; Reading::LEN]]) {
-        let Self { desk, roll, ledger, hand, hurried } = self;
+        let Self { desk, roll, ledger, hand, hurried, steady_since, unsettled } = self;
         let (time, from) = (ClusterTime(NOW_MS * 1000), ([127, 0, 0, 1], 1).into());
         let tally = &mut Tally::new(0, u32::MAX);
         desk.take(
@@ -66,6 +75,7 @@ impl Bench {
             &mut Context {
                 time,
                 time_is_sure: true,
+                trust: Trust::new(Some(*steady_since), unsettled.as_ref()),
                 credit: CREDIT,
                 hurried: *hurried,
                 roll,
@@ -135,6 +145,48 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
     assert!(!receipts.fresh.is_empty());
     for ack in receipts.fresh.iter().map(|receipt| opened(&receipt.frame)) {
         assert_eq!((ack.seat.index, ack.first, ack.slots), (0, NOW.minus(10), 1));
+    }
+}
+
+#[test]
+fn a_slot_from_before_the_start_is_acked_only_to_the_reading_that_the_log_has() {
+    let mut bench = bench();
+    let saved = [0, 1, 2, 3].map(|seat| reading(seat, 2000));
+    bench.take(&saved.map(sealed));
+    let mut store = Store::open(Arc::new(MemoryDisk::default()), Retention::FOREVER).unwrap();
+    store.append(Encoder::default().encode(0, &bench.desk.rows[..3]));
+    store.commit().unwrap();
+    bench.desk.close(NOW, CREDIT);
+
+    bench.steady_since = ClusterTime(NOW_MS * 1000);
+    let other_power = Reading { values: Values { power_w: 101, ..saved[1].values }, ..saved[1] };
+    bench.take(&[saved[0], other_power, reading(2, 1999), saved[3]].map(sealed));
+    assert!(bench.desk.close(NOW, CREDIT).repeats.is_empty());
+    for (suspect, same) in vet(&store.reader(), 0, std::mem::take(&mut bench.desk.suspects)).unwrap() {
+        bench.desk.on_vetted(suspect, same, &mut bench.hand.counters);
+    }
+    let mut receipts = bench.desk.close(NOW, CREDIT);
+    receipts.confirm(|_| false);
+    let acks = receipts.fresh.iter().map(|it| opened(&it.frame));
+    let mut verdicts: Vec<_> = acks.map(|ack| (ack.seat.index, ack.verdict)).collect();
+    verdicts.dedup();
+    let refused = Verdict::Refused(Refusal::Invalid);
+    assert_eq!(
+        verdicts,
+        [(1, refused), (2, refused), (0, Verdict::Saved)],
+        "and none for what is not in the log"
+    );
+}
+
+#[test]
+fn a_free_slot_from_before_the_start_is_taken_only_once_the_copy_is_known_to_agree() {
+    let mut bench = bench();
+    bench.steady_since = ClusterTime(NOW_MS * 1000);
+    let frames = [reading(0, 0), reading(0, 2000), reading(0, 3000)].map(sealed);
+    for (unsettled, taken) in [(None, 1), (Some([NOW.minus(10)].into()), 2), (Some([].into()), 3)] {
+        bench.unsettled = unsettled;
+        bench.take(&frames);
+        assert_eq!(bench.desk.rows.len(), taken);
     }
 }
 
