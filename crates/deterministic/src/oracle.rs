@@ -1,5 +1,6 @@
 //! Knows what really happened, and checks the promises against it.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_aggregator::reply::Aggregate;
@@ -8,7 +9,7 @@ use nordlicht_device::{DeviceTime, Event, Order};
 use nordlicht_lease::Grant;
 use nordlicht_store::{Block, Row};
 use nordlicht_wire::{
-    CommandHead, DeviceId, FeederId, Fence, MAX_HOLD_MS, Reading, RegionId, SeatId, Window,
+    CommandHead, DeviceId, FeederId, Fence, MAX_HOLD_MS, Reading, Refusal, RegionId, SeatId, Window,
 };
 
 use crate::copies::Copies;
@@ -24,6 +25,8 @@ pub struct Tally {
     pub acked: u64,
     pub applied: u64,
     pub epochs: u64,
+    /// Readings that were refused because an earlier boot had their slot.
+    pub rivals: u64,
     /// From a lone fault to the first applied command of the last region to change hands, or 0.
     pub takeover_us: u64,
 }
@@ -40,8 +43,12 @@ pub struct Oracle {
     /// The first broken promise.
     pub failure: Option<String>,
     pub majority: usize,
+    /// See [`Plan::misdates`].
+    pub misdates: bool,
     pub reigns: BTreeMap<RegionId, Reigns>,
     readings: BTreeMap<Identity, Sampled>,
+    /// The latest reading for a slot that was used before. It gets the slot only while no disk has the other.
+    rivals: BTreeMap<Identity, Row>,
     promises: BTreeMap<(RegionId, u64, NodeId, u64), BTreeSet<u16>>,
     /// Each epoch that a majority has granted, and to whom.
     leases: BTreeMap<(RegionId, u64), (NodeId, u64)>,
@@ -73,19 +80,28 @@ impl Oracle {
 
     pub fn on_synced(&mut self, now: Micros, gateway: u16, block: &Block) {
         for (identity, row) in rows_of(block) {
+            self.on_written(identity, row);
             let genuine = self.readings.get_mut(&identity).filter(|sampled| sampled.row == row);
             let genuine = genuine.map(|sampled| sampled.copies.gain(now, gateway)).is_some();
             self.require(genuine, now, || format!("gateway {gateway} invented {row:?}"));
         }
     }
 
+    fn on_written(&mut self, identity: Identity, row: Row) {
+        if self.rivals.get(&identity) == Some(&row)
+            && let Some(first) = self.readings.get_mut(&identity).filter(|it| !it.acked && !it.copies.exist())
+        {
+            *first = Sampled { row, copies: Copies::default(), acked: false };
+        }
+    }
+
     /// The gateway holds these blocks and no others. A power cut may have kept writes that were never fsynced.
     pub fn on_disk(&mut self, now: Micros, gateway: u16, blocks: &[Block], unnoticed_until: Micros) {
-        let held: BTreeSet<Identity> =
-            blocks.iter().flat_map(rows_of).map(|(identity, _)| identity).collect();
+        let held: BTreeMap<Identity, Row> = blocks.iter().flat_map(rows_of).collect();
+        held.iter().for_each(|(identity, row)| self.on_written(*identity, *row));
         let mut gone = None;
         for (identity, sampled) in &mut self.readings {
-            if held.contains(identity) {
+            if held.contains_key(identity) {
                 sampled.copies.gain(now, gateway);
             } else {
                 sampled.copies.lose(gateway, unnoticed_until);
@@ -106,21 +122,33 @@ impl Oracle {
         match event {
             Event::Sampled(reading) => {
                 let (identity, row) = row_of(&reading);
-                let fresh = self
-                    .readings
-                    .insert(identity, Sampled { row, copies: Copies::default(), acked: false })
-                    .is_none();
-                self.require(fresh, now, || format!("a slot was used twice: {reading:?}"));
+                if let Entry::Vacant(slot) = self.readings.entry(identity) {
+                    slot.insert(Sampled { row, copies: Copies::default(), acked: false });
+                } else {
+                    self.rivals.insert(identity, row);
+                    self.require(self.misdates, now, || format!("a slot was used twice: {reading:?}"));
+                }
             }
             Event::Acked(reading) => {
                 self.tally.acked += 1;
-                let sampled = self.readings.get_mut(&row_of(&reading).0).expect("it was sampled");
+                let (identity, row) = row_of(&reading);
+                let sampled = self.readings.get_mut(&identity).expect("it was sampled");
                 sampled.acked = true;
-                let copies = sampled.copies;
+                let (copies, saved) = (sampled.copies, sampled.row);
+                self.require(saved == row, now, || {
+                    format!("{reading:?} was acked, but its slot has {saved:?}")
+                });
                 self.require(copies.doubled && copies.exist(), now, || {
                     format!("acked with {copies:?}: {reading:?}")
                 });
             }
+            Event::Refused(reading, Refusal::Invalid) if self.misdates => {
+                self.tally.rivals += 1;
+                let (identity, row) = row_of(&reading);
+                let taken = self.readings[&identity].row != row;
+                self.require(taken, now, || format!("{reading:?} was refused its own slot"));
+            }
+            Event::Refused(_, Refusal::TooOld | Refusal::FutureDated) if self.misdates => {}
             Event::Applied(order) => self.on_applied(now, device, feeder % REGIONS, clock, &order),
             Event::Refused(..) | Event::Rejected(_) => self.require(false, now, || format!("{event:?}")),
             Event::Forgotten(_) | Event::Ignored(_) => {}

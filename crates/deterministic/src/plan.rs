@@ -22,6 +22,8 @@ const FAULTY_FOR: Micros = 10 * SECOND;
 /// One seed in this many runs past the ten-minute horizon before its faults begin.
 const LONG_ONE_IN: u64 = 500;
 const LONE_ONE_IN: u64 = 8;
+/// One seed in this many cuts the power of servers and devices together.
+const ALL_DARK_ONE_IN: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
@@ -90,6 +92,8 @@ pub struct Plan {
     pub lone: Option<Micros>,
     /// No clock keeps the true time to the end.
     pub loses_time: bool,
+    /// Time may resume without some devices having been heard, so that their readings get wrong dates.
+    pub misdates: bool,
 }
 
 impl Plan {
@@ -112,7 +116,9 @@ impl Plan {
             let fault = drains.chain(plan.bundled.iter().copied().map(Fault::ConcentratorOff)).choose(rng);
             plan.faults.extend(fault.map(|fault| (during, fault)));
         }
-        if rng.random_ratio(1, 12) {
+        if seed % ALL_DARK_ONE_IN == 9 {
+            plan.add_all_dark(rng);
+        } else if rng.random_ratio(1, 12) {
             plan.add_unwitnessed_blackout(rng);
         }
         plan
@@ -128,7 +134,7 @@ impl Plan {
         let cut = Fault::Cut { from: Some(Party::Devices), to: None, delay: None };
         let heard = rng.random_range(back..=self.healed);
         self.faults.extend([(from..back, Fault::Blackout), (from + STEP..back, Fault::Leap(leap))]);
-        // A step back by less than the blackout lasted can't be noticed then.
+        // Small steps back are left to `add_all_dark`.
         if leap != -2 && rng.random_ratio(1, 3) {
             let off = from..rng.random_range(from + SECOND / 10..=back);
             let feeders = 0..FEEDER_SIZES.len() as FeederId;
@@ -138,6 +144,39 @@ impl Plan {
             // With several feeders rebooted, a relay of so small a fleet hears too few to overrule the wall clocks.
             self.faults.retain(|(_, fault)| !matches!(fault, Fault::DevicesOff(_)));
             self.faults.push((from..heard, cut));
+        }
+    }
+
+    /// Servers and devices lose power, and the wall clocks step by any amount. One time in three that is all, and the
+    /// devices come back together. Otherwise each feeder does in its own time, and one may be out of reach or stay on.
+    fn add_all_dark(&mut self, rng: &mut SmallRng) {
+        let start = self.healed - FAULTY_FOR;
+        let from = start + rng.random_range(0..3 * SECOND);
+        let back = from + rng.random_range(SECOND / 10..6 * SECOND);
+        let leap = *[-3600, -6, -4, -3, -2, -1, 0, 0, 1, 30, 3600].choose(rng).expect("not empty");
+        let uneven = rng.random_ratio(2, 3);
+        (self.loses_time, self.misdates) = (leap != 0, leap != 0 && uneven);
+        if !uneven {
+            self.faults.clear();
+        }
+        self.faults.extend([(from..back, Fault::Blackout), (from + STEP..back, Fault::Leap(leap))]);
+        if rng.random_ratio(1, 3) {
+            let coordinators = self.nodes.iter().filter(|node| node.role == Role::Coordinator);
+            self.faults
+                .extend(coordinators.map(|node| (start..back, Fault::PowerCut(*node, Damage::Intact))));
+        }
+        let on = |rng: &mut SmallRng| rng.random_range(from + SECOND / 10..=back + SECOND);
+        let (together, odd_one) = (on(rng), rng.random_range(0..FEEDER_SIZES.len() as FeederId));
+        for feeder in 0..FEEDER_SIZES.len() as FeederId {
+            if uneven && feeder == odd_one {
+                let cut = Fault::Cut { from: Some(Party::Feeder(feeder)), to: None, delay: None };
+                self.faults.push((from..rng.random_range(back..=self.healed), cut));
+                if rng.random_ratio(1, 4) {
+                    continue;
+                }
+            }
+            let until = if uneven { on(rng) } else { together };
+            self.faults.push((from..until, Fault::DevicesOff(feeder)));
         }
     }
 
@@ -214,7 +253,16 @@ impl Plan {
             let during = from..healed.min(from + rng.random_range(length / 2..=length));
             faults.extend(draw_faults(rng, &nodes, unlucky).into_iter().map(|fault| (during.clone(), fault)));
         }
-        Self { nodes, steps, bundled: Vec::new(), faults, healed, lone: None, loses_time: false }
+        Self {
+            nodes,
+            steps,
+            bundled: Vec::new(),
+            faults,
+            healed,
+            lone: None,
+            loses_time: false,
+            misdates: false,
+        }
     }
 
     pub fn frequency_mhz(&self, at: Micros) -> u16 {
