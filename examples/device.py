@@ -79,11 +79,6 @@ class Seat:
         turn = ((self.index ^ self.feeder << 16) * 0x85EBCA6B % 2**32) >> 12
         return every != 0 and (turn + window) % 2**32 % every == 0
 
-    def may_alarm(self, window: int, every: int) -> bool:
-        mixed = (self.index ^ self.feeder << 16) * 0x85EBCA6B % 2**32
-        turn = ((mixed ^ mixed >> 15) * 0xC2B2AE35 % 2**32) >> 12
-        return every != 0 and (turn + window) % 2**32 % -(-every // 32) == 0
-
 
 @dataclass
 class Alarm:
@@ -275,7 +270,7 @@ class Device:
         self.report("sampled", time=time_ms, frequency_mhz=frequency_mhz, state=state, power_w=power_w)
         self.unacked[window] = Reading(time_ms, values, now)
         self.transmit(now, seat, self.unacked[window])
-        is_alarm = self.alarm.on_vote(frequency_mhz, self.activation) and seat.may_alarm(window, self.sentinel_every)
+        is_alarm = self.alarm.on_vote(frequency_mhz, self.activation) and self.sentinel_every != 0
         if is_alarm or seat.is_sentinel(window, self.sentinel_every):
             sentinel = seal(self.control_key, self.header(SENTINEL, seat, time_ms), values[:2])
             self.send(sentinel, self.relays[seat.index % 2])

@@ -9,7 +9,7 @@ mod model;
 use model::{Bad, Who, World};
 use nordlicht_core::Role;
 
-const SIZES: [u32; 7] = [20, 50, 100, 300, 2500, 25_000, 100_000];
+const SIZES: [u32; 7] = [20, 50, 100, 300, 2500, 25_000, 330_000];
 const SEEDS: u64 = 40;
 
 fn row<T: Send>(name: &str, run: impl Fn(u64, u32) -> T + Sync, cell: impl Fn(Vec<T>) -> String) {

@@ -19,18 +19,21 @@ const ALARM_GAP: Duration = Duration::from_micros(300);
 /// More news is expected for this long.
 pub const AFTER_NEWS: Duration = Duration::from_millis(3);
 
-/// How often digests leave.
+/// How often digests leave, and as what.
 #[derive(Clone, Copy, Debug)]
 pub struct Cadence {
     /// All senders use the same multiples of it, so that a controller wakes once for all of them.
     calm_ms: u64,
     /// While there is news. Bad meters can be news for ever.
     news: Duration,
+    message: fn(Digest) -> ControlMessage,
 }
 
 impl Cadence {
-    pub const GATEWAY: Self = Self { calm_ms: 20, news: Duration::from_millis(5) };
-    pub const RELAY: Self = Self { calm_ms: 10, news: Duration::from_millis(1) };
+    pub const GATEWAY: Self =
+        Self { calm_ms: 20, news: Duration::from_millis(5), message: ControlMessage::Digest };
+    pub const RELAY: Self =
+        Self { calm_ms: 10, news: Duration::from_millis(1), message: ControlMessage::Sentinels };
 }
 
 #[derive(Default)]
@@ -106,7 +109,7 @@ impl Digester {
             self.last_time = time.max(ClusterTime(self.last_time.0 + 1));
             let digest = Digest { time: self.last_time, has_news, votes: std::mem::take(bytes).into() };
             for &controller in &self.controllers {
-                out.send(controller, Message::Control(ControlMessage::Digest(digest.clone())));
+                out.send(controller, Message::Control((self.cadence.message)(digest.clone())));
             }
         };
         let mut bytes = Vec::new();
@@ -152,7 +155,7 @@ mod tests {
             }
             digester.tick(Mono(ms * 1000), time, &mut out);
             for (_, message) in out.0 {
-                let Message::Control(ControlMessage::Digest(digest)) = message else {
+                let Message::Control(ControlMessage::Sentinels(digest)) = message else {
                     panic!("not a digest")
                 };
                 sent.push((ms, digest.regions().flat_map(|(_, votes)| votes).count()));

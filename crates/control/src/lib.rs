@@ -6,5 +6,6 @@ pub mod controller;
 pub mod digester;
 pub mod estimator;
 pub mod live;
+pub mod panel;
 pub mod relay;
 pub mod votes;

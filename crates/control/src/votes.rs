@@ -12,22 +12,10 @@ pub const MAX_LEAD_MS: u64 = Vote::MAX_LEAD_MS as u64;
 
 /// A region's votes in each window that pass through gateways.
 const GATEWAY_VOTES: u32 = 4_000;
-/// The fewest that pass through relays, each in a datagram of its own.
-const SENTINEL_VOTES: u32 = 1_700;
-/// A region of this many meters has enough alarms to lead the loop, and needs fewer sentinels.
-const LARGE_REGION: u32 = 10_000;
-const LARGE_SENTINEL_VOTES: u32 = 400;
 
 /// The share of a region's votes that gateways pass on.
 pub fn gateway_share(enrolled: u32) -> f64 {
     (f64::from(GATEWAY_VOTES) / f64::from(enrolled.max(1))).min(1.0)
-}
-
-/// Each device of a region is a sentinel once in this many windows.
-pub fn sentinel_every(enrolled: u32) -> u16 {
-    let votes = if enrolled < LARGE_REGION { SENTINEL_VOTES } else { LARGE_SENTINEL_VOTES };
-    // A power of three. Turns then nest, so devices that still go by an earlier value count too.
-    3_u16.pow((enrolled / votes).clamp(1, u16::MAX.into()).ilog(3))
 }
 
 /// The devices of each region whose enrolment has no end.

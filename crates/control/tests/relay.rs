@@ -32,11 +32,11 @@ fn at(ms: u64) -> Mono {
 /// Relay `index` of three. Relays 0 and 1 serve the one feeder, in which each meter is a sentinel every third window.
 fn reception(index: u16) -> Reception {
     let mut reception = Reception::new(Role::Relay.node(index), BOOT, KEY);
-    place(&mut reception, 1, [0, 1]);
+    place(&mut reception, 1, [0, 1], 6000);
     reception
 }
 
-fn place(reception: &mut Reception, version: u64, relays: [u16; 2]) {
+fn place(reception: &mut Reception, version: u64, relays: [u16; 2], meters: u32) {
     let nodes = [Role::Gateway, Role::Relay, Role::Controller]
         .into_iter()
         .flat_map(|role| (0..3).map(move |n| role.node(n)));
@@ -49,7 +49,7 @@ fn place(reception: &mut Reception, version: u64, relays: [u16; 2]) {
         roster_version: 1,
         settings: Settings::new(1, Droop::default()),
     };
-    reception.configure(&map, &Arc::new(Roster::numbered(&[6000], 1)));
+    reception.configure(&map, &Arc::new(Roster::numbered(&[meters], 1)));
 }
 
 fn greet(
@@ -150,7 +150,7 @@ fn a_meter_has_one_vote_through_its_own_relay_and_out_of_turn_it_is_an_alarm() {
     let mut votes = [0; 2];
     for (_, message) in out.0.iter().filter(|(to, _)| to.index == 0) {
         assert!(postcard::to_stdvec(message).unwrap().len() <= Lane::URGENT_BYTES);
-        let Message::Control(ControlMessage::Digest(digest)) = message else { panic!("not a digest") };
+        let Message::Control(ControlMessage::Sentinels(digest)) = message else { panic!("not a digest") };
         digest.regions().flat_map(|(_, votes)| votes).for_each(|vote| votes[usize::from(vote.is_alarm)] += 1);
     }
     assert!(expected[0] > 400);
@@ -158,10 +158,29 @@ fn a_meter_has_one_vote_through_its_own_relay_and_out_of_turn_it_is_an_alarm() {
 }
 
 #[test]
+fn only_the_meters_that_it_asked_to_vote_have_a_say() {
+    let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
+    place(&mut relay, 1, [0, 1], 75_000);
+    let mut asked = 0;
+    for seat in (0..20_000).step_by(2).map(|index| Seat { feeder: 0, index }).filter(|it| phase_ms(*it) < 100)
+    {
+        let every = greet(&mut relay, seat.index, 1, 100, 0).unwrap().place.unwrap().sentinel_every;
+        asked += u64::from(every != 0);
+        let head = ReadingHead { seat, time_ms: TIME.ms(), interval: Interval::Ms200, boot: 1 };
+        let frame = Sentinel { head, frequency_mhz: 49_000 }.seal(&KEY.device_key(seat.index));
+        relay.on_datagram(at(0), TIME, address(9), &frame, |_| {});
+        let mut report = Default::default();
+        relay.add_counters(&mut report);
+        assert_eq!(report.counters["relay_sentinels"], asked);
+    }
+    assert!((430..570).contains(&asked), "a tenth of 5,000, not {asked}");
+}
+
+#[test]
 fn a_relay_takes_a_lost_feeders_sentinels_until_its_devices_have_greeted() {
     let mut relay = reception(0);
     relay.tick(at(0), TIME, &mut Outbox::default());
-    place(&mut relay, 2, [2, 1]);
+    place(&mut relay, 2, [2, 1], 6000);
     for (after_s, counter) in [(30, "relay_sentinels"), (36, "relay_refused_stray_sentinels")] {
         let time = ClusterTime(TIME.0 + after_s * 1_000_000);
         let seats = (0..).step_by(2).map(|index| Seat { feeder: 0, index });

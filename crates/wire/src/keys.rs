@@ -12,7 +12,13 @@ pub struct MasterKey(pub [u8; 32]);
 
 impl MasterKey {
     pub fn device_key(&self, device: DeviceId) -> Key {
+        self.key_and_lot(device).0
+    }
+
+    /// The lot is a random number that stays with the device, and that only holders of this master key know.
+    pub fn key_and_lot(&self, device: DeviceId) -> (Key, u32) {
         let hash = blake3::keyed_hash(&self.0, &device.to_le_bytes());
-        Key(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        let (key, rest) = hash.as_bytes().split_first_chunk().expect("a hash has 32 bytes");
+        (Key(*key), u32::from_le_bytes(*rest.first_chunk().expect("16 bytes are left")))
     }
 }

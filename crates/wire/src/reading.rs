@@ -205,21 +205,6 @@ pub struct Sentinel {
 impl Sentinel {
     pub const LEN: usize = HEADER + 2 + TAG;
 
-    /// About one seat in this many may raise an alarm in a window: 32 times as many as have their turn.
-    #[inline]
-    pub const fn alarm_every(every: u16) -> u16 {
-        every.div_ceil(32)
-    }
-
-    /// Whether a seat may speak out of turn in `window`, if its meter has just seen a jump. Alarms are counted
-    /// against their expected number, so this scatters better than [`Self::is_due`].
-    #[inline]
-    pub const fn may_alarm(seat: Seat, window: Window, every: u16) -> bool {
-        let mixed = (seat.index ^ (seat.feeder as u32) << 16).wrapping_mul(0x85EB_CA6B);
-        let mixed = (mixed ^ mixed >> 15).wrapping_mul(0xC2B2_AE35) >> 12;
-        every != 0 && (window.0 as u32).wrapping_add(mixed).is_multiple_of(Self::alarm_every(every) as u32)
-    }
-
     /// Whether a seat's vote in `window` also goes to a relay. Each seat's turn comes once in `every` windows.
     #[inline]
     pub const fn is_due(seat: Seat, window: Window, every: u16) -> bool {

@@ -25,8 +25,6 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let reading = Reading { head, values };
     let sentinel = Sentinel { head, frequency_mhz: 49_987 };
     let due = (0..).map(|step| head.window().plus(step)).find(|it| Sentinel::is_due(SEAT, *it, 100)).unwrap();
-    let may_alarm = |window: &Window| Sentinel::may_alarm(SEAT, *window, 729);
-    assert_eq!((0..).map(|step| head.window().plus(step)).find(may_alarm), Some(Window(9000000008)));
     let ack =
         Ack { seat: SEAT, verdict: Verdict::Saved, first: head.window().minus(1), slots: 0x101, credit: 4 };
     let join = Join { seat: SEAT, boot: 3, counter: 1 };

@@ -75,7 +75,8 @@ impl Controller {
         match (from.role, message) {
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Coordinator, Message::Lease(message)) => self.holder.on_message(now, from, message, out),
-            (Role::Gateway | Role::Relay, Message::Control(ControlMessage::Digest(digest))) => {
+            (Role::Gateway, Message::Control(ControlMessage::Digest(digest)))
+            | (Role::Relay, Message::Control(ControlMessage::Sentinels(digest))) => {
                 self.on_digest(now, from, &digest);
             }
             (Role::Relay, Message::Control(message)) => self.relays.on_message(now, from.index, &message),

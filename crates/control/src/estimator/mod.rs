@@ -15,7 +15,7 @@ mod turnout;
 
 use nordlicht_core::message::control::Vote;
 use nordlicht_core::{ClusterTime, NodeId, Role};
-use nordlicht_wire::{FeederId, Sentinel, WINDOW_MS};
+use nordlicht_wire::{FeederId, WINDOW_MS};
 
 use self::frozen::Frozen;
 use self::search::{Move, Search, Votes};
@@ -23,7 +23,8 @@ use self::sources::Sources;
 use self::speeds::Speeds;
 use self::tally::{Ballot, Tally};
 use self::turnout::Turnout;
-use crate::votes::{NOMINAL_MHZ, fresh_ms, gateway_share, sentinel_every};
+use crate::panel::Panel;
+use crate::votes::{NOMINAL_MHZ, fresh_ms, gateway_share};
 
 /// No older sample has a say, and no command rests on one.
 const OLDEST_MS: u64 = 270;
@@ -117,11 +118,10 @@ impl Estimator {
         if self.sources.configure(feeders) {
             self.speeds = Speeds::new(self.sources.sizes.len());
         }
-        let (enrolled, every) = (self.sources.enrolled, sentinel_every(self.sources.enrolled));
+        let (enrolled, panel) = (self.sources.enrolled, Panel::of(self.sources.enrolled));
         self.gateways.configure(enrolled, gateway_share(enrolled));
-        self.sentinels.configure(enrolled, 1.0 / f64::from(every));
-        let out_of_turn = (1.0 - self.sentinels.share) / f64::from(Sentinel::alarm_every(every));
-        self.alarms.configure(enrolled, self.sentinels.share + out_of_turn);
+        self.sentinels.configure(enrolled, panel.share / f64::from(panel.every));
+        self.alarms.configure(enrolled, panel.share);
         self.has_relay_pairs = has_relay_pairs;
     }
 
@@ -251,7 +251,7 @@ impl Estimator {
     fn review(&mut self, now_ms: u64) {
         if now_ms >= self.ranked_ms + RANKING_MS {
             self.ranked_ms = now_ms;
-            self.speeds.rank(&self.sources.sizes);
+            self.speeds.rank(&self.sources.sizes, self.alarms.share);
         }
         self.speeds.review();
         let paths = [(&self.gateways, 1.0), (&self.sentinels, self.served(now_ms))];

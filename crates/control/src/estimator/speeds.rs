@@ -35,6 +35,22 @@ impl Delays {
             sum / (self.all + 0.5)
         })
     }
+
+    /// A share `p` of these votes differs from that of all `meters` with a variance of this times `p * (1 - p)`.
+    fn chance(&self, meters: f32, panel_share: f32) -> f32 {
+        // Halving keeps older votes in part, so the counts rest on up to twice as many as they add up to.
+        let votes = if self.all >= FEEDER_MEMORY / 2.0 { 2.0 * self.all } else { self.all };
+        (1.0 / votes + (1.0 - panel_share) / (meters * panel_share)).min(0.25)
+    }
+}
+
+/// One feeder in a ranking.
+struct Feeder {
+    heard: [f32; AGES],
+    /// Its share of the region's meters.
+    weight: f32,
+    /// See [`Delays::chance`].
+    chance: f32,
 }
 
 /// What is usually known of the votes of one millisecond, at some age. Both are shares of the region's votes.
@@ -81,18 +97,26 @@ impl Speeds {
     }
 
     /// Finds the fastest half for each age. A feeder's votes are few, so this follows changes slowly.
-    pub fn rank(&mut self, sizes: &[u32]) {
+    pub fn rank(&mut self, sizes: &[u32], panel_share: f64) {
         let enrolled = sizes.iter().sum::<u32>().max(1) as f32;
-        let mut feeders: Vec<_> =
-            self.feeders.iter().zip(sizes).map(|(it, &size)| (it.heard(), size as f32 / enrolled)).collect();
+        let feeder = |(delays, &size): (&Delays, &u32)| Feeder {
+            heard: delays.heard(),
+            weight: size as f32 / enrolled,
+            chance: delays.chance(size as f32, panel_share as f32),
+        };
+        let mut feeders: Vec<Feeder> = self.feeders.iter().zip(sizes).map(feeder).collect();
         for age in 0..AGES {
-            feeders.sort_unstable_by(|a, b| b.0[age].total_cmp(&a.0[age]));
-            let (mut all, mut of_fastest, mut room) = (0.0, 0.0, 0.5_f32);
-            for (heard, weight) in &feeders {
-                all += heard[age] * weight;
+            feeders.sort_unstable_by(|a, b| b.heard[age].total_cmp(&a.heard[age]));
+            let all: f32 = feeders.iter().map(|feeder| feeder.heard[age] * feeder.weight).sum();
+            let (mut of_fastest, mut room, mut variance) = (0.0, 0.5_f32, 0.0);
+            for Feeder { heard, weight, chance } in &feeders {
                 of_fastest += heard[age] * weight.min(room);
                 room = (room - weight).max(0.0);
+                variance += weight * ((heard[age] - all).powi(2) - chance * heard[age] * (1.0 - heard[age]));
             }
+            // Among many feeders with few votes each, half seem fast by chance alone. But no half can be more than
+            // one true deviation above the mean.
+            let of_fastest = of_fastest.min((all + variance.max(0.0).sqrt()) / 2.0);
             self.fastest_share[age] = if all > 0.0 { of_fastest / all } else { 1.0 };
         }
     }

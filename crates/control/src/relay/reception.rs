@@ -14,7 +14,8 @@ use rustc_hash::FxHashSet;
 
 use super::subscriptions::{Delivery, Greeting, Subscriptions};
 use crate::digester::{Cadence, Digester};
-use crate::votes::{is_fresh, region_sizes, sentinel_every};
+use crate::panel::Panel;
+use crate::votes::{is_fresh, region_sizes};
 
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
 const RELIST: Duration = Duration::from_secs(1);
@@ -40,7 +41,7 @@ struct Feeder {
 #[derive(Default)]
 struct Region {
     feeders: Vec<FeederId>,
-    sentinel_every: u16,
+    panel: Panel,
     listed_at: Mono,
     listed: usize,
     changed: bool,
@@ -137,8 +138,8 @@ impl Reception {
         let sizes = region_sizes(roster);
         self.digester.configure(map, sizes.len());
         self.regions.resize_with(sizes.len(), Region::default);
-        for (region, every) in self.regions.iter_mut().zip(sizes.into_iter().map(sentinel_every)) {
-            region.sentinel_every = every;
+        for (region, panel) in self.regions.iter_mut().zip(sizes.into_iter().map(Panel::of)) {
+            region.panel = panel;
             region.feeders.clear();
             region.changed = true;
         }
@@ -262,7 +263,7 @@ impl Reception {
         frame: &[u8],
         reply: &mut impl FnMut(&[u8]),
     ) -> Result<(), Rejected> {
-        let key = self.key.device_key(Hello::peek(frame)?.device);
+        let (key, lot) = self.key.key_and_lot(Hello::peek(frame)?.device);
         let hello = Hello::open(frame, &key)?;
         let place = if let Some(seat) = self.roster.seat(hello.device) {
             let feeder = &mut self.feeders[usize::from(seat.feeder)];
@@ -280,7 +281,7 @@ impl Reception {
             Some(Place {
                 seat,
                 region: feeder.region,
-                sentinel_every: region.sentinel_every,
+                sentinel_every: if region.panel.has(lot, time) { region.panel.every } else { 0 },
                 version,
                 gateways,
                 relays,
@@ -327,15 +328,16 @@ impl Reception {
             return Ok(());
         };
         let feeder = &self.feeders[usize::from(feeder)];
-        let every = self.regions[usize::from(feeder.region)].sentinel_every;
-        // A meter that voted more often than that, or through both relays, would count for more than the others.
-        let is_alarm = !Sentinel::is_due(head.seat, window, every);
-        let is_due = !is_alarm || Sentinel::may_alarm(head.seat, window, every);
-        if !is_due || window >= feeder.sentinels_until[index as usize & 1] || !is_fresh(time, &head) {
+        let panel = self.regions[usize::from(feeder.region)].panel;
+        let (key, lot) = self.key.key_and_lot(run.first_device + (index - run.first_seat));
+        // A meter that voted unasked, or through both relays, would count for more than the others.
+        if !panel.has(lot, time)
+            || window >= feeder.sentinels_until[index as usize & 1]
+            || !is_fresh(time, &head)
+        {
             self.counters.stray_sentinels += 1;
             return Ok(());
         }
-        let key = self.key.device_key(run.first_device + (index - run.first_seat));
         let Sentinel { frequency_mhz, .. } = Sentinel::open(frame, &key)?;
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);
@@ -346,6 +348,7 @@ impl Reception {
         }
         if voted.insert(head.seat) {
             self.counters.sentinels += 1;
+            let is_alarm = !Sentinel::is_due(head.seat, window, panel.every);
             self.digester.vote(time, feeder.region, &head, frequency_mhz, is_alarm);
         } else {
             self.counters.replayed += 1;

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use nordlicht_control::digester::{Cadence, Digester};
 use nordlicht_control::estimator::Estimator;
-use nordlicht_control::votes::{gateway_share, sentinel_every};
+use nordlicht_control::panel::Panel;
+use nordlicht_control::votes::gateway_share;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
@@ -70,7 +71,7 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, devices: u32) -> Self {
         let (off, dead_gateways, dead_relays, bad, stolen) = Default::default();
-        let feeders = (devices / 1000).max(20).min(devices.div_ceil(10));
+        let feeders = (devices / 1000).clamp(20, 200).min(devices.div_ceil(10));
         Self {
             seed,
             devices,
@@ -136,8 +137,8 @@ impl World {
         rng: &mut SmallRng,
         servers: &mut Servers,
     ) {
-        let (head, every) = (head(meter.seat, stamp_ms), sentinel_every(self.devices));
-        let may_alarm = self.alarms && Sentinel::may_alarm(meter.seat, head.window(), every);
+        let (head, every) = (head(meter.seat, stamp_ms), meter.sentinel_every);
+        let may_alarm = self.alarms && every != 0;
         let has_turn = Sentinel::is_due(meter.seat, head.window(), every);
         let at = stamp_ms as f64 - meter.clock_error_ms;
         let mhz = match self.bad.filter(|bad| meter.is_bad && stamp_ms >= bad.from_ms) {
@@ -179,7 +180,7 @@ impl World {
         };
         let mut order: Vec<u32> = (0..self.devices).collect();
         rand::seq::SliceRandom::shuffle(&mut order[in_feeders as usize..], rng);
-        let size = self.devices.div_ceil(self.feeders);
+        let (size, panel) = (self.devices.div_ceil(self.feeders), Panel::of(self.devices));
         for (rank, device) in (0..).zip(order) {
             let seat = match who {
                 Some(Who::OneFeeder) if device < in_feeders => Seat { feeder: 0, index: device },
@@ -197,7 +198,18 @@ impl World {
             let clock_error_ms = asymmetry_ms + self.clock_error_ms * rng.random_range(-1.0..1.0);
             let is_bad = rank < bad as u32;
             let (goes_off, alarm) = (!is_bad && rng.random_bool(self.off.1), Alarm::default());
-            let meter = Meter { seat, delay_ms, jitter_ms, loss, clock_error_ms, is_bad, goes_off, alarm };
+            let sentinel_every = if panel.has(rng.random(), ClusterTime(0)) { panel.every } else { 0 };
+            let meter = Meter {
+                seat,
+                delay_ms,
+                jitter_ms,
+                loss,
+                clock_error_ms,
+                is_bad,
+                goes_off,
+                alarm,
+                sentinel_every,
+            };
             meters[usize::from(phase_ms(seat))].push(meter);
         }
         meters
@@ -223,6 +235,7 @@ struct Meter {
     is_bad: bool,
     goes_off: bool,
     alarm: Alarm,
+    sentinel_every: u16,
 }
 
 struct Arrival {
@@ -279,7 +292,9 @@ impl Servers {
                 let mut out = Outbox::default();
                 digester.tick(now, time, &mut out);
                 for (_, message) in out.0 {
-                    let Message::Control(ControlMessage::Digest(digest)) = message else {
+                    let Message::Control(ControlMessage::Digest(digest) | ControlMessage::Sentinels(digest)) =
+                        message
+                    else {
                         panic!("not a digest")
                     };
                     digest

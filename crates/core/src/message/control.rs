@@ -12,7 +12,7 @@ use crate::{ClusterTime, Mono};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ControlMessage {
-    /// Gateway or relay to controllers.
+    /// Gateway to controllers: the votes of some readings.
     Digest(Digest),
     /// Gateway to aggregators, and aggregator to controllers.
     Loads(Vec<Load>),
@@ -34,6 +34,8 @@ pub enum ControlMessage {
     AskListeners,
     /// A part of the answer.
     Listeners { region: RegionId, listeners: Vec<Listener> },
+    /// Relay to controllers: the votes of the regions' panels.
+    Sentinels(Digest),
 }
 
 impl ControlMessage {

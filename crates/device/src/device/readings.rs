@@ -37,8 +37,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline]
     fn is_sentinel(&mut self, window: Window, frequency_mhz: u16) -> bool {
         let is_alarm = self.alarm.on_vote(frequency_mhz, self.orders.region_activation());
-        Sentinel::is_due(self.seat, window, self.sentinel_every)
-            || (is_alarm && Sentinel::may_alarm(self.seat, window, self.sentinel_every))
+        Sentinel::is_due(self.seat, window, self.sentinel_every) || (is_alarm && self.sentinel_every != 0)
     }
 
     #[cold]
