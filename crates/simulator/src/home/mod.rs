@@ -71,7 +71,7 @@ pub struct World {
     pub papers: Vec<Papers>,
     pub verifier: Arc<Verifier>,
     pub rng: Rng,
-    pub gaussian: Gaussian,
+    pub gaussian: &'static Gaussian,
     /// A home, and the number of its alarm.
     pub alarms: Wheel<(u32, u32)>,
     /// Activations that homes have accepted and will act on later: when, who, and what.

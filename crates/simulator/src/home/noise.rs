@@ -1,5 +1,7 @@
 //! Gaussian noise at the cost of one table look-up.
 
+use std::sync::LazyLock;
+
 const QUANTILES: usize = 4096;
 /// The table counts in these parts of a deviation.
 const PARTS: f32 = 8192.0;
@@ -9,7 +11,13 @@ const PARTS: f32 = 8192.0;
 pub struct Gaussian([i16; QUANTILES / 2]);
 
 impl Gaussian {
-    pub fn new() -> Self {
+    /// All shards share one table, so that it stays in the cache.
+    pub fn shared() -> &'static Self {
+        static TABLE: LazyLock<Gaussian> = LazyLock::new(Gaussian::new);
+        &TABLE
+    }
+
+    fn new() -> Self {
         const STEP: f64 = 1e-5;
         let density = |x: f64| (-x * x / 2.0).exp() / std::f64::consts::TAU.sqrt();
         let mut table = [0; QUANTILES / 2];

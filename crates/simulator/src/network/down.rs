@@ -27,8 +27,11 @@ pub struct Downlinks {
 }
 
 impl Downlinks {
-    pub fn new(now_us: u64, wakes_at: Tick) -> Self {
-        let (commands, acks, notices) = (Wheel::new(now_us), Wheel::new(now_us), Wheel::new(now_us));
+    pub fn new(now_us: u64, wakes_at: Tick, devices: usize) -> Self {
+        // At an edge, a command and its successor are on every link at once.
+        let commands = Wheel::new(now_us).with_room(2 * devices, (0, 0));
+        let acks = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
+        let notices = Wheel::new(now_us).with_room(devices / 4, Frame::new(0, &[]));
         Self { known: Commands::default(), commands, acks, notices, wakes_at, turns: Vec::new() }
     }
 

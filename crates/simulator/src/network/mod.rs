@@ -152,7 +152,15 @@ impl Network {
         };
         let ways =
             lines.iter().map(|line| WayDown { last: line.last_up, link: line.link, open: false }).collect();
-        Ok(Self { lines, ways, trips, up: Uplinks::new(now_us), exchange, ports, inbox: Inbox::default() })
+        Ok(Self {
+            lines,
+            ways,
+            trips,
+            up: Uplinks::new(now_us, devices as usize),
+            exchange,
+            ports,
+            inbox: Inbox::default(),
+        })
     }
 
     /// Starts a fault on a concentrator, and returns the devices behind it.

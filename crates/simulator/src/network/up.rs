@@ -50,9 +50,10 @@ pub struct Uplinks {
 }
 
 impl Uplinks {
-    pub fn new(now_us: u64) -> Self {
+    pub fn new(now_us: u64, devices: usize) -> Self {
         let (crossed, bench, servers, gateways) = Default::default();
-        Self { now: 0, wheel: Wheel::new(now_us), crossed, bench, servers, gateways }
+        let wheel = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
+        Self { now: 0, wheel, crossed, bench, servers, gateways }
     }
 
     pub(super) fn server(&self, frame: &Frame<UP_BYTES>) -> &SocketAddr {

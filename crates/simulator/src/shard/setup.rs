@@ -111,8 +111,8 @@ impl Shard {
             papers,
             verifier,
             rng,
-            gaussian: Gaussian::new(),
-            alarms: Wheel::new(built_us),
+            gaussian: Gaussian::shared(),
+            alarms: Wheel::new(built_us).with_room(2 * count, (0, 0)),
             deferred: VecDeque::new(),
             unseated: 0,
             sample_until_us: u64::MAX,
@@ -121,7 +121,7 @@ impl Shard {
 
         let now_us = true_monotonic_us();
         let boots = Wheel::new(now_us);
-        let (down, faults) = (Downlinks::new(now_us, thread as u64), Faults::default());
+        let (down, faults) = (Downlinks::new(now_us, thread as u64, count), Faults::default());
         Ok(Self { plan, name, homes, world, down, feeders, concentrators, boots, faults, waking: Vec::new() })
     }
 
