@@ -20,6 +20,9 @@ use nordlicht_simulator::threads_for;
 static PROGRAM: LazyLock<PathBuf> =
     LazyLock::new(|| std::env::current_exe().unwrap_or_else(|_| "nordlicht".into()));
 
+/// Has the simulator's allocator keep what is freed. The simulator touches a reserve before it begins.
+const KEEP_MEMORY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "-1");
+
 /// Whether a machine is so crowded that an edge keeps every core busy, and its processes must be ranked.
 /// The control path, which would have
 /// machines of its own, then goes first, and telemetry, which can wait, last.
@@ -76,6 +79,7 @@ impl Process {
         let (stdin, stdout) =
             if piped { (Stdio::piped(), Stdio::piped()) } else { (Stdio::null(), file.try_clone()?.into()) };
         let child = Command::new(&*PROGRAM)
+            .envs(piped.then_some(KEEP_MEMORY))
             .args(["tethered", &std::process::id().to_string(), &niceness.to_string(), "--"])
             .args(arguments)
             .stdin(stdin)

@@ -162,6 +162,16 @@ impl Recorder {
         &self.watches
     }
 
+    /// The cache lines that the next samples and acks will probably touch, beside their devices' own.
+    #[inline]
+    pub fn prefetch_sums(&self, prefetch: impl Fn(&u64)) {
+        self.readings.windows.prefetch(prefetch);
+    }
+
+    pub fn keeps_frequency(&self) -> bool {
+        self.keeps_frequency
+    }
+
     /// Names the scenario's time 0, before it comes. Record from the first sample on all the same.
     pub fn begin(&mut self, zero_us: u64) {
         self.zero = zero_us as Micros;

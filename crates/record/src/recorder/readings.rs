@@ -12,6 +12,7 @@ use crate::{MILLISECOND, Micros, Outcome, Part, SECOND};
 const MAX_UNACKED_LISTED: usize = 1_000_000;
 /// A drill that ends with readings held has failed anyway, and may hold hundreds of millions.
 const MAX_HELD_LISTED: usize = 100_000;
+const ACK_WAITS: usize = 512;
 const OVERDUE: Micros = 2 * SECOND;
 /// A reading may rightly be refused from a second before the horizon, as clocks and links differ.
 const SURELY_IN_TIME: Micros = (HORIZON_WINDOWS * WINDOW_MS) as Micros * MILLISECOND - SECOND;
@@ -32,10 +33,12 @@ impl Default for Clock {
 
 #[derive(Default)]
 pub struct Readings {
-    windows: Windows,
+    pub windows: Windows,
     listed: Vec<Listed>,
     unacked_listed: usize,
     acks: Histogram,
+    /// Waits that have yet to be added to `acks`. One at a time, each would miss the cache.
+    ack_waits: Vec<u32>,
     sampled: u64,
     acked: u64,
     refused: u64,
@@ -80,7 +83,10 @@ impl Readings {
                 self.windows.acked(watch.feeder, reading, now);
                 if counted {
                     self.acked += 1;
-                    self.acks.add(age, 1);
+                    self.ack_waits.push(age.clamp(0, u32::MAX.into()) as u32);
+                    if self.ack_waits.len() == ACK_WAITS {
+                        self.add_ack_waits();
+                    }
                 }
             }
             Outcome::Forgotten => self.windows.row(reading).forgotten += 1,
@@ -99,6 +105,11 @@ impl Readings {
             self.unacked_listed += usize::from(unacked);
             self.list(reading, sampled_us, outcome, now);
         }
+    }
+
+    #[inline(never)]
+    fn add_ack_waits(&mut self) {
+        self.ack_waits.drain(..).for_each(|wait| self.acks.add(wait.into(), 1));
     }
 
     /// Keeps the stretches in order and apart.
@@ -135,7 +146,8 @@ impl Readings {
         });
     }
 
-    pub fn finish(self, part: &mut Part) {
+    pub fn finish(mut self, part: &mut Part) {
+        self.add_ack_waits();
         part.windows = self.windows.finish();
         part.readings = self.listed;
         part.delays.extend(self.acks.rows(Wait::Ack));

@@ -12,6 +12,8 @@ use crate::{Entry, Micros, Tally};
 
 /// How many windows the table has room for.
 const RECENT: usize = 64;
+/// Most acks are for one of so many windows before the newest.
+const ACKED_WITHIN: u64 = 3;
 
 /// A window in the high bits, and a feeder in the low 16.
 type Key = u64;
@@ -87,6 +89,8 @@ pub struct Windows {
     sampled: Vec<Sampled>,
     acked: Vec<Acked>,
     rows: Rows,
+    /// The key of the sums that a sample last began.
+    newest: Key,
     /// The start of the first sample's window. It keeps the sums of starts small.
     origin: Option<Micros>,
 }
@@ -103,6 +107,16 @@ impl Windows {
         (key >> FeederId::BITS) as usize % RECENT * self.feeders + usize::from(feeder)
     }
 
+    #[inline]
+    pub fn prefetch(&self, prefetch: impl Fn(&u64)) {
+        let row = |back: u64| {
+            let first = self.place(0, self.newest.wrapping_sub(back << FeederId::BITS));
+            first..first + self.feeders
+        };
+        self.sampled[row(0)].iter().for_each(|sums| prefetch(&sums.key));
+        (1..=ACKED_WITHIN).flat_map(|back| &self.acked[row(back)]).for_each(|sums| prefetch(&sums.key));
+    }
+
     /// Counts a reading whose window, by its device's clock, began at `start`. The caller adds the rest.
     #[inline(always)]
     pub fn sampled(&mut self, feeder: u16, reading: &Reading, start: Micros) -> &mut Sampled {
@@ -111,7 +125,7 @@ impl Windows {
         let sums = &mut self.sampled[place];
         if sums.key != key {
             self.rows.add_sampled(sums);
-            *sums = Sampled { key, ..Sampled::default() };
+            (*sums, self.newest) = (Sampled { key, ..Sampled::default() }, key);
         }
         sums.readings += 1;
         sums.watt_eighths += tally.watt_eighths;

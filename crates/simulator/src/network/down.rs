@@ -90,11 +90,10 @@ impl Downlinks {
     ) {
         let sent_us = leaves_at(now_us, concentrator);
         for ack in datagram.as_chunks::<ACK_BYTES>().0.iter().take_while(|ack| ack[0] == Kind::Ack as u8) {
-            concentrator
-                .directory
-                .addressee(Kind::Ack, ack)
-                .into_iter()
-                .for_each(|home| prefetch(&lines[home as usize]));
+            concentrator.directory.addressee(Kind::Ack, ack).into_iter().for_each(|home| {
+                prefetch(&lines[home as usize]);
+                prefetch(&ways[home as usize]);
+            });
         }
         for (kind, bytes) in frames(datagram).flatten() {
             if kind == Kind::Command {
@@ -128,8 +127,8 @@ fn leaves_at(sent_us: u64, concentrator: &Concentrator) -> Option<u64> {
 impl Network {
     /// Puts what has reached the sockets on the links, and says whether more may be waiting.
     pub fn receive(&mut self, mut clock: impl FnMut() -> u64, down: &mut Downlinks) -> bool {
-        let Self { lines, ways, trips, exchange, ports, inbox, .. } = self;
-        ports.receive(inbox, |addressee, from, datagram| {
+        let Self { lines, ways, trips, exchange, ports, .. } = self;
+        ports.receive(|addressee, from, datagram| {
             let now_us = clock();
             if let Addressee::Concentrator(index) = addressee {
                 let Some(concentrator) = exchange.concentrators.get_mut(usize::from(index)) else { return };

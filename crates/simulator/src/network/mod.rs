@@ -23,7 +23,7 @@ pub use self::directory::Directory;
 pub use self::down::Downlinks;
 pub use self::line::{Line, Mailbox, NO_CONCENTRATOR, Trips, WayDown, fault};
 pub use self::ports::{ADDRESSES, socket_budget};
-use self::ports::{Inbox, MAX_DEVICES, Ports};
+use self::ports::{MAX_DEVICES, Ports};
 pub use self::up::{Offered, Uplinks};
 use crate::protocol::ConcentratorFault;
 
@@ -113,7 +113,6 @@ pub struct Network {
     pub up: Uplinks,
     pub exchange: Exchange,
     ports: Ports,
-    inbox: Inbox,
 }
 
 impl Network {
@@ -152,15 +151,7 @@ impl Network {
         };
         let ways =
             lines.iter().map(|line| WayDown { last: line.last_up, link: line.link, open: false }).collect();
-        Ok(Self {
-            lines,
-            ways,
-            trips,
-            up: Uplinks::new(now_us, devices as usize),
-            exchange,
-            ports,
-            inbox: Inbox::default(),
-        })
+        Ok(Self { lines, ways, trips, up: Uplinks::new(now_us, devices as usize), exchange, ports })
     }
 
     /// Starts a fault on a concentrator, and returns the devices behind it.

@@ -4,6 +4,7 @@
 //! has its own 127.x.y.z on a shared port. Elsewhere a concentrator has its own socket, and neighbouring
 //! devices share an address, as behind a NAT.
 
+use std::cell::RefCell;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::Context;
@@ -78,15 +79,14 @@ pub struct Ports {
 }
 
 /// The buffers of [`Ports::receive`].
-pub struct Inbox {
+struct Inbox {
     ready: Vec<EpollEvent>,
     batch: RecvBatch,
 }
 
-impl Default for Inbox {
-    fn default() -> Self {
-        Self { ready: vec![EpollEvent::empty(); 128], batch: RecvBatch::new(32) }
-    }
+thread_local! {
+    static INBOX: RefCell<Inbox> =
+        RefCell::new(Inbox { ready: vec![EpollEvent::empty(); 128], batch: RecvBatch::new(32) });
 }
 
 impl Ports {
@@ -190,7 +190,11 @@ impl Ports {
     }
 
     /// Passes on what has arrived, and says whether more may be waiting. Never blocks.
-    pub fn receive(&self, inbox: &mut Inbox, mut arrived: impl FnMut(Addressee, SocketAddr, &[u8])) -> bool {
+    pub fn receive(&self, arrived: impl FnMut(Addressee, SocketAddr, &[u8])) -> bool {
+        INBOX.with_borrow_mut(|inbox| self.receive_into(inbox, arrived))
+    }
+
+    fn receive_into(&self, inbox: &mut Inbox, mut arrived: impl FnMut(Addressee, SocketAddr, &[u8])) -> bool {
         let count = self.epoll.wait(&mut inbox.ready, EpollTimeout::ZERO).unwrap_or(0);
         let mut more = count == inbox.ready.len();
         for event in &inbox.ready[..count] {

@@ -8,6 +8,7 @@ mod work;
 use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_record::Recorder;
 use nordlicht_wire::{Class, DeviceId};
 
 use self::faults::Faults;
@@ -46,6 +47,8 @@ pub struct Shard {
     faults: Faults,
     /// Room for the alarms that are due.
     waking: Vec<(u32, u32)>,
+    /// Touched memory that goes back to the allocator once all shards are built, for whatever grows later.
+    reserve: Vec<u8>,
 }
 
 impl Shard {
@@ -75,7 +78,9 @@ impl Shard {
     /// What is done once a tick.
     fn tick(&mut self, now_us: u64, elapsed_us: u64, hz: &mut Vec<f64>) {
         let Self { homes, world, .. } = self;
-        while let Some(at_us) = world.grid.take_ms(now_us, hz) {
+        let follows_grid =
+            world.grid.has_island || world.recorder.as_ref().is_some_and(Recorder::keeps_frequency);
+        while follows_grid && let Some(at_us) = world.grid.take_ms(now_us, hz) {
             world.recorder.iter_mut().for_each(|recorder| recorder.frequency(at_us, hz));
         }
         while let Some((due_us, home, activation)) = world.deferred.pop_front_if(|next| next.0 <= now_us) {

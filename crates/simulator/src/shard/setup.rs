@@ -27,6 +27,9 @@ const NORMAL_LOAD: f32 = 0.6;
 const BOOTS_PER_S: u64 = 500_000;
 /// One thread can't take its share of that if the fleet has few.
 const SHARD_BOOTS_PER_S: u64 = 100_000;
+/// For each device. A page's first touch can stall a thread for milliseconds, and in an outage backlogs grow.
+const RESERVE_BYTES: usize = 160;
+const RESERVE_BYTES_WITH_FAULTS: usize = 400;
 
 fn huge<T>(capacity: usize) -> Vec<T> {
     let mut vec = Vec::with_capacity(capacity);
@@ -122,11 +125,14 @@ impl Shard {
         let now_us = true_monotonic_us();
         let boots = Wheel::new(now_us);
         let (down, faults) = (Downlinks::new(now_us, thread as u64, count), Faults::default());
-        Ok(Self { plan, name, homes, world, down, feeders, concentrators, boots, faults, waking: Vec::new() })
+        let each = if scenario.faults.is_empty() { RESERVE_BYTES } else { RESERVE_BYTES_WITH_FAULTS };
+        let (waking, reserve) = (Vec::new(), vec![1; each * count]);
+        Ok(Self { plan, name, homes, world, down, feeders, concentrators, boots, faults, waking, reserve })
     }
 
     /// Spreads the first boots out from now.
     pub(super) fn schedule_boots(&mut self) {
+        self.reserve = Vec::new();
         let (now_us, count) = (true_monotonic_us(), self.homes.len() as u64);
         let fleet = u64::from(self.plan.scenario.fleet.devices);
         let spread_us = (1_000_000 * fleet / BOOTS_PER_S).max(1_000_000 * count / SHARD_BOOTS_PER_S);

@@ -148,7 +148,11 @@ impl Shard {
         let (late_us, alarms) = self.world.alarms.take(now_us, most)?;
         let due = &mut self.waking;
         alarms.clone_into(due);
-        self.world.network.prefetch_inflows();
+        // A few samples would use few of these.
+        if due.len() > self.feeders.len() {
+            self.world.network.prefetch_inflows();
+            self.world.recorder.iter().for_each(|recorder| recorder.prefetch_sums(prefetch));
+        }
         let fetch = (|alarm: &(u32, u32)| alarm.0, home::FOR_READINGS);
         visit(&mut self.homes, &mut self.world, due, fetch, |home, world, &alarm, now_us| {
             home.wake(world, alarm, now_us, late_us)
