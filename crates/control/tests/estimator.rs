@@ -167,6 +167,18 @@ fn devices_that_raise_no_alarms_are_still_followed_in_time() {
 }
 
 #[test]
+fn readings_with_drifted_dates_do_not_take_back_what_the_panel_has_shown() {
+    for drift_ms in [-60.0, 25.0, 45.0, 60.0] {
+        let truth = |ms| if (1500.0..1800.0).contains(&ms) { -250.0 } else { 0.0 };
+        let estimates = World { drift_ms, ..World::new(1, 60_000) }.run(2100, truth);
+        for ms in (1515..1800).chain(1815..2100) {
+            let is_right = estimates[ms].is_some_and(|mhz| (f64::from(mhz) - truth(ms as f64)).abs() <= 10.0);
+            assert!(is_right, "{:?} at {ms}, with clocks {drift_ms} ms ahead", estimates[ms]);
+        }
+    }
+}
+
+#[test]
 fn bad_meters_that_are_left_alone_blind_the_estimator() {
     let world = World { bad: stuck(0.3, Who::Scattered, -300), off: (1500, 1.0), ..World::new(6, 25_000) };
     assert_eq!(assert_unmoved(world).last(), Some(&None));

@@ -47,6 +47,8 @@ const LONGEST_REST_MS: u64 = 24;
 const RANKING_MS: u64 = 500;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
 const SILENCE_MS: u64 = 60;
+/// The most that a clock outside the panel can gain between two greetings.
+const DRIFT_MS: u64 = 60;
 
 pub struct Estimator {
     gateways: Tally,
@@ -63,6 +65,8 @@ pub struct Estimator {
     /// The span that last moved the estimate. Earlier votes are history.
     since_ms: u64,
     until_ms: u64,
+    /// If the panel moved it, other meters' readings may be older than that span up to this date.
+    readings_since_ms: u64,
     /// The start of the last such span that moved it by a whole step.
     stepped_ms: u64,
     /// Votes a whole step away have come since the last update.
@@ -100,6 +104,7 @@ impl Estimator {
             estimate: 0,
             since_ms: 0,
             until_ms: 0,
+            readings_since_ms: 0,
             stepped_ms: 0,
             is_stirred: false,
             last_vote_ms: 0,
@@ -194,7 +199,12 @@ impl Estimator {
                 search.run()
             });
             match found {
-                Some(found) => self.move_to(found),
+                Some(found) => {
+                    if votes != Votes::Gateways && self.alarms.share < 1.0 {
+                        self.readings_since_ms = found.first_ms + DRIFT_MS;
+                    }
+                    self.move_to(found);
+                }
                 None => {
                     self.rests_until_ms[index] = now_ms + (search.effort / EFFORT_PER_MS).min(LONGEST_REST_MS)
                 }
@@ -248,6 +258,12 @@ impl Estimator {
         if self.has_relay_pairs && self.sources.relays(from_ms) == 1 { 0.5 } else { 1.0 }
     }
 
+    /// The earliest sample time that has a say.
+    fn oldest_ms(&self, now_ms: u64, votes: Votes) -> u64 {
+        let readings_ms = if votes == Votes::Gateways { self.readings_since_ms } else { 0 };
+        self.since_ms.max(readings_ms).max(now_ms.saturating_sub(OLDEST_MS))
+    }
+
     fn review(&mut self, now_ms: u64) {
         if now_ms >= self.ranked_ms + RANKING_MS {
             self.ranked_ms = now_ms;
@@ -263,15 +279,16 @@ impl Estimator {
 
     /// Whether most of the last window's votes doubt the estimate, on the path that hears the larger share.
     fn is_doubted(&self, now_ms: u64) -> bool {
-        let first_ms = self.since_ms.max(now_ms.saturating_sub(OLDEST_MS));
-        if first_ms + DOUBT_MS > now_ms || self.estimate == 0 {
+        if self.since_ms + DOUBT_MS > now_ms || self.estimate == 0 {
             return false;
         }
-        let counts = [&self.gateways, &self.sentinels].map(|path| {
-            let last_ms = path.settled_ms(now_ms);
-            let count = path.sum(last_ms, (last_ms + 1).saturating_sub(first_ms).min(WINDOW_MS));
-            (f64::from(count.all) / path.share, count)
-        });
+        let counts =
+            [(&self.gateways, Votes::Gateways), (&self.sentinels, Votes::Sentinels)].map(|(path, votes)| {
+                let first_ms = self.oldest_ms(now_ms, votes);
+                let last_ms = path.settled_ms(now_ms);
+                let count = path.sum(last_ms, (last_ms + 1).saturating_sub(first_ms).min(WINDOW_MS));
+                (f64::from(count.all) / path.share, count)
+            });
         let (_, count) = counts[usize::from(counts[1].0 > counts[0].0)];
         // A narrow majority comes and goes with each lost vote.
         let percent = if self.doubted { 45 } else { 50 };

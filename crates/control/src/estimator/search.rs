@@ -6,7 +6,7 @@ use super::destination::has_enough_movers;
 use super::evidence::{Attempt, Span};
 use super::speeds::Arrived;
 use super::tally::{Count, Tally};
-use super::{Estimator, OLDEST_MS, STEP_MHZ};
+use super::{Estimator, STEP_MHZ};
 
 /// The votes of this long before a span say whether it comes out of calm.
 pub const BEFORE_MS: u64 = 90;
@@ -68,7 +68,7 @@ impl Search<'_> {
         } else {
             (tally.newest_ms, &NUDGE_ENDS_MS[..])
         };
-        let oldest_ms = self.estimator.since_ms.max(self.now_ms.saturating_sub(OLDEST_MS));
+        let oldest_ms = self.estimator.oldest_ms(self.now_ms, self.votes);
         let stale_ms = self.now_ms.saturating_sub(self.longest_ms());
         if newest_ms < oldest_ms.max(stale_ms) || (self.is_step && tally.unrest[side] == 0) {
             return None;

@@ -7,7 +7,7 @@ const SOONER_MS: usize = 1;
 /// A vote that took longer has met a queue, and says nothing about its link.
 const QUEUED_MS: u8 = 64;
 /// Where a smaller share of votes is usually in, a change of links could double it.
-const LEAST_HEARD: f32 = 0.4;
+const LEAST_HEARD: f32 = 0.3;
 const FEEDER_MEMORY: f32 = 512.0;
 const REGION_MEMORY: f32 = 512.0;
 

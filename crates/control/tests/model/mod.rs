@@ -66,6 +66,10 @@ pub struct World {
     pub alarms: bool,
     /// Clocks are off by up to this much, beside what their links cause.
     pub clock_error_ms: f64,
+    /// Those outside the panel are ahead by this much more.
+    pub drift_ms: f64,
+    /// This share of frames is held 15 ms longer.
+    pub reorder: f64,
 }
 
 impl World {
@@ -83,6 +87,8 @@ impl World {
             stolen,
             alarms: true,
             clock_error_ms: 0.0,
+            drift_ms: 0.0,
+            reorder: 0.0,
         }
     }
 
@@ -97,7 +103,7 @@ impl World {
         for ms in 0..duration_ms {
             // Fast clocks sample early, so votes are drawn ahead of their time. That is too soon to know the
             // command, so alarms last longer than real ones.
-            let stamp_ms = ms + 50;
+            let stamp_ms = ms + 50 + self.drift_ms.max(0.0) as u64;
             let activation = estimates.last().copied().flatten().unwrap_or(0).clamp(-200, 200) as i16 * 5;
             for meter in &mut meters[(stamp_ms % 200) as usize] {
                 self.sample(meter, stamp_ms, activation, &truth, &mut rng, &mut servers);
@@ -151,6 +157,9 @@ impl World {
             return;
         }
         let mut arrives = at + meter.delay_ms + meter.jitter_ms * rng.random::<f64>();
+        if self.reorder > 0.0 && rng.random_bool(self.reorder) {
+            arrives += 15.0;
+        }
         if let Some(bad) = self.bad.filter(|bad| bad.who == Who::FeedersWhileOthersStall && !meter.is_bad) {
             arrives += (40.0 - (arrives - bad.from_ms as f64).rem_euclid(190.0)).max(0.0);
         }
@@ -199,6 +208,7 @@ impl World {
             let is_bad = rank < bad as u32;
             let (goes_off, alarm) = (!is_bad && rng.random_bool(self.off.1), Alarm::default());
             let sentinel_every = if panel.has(rng.random(), ClusterTime(0)) { panel.every } else { 0 };
+            let clock_error_ms = clock_error_ms + if sentinel_every == 0 { self.drift_ms } else { 0.0 };
             let meter = Meter {
                 seat,
                 delay_ms,
