@@ -5,8 +5,11 @@ from collections.abc import Iterator
 from .case import Case
 from .fenced import name
 from .health import overlaps
-from .record import MS, SECOND, WINDOW, group, seconds
+from .record import MS, NEVER, SECOND, WINDOW, group, seconds
 from .rows import Command
+
+LARGE_FEEDER = 100
+"""A smaller one can reach its limit by the chance of its devices' classes."""
 
 
 def recent_frequencies(case: Case, lookback_us: int) -> Iterator[tuple[Command, float, float]]:
@@ -31,6 +34,16 @@ def follows_the_droop(case: Case) -> Iterator[str]:
         if not case.law(c.region, high + 0.02) - 1 <= c.activation <= case.law(c.region, low - 0.02) + 1:
             grid = f"{low:.3f} to {high:.3f} Hz"
             yield f"{name(c)}: activation {c.activation} at {seconds(c.received_us)}, for {grid}"
+
+
+def no_needless_order(case: Case) -> Iterator[str]:
+    """Only an overload makes a device's order differ from the activation on a quiet grid, or oppose it."""
+    record = case.record
+    loaded = min((fault.at_us for fault in record.faults if fault.do == "overload"), default=NEVER)
+    for e in record.events if "mix" not in record.scenario["fleet"] else []:
+        needless = e.order and (e.order * (e.activation or 0) <= 0)
+        if needless and e.at_us < loaded and record.run["feeders"][e.feeder]["devices"] >= LARGE_FEEDER:
+            yield f"feeder {e.feeder}, seat {e.seat}: order {e.order} for {e.activation} at {seconds(e.at_us)}"
 
 
 def feeder_limits_hold(case: Case) -> Iterator[str]:

@@ -9,7 +9,21 @@ from .case import Case
 from .health import overlaps
 from .on_time import allowances
 from .record import MS, NEVER, SECOND, Fault, Record
-from .rows import Command, Event, Frequency, Grant, Published, Reading, Response, Reversion, Shift, Step, Stored
+from .rows import (
+    Command,
+    Event,
+    Frequency,
+    Grant,
+    Offered,
+    Published,
+    Reading,
+    Response,
+    Reversion,
+    Shift,
+    Step,
+    Stored,
+    Trip,
+)
 
 FAR_FUTURE = 10**6 * SECOND
 
@@ -251,3 +265,42 @@ def back_date(r: Record) -> Record:
     scenario = 'fleet = { links = "home" }'
     events = [event._replace(at_us=event.at_us - SECOND) for event in r.events]
     return replace(r, run=r.run | {"scenario": scenario}, events=events)
+
+
+def order_needlessly(r: Record) -> Record:
+    feeders = [r.run["feeders"][0] | {"devices": 1_000}, *r.run["feeders"][1:]]
+    event = Event(FAR_FUTURE, 0, 0, "applied", 1, 1, activation=0, order=1)
+    return replace(r, run=r.run | {"feeders": feeders, "scenario": "[fleet]"}, faults=[], events=[event])
+
+
+def raise_the_floor(r: Record) -> Record:
+    readings = dict.fromkeys(("acked_per_s", "per_server_cpu_s", "peak_offered_per_s", "ack_p99_ms", "bytes_each"))
+    report = (r.report or {"readings": readings}) | {
+        "edges": [{"at": 1.0, "floor_p99_ms": 44.3 + Case(r).clock_error_us / MS}]
+    }
+    steps = [Step(-1, 0, SECOND, 50, 49, SECOND, SECOND + 4 * MS)]
+    return replace(r, report=report, steps=steps, trips=[Trip(-1, 40 * MS, 100)])
+
+
+def shrink_feeder(r: Record) -> Record:
+    first, *others = r.run["feeders"]
+    return replace(r, run=r.run | {"feeders": [first | {"devices": first["devices"] - 7}, *others]})
+
+
+def skip_fault(r: Record) -> Record:
+    """It is undone too early."""
+    scenario = f'fault = [{{ at = 0, until = {r.run["duration_s"]}, do = "pause", node = "relay:0" }}]'
+    faults = [Fault("pause", 0, r.duration_us - 2 * MS, ["relay:0"])]
+    return replace(r, run=r.run | {"scenario": scenario}, faults=faults)
+
+
+def bend_the_grid(r: Record) -> Record:
+    frequency = [Frequency(0, 0, 49.702)]
+    return replace(r, run=r.run | {"scenario": "grid = [{ at = 0, hz = 49.7, regions = [0] }]"}, frequency=frequency)
+
+
+def thin_the_flood(r: Record) -> Record:
+    fleet = sum(part["devices"] for part in r.parts)
+    run = r.run | {"duration_s": 3, "scenario": 'fault = [{ at = 0, do = "flood", devices = {}, factor = 10 }]'}
+    offered = [Offered(second * SECOND, 44 * fleet) for second in range(3)]
+    return replace(r, run=run, faults=[Fault("flood", 0, NEVER, [], devices=fleet)], offered=offered)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from . import control, doctors, fail_safe, fenced, on_time, saved, simulated, soundness, takeover, truthful
+from . import control, doctors, fail_safe, fenced, on_time, played, saved, simulated, soundness, takeover, truthful
 from .case import Case
 from .record import Record
 
@@ -50,12 +50,18 @@ PROMISES = [
     Promise(fail_safe.no_needless_reversion, doctors.revert_needlessly, timing=True),
     Promise(control.no_false_activation, doctors.activate_falsely),
     Promise(control.follows_the_droop, doctors.push_the_wrong_way),
+    Promise(control.no_needless_order, doctors.order_needlessly),
     Promise(control.feeder_limits_hold, doctors.overload, by_window=True, timing=True),
     Promise(soundness.no_crash, doctors.crash),
     Promise(soundness.faults_carried_out, doctors.fail_fault),
     Promise(soundness.whole_commands, doctors.remove_command),
     Promise(soundness.whole_readings, doctors.remove_window_row, by_window=True),
     Promise(soundness.true_report, doctors.flatter_report),
+    Promise(soundness.true_figures, doctors.raise_the_floor),
+    Promise(played.fleet_as_written, doctors.shrink_feeder),
+    Promise(played.faults_as_written, doctors.skip_fault, timing=True),
+    Promise(played.grid_as_written, doctors.bend_the_grid),
+    Promise(played.floods_as_written, doctors.thin_the_flood, timing=True),
     Promise(simulated.samples_on_schedule, doctors.skip_samples, by_window=True, timing=True),
     Promise(simulated.scattered_and_noisy, doctors.remove_noise),
     Promise(simulated.links_take_their_time, doctors.back_date),

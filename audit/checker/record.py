@@ -51,6 +51,8 @@ class Record:
     reversions: list[rows.Reversion]
     steps: list[rows.Step]
     responses: list[rows.Response]
+    trips: list[rows.Trip]
+    offered: list[rows.Offered]
     shifts: list[rows.Shift]
     heard: list[rows.Heard]
     frequency: list[rows.Frequency]
@@ -154,6 +156,7 @@ def read(folder: Path, jobs: int) -> Record:
     shelves = {shelf.path: shelf for shelf in results([partial(Shelf, path) for path in paths], jobs)}
     steps = part_table(folder, run, "steps", rows.Step)
     responses = part_table(folder, run, "responses", rows.Response)
+    trips = part_table(folder, run, "trips", rows.Trip)
     count = len(steps)
     return Record(
         folder=folder,
@@ -168,6 +171,8 @@ def read(folder: Path, jobs: int) -> Record:
         reversions=joined(folder, run, "reversions", rows.Reversion),
         steps=[r._replace(step=r.step * count + n) for n, part in enumerate(steps) for r in part],
         responses=[r._replace(step=r.step * count + n) for n, part in enumerate(responses) for r in part],
+        trips=[r._replace(step=r.step * count + n) for n, part in enumerate(trips) for r in part],
+        offered=joined(folder, run, "offered", rows.Offered),
         shifts=joined(folder, run, "shifts", rows.Shift),
         heard=joined(folder, run, "heard", rows.Heard),
         frequency=joined(folder, run, "frequency", rows.Frequency),

@@ -64,6 +64,8 @@ class Copy(NamedTuple):
 class Disk(NamedTuple):
     gateway: int
     witnessed: bool
+    bytes: int
+    rows: int
 
 
 class Window(NamedTuple):
@@ -111,6 +113,8 @@ class Event(NamedTuple):
     event: str
     epoch: int | None
     seq: int | None
+    activation: int | None = None
+    order: int | None = None
 
 
 class Command(NamedTuple):
@@ -144,6 +148,7 @@ class Step(NamedTuple):
     before_hz: float
     after_hz: float
     first_sample_us: int | None
+    first_arrival_us: int | None = None
 
 
 class Response(NamedTuple):
@@ -152,6 +157,17 @@ class Response(NamedTuple):
     answer: str
     after_us: int
     devices: int
+
+
+class Trip(NamedTuple):
+    step: int
+    trip_us: int
+    devices: int
+
+
+class Offered(NamedTuple):
+    from_us: int
+    frames: int
 
 
 class Shift(NamedTuple):

@@ -2,11 +2,12 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from math import inf
 
 from .case import Case
 from .health import GRACE, HALTS, overlaps
 from .on_time import DEADLINE, edges, waits
-from .record import MS, group, quantile, seconds
+from .record import MS, NEVER, SECOND, group, quantile, seconds
 from .takeover import takeovers
 from .tally import tally, total
 
@@ -86,3 +87,43 @@ def true_report(case: Case) -> Iterator[str]:
     for what, stated_ms, true_us in figures:
         if stated_ms is None or (stated_ms != "inf" and round(stated_ms * MS) < true_us):
             yield f"it states {stated_ms} ms for {what}, and the record at least {true_us / MS}"
+
+
+def floors(case: Case) -> Iterator[tuple[int, int]]:
+    """When each edge came, and the most that the links alone can have taken in any of its regions."""
+    trips = group(case.record.trips, lambda trip: trip.step)
+    for edge in (edge for region in case.regions for edge in edges(case, region)):
+        arrivals = [step.first_arrival_us for step in edge if step.first_arrival_us is not None]
+        samples = [step.first_sample_us for step in edge if step.first_sample_us is not None]
+        down = quantile(((t.trip_us, t.devices) for step in edge for t in trips.get(step.step, [])), 0.99)
+        yield edge[0].at_us, min(arrivals, default=NEVER) - min(samples, default=0) + down
+
+
+def true_figures(case: Case) -> Iterator[str]:
+    """The figures that the project's goals are set in. A floor flatters by being too high."""
+    record, report = case.record, case.record.report
+    if report is None:
+        return
+    stated, acked = report["readings"], sum(part["acked"] for part in record.parts)
+    cpu_s, rows = sum(p["cpu_s"] for p in record.run["processes"]), sum(disk.rows for disk in record.disks)
+    tenths = Counter[int]()
+    for row in record.offered:
+        tenths[round(row.from_us / (100 * MS))] += row.frames
+    at_most = {
+        "acked_per_s": acked / record.run["duration_s"],
+        "per_server_cpu_s": acked / cpu_s if cpu_s else inf,
+        "peak_offered_per_s": max((sum(tenths[at + n] for n in range(10)) for at in tenths), default=0),
+    }
+    at_least = {
+        "ack_p99_ms": quantile(((d.up_to_us, d.waits) for d in record.delays if d.wait == "ack"), 0.99) / MS,
+        "bytes_each": sum(disk.bytes for disk in record.disks) / rows if rows else 0,
+    }
+    for key, true in (at_most | at_least).items():
+        value = float(stated[key] or 0)
+        if value > 1.01 * true + 1 if key in at_most else value < 0.99 * true:
+            yield f"it states {stated[key]} for {key}, and the record {true:.2f}"
+    found = list(floors(case))
+    for edge in report["edges"]:
+        most_ms = max((us / MS for at_us, us in found if abs(at_us - edge["at"] * SECOND) <= 2 * MS), default=0)
+        if float(edge["floor_p99_ms"] or 0) > most_ms + 0.2 + case.clock_error_us / MS:
+            yield f"it states a floor of {edge['floor_p99_ms']} ms at {edge['at']} s, and the record at most {most_ms}"
