@@ -43,8 +43,9 @@ def faults_as_written(case: Case) -> Iterator[str]:
     record = case.record
     slack = PUNCTUAL + case.stall_us
     for entry in record.scenario.get("fault", []):
-        kind = entry["do"], entry.get("direction", "both"), round(entry.get("delay_ms", 0) * MS)
-        alike = [f for f in record.faults if (f.do, f.direction, f.delay_us) == kind]
+        kind = entry["do"], round(entry.get("delay_ms", 0) * MS)
+        alike = [f for f in record.faults if (f.do, f.delay_us) == kind]
+        alike = [f for f in alike if f.do != "cut" or f.direction == entry.get("direction", "both")]
         alike = [f for f in alike if f.devices == entry.get("devices", {}).get("count", f.devices)]
         for start, end in turns(entry, record.duration_us):
             damaged = entry.get("disk", "intact") != "intact" and end < record.duration_us

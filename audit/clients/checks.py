@@ -2,14 +2,14 @@
 
 import json
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
 
 from checker.record import SECOND, group
 from testbed import Json
 
-from .orders import DISARMED, MANUAL, SETPOINT
+from .orders import BRIEF_ORDER, BRIEF_S, DISARMED, MANUAL, SETPOINT
 from .play import SPEAKING
 
 SUMS = ("revision", "devices", "enrolled", "watt_eighths", "frequency_sum_mhz")
@@ -180,8 +180,25 @@ def orders_last_and_act_once(h: History) -> Iterator[str]:
             yield f"{seen['api']}: an order is not in force: {regions[DISARMED]}, {regions[MANUAL]}"
         entries = [json.dumps(entry).lower() for entry in seen["log"]["entries"]]
         for word in ("disarm", "setpoint"):
-            if (times := sum(word in entry for entry in entries)) != 1:
+            if (times := sum(word in entry for entry in entries)) != 1 + (word == "setpoint"):  # One is the brief one.
                 yield f"{seen['api']}: the audit log has the {word} {times} times"
+
+
+def setpoints_end_and_stops_hold(h: History) -> Iterator[str]:
+    """An order has a second to reach the devices. The controller is killed just after each."""
+    asked, given, stopped, resuming = (
+        h.api[event][0]["at_us"] for event in ("setpoint asked", "setpoint given", "stopped", "resuming")
+    )
+    spans: list[tuple[str, int, int, Callable[[int | None], bool]]] = [
+        ("during the setpoint", given + SECOND, asked + (BRIEF_S - 1) * SECOND, lambda order: order == BRIEF_ORDER),
+        ("after the setpoint", given + BRIEF_S * SECOND + SECOND // 2, given + 5 * SECOND, lambda o: o != BRIEF_ORDER),
+        ("during the stop", stopped + SECOND, resuming, lambda order: order is None),
+        ("after the stop", resuming + SECOND, resuming + 2 * SECOND, lambda order: order is not None),
+    ]
+    for when, start, end, right in spans:
+        orders = [e["order"] for e in h.events(SPEAKING[0], "applied") if start <= e["at_us"] <= end]
+        if not orders or not all(map(right, orders)):
+            yield f"{when}, device {SPEAKING[0]} had the orders {orders}"
 
 
 def tokens_are_enforced(h: History) -> Iterator[str]:
@@ -210,6 +227,7 @@ CHECKS = [
     reverts_only_in_a_blackout,
     revoked_is_shut_out,
     orders_last_and_act_once,
+    setpoints_end_and_stops_hold,
     tokens_are_enforced,
     export_is_whole,
 ]

@@ -12,6 +12,7 @@ from testbed import Cluster, Json
 from .reader import Journal
 
 DISARMED, MANUAL, SETPOINT = 1, 2, -0.25
+BRIEF_ORDER, BRIEF_S = 437, 3
 
 
 class Operator:

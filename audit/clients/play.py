@@ -14,7 +14,7 @@ from pathlib import Path
 
 from testbed import Cluster, DeviceProcess, Json, wait_for
 
-from .orders import Operator
+from .orders import BRIEF_ORDER, BRIEF_S, Operator
 from .reader import Journal, Reader
 
 REGION, SPEAKING, SILENT = 0, list(range(900_000, 900_006)), 900_006
@@ -85,6 +85,20 @@ class Play:
             device.start()
             wait_for("a command after the reboot", lambda: device.events("applied", since=booted))
 
+        def brief_setpoint() -> None:
+            self.journal.write("setpoint asked")
+            self.cluster.cli("setpoint", str(REGION), "--activation", str(BRIEF_ORDER / 1000), "--for-s", str(BRIEF_S))
+            self.journal.write("setpoint given")
+            self.strike("kill", controller)
+
+        def emergency_stop() -> None:
+            self.cluster.cli("emergency-stop")
+            self.journal.write("stopped")
+            self.strike("kill", controller, leader)
+            self.journal.write("resuming")
+            self.cluster.cli("resume")
+            time.sleep(2)
+
         steps: list[Callable[[], None]] = [
             lambda: self.strike("kill", gateway("owner"), controller),
             lambda: self.strike("kill", first("aggregator"), first("relay"), leader),
@@ -94,6 +108,8 @@ class Play:
             lambda: self.strike("kill", lambda _: True),
             lambda: self.enrol([SPEAKING[-1]], "revoke"),
             reboot,
+            brief_setpoint,
+            emergency_stop,
         ]
         random.Random(seed).shuffle(steps)
         for step in steps:
