@@ -9,6 +9,7 @@ mod read_back;
 mod resolve;
 mod run;
 mod servers;
+mod starving;
 mod strikes;
 mod watch;
 mod witness;
@@ -27,6 +28,7 @@ pub use damage::empty as empty_disk;
 pub use folders::{Folders, earlier_records};
 pub use resolve::Resolved;
 
+use self::starving::Void;
 use crate::cli::DrillOptions;
 use crate::hosts::crew::Crew;
 use crate::rig::process::Crowded;
@@ -69,18 +71,6 @@ pub struct Setup<'a> {
     pub folders: &'a Folders,
     pub options: &'a DrillOptions,
     pub interrupt: Interrupt,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the fleet did not become steady, with the simulator {lag_ms:.1} ms late at p99; use more cores or fewer devices"
-)]
-struct Void {
-    lag_ms: f64,
-}
-
-impl Void {
-    const LIMIT_MS: f64 = 5.0;
 }
 
 pub fn on_this_machine(options: &DrillOptions) -> Result<ExitCode> {

@@ -85,6 +85,10 @@ impl Simulator {
         self.orders.try_send(order).map_err(|_| anyhow!("the simulator takes no more orders"))
     }
 
+    pub fn cpu(&self) -> std::time::Duration {
+        self.process.cpu().unwrap_or_default()
+    }
+
     /// The events since the last call. Fails if the process has ended without finishing.
     pub fn poll(&mut self) -> Result<Vec<Event>> {
         let exited = self.process.exited();

@@ -9,9 +9,9 @@ use nordlicht_wire::{WINDOW_MS, Window};
 
 use super::Drill;
 use crate::hosts::crew::{Cue, Stage};
+use crate::play::Part;
 use crate::play::read_back::{self, Count};
 use crate::play::watch::Watch;
-use crate::play::{Part, Void};
 use crate::rig::view::Health;
 use crate::{micros, now};
 
@@ -63,8 +63,6 @@ impl Drill<'_> {
         if !self.wait(limit, |drill| {
             drill.all_reached(Stage::Steady) && trouble(drill, Health::Whole).is_none()
         })? {
-            let lag_ms = self.simulator.as_ref().map_or(0.0, |simulator| simulator.live.lag_p99_ms);
-            ensure!(lag_ms <= Void::LIMIT_MS, Void { lag_ms });
             let fleet =
                 self.simulator.as_ref().map(|simulator| &simulator.live).map_or(String::new(), |live| {
                     format!(

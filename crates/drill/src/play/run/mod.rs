@@ -15,6 +15,7 @@ use super::island::Islands;
 use super::ledger::Ledger;
 use super::read_back;
 use super::servers::Servers;
+use super::starving::Starving;
 use super::watch::Watch;
 use super::witness::Witnesses;
 use super::{Part, Setup};
@@ -35,6 +36,7 @@ struct Drill<'a> {
     crew: &'a Crew,
     servers: Servers<'a>,
     simulator: Option<Simulator>,
+    starving: Starving,
     /// Only on the first host.
     watch: Option<Watch>,
     view: View,
@@ -64,6 +66,7 @@ pub fn run(setup: &Setup) -> Result<()> {
         ledger: Ledger::new(setup)?,
         servers: Servers::start(&setup.cluster, &part.nodes, &setup.folders.logs, setup.crowded())?,
         simulator: None,
+        starving: Starving::default(),
         watch: crew.is_first().then(|| Watch::start(setup)).transpose()?,
         view: View::default(),
         islands: Islands::default(),
@@ -144,6 +147,9 @@ impl Drill<'_> {
             if let Event::Power { entry, response_w, batteries, .. } = event {
                 self.islands.on_power(entry, response_w, batteries);
             }
+        }
+        if let Some(simulator) = self.simulator.as_ref().filter(|simulator| !simulator.steady) {
+            self.starving.check(now(), &simulator.live, simulator.cpu())?;
         }
         self.follow_cue()?;
         if let Some(zero) = self.zero.filter(|_| self.followed == Cue::Play) {
