@@ -146,7 +146,10 @@ impl<'a> Health<'a> {
     pub fn disables(&self, fault: &Fault, node: Node) -> bool {
         let parts_from = |role: &Role| {
             let others = || role.nodes(self.run).filter(|other| *other != node);
-            others().any(|other| cuts_off(fault, node, other))
+            // A relay needs no particular coordinator.
+            let needs_each = (node.0, *role) != (Role::Relay, Role::Coordinator);
+            let cut = others().filter(|other| cuts_off(fault, node, *other)).count();
+            cut > if needs_each { 0 } else { others().count() / 2 }
                 || others().count() > 0 && others().all(|other| cuts_off(fault, other, node))
         };
         halts(fault, node) || node.0.needs().iter().any(parts_from)

@@ -157,7 +157,8 @@ impl Leases {
                     commands().any(|command| command.epoch == lease.epoch && command.received_us > due);
                 let unneeded =
                     carried_on && first.is_none_or(|first| first > span(fault).1.min(due + 2 * TAKEOVER));
-                if !unneeded && !impossible.touches(fault.at_us, first.map_or(due, |first| first.min(due))) {
+                let in_time = first.is_some_and(|first| first <= due);
+                if !unneeded && (in_time || !impossible.touches(fault.at_us, due)) {
                     longest =
                         longest.max(Some(first.map_or(Micros::MAX, |first| (first - fault.at_us).max(0))));
                 }
