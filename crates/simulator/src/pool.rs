@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Barrier, Mutex};
 use std::time::Duration;
 
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
 use nordlicht_runtime::true_monotonic_us;
 
 use crate::wheel::TICK_US;
@@ -42,6 +44,20 @@ pub struct Pool<T> {
 fn next_wake_us(thread: usize, now_us: u64) -> u64 {
     let phase_us = thread as u64 % 2 * TICK_US;
     (now_us + 1 - phase_us).next_multiple_of(WAKE_US) + phase_us
+}
+
+/// Keeps the calling thread on a core of its own, if there are just as many cores as `threads`.
+///
+/// Threads that sleep half of the time look light to the scheduler, which then stacks them on some of the cores.
+/// It spreads them again only when an edge is over.
+pub fn take_core(thread: usize, threads: usize) {
+    let (this, mut own) = (Pid::from_raw(0), CpuSet::new());
+    let Ok(allowed) = sched_getaffinity(this) else { return };
+    let cores: Vec<_> = (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect();
+    if cores.len() == threads && own.set(cores[thread]).is_ok() {
+        // Without it the thread is only more often late, and the lag shows that.
+        let _ = sched_setaffinity(this, &own);
+    }
 }
 
 impl<T: Turns> Pool<T> {

@@ -14,7 +14,7 @@ use nordlicht_wire::VerifyingKey;
 use crate::flash::Flash;
 use crate::network::Verifier;
 use crate::plan::Plan;
-use crate::pool::Pool;
+use crate::pool::{Pool, take_core};
 use crate::protocol::{Event, Fault, Order};
 use crate::shard::{Instruction, Report, Running, Shard};
 use crate::status::{self, Lag, Status};
@@ -79,6 +79,7 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
         shards.push(Remote { instructions, status: status.clone() });
         unbuilt[number % threads].push_back((pieces, received, status));
     }
+    let crowded = layout::threads_for(plan.devices(), plan.scenario.fleet.access) >= threads;
     for (thread, mut unbuilt) in unbuilt.into_iter().enumerate() {
         let (plan, verifier, pool, reports) =
             (shared.clone(), verifier.clone(), pool.clone(), sender.clone());
@@ -89,9 +90,12 @@ pub fn run(plan: &Plan) -> anyhow::Result<()> {
             let shard = shard.map_err(|error| report(Report::Finished(Err(error)))).ok()?;
             Some(Running::new(shard, received, Box::new(report), status))
         };
-        std::thread::Builder::new()
-            .name(format!("shard-{thread}"))
-            .spawn(move || pool.serve(thread, build))?;
+        std::thread::Builder::new().name(format!("shard-{thread}")).spawn(move || {
+            if crowded {
+                take_core(thread, threads);
+            }
+            pool.serve(thread, build);
+        })?;
     }
     std::thread::Builder::new().name("orders".into()).spawn(move || read_orders(&sender))?;
     let (power_cuts, answers, parts, islands) = Default::default();
