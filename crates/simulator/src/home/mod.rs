@@ -95,7 +95,7 @@ impl World {
 
     /// Changes the count of what a device holds.
     #[inline(always)]
-    fn hold(&mut self, home: u32, change: i32) {
+    fn hold(&mut self, home: u32, change: i16) {
         let line = &mut self.network.lines[home as usize];
         line.held = line.held.wrapping_add_signed(change);
         if line.faults & fault::UNREACHABLE == 0 {
@@ -286,7 +286,7 @@ impl Home {
         self.give_up(world, index, now_us, Outcome::Forgotten);
         let household = &mut self.household;
         world.unseated -= u32::from(!household.seated);
-        world.hold(index, -i32::from(!std::mem::take(&mut household.seated)));
+        world.hold(index, -i16::from(!std::mem::take(&mut household.seated)));
         world.status.live.attached -= u64::from(std::mem::take(&mut household.acked));
         household.alarm = household.alarm.wrapping_add(1);
         household.set_following(world, false);

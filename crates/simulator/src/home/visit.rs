@@ -241,11 +241,11 @@ impl Home {
         self.set_alarm(world, index, now_us);
     }
 
-    /// Gives the device the ack in its mailbox, if that has arrived. Whatever looks at the readings that it
+    /// Gives the device the acks in its mailbox that have arrived. Whatever looks at the readings that it
     /// holds, or gives it another frame about them, does this first.
     #[inline(always)]
     pub(super) fn read_mail(&mut self, world: &mut World, index: u32, now_us: u64) {
-        if let Some((arrived_us, ack)) = world.network.lines[index as usize].mailbox.take(now_us) {
+        while let Some((arrived_us, ack)) = world.network.lines[index as usize].mailbox.take(now_us) {
             self.take_ack(world, index, arrived_us, &ack);
         }
     }

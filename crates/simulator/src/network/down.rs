@@ -15,7 +15,7 @@ pub struct Downlinks {
     pub known: Commands,
     /// A device's index, and a command for it.
     pub commands: Wheel<(u32, CommandId)>,
-    /// Refusals, and acks that found the mailbox taken.
+    /// Refusals, and acks that the mailbox would not take.
     pub acks: Wheel<Frame<ACK_BYTES>>,
     /// Welcomes and routes.
     pub notices: Wheel<Frame<DOWN_BYTES>>,

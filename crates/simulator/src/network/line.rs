@@ -4,7 +4,7 @@ use fastrand::Rng;
 use nordlicht_scenario::{Fleet, Link};
 use nordlicht_wire::Interval;
 
-use super::ACK_BYTES;
+use super::Mailbox;
 use crate::wheel::{TICK_US, Tick, tick_after};
 
 /// The faults on one device, as bits.
@@ -24,46 +24,6 @@ pub mod fault {
 pub const NO_CONCENTRATOR: u16 = u16::MAX;
 const NO_SERVER: u16 = u16::MAX;
 
-/// Holds one ack that saves readings, from when it gets onto the link until the device is next visited.
-///
-/// Such an ack only changes what a device holds, which shows no sooner than its next sample. It is given to the
-/// device then, with the time of its arrival, and so costs no visit of its own.
-#[derive(Clone, Copy, Default)]
-pub struct Mailbox {
-    /// Its first byte is 0 if there is none.
-    ack: [u8; ACK_BYTES],
-    /// The low bits of the tick at which it has crossed the link.
-    arrives: u32,
-}
-
-impl Mailbox {
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.ack[0] == 0
-    }
-
-    /// False if it is taken.
-    #[inline]
-    pub fn put(&mut self, arrives: Tick, ack: &[u8; ACK_BYTES]) -> bool {
-        let free = self.is_empty();
-        if free {
-            *self = Self { ack: *ack, arrives: arrives as u32 };
-        }
-        free
-    }
-
-    /// The ack and the time of its arrival, if that has come.
-    #[inline]
-    pub fn take(&mut self, now_us: u64) -> Option<(u64, [u8; ACK_BYTES])> {
-        let (now, ack) = (now_us / TICK_US, self.ack);
-        let ago = u32::try_from((now as u32).wrapping_sub(self.arrives).cast_signed())
-            .ok()
-            .filter(|_| !self.is_empty())?;
-        self.ack[0] = 0;
-        Some(((now - Tick::from(ago)) * TICK_US, ack))
-    }
-}
-
 /// All that a fan-out needs of a line. It sweeps over thousands, so these are kept apart and small.
 #[derive(Clone, Copy)]
 pub struct WayDown {
@@ -81,7 +41,7 @@ pub struct Line {
     pub last_up: u32,
     pub mailbox: Mailbox,
     /// Readings without a verdict, plus one while the device is on and has no seat.
-    pub held: u32,
+    pub held: u16,
     pub concentrator: u16,
     /// The server that its readings go to, or `NO_SERVER`. It spares a look at the device's contacts.
     gateway: u16,
@@ -240,16 +200,6 @@ mod tests {
             let expected = link.loss() * 1e5;
             assert!((1e5 - all.len() as f64 - expected).abs() <= 4.0 * expected.sqrt(), "{link:?}");
         }
-    }
-
-    #[test]
-    fn a_mailbox_gives_its_ack_once_with_the_time_of_its_arrival() {
-        let (mut mailbox, arrives) = (Mailbox::default(), (1 << 32) + 3);
-        assert_eq!(mailbox.take(9 * TICK_US), None);
-        assert!(mailbox.put(arrives, &[0x20; ACK_BYTES]) && !mailbox.put(arrives - 9, &[0x21; ACK_BYTES]));
-        assert_eq!(mailbox.take(arrives * TICK_US - 1), None);
-        assert_eq!(mailbox.take((arrives + 400) * TICK_US), Some((arrives * TICK_US, [0x20; ACK_BYTES])));
-        assert_eq!(mailbox.take((arrives + 800) * TICK_US), None);
     }
 
     #[test]

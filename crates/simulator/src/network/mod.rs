@@ -7,6 +7,7 @@ mod directory;
 mod down;
 mod inflow;
 mod line;
+mod mailbox;
 mod ports;
 mod up;
 
@@ -21,7 +22,8 @@ pub use self::commands::{CommandId, Commands, Parsed, Verifier};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
 pub use self::directory::Directory;
 pub use self::down::Downlinks;
-pub use self::line::{Line, Mailbox, NO_CONCENTRATOR, Trips, WayDown, fault};
+pub use self::line::{Line, NO_CONCENTRATOR, Trips, WayDown, fault};
+pub use self::mailbox::Mailbox;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
 pub use self::up::{Offered, Uplinks};
