@@ -91,6 +91,35 @@ fn reversions_are_needless_again_two_seconds_after_the_outage() {
 }
 
 #[test]
+fn a_fall_counts_by_whether_the_device_was_owed_then_and_not_when_it_was_noticed() {
+    // All 200 fall at 6 s, and 50 of them are owed nothing until 2 s after they were offline.
+    let needless = |offline| {
+        let stage = Stage { silent: |ms| (4001..6500).contains(&ms), offline, ..Stage::default() };
+        judged(stage, |_| {}).report.needless_reversions
+    };
+    assert_eq!([4030..4031, 3900..3990, 6030..6031].map(needless), [150, 200, 200]);
+}
+
+#[test]
+fn a_relay_is_healthy_while_it_reaches_most_coordinators() {
+    let cut_from = |from: &str| {
+        let cut = Fault { from: vec![from.into()], ..fault("cut", &["relay:0"], 800..900) };
+        scored(&with_faults(late(), &[cut, fault("kill", &["relay:1"], 800..900)]))
+    };
+    assert_eq!([cut_from("coordinator:1"), cut_from("coordinator")], [vec![1.0, 3.0], vec![3.0]]);
+}
+
+#[test]
+fn a_takeover_in_time_is_reported_even_if_none_was_owed() {
+    let verdict = judged(late(), |record| {
+        hand_over(record);
+        let cut = Fault { from: vec!["coordinator".into()], ..fault("cut", &["relay:all"], 0..4000) };
+        record.run.faults = vec![cut, fault("pause", &["controller:0"], 800..4000)];
+    });
+    assert_eq!(verdict.report.takeover_ms, Some(Figure(460.0)));
+}
+
+#[test]
 fn a_disturbed_device_is_owed_nothing_for_two_seconds() {
     let owed = |offline| {
         let verdict = judged(Stage { offline, ..Stage::default() }, |_| {});

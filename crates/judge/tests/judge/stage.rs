@@ -152,7 +152,7 @@ impl Stage {
         let mut unacked: Vec<(usize, Reading)> = Vec::new();
         for ms in -600..DURATION_MS + 500 {
             let now_us = on_host(host, ms) as u64;
-            recorder.tick(now_us);
+            recorder.tick(now_us, |device| ms < holds_until[device]);
             recorder.frequency(now_us, &[hz(ms); 2]);
             if hz(ms) != hz(ms - 1) {
                 (0..2).for_each(|region| recorder.step(now_us, region, hz(ms - 1), hz(ms)));
@@ -160,7 +160,7 @@ impl Stage {
             for (device, &seat) in seats.iter().enumerate() {
                 let offline = seat.feeder == 0 && self.offline.contains(&ms);
                 match (seat.feeder == 0 && self.offline.contains(&(ms - 1)), offline) {
-                    (false, true) => recorder.disturb(device, now_us),
+                    (false, true) => recorder.disturb(device, now_us, ms < holds_until[device]),
                     (true, false) => recorder.undisturb(device, now_us),
                     _ => {}
                 }

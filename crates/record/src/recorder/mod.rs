@@ -178,11 +178,13 @@ impl Recorder {
         self.lag = Histogram::default();
     }
 
-    /// Call it about every millisecond.
-    pub fn tick(&mut self, now_us: u64) {
+    /// Call it about every millisecond. `follows` says whether a device is following a command now.
+    pub fn tick(&mut self, now_us: u64, follows: impl Fn(usize) -> bool) {
         let now = now_us as Micros;
         self.commands.tick(now);
         while let Some((_, device)) = self.graces.pop_front_if(|(due, _)| *due <= now) {
+            // A fall that was seen only at its next sample would count against the time in which it is owed.
+            self.observe(device as usize, now, follows(device as usize));
             let watch = &mut self.watches[device as usize];
             self.steps.catch_up(watch);
             watch.disturbances -= 1;
@@ -281,7 +283,8 @@ impl Recorder {
 
     /// The scenario switches the device off, cuts, holds or readdresses its link, garbles its frames or
     /// disables its concentrator. Disturbances nest.
-    pub fn disturb(&mut self, device: usize, now_us: u64) {
+    pub fn disturb(&mut self, device: usize, now_us: u64, following: bool) {
+        self.observe(device, now_us as Micros, following);
         let watch = &mut self.watches[device];
         let was_owed = watch.owed();
         if was_owed {

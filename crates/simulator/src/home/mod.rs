@@ -316,6 +316,10 @@ impl Home {
         }
     }
 
+    pub fn follows(&self, now_us: u64) -> bool {
+        self.household.powered && self.device.order(self.household.clock.read(now_us)).is_some()
+    }
+
     /// A second step of prefetching, for when the home itself has been fetched.
     #[inline]
     pub fn prefetch_backlog(&self, line: &Line) {

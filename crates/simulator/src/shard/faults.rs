@@ -109,7 +109,9 @@ impl Shard {
         }
         let (homes, effect) = (active.homes.clone(), active.effect);
         if let Some(recorder) = self.world.recorder.as_mut().filter(|_| disturbs(effect)) {
-            homes.iter().for_each(|&home| recorder.disturb(home as usize, now_us));
+            for home in homes.iter().map(|&home| home as usize) {
+                recorder.disturb(home, now_us, self.homes[home].follows(now_us));
+            }
         }
         let count = homes.len() as u32;
         if effect == Some(DeviceEffect::ReplayCommands) {
@@ -202,7 +204,7 @@ impl Shard {
                 Some(DeviceEffect::Readdress) => {
                     world.network.change_line(home, |line| line.address = (line.address + 1) % ADDRESSES);
                     if let Some(recorder) = &mut world.recorder {
-                        recorder.disturb(home as usize, now_us);
+                        recorder.disturb(home as usize, now_us, self.homes[home as usize].follows(now_us));
                         recorder.undisturb(home as usize, now_us);
                     }
                 }

@@ -93,7 +93,7 @@ impl Shard {
         let offered = std::mem::take(&mut world.network.exchange.offered);
         if let Some(recorder) = &mut world.recorder {
             recorder.offered(now_us, offered.frames, offered.datagrams);
-            recorder.tick(now_us);
+            recorder.tick(now_us, |home| homes[home].follows(now_us));
         }
         self.tend_faults(now_us);
     }
