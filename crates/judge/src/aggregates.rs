@@ -136,9 +136,9 @@ impl<'a> Aggregates<'a> {
         }
         for window in self.windows.judged.iter().copied() {
             let required = window >= self.record.run.retained_from_window;
-            for scope in
-                self.enrolled.keys().filter(|scope| required && !answered.contains(&(**scope, window)))
-            {
+            let is_answered =
+                |scope| self.windows.names(window).any(|name| answered.contains(&(scope, name)));
+            for scope in self.enrolled.keys().filter(|scope| required && !is_answered(**scope)) {
                 findings.add(Kind::Unpublished, 1, self.windows.start(window), || {
                     format!("{}: no aggregator had it, or all of it, after the run", scope.name(window))
                 });
@@ -153,8 +153,8 @@ impl<'a> Aggregates<'a> {
             if health.short.touches(start, start + WINDOW + DUE) {
                 continue;
             }
-            for region in (0..self.record.run.regions).filter(|region| !live.contains_key(&(*region, window)))
-            {
+            let was_live = |region| self.windows.names(window).any(|name| live.contains_key(&(region, name)));
+            for region in (0..self.record.run.regions).filter(|region| !was_live(*region)) {
                 findings.add(Kind::Unpublished, 1, start, || {
                     format!(
                         "{}: no aggregator published it during the run",

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_record::{MILLISECOND, Micros, Record, Tally};
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS};
 
 pub const WINDOW: Micros = 200 * MILLISECOND;
 
@@ -61,6 +61,16 @@ impl Windows {
         Self { accounts, judged: within(&starts, record.run.duration_us()), starts }
     }
 
+    /// The window, and its other name if it lies in a silence in which cluster time leapt beyond the horizon. No
+    /// device can tell on which side of the leap that moment was.
+    pub fn names(&self, window: u64) -> impl Iterator<Item = u64> {
+        let silent = !self.starts.contains_key(&window);
+        let after_leap = self.starts.range(window..).next().filter(|_| silent).map(|(&next, &start)| {
+            next.saturating_add_signed(-(start - self.start(window) + WINDOW / 2).div_euclid(WINDOW))
+        });
+        std::iter::once(window).chain(after_leap.filter(|other| *other > window + HORIZON_WINDOWS))
+    }
+
     pub fn start(&self, window: u64) -> Micros {
         let known = self.starts.range(..=window).next_back().or(self.starts.first_key_value());
         let apart = |known: u64| (window.wrapping_sub(known).cast_signed()).clamp(-1 << 40, 1 << 40);
@@ -98,6 +108,14 @@ mod tests {
             &starts_ms.iter().map(|&(window, ms)| (window, ms * MILLISECOND)).collect(),
             duration_ms * MILLISECOND,
         )
+    }
+
+    #[test]
+    fn only_a_silent_window_before_a_long_leap_has_two_names() {
+        let starts = [(10, 0), (20, 1000 * MILLISECOND), (18_000, 2010 * MILLISECOND)].into();
+        let windows = Windows { accounts: BTreeMap::new(), judged: Vec::new(), starts };
+        let names = [9, 12, 20, 22, 18_001].map(|window| windows.names(window).collect::<Vec<_>>());
+        assert_eq!(names, [&[9][..], &[12], &[20], &[22, 17_997], &[18_001]]);
     }
 
     #[test]
