@@ -259,10 +259,10 @@ impl Coordinator {
             {
                 self.timekeeper.expect_no_hearsay(now);
             }
-            (MemberMessage::Waited { stamp, waited }, _)
+            (MemberMessage::Rebooted { stamp, waiting }, _)
                 if stamp.boot == self.boot && from.role == Role::Relay =>
             {
-                self.timekeeper.on_waited(now, from, waited);
+                self.timekeeper.on_rebooted(now, from, waiting);
             }
             (MemberMessage::Saved { until }, _) if from.role == Role::Gateway => {
                 self.timekeeper.on_saved(from, until);

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use nordlicht_core::member::{Clock, HEARTBEAT};
 use nordlicht_core::message::lease::Voters;
+use nordlicht_core::message::member::Waiting;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_DRIFT_PPM, WINDOW_MS};
 use serde::{Deserialize, Serialize};
@@ -31,7 +32,7 @@ const PATIENCE: Duration = Duration::from_millis(1000);
 /// the mark has surely passed.
 const DEVICES_WAIT: Duration = Duration::from_millis(1000);
 /// Once devices without the time are heard, how long those that have it may take. If the wall clocks say that
-/// the blackout was shorter than it can have been, or lasted over a minute, it is worth waiting longer.
+/// the blackout was shorter than it can have been, or lasted over a minute, relays listen for longer.
 const HEARSAY_WAIT: Duration = Duration::from_millis(200);
 const SUSPICIOUS_WAIT: Duration = Duration::from_millis(1000);
 const LIKELY_BLACKOUT_US: u64 = 60_000_000;
@@ -95,8 +96,8 @@ pub struct Timekeeper {
     serving_since: Option<Mono>,
     /// When it became clear that the devices may be unable to tell the time.
     no_hearsay_since: Option<Mono>,
-    /// For each relay, how long its rebooted devices had waited, and when.
-    waited: BTreeMap<NodeId, (Duration, Mono)>,
+    /// Each relay's last word on its rebooted devices, and when it came.
+    rebooted: BTreeMap<NodeId, (Waiting, Mono)>,
     /// For each gateway, where the readings in its log end.
     saved: BTreeMap<NodeId, ClusterTime>,
     /// Another coordinator has the time, and the clock is about to take it.
@@ -118,7 +119,7 @@ impl Timekeeper {
             hearsay: BTreeMap::new(),
             serving_since: None,
             no_hearsay_since: None,
-            waited: BTreeMap::new(),
+            rebooted: BTreeMap::new(),
             saved: BTreeMap::new(),
             led_at: None,
         }
@@ -165,8 +166,8 @@ impl Timekeeper {
         self.no_hearsay_since.get_or_insert(now);
     }
 
-    pub fn on_waited(&mut self, now: Mono, relay: NodeId, waited: Duration) {
-        self.waited.insert(relay, (waited, now));
+    pub fn on_rebooted(&mut self, now: Mono, relay: NodeId, waiting: Waiting) {
+        self.rebooted.insert(relay, (waiting, now));
     }
 
     pub fn on_saved(&mut self, gateway: NodeId, until: ClusterTime) {
@@ -222,8 +223,10 @@ impl Timekeeper {
                 walls?;
                 let awake_us = now.since(self.started).as_micros() as u64;
                 let likely = by_walls.is_some_and(|time| dark_us(time) < LIKELY_BLACKOUT_US + awake_us);
-                let wait = if likely { HEARSAY_WAIT } else { SUSPICIOUS_WAIT };
-                let waited = self.no_hearsay_since.is_some_and(|since| now.since(since) >= wait);
+                let heard_for = self.longest(now, |waiting| waiting.heard_for);
+                let waited = self.no_hearsay_since.map(|since| now.since(since)).is_some_and(|wait| {
+                    wait >= HEARSAY_WAIT && (likely || wait.max(heard_for) >= SUSPICIOUS_WAIT)
+                });
                 // A new cluster has no devices to ask.
                 (waited || self.not_before == ClusterTime(0)).then(|| by_walls.unwrap_or(floor).max(clear))?
             }
@@ -240,8 +243,7 @@ impl Timekeeper {
     /// The earliest time from which rebooted devices can date their readings backwards. If they booted after the
     /// last reading was saved, the true time is later still.
     fn clear_of_saved_readings(&self, now: Mono, map: Option<&ClusterMap>) -> ClusterTime {
-        let waits = self.waited.values().map(|(waited, at)| waited.saturating_add(now.since(*at)));
-        let waited_us = waits.max().unwrap_or_default().min(LONGEST_WAIT).as_micros() as u64;
+        let waited_us = self.longest(now, |waiting| waiting.uptime).min(LONGEST_WAIT).as_micros() as u64;
         // Each acked reading is on two gateways, so one may be silent.
         let silent = |map: &ClusterMap| {
             map.with_role(Role::Gateway).filter(|(gateway, _)| !self.saved.contains_key(gateway)).count()
@@ -249,6 +251,12 @@ impl Timekeeper {
         let saved = self.saved.values().max().filter(|_| map.is_some_and(|map| silent(map) <= 1));
         let saved = saved.copied().unwrap_or_else(|| self.floor());
         ClusterTime(saved.0.saturating_add(waited_us).saturating_sub(BOOT_SLACK_US))
+    }
+
+    /// The longest that any relay has told of, as it stands now.
+    fn longest(&self, now: Mono, span: impl Fn(&Waiting) -> Duration) -> Duration {
+        let spans = self.rebooted.values().map(|(waiting, at)| span(waiting).saturating_add(now.since(*at)));
+        spans.max().unwrap_or_default()
     }
 
     /// In order. None while those of a bare majority disagree, and the rest may still come.

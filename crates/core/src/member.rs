@@ -10,7 +10,7 @@ pub use clock::Clock;
 use fetch::Fetcher;
 
 use crate::message::lease::Stamp;
-use crate::message::member::{Echo, Heartbeat, MemberMessage, Report};
+use crate::message::member::{Echo, Heartbeat, MemberMessage, Report, Waiting};
 use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 
 /// What a relay without a sure time has learnt from its devices.
@@ -18,8 +18,8 @@ use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster
 pub enum Word {
     /// The time by their clocks.
     Time(ClusterTime),
-    /// They are there, and can't tell the time. If enough have rebooted, the first of them have `waited` for it.
-    NoTime { waited: Option<Duration> },
+    /// They are there, and can't tell the time. It says more if enough of them have rebooted.
+    NoTime(Option<Waiting>),
 }
 
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -40,7 +40,7 @@ pub struct Member {
     clock: Clock,
     hearsay: Clock,
     hears_devices: bool,
-    waited: Option<Duration>,
+    waiting: Option<Waiting>,
     saved_until: Option<ClusterTime>,
     fetcher: Fetcher,
     next_heartbeat: Mono,
@@ -58,7 +58,7 @@ impl Member {
             clock: Clock::default(),
             hearsay: Clock::default(),
             hears_devices: false,
-            waited: None,
+            waiting: None,
             saved_until: None,
             fetcher: Fetcher::new(me.index.into()),
             next_heartbeat: Mono(0),
@@ -145,7 +145,7 @@ impl Member {
         self.hears_devices = true;
         match word {
             Word::Time(time) => self.hearsay.start(now, time),
-            Word::NoTime { waited } => self.waited = waited,
+            Word::NoTime(waiting) => self.waiting = waiting,
         }
     }
 
@@ -204,8 +204,8 @@ impl Member {
         } else if let Some(until) = self.saved_until {
             tell(MemberMessage::Saved { until });
         } else if self.hears_devices {
-            if let Some(waited) = self.waited {
-                tell(MemberMessage::Waited { stamp, waited });
+            if let Some(waiting) = self.waiting {
+                tell(MemberMessage::Rebooted { stamp, waiting });
             }
             tell(MemberMessage::NoHearsay { stamp, long_wait: true });
         }

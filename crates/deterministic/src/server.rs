@@ -187,8 +187,8 @@ impl Server {
                     reception.configure(map, roster);
                     let from = from.address();
                     reception.on_datagram(now, time, from, &bytes, |frame| replies.reply(from, frame));
-                } else if let Some(roster) = relay.member.roster() {
-                    hearsay.on_datagram(now, roster, &bytes);
+                } else {
+                    hearsay.on_datagram(now, &bytes);
                 }
             }
             _ => {}

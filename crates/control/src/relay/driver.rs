@@ -153,10 +153,7 @@ impl Shared {
         while !self.node.stopping() {
             self.socket.recv(&mut arrived);
             let membership = lock(&self.membership).clone();
-            if let Some(Membership { roster, clocks: None, .. }) = &membership {
-                let (now, mut hearsay) = (self.node.now(), lock(&self.hearsay));
-                arrived.iter().for_each(|(_, datagram)| hearsay.on_datagram(now, roster, datagram));
-            } else if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
+            if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
                 let now = self.node.now();
                 let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
                 reception.configure(&map, &roster);
@@ -174,6 +171,9 @@ impl Shared {
                     counted = now;
                     reception.add_counters(&mut lock(&self.reception_counters));
                 }
+            } else {
+                let (now, mut hearsay) = (self.node.now(), lock(&self.hearsay));
+                arrived.iter().for_each(|(_, datagram)| hearsay.on_datagram(now, datagram));
             }
             let urgency = reception.urgency(self.node.now());
             if arrived.is_empty() {

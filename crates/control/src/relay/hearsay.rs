@@ -2,10 +2,11 @@
 //!
 //! While a relay has no sure cluster time, it reads it off sentinels, and tells the coordinators.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nordlicht_core::member::Word;
+use nordlicht_core::message::member::Waiting;
 use nordlicht_core::{ClusterTime, Mono, Roster};
 use nordlicht_wire::{DeviceId, Hello, Kind, MasterKey, Seat, Sentinel, frames};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -21,9 +22,15 @@ const MAX_REBOOTED: usize = 1 << 16;
 /// One in this many may claim to have waited for longer than the blackout lasted, and be ignored.
 const OUTLIERS_ONE_IN: usize = 100;
 const BOOT_STEP_MS: i64 = 20;
+/// Datagrams can't be checked before the roster has come, so the newest wait for it. Some devices greet only once in
+/// this time.
+const KEPT_FOR: Duration = Duration::from_secs(1);
+const MAX_KEPT_BYTES: usize = 2 << 20;
 
 pub struct Hearsay {
     key: MasterKey,
+    unread: VecDeque<(Mono, Box<[u8]>)>,
+    unread_bytes: usize,
     /// Each device's sample time minus this node's clock.
     offsets_us: FxHashMap<Seat, i64>,
     first_vote: Option<Mono>,
@@ -38,6 +45,8 @@ impl Hearsay {
     pub fn new(key: MasterKey) -> Self {
         Self {
             key,
+            unread: VecDeque::new(),
+            unread_bytes: 0,
             offsets_us: FxHashMap::default(),
             first_vote: None,
             rebooted: FxHashSet::default(),
@@ -46,29 +55,46 @@ impl Hearsay {
         }
     }
 
-    pub fn on_datagram(&mut self, now: Mono, roster: &Roster, datagram: &[u8]) {
-        for (kind, frame) in frames(datagram).flatten() {
-            match kind {
-                Kind::Sentinel if self.offsets_us.len() < MAX_VOTES => self.on_sentinel(now, roster, frame),
-                Kind::Hello => self.on_hello(now, roster, frame),
-                _ => {}
-            }
+    pub fn on_datagram(&mut self, now: Mono, datagram: &[u8]) {
+        self.unread_bytes += room(datagram);
+        self.unread.push_back((now, datagram.into()));
+        while let Some((_, old)) = self
+            .unread
+            .pop_front_if(|(at, _)| self.unread_bytes > MAX_KEPT_BYTES || now.since(*at) > KEPT_FOR)
+        {
+            self.unread_bytes -= room(&old);
         }
     }
 
     /// The median time, late by the usual delay of a link. None until enough devices have spoken.
-    pub fn word(&self, now: Mono, roster: &Roster) -> Option<Word> {
+    pub fn word(&mut self, now: Mono, roster: &Roster) -> Option<Word> {
+        self.read(now, roster);
         let seats: u64 = roster.feeders().iter().map(|roll| u64::from(roll.seats())).sum();
         let enough = (seats / 4).clamp(1, ENOUGH_VOTES.into()) as usize;
         if self.offsets_us.len() < enough {
-            let waited = self.longest_wait(now).filter(|_| self.rebooted.len() >= enough);
-            let hopeless = self.rebooted.len() >= enough || now.since(self.first_hello?) >= PATIENCE;
-            return hopeless.then_some(Word::NoTime { waited });
+            let (many, heard_for) = (self.rebooted.len() >= enough, now.since(self.first_hello?));
+            let waiting = self.longest_wait(now).filter(|_| many).map(|uptime| Waiting { uptime, heard_for });
+            return (many || heard_for >= PATIENCE).then_some(Word::NoTime(waiting));
         }
         let mut offsets: Vec<i64> = self.offsets_us.values().copied().collect();
         let median = *offsets.select_nth_unstable(self.offsets_us.len() / 2).1;
         (now.since(self.first_vote?) >= LISTEN)
             .then_some(Word::Time(ClusterTime(now.0.wrapping_add_signed(median))))
+    }
+
+    fn read(&mut self, now: Mono, roster: &Roster) {
+        self.unread_bytes = 0;
+        for (at, datagram) in std::mem::take(&mut self.unread) {
+            for (kind, frame) in frames(&datagram).flatten().filter(|_| now.since(at) <= KEPT_FOR) {
+                match kind {
+                    Kind::Sentinel if self.offsets_us.len() < MAX_VOTES => {
+                        self.on_sentinel(at, roster, frame)
+                    }
+                    Kind::Hello if self.rebooted.len() < MAX_REBOOTED => self.on_hello(at, roster, frame),
+                    _ => {}
+                }
+            }
+        }
     }
 
     /// The uptime of the rebooted devices that came first, outliers aside.
@@ -98,7 +124,6 @@ impl Hearsay {
             && let Ok(hello) = Hello::open(frame, &self.key.device_key(device))
         {
             if let Some(waited_ms) = hello.waited_ms()
-                && self.rebooted.len() < MAX_REBOOTED
                 && self.rebooted.insert(device)
             {
                 let boot_ms = (now.0 / 1000).cast_signed() - waited_ms.cast_signed();
@@ -107,6 +132,10 @@ impl Hearsay {
             self.first_hello.get_or_insert(now);
         }
     }
+}
+
+fn room(datagram: &[u8]) -> usize {
+    datagram.len() + size_of::<(Mono, Box<[u8]>)>()
 }
 
 #[cfg(test)]
@@ -122,11 +151,8 @@ mod tests {
         let vote = |hearsay: &mut Hearsay, index, time_ms, key: &MasterKey| {
             let head =
                 ReadingHead { seat: Seat { feeder: 0, index }, time_ms, interval: Interval::Ms200, boot: 1 };
-            hearsay.on_datagram(
-                Mono(0),
-                &roster,
-                &Sentinel { head, frequency_mhz: 50_000 }.seal(&key.device_key(index)),
-            );
+            hearsay
+                .on_datagram(Mono(0), &Sentinel { head, frequency_mhz: 50_000 }.seal(&key.device_key(index)));
         };
         (0..500).for_each(|repeat| vote(&mut hearsay, repeat % 10, 9_000_000, &key));
         (50..200).for_each(|index| vote(&mut hearsay, index, 9_000_000, &MasterKey([2; 32])));
@@ -143,11 +169,11 @@ mod tests {
             for device in devices {
                 let counter = Hello::counter_after(uptime_ms) + device % 2;
                 let hello = Hello { device, boot: 1, counter, bundled: false, round_trip_ms: 0, key_list: 0 };
-                hearsay.on_datagram(Mono(1_000_000), &roster, &hello.seal(&key.device_key(device)));
+                hearsay.on_datagram(Mono(1_000_000), &hello.seal(&key.device_key(device)));
             }
         }
-        let waited = Some(Duration::from_secs(9));
-        assert_eq!(hearsay.word(Mono(2_000_000), &roster), Some(Word::NoTime { waited }));
+        let waiting = Waiting { uptime: Duration::from_secs(9), heard_for: Duration::from_secs(1) };
+        assert_eq!(hearsay.word(Mono(2_000_000), &roster), Some(Word::NoTime(Some(waiting))));
     }
 
     #[test]
@@ -157,13 +183,14 @@ mod tests {
             let mut hearsay = Hearsay::new(key.clone());
             for device in devices {
                 let hello = Hello { device, boot: 1, counter: 1, bundled: false, round_trip_ms, key_list: 0 };
-                hearsay.on_datagram(Mono(0), &roster, &hello.seal(&sealer.device_key(device)));
+                hearsay.on_datagram(Mono(0), &hello.seal(&sealer.device_key(device)));
             }
+            hearsay.word(Mono(0), &roster);
             hearsay.word(Mono(now_s * 1_000_000), &roster)
         };
-        assert_eq!(word(0..25, 0, &key, 0), Some(Word::NoTime { waited: Some(Duration::ZERO) }));
+        assert_eq!(word(0..25, 0, &key, 0), Some(Word::NoTime(Some(Waiting::default()))));
         assert_eq!([word(0..24, 0, &key, 4), word(0..200, 9, &key, 4)], [None; 2]);
-        assert_eq!(word(0..1, 9, &key, 5), Some(Word::NoTime { waited: None }));
+        assert_eq!(word(0..1, 9, &key, 5), Some(Word::NoTime(None)));
         assert_eq!([word(0..25, 0, &MasterKey([2; 32]), 9), word(200..225, 0, &key, 9)], [None; 2]);
     }
 }

@@ -9,7 +9,7 @@ use nordlicht_coordinator::timekeeper::Mark;
 use nordlicht_coordinator::{Coordinator, Setup};
 use nordlicht_core::member::{Member, Word};
 use nordlicht_core::message::admin::{Order, Refusal, Reply};
-use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
+use nordlicht_core::message::member::{FeederReport, GatewayReport, Report, Waiting};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Roster, Settings,
@@ -193,11 +193,13 @@ impl World {
                 let (mut out, mut member) = (Outbox::default(), self.members.remove(&node).unwrap());
                 let word = match self.devices {
                     Devices::Silent => None,
-                    Devices::Few => Some(Word::NoTime { waited: None }),
-                    Devices::Rebooted(at) => self
-                        .now
-                        .checked_sub(at)
-                        .map(|us| Word::NoTime { waited: Some(Duration::from_micros(us)) }),
+                    Devices::Few => Some(Word::NoTime(None)),
+                    Devices::Rebooted(at) => self.now.checked_sub(at).map(|us| {
+                        Word::NoTime(Some(Waiting {
+                            uptime: Duration::from_micros(us),
+                            heard_for: Duration::ZERO,
+                        }))
+                    }),
                     Devices::Running => Some(Word::Time(ClusterTime(WALL_US + self.now - 8000))),
                 };
                 if let Some(word) = word.filter(|_| node.role == Role::Relay && member.roster().is_some()) {

@@ -58,10 +58,10 @@ pub enum MemberMessage {
         /// Always true. Coordinators of 0.2.0 expect it.
         long_wait: bool,
     },
-    /// It goes with that: rebooted devices have been waiting this long for the time.
-    Waited {
+    /// It goes with that, if enough of them have rebooted.
+    Rebooted {
         stamp: Stamp,
-        waited: Duration,
+        waiting: Waiting,
     },
     /// A gateway's answer to an echo without a sure time: the readings in its log at its start end here.
     Saved {
@@ -78,6 +78,15 @@ impl MemberMessage {
             _ => Lane::Urgent,
         }
     }
+}
+
+/// What a relay knows of the rebooted devices that wait for the time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// Of those that booted first.
+    pub uptime: Duration,
+    /// Since the relay heard its first hello.
+    pub heard_for: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
