@@ -203,6 +203,8 @@ class Device:
     def greet(self, now: int) -> None:
         self.greeted = now
         self.hellos = {c: hello for c, hello in self.hellos.items() if now - hello[1] < 5 * SECOND}
+        if not self.round_trip:
+            self.hello_counter = max(self.hello_counter, 2 * ((now - self.booted) // WINDOW) + 1)
         for relay in self.relays or random.sample(self.factory_relays, min(2, len(self.factory_relays))):
             self.hello_counter += 1
             self.hellos[self.hello_counter] = (relay, now)

@@ -15,12 +15,12 @@ from device import MS, SECOND, Address, Alarm, Device, Seat
 from testbed import Cluster, DeviceProcess, Json, wait_for
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
-NAMES = ("reading", "sentinel", "ack", "join", "route", "hello", "welcome", "public_key", "command", "root", "list")
+NAMES = "reading sentinel ack join route hello waiting welcome public_key command root list"
 
 
 def vectors() -> dict[str, bytes]:
     block = PAGE.read_text().split("```")[-2]
-    return dict(zip(NAMES, map(bytes.fromhex, re.split(r"(?m)(?:^#.*\n)+", block)[1:]), strict=True))
+    return dict(zip(NAMES.split(), map(bytes.fromhex, re.split(r"(?m)(?:^#.*\n)+", block)[1:]), strict=True))
 
 
 class Vectors(unittest.TestCase):
@@ -54,6 +54,11 @@ class Vectors(unittest.TestCase):
         self.assertEqual(self.sent, [(self.vectors["hello"], ("192.0.2.3", 7003))])
         self.assertEqual((self.device.seat, self.device.region), (Seat(17, 1234), 5))
         self.assertEqual(self.device.relays, [("192.0.2.3", 7003), ("192.0.2.4", 7004)])
+
+    def test_a_hello_before_any_welcome_tells_the_uptime(self) -> None:
+        self.device.round_trip = 0
+        self.device.greet(5 * SECOND)
+        self.assertEqual(self.sent[1][0], self.vectors["waiting"])
 
     def test_reading_sentinel_and_ack(self) -> None:
         due = [w for w in range(9_000_000_000, 9_000_000_100) if Seat(17, 1234).is_sentinel(w, 100)]

@@ -16,7 +16,12 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
         assert_eq!(Some(head.seat.feeder), Kind::Reading.seat(datagram).map(|seat| seat.feeder));
     }
     for (kind, frame) in frames(datagram).flatten().filter(|(kind, _)| *kind != Kind::Command) {
-        let _ = (kind.seat(frame), kind.device(frame), Sentinel::peek(frame), Hello::peek(frame));
+        let _ = (kind.seat(frame), kind.device(frame), Sentinel::peek(frame));
+        if let Ok(hello) = Hello::peek(frame)
+            && let Some(waited_ms) = hello.waited_ms()
+        {
+            assert_eq!(Hello::counter_after(waited_ms) / 2, (hello.counter / 2).max(1));
+        }
         if let Ok(list) = KeyList::parse(frame) {
             assert!(list.verify(&SigningKey::from_bytes(&[7; 32]).verifying_key()).is_err());
         }

@@ -30,6 +30,8 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let join = Join { seat: SEAT, boot: 3, counter: 1 };
     let route = Route { seat: SEAT, version: 12, gateways };
     let hello = Hello { device: 70_000, boot: 3, counter: 2, bundled: false, round_trip_ms: 10, key_list: 0 };
+    let waiting = Hello { counter: Hello::counter_after(5000), round_trip_ms: 0, ..hello };
+    assert_eq!([waiting, hello].map(|it| it.waited_ms()), [Some(5000), None]);
     let relays = addresses("192.0.2.3:7003", "192.0.2.4:7004");
     let welcome = Welcome {
         device: 70_000,
@@ -79,6 +81,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ("join: counter 1".into(), join.seal(&telemetry).into()),
         ("route: version 12, 192.0.2.1:7001, [2001:db8::2]:7002".into(), route.seal(&telemetry, 1).into()),
         ("hello: direct, counter 2, round trip 10 ms".into(), hello.seal(&control).into()),
+        ("hello: the same, 5 s after the boot and before any welcome; counter 52".into(), waiting.seal(&control).into()),
         (
             "welcome: relay_boot 99, relay_clock 5000000, time 1800000000000000, sentinel_every 100,\n\
              # the route's version and gateways, relays 192.0.2.3:7003 and 192.0.2.4:7004"
