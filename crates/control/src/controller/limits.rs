@@ -48,6 +48,8 @@ impl Feeder {
 pub struct Limiter {
     /// Sorted by id.
     feeders: Vec<Feeder>,
+    /// Their ids, apart, so that a search touches few cache lines.
+    ids: Vec<FeederId>,
     followed: Mono,
 }
 
@@ -77,6 +79,7 @@ impl Limiter {
                 ..feeder
             });
         }
+        self.ids = self.feeders.iter().map(|feeder| feeder.id).collect();
     }
 
     /// Each feeder, with its enrolled devices.
@@ -86,7 +89,7 @@ impl Limiter {
 
     /// The bounds depend on the load and on past orders, not on past reports, so a repeated report is harmless.
     pub fn on_load(&mut self, now: Mono, load: &Load) {
-        let Ok(index) = self.feeders.binary_search_by_key(&load.feeder, |feeder| feeder.id) else { return };
+        let Ok(index) = self.ids.binary_search(&load.feeder) else { return };
         let feeder = &mut self.feeders[index];
         let outranked =
             |(at, devices): (Mono, u32)| now.since(at) < PARTIAL_REPORT && load.devices < devices / 2;

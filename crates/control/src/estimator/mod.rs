@@ -158,7 +158,7 @@ impl Estimator {
             let tally = match sender.role {
                 Role::Relay if vote.is_alarm => &mut self.alarms,
                 Role::Relay => {
-                    self.speeds.take(feeder.into(), vote.delay_ms);
+                    self.speeds.take(feeder, vote.delay_ms);
                     &mut self.sentinels
                 }
                 _ => &mut self.gateways,

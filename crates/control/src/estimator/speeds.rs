@@ -10,6 +10,8 @@ const QUEUED_MS: u8 = 64;
 const LEAST_HEARD: f32 = 0.3;
 const FEEDER_MEMORY: f32 = 512.0;
 const REGION_MEMORY: f32 = 512.0;
+/// Votes are credited to their feeders this many at a time, since the feeders' counts are seldom in the cache.
+const BATCH: usize = 4096;
 
 /// Recent votes by their delay in milliseconds.
 #[derive(Clone, Default)]
@@ -75,6 +77,8 @@ impl std::ops::AddAssign for Arrived {
 pub struct Speeds {
     feeders: Vec<Delays>,
     region: Delays,
+    /// Votes that `feeders` don't have yet, each as its feeder and delay.
+    batch: Vec<(u16, u8)>,
     /// For each age, the share of the votes heard that the fastest half has.
     fastest_share: [f32; AGES],
     arrived: [Arrived; AGES],
@@ -85,19 +89,29 @@ impl Speeds {
 
     pub fn new(feeders: usize) -> Self {
         let (feeders, region) = (vec![Delays::default(); feeders], Delays::default());
-        Self { feeders, region, fastest_share: [1.0; AGES], arrived: [Self::ALL; AGES] }
+        Self { feeders, region, batch: Vec::new(), fastest_share: [1.0; AGES], arrived: [Self::ALL; AGES] }
     }
 
     #[inline]
-    pub fn take(&mut self, feeder: usize, delay_ms: u8) {
+    pub fn take(&mut self, feeder: u16, delay_ms: u8) {
         if delay_ms < QUEUED_MS {
-            self.feeders[feeder].add(delay_ms, FEEDER_MEMORY);
             self.region.add(delay_ms, REGION_MEMORY);
+            self.batch.push((feeder, delay_ms));
+            if self.batch.len() == BATCH {
+                self.credit_feeders();
+            }
+        }
+    }
+
+    fn credit_feeders(&mut self) {
+        for (feeder, delay_ms) in self.batch.drain(..) {
+            self.feeders[usize::from(feeder)].add(delay_ms, FEEDER_MEMORY);
         }
     }
 
     /// Finds the fastest half for each age. A feeder's votes are few, so this follows changes slowly.
     pub fn rank(&mut self, sizes: &[u32], panel_share: f64) {
+        self.credit_feeders();
         let enrolled = sizes.iter().sum::<u32>().max(1) as f32;
         let feeder = |(delays, &size): (&Delays, &u32)| Feeder {
             heard: delays.heard(),

@@ -49,8 +49,10 @@ impl Count {
             return;
         }
         let (above, estimate) = (i32::from(vote) - i32::from(estimate), i32::from(estimate));
-        self.beyond[usize::from(above > 0)] += u32::from(above.abs() > TOLERANCE_MHZ);
-        self.far[usize::from(above > 0)] += u32::from(above.abs() >= STEP_MHZ.into());
+        for (side, lead) in [-above, above].into_iter().enumerate() {
+            self.beyond[side] += u32::from(lead > TOLERANCE_MHZ);
+            self.far[side] += u32::from(lead >= STEP_MHZ.into());
+        }
         self.doubts += u32::from(-above * estimate.signum() > (estimate.abs() / 2).max(DOUBT_MHZ));
     }
 }
