@@ -8,15 +8,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterMap, Mono, NodeId, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 
 use crate::View;
 
 /// How long one report counts.
 pub const TRUST: Duration = Duration::from_secs(5);
-const PAUSE: Duration = Duration::from_secs(1);
-/// How long the messages that queued during a pause take to arrive.
-const BACKLOG: Duration = Duration::from_millis(300);
+/// A report from further ahead shows that this node has missed a leap of cluster time, and can't date it.
+const AHEAD_MS: u64 = 1000;
 
 #[derive(Default)]
 pub struct Access {
@@ -24,9 +23,6 @@ pub struct Access {
     started: Option<Mono>,
     /// When each node last knew of no revocation that this one lacked.
     agreed: BTreeMap<NodeId, Mono>,
-    awake: Mono,
-    /// Reports that have waited out a pause may be older than a revocation.
-    deaf_until: Mono,
 }
 
 /// Who is known to have heard of a revocation.
@@ -42,13 +38,21 @@ pub enum Spread {
 impl Access {
     pub fn tick(&mut self, now: Mono) {
         self.started.get_or_insert(now);
-        self.note_pause(now);
     }
 
-    pub fn on_report(&mut self, now: Mono, from: NodeId, report: &Report, map: &ClusterMap) {
-        self.note_pause(now);
-        if now >= self.deaf_until && report.revoked_tokens() <= map.settings.revoked_tokens.len() {
-            self.agreed.insert(from, now);
+    /// A report counts from when it was made, however long it has queued.
+    pub fn on_report(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        from: NodeId,
+        report: &Report,
+        map: &ClusterMap,
+    ) {
+        let Some(made_ms) = report.roster().map(|(_, window)| window.start_ms()) else { return };
+        if made_ms <= time.ms() + AHEAD_MS && report.revoked_tokens() <= map.settings.revoked_tokens.len() {
+            let made = Mono(now.0.saturating_sub(time.ms().saturating_sub(made_ms) * 1000));
+            self.agreed.insert(from, made);
         }
     }
 
@@ -66,12 +70,6 @@ impl Access {
         let all_aggregators = times(Some(Role::Aggregator)).first().copied().flatten();
         let last = majority(times(Some(Role::Coordinator))).max(majority(times(None))).max(all_aggregators);
         last.map_or(Mono(0), |last| last + TRUST)
-    }
-
-    fn note_pause(&mut self, now: Mono) {
-        if now.since(std::mem::replace(&mut self.awake, now)) > PAUSE {
-            self.deaf_until = now + BACKLOG;
-        }
     }
 }
 

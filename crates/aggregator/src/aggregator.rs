@@ -1,6 +1,5 @@
 //! The aggregator's state machine.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,17 +9,19 @@ use nordlicht_core::message::admin::AdminMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
 
 use crate::access::Access;
 use crate::census::Census;
 use crate::chunk::{Chunk, Logged};
 use crate::cluster::Cluster;
-use crate::feed::{Feed, LAST_PIECE_MS, Touch};
+use crate::feed::{Head, LAST_PIECE_MS};
+use crate::feeds::Feeds;
 use crate::headcount::Headcount;
 use crate::recall::Recall;
 use crate::recent::Recent;
+use crate::touch::Touch;
 use crate::view::{View, is_partial};
 
 /// A window becomes the current one this long after its end, however little has arrived.
@@ -28,8 +29,6 @@ const SETTLE_MS: u64 = 700;
 /// How far a gateway's or controller's cluster time may be ahead of this node's.
 const AHEAD_WINDOWS: u64 = 25;
 const SEEN_EVERY: Duration = Duration::from_millis(200);
-/// A gateway sends what it has to publish within this.
-const PUBLISHED_WITHIN: Duration = Duration::from_millis(250);
 /// Chunks that wait for the driver. Beyond it the oldest are dropped, and repaired from other aggregators.
 const MAX_DUE_CHUNKS: usize = 256;
 
@@ -50,22 +49,16 @@ struct Serving {
     started: Window,
     /// From here on, memory holds all that any earlier life can have published.
     known_from: Window,
-    /// Feeders that no owner has yet called equal to their copy. A restarted gateway publishes nothing
-    /// before that, so its refill would pass for silence.
-    uncompared: BTreeSet<FeederId>,
-    /// When the last of them was compared. Its windows follow with the owner's next message.
-    compared: Mono,
+    feeds: Feeds,
     current: Window,
     next_seen: Mono,
 }
 
 impl Serving {
-    /// Extends `known_from` if it may, and returns the part of `touch` that it covers.
-    fn vouch(&mut self, touch: Touch, now: Mono) -> Touch {
-        if self.uncompared.is_empty() && now.since(self.compared) >= PUBLISHED_WITHIN {
-            self.known_from = self.known_from.min(touch.from.max(self.started.minus(HORIZON_WINDOWS)));
-        }
-        Touch { from: touch.from.max(self.known_from), ..touch }
+    /// What history may be told of all feeders together.
+    fn touch(&self, now: Mono, window: Window) -> Touch {
+        let known = Touch { from: self.known_from, ..Touch::ALL };
+        self.feeds.touches(now, window, known).of_all(self.feeds.map()).and(known)
     }
 }
 
@@ -74,7 +67,6 @@ pub struct Aggregator {
     boot: u64,
     member: Member,
     loads: LoadMerger,
-    feeds: BTreeMap<u16, Feed>,
     recent: Recent,
     recall: Recall,
     cluster: Cluster,
@@ -92,7 +84,6 @@ impl Aggregator {
             boot,
             member: Member::new(me, coordinators, boot),
             loads: LoadMerger::new(),
-            feeds: BTreeMap::new(),
             recent: Recent::default(),
             recall: Recall::default(),
             cluster: Cluster::default(),
@@ -131,16 +122,15 @@ impl Aggregator {
             (_, Message::Control(message)) => self.loads.on_message(from, &message),
             (
                 Role::Gateway,
-                Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows, .. }),
+                Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows, standing }),
             ) => {
                 // What is ignored before the start shows as a gap, and is asked for again.
-                let Some(window) = self.reach(now) else { return };
-                let all_kept = self.revise(window, &windows);
-                let feed = self.feeds.entry(from.index).or_insert_with(|| Feed::new(self.boot));
-                self.counters.gaps += u64::from(feed.on_publish(now, window, boot, seq, refilled));
-                if !all_kept {
-                    feed.lose(window);
-                }
+                let Some(time) = self.reach(now) else { return };
+                let all_kept = self.revise(time.window(), &windows);
+                let Some(Serving { feeds, .. }) = &mut self.serving else { return };
+                let head = Head { boot, seq, refilled };
+                self.counters.gaps +=
+                    u64::from(feeds.on_publish(now, time, from.index, head, standing, all_kept));
             }
             _ => {}
         }
@@ -162,18 +152,20 @@ impl Aggregator {
             census: Arc::new(Census::new(roster.clone(), None)),
             started: window,
             known_from: window,
-            uncompared: (0..=FeederId::MAX).take(map.placements.len()).collect(),
-            compared: now,
+            feeds: Feeds::new(self.boot, map.clone(), window),
             current: Window(0),
             next_seen: now,
         });
+        serving.feeds.follow(map, window);
+        let restored_from = serving.feeds.restored_from().max(serving.started.minus(HORIZON_WINDOWS));
+        serving.known_from = serving.known_from.min(restored_from);
         if serving.census.roster.version != roster.version {
             serving.census = Arc::new(Census::new(roster.clone(), Some(&serving.census)));
         }
 
         // A gateway that has not spoken since a window's last piece was due holds that window back, until
         // it speaks or counts as silent. Otherwise a lost piece would pass for silent devices.
-        let pause = self.feeds.values().filter_map(|feed| feed.pause(now)).max().unwrap_or_default();
+        let pause = serving.feeds.pause(now);
         let settle_ms = SETTLE_MS.max(LAST_PIECE_MS + pause.as_millis() as u64);
         serving.current = serving.current.max(Window::of_ms(time.ms().saturating_sub(settle_ms + WINDOW_MS)));
         while serving.current.plus(1) < window
@@ -186,19 +178,13 @@ impl Aggregator {
         self.recent.mark_logged(self.recall.tick(window, map, may_hold));
 
         let seen_due = now >= serving.next_seen;
-        for (gateway, feed) in &mut self.feeds {
-            for message in feed.refill_due(now).into_iter().chain(feed.seen().filter(|_| seen_due)) {
-                out.send(Role::Gateway.node(*gateway), Message::Windows(message));
-            }
-        }
+        serving.feeds.ask(now, seen_due, out);
         if seen_due {
             serving.next_seen = now + SEEN_EVERY;
-            self.feeds.retain(|gateway, _| map.nodes.contains_key(&Role::Gateway.node(*gateway)));
+            serving.feeds.forget(window);
             self.cluster.forget_strangers(map);
             self.recall.ask(out);
-            let touch = touch_of_owners(&self.feeds, map, now, window);
-            let touch = serving.vouch(touch, now);
-            self.recent.pass_on(now, window, touch, &mut self.due);
+            self.recent.pass_on(now, window, serving.touch(now, window), &mut self.due);
             let excess = self.due.len().saturating_sub(MAX_DUE_CHUNKS);
             self.counters.chunks_dropped += self.due.drain(..excess).count() as u64;
         }
@@ -219,25 +205,28 @@ impl Aggregator {
         self.serving.as_ref().map(|serving| serving.current)
     }
 
+    /// Whether it may have missed an enrolment that counts by now.
+    pub fn doubts_roster(&self, now: Mono) -> bool {
+        self.member.time(now).is_some_and(|time| self.headcount.touch(time.window()) != Touch::ALL)
+    }
+
     /// A snapshot of all that it knows, once the coordinators have been heard. It copies no totals.
     pub fn view(&self, now: Mono) -> Option<View> {
         let (serving, time) = (self.serving.as_ref()?, self.member.time(now)?);
         let counted = self.headcount.touch(time.window());
-        let touches =
-            self.feeds.iter().map(|(gateway, feed)| (*gateway, feed.touch(now, time.window()).and(counted)));
         Some(View {
             me: self.me,
             now,
             time,
-            map: self.member.map()?.clone(),
+            map: serving.feeds.map().clone(),
             census: serving.census.clone(),
             chunks: self.recent.snapshot(),
-            touches: touches.collect(),
+            touches: serving.feeds.touches(now, time.window(), counted),
             started: serving.started,
             known_from: serving.known_from,
             current: serving.current,
             cluster: self.cluster.clone(),
-            tokens_until: self.access.tokens_until(self.me, self.member.map()?),
+            tokens_until: self.access.tokens_until(self.me, serving.feeds.map()),
         })
     }
 
@@ -260,39 +249,29 @@ impl Aggregator {
     /// Says goodbye, and returns every chunk that history doesn't have yet.
     pub fn stop(mut self, now: Mono, out: &mut Outbox) -> Vec<Chunk> {
         self.member.leave(out);
-        if let (Some(time), Some(map), Some(serving)) =
-            (self.member.time(now), self.member.map(), &mut self.serving)
-        {
-            let touch = serving.vouch(touch_of_owners(&self.feeds, map, now, time.window()), now);
-            self.due.extend(self.recent.changed(time.window(), touch));
+        if let (Some(time), Some(serving)) = (self.member.time(now), &self.serving) {
+            self.due.extend(self.recent.changed(time.window(), serving.touch(now, time.window())));
         }
         self.due.extend(self.recent.take_logs());
         self.due
     }
 
     fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
-        if let (Role::Gateway, Some(gateway), Some(serving)) = (from.role, &report.gateway, &mut self.serving)
-        {
-            for owned in gateway.owned.iter().filter(|owned| owned.two_copies) {
-                if serving.uncompared.remove(&owned.feeder) {
-                    serving.compared = now;
-                }
-            }
-        }
         if let (Some(serving), Some(theirs)) = (&self.serving, report.roster()) {
             self.headcount.on_report(now, serving.census.roster.version, theirs);
         }
-        if let Some(map) = self.member.map() {
-            self.access.on_report(now, from, &report, map);
+        if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {
+            self.access.on_report(now, time, from, &report, map);
         }
         self.cluster.on_report(now, from, report);
     }
 
-    /// The window of `now`, with room made for it: after a pause, messages come before the next tick.
-    fn reach(&mut self, now: Mono) -> Option<Window> {
-        let window = self.serving.as_ref().and(self.member.time(now))?.window();
-        self.recent.reach(window, window.plus(AHEAD_WINDOWS));
-        Some(window)
+    /// The time, with room made for its window and the map followed: after a pause, messages come before the next tick.
+    fn reach(&mut self, now: Mono) -> Option<ClusterTime> {
+        let time = self.member.time(now)?;
+        self.serving.as_mut()?.feeds.follow(self.member.map()?, time.window());
+        self.recent.reach(time.window(), time.window().plus(AHEAD_WINDOWS));
+        Some(time)
     }
 
     /// Returns false if a window was too far ahead to keep, and must be asked for again.
@@ -322,9 +301,4 @@ fn is_in(recent: &Recent, census: &Census, window: Window) -> bool {
         (all_devices, all_enrolled) = (all_devices + devices, all_enrolled + enrolled);
     }
     all_devices * 100 >= all_enrolled * 99
-}
-
-fn touch_of_owners(feeds: &BTreeMap<u16, Feed>, map: &ClusterMap, now: Mono, window: Window) -> Touch {
-    let touch = |owner| feeds.get(owner).map_or(Touch::NONE, |feed: &Feed| feed.touch(now, window));
-    map.placements.iter().map(|placement| touch(&placement.owner)).fold(Touch::ALL, Touch::and)
 }

@@ -19,6 +19,8 @@ use crate::http::{self, Api, Views};
 const TICK: Duration = Duration::from_millis(20);
 /// A new view is made this often, and whenever the current window advances.
 const VIEW_EVERY: Duration = Duration::from_millis(100);
+/// After a pause, the last view is kept for up to this long while the roster is being checked or fetched.
+const CATCH_UP: Duration = Duration::from_secs(1);
 /// What a power cut of aggregators and controllers together can take from the command log.
 const SAVE_LOG_EVERY: Duration = Duration::from_millis(200);
 const KEEPER_TICK: Duration = Duration::from_millis(200);
@@ -50,6 +52,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let mut aggregator = Aggregator::new(config.id, config.coordinator_ids(), node.boot);
     let mut out = Outbox::default();
     let (mut next_tick, mut next_view, mut next_log, mut shown) = (Mono(0), Mono(0), Mono(0), None);
+    let mut caught_up_by = Mono(0);
     while !node.stopping() {
         // Waking for each message would cost more than all the rest. Only the first sample of the time, and
         // a reply that a client waits for, can't be left for the next tick.
@@ -74,6 +77,9 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         }
         let now = node.now();
         if now >= next_tick {
+            if shown.is_some() && now.since(next_tick) > CATCH_UP {
+                caught_up_by = now + CATCH_UP;
+            }
             next_tick = now + TICK;
             aggregator.tick(now, &mut out);
             aggregator.take_chunks().into_iter().for_each(|chunk| queue(&jobs, Job::Save(chunk), &shelf));
@@ -84,7 +90,8 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             if aggregator.member().report_due(now) {
                 aggregator.report(now, report(&node, &shelf, &api), &mut out);
             }
-            if now >= next_view || aggregator.current() != shown {
+            let is_behind = now < caught_up_by && aggregator.doubts_roster(now);
+            if !is_behind && (now >= next_view || aggregator.current() != shown) {
                 (next_view, shown) = (now + VIEW_EVERY, aggregator.current());
                 views.send_replace(aggregator.view(now).map(Arc::new));
             }

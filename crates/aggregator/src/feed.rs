@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use nordlicht_core::Mono;
-use nordlicht_core::message::windows::WindowsMessage;
-use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
+use nordlicht_core::message::windows::{Standing, WindowsMessage};
+use nordlicht_core::{ClusterTime, Mono};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
+
+use crate::touch::Touch;
 
 /// A gateway speaks ten times a second, so this is three missed in a row.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
@@ -16,22 +18,12 @@ const UNSETTLED_WINDOWS: u64 = LAST_PIECE_MS / WINDOW_MS + 1;
 const FIRST_REFILL_WINDOWS: u64 = 50;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
-/// For which windows the aggregator holds all that one gateway has published.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Touch {
-    pub from: Window,
-    /// [`Window::NEVER`] unless the gateway has fallen silent.
-    pub until: Window,
-}
-
-impl Touch {
-    pub const NONE: Self = Self { from: Window::NEVER, until: Window(0) };
-    pub const ALL: Self = Self { from: Window(0), until: Window::NEVER };
-
-    /// The windows that both vouch for.
-    pub fn and(self, other: Self) -> Self {
-        Self { from: self.from.max(other.from), until: self.until.min(other.until) }
-    }
+/// Where a `Publish` stands in its stream.
+#[derive(Clone, Copy)]
+pub struct Head {
+    pub boot: u64,
+    pub seq: u64,
+    pub refilled: u64,
 }
 
 struct Refill {
@@ -45,7 +37,9 @@ struct Refill {
 pub struct Feed {
     /// The boot and number of the newest `Publish`.
     newest: Option<(u64, u64)>,
+    /// When the gateway sent it.
     heard: Mono,
+    standing: Option<Standing>,
     /// The last time at which nothing was missing.
     whole_at: Window,
     whole_from: Window,
@@ -61,6 +55,7 @@ impl Feed {
         Self {
             newest: None,
             heard: Mono(0),
+            standing: None,
             whole_at: Window(0),
             whole_from: Window::NEVER,
             lost_until: Window(0),
@@ -70,12 +65,12 @@ impl Feed {
     }
 
     /// Notes one `Publish`, and returns whether any before it was lost.
-    pub fn on_publish(&mut self, now: Mono, window: Window, boot: u64, seq: u64, refilled: u64) -> bool {
+    pub fn on_publish(&mut self, window: Window, Head { boot, seq, refilled }: Head) -> bool {
         if self.newest.is_some_and(|newest| newest.0 == boot && seq <= newest.1) {
             return false;
         }
         let gap = self.newest != Some((boot, seq.wrapping_sub(1)));
-        (self.newest, self.heard) = (Some((boot, seq)), now);
+        self.newest = Some((boot, seq));
         if gap {
             self.lose(window);
         } else if let Some(done) = self.refill.take_if(|refill| refill.id == refilled) {
@@ -92,6 +87,34 @@ impl Feed {
             self.whole_at = window;
         }
         gap
+    }
+
+    /// A message speaks for the time when it was sent, and not for owners that only a newer map names.
+    pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, standing: Option<Standing>) {
+        if standing.as_ref().is_none_or(|sent| sent.map_version <= map_version) {
+            let age_us = standing.as_ref().map_or(0, |sent| time.0.saturating_sub(sent.time.0));
+            self.heard = self.heard.max(Mono(now.0.saturating_sub(age_us)));
+        }
+        self.standing = standing;
+    }
+
+    /// The time of its newest word, if that says that it has nothing of a feeder left to compare or pass on.
+    pub fn has_cleared(&self, feeder: FeederId, now: Mono, map_version: u64) -> Option<ClusterTime> {
+        let word = self.pause(now).and(self.standing.as_ref())?;
+        (word.map_version == map_version && word.uncompared.binary_search(&feeder).is_err())
+            .then_some(word.time)
+    }
+
+    /// If `next` begins another stream, the first window that this one may have left incomplete.
+    pub fn broken_off_by(&self, next: Head, now: Mono, window: Window) -> Option<Window> {
+        let is_another = self.newest.is_none_or(|(boot, _)| boot != next.boot);
+        is_another.then(|| self.lacks_from(now, window).min(self.unsettled(now, window)))
+    }
+
+    /// The first window within the horizon that may be incomplete.
+    pub fn lacks_from(&self, now: Mono, window: Window) -> Window {
+        let (touch, horizon) = (self.touch(now, window), window.minus(HORIZON_WINDOWS));
+        if touch.from > horizon { horizon } else { touch.until }
     }
 
     /// Something that the gateway published is missing. It may have revised any window within the horizon.
@@ -121,9 +144,12 @@ impl Feed {
     }
 
     pub fn touch(&self, now: Mono, window: Window) -> Touch {
-        let silence = now.since(self.heard);
-        let heard_in = window.minus(Window::of_ms(silence.as_millis() as u64).0);
-        let until = if silence < SILENT_AFTER { Window::NEVER } else { heard_in.minus(UNSETTLED_WINDOWS) };
-        Touch { from: self.whole_from, until }
+        let until = if self.pause(now).is_some() { Window::NEVER } else { self.unsettled(now, window) };
+        Touch { from: self.whole_from, until, hole: None }
+    }
+
+    /// The first window that was still being published when it last spoke.
+    fn unsettled(&self, now: Mono, window: Window) -> Window {
+        window.minus(Window::of_ms(now.since(self.heard).as_millis() as u64).0 + UNSETTLED_WINDOWS)
     }
 }

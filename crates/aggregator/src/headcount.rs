@@ -8,7 +8,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_wire::Window;
 
-use crate::feed::Touch;
+use crate::touch::Touch;
 
 const RIGHT_FOR_WINDOWS: u64 = 5;
 /// Longer than the time between a node's reports.

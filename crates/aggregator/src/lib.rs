@@ -13,6 +13,7 @@ mod cluster;
 mod driver;
 mod enrolment;
 mod feed;
+mod feeds;
 mod headcount;
 pub mod history;
 mod http;
@@ -22,6 +23,7 @@ mod recall;
 mod recent;
 pub mod reply;
 pub mod request;
+mod touch;
 mod view;
 
 pub use aggregator::Aggregator;

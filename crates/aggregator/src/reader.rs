@@ -34,7 +34,7 @@ pub struct Reader<'a> {
     view: Option<&'a View>,
     /// For each step, the chunk that was looked for last.
     loaded: [Option<(ChunkKey, Option<Chunk>)>; 3],
-    /// A row was neither in memory nor on disk.
+    /// A row was neither in memory nor final on disk.
     missed: bool,
 }
 
@@ -73,6 +73,8 @@ impl<'a> Reader<'a> {
                 break;
             }
             if let Some(found) = self.row(step, start)? {
+                // Late readings may have been shown that had not reached this disk.
+                self.missed |= found.stored != Grade::Final;
                 page.windows.extend(view.aggregates(selection, start..end, &found));
             }
             (from, rows) = (end, rows - 1);

@@ -9,8 +9,8 @@ use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::feed::Touch;
 use crate::reply::Step;
+use crate::touch::Touch;
 
 /// A window is final this long after its start: the horizon for late readings, and 30 s to save and publish them.
 pub const FINAL_WINDOWS: u64 = HORIZON_WINDOWS + 150;
@@ -25,11 +25,11 @@ const OVERDUE_EVERY: Duration = Duration::from_secs(5);
 /// More than one horizon's worth. What finds no room is counted, and left to the other aggregators.
 const MAX_OVERDUE: usize = 100;
 
-/// The grade, at `now`, of a window in memory whose gateways have this `touch`.
-pub fn grade(touch: Touch, window: Window, now: Window) -> Grade {
-    if !(touch.from..touch.until).contains(&window) {
+/// The grade, at `now`, of the windows from `first` to `last` in memory, whose gateways have this `touch`.
+pub fn grade(touch: Touch, (first, last): (Window, Window), now: Window) -> Grade {
+    if !touch.covers(first, last) {
         Grade::Stale
-    } else if touch.until == Window::NEVER && window.plus(FINAL_WINDOWS) <= now {
+    } else if touch.is_unbroken() && last.plus(FINAL_WINDOWS) <= now {
         Grade::Final
     } else {
         Grade::Open
@@ -152,7 +152,7 @@ impl Recent {
         self.held.retain(|_, held| {
             let windows = held.chunk.key.windows();
             let last_chance = windows.end.plus(KEPT_WINDOWS) <= window.plus(WRITE_AFTER_WINDOWS);
-            let is_final = grade(touch, windows.end, window) == Grade::Final;
+            let is_final = grade(touch, (windows.end, windows.end), window) == Grade::Final;
             let settled = windows.end.plus(WRITE_AFTER_WINDOWS) <= window;
             // A chunk is kept for a while after its last write, so that no reader finds it in neither place.
             let gone = windows.end.plus(KEPT_WINDOWS) <= window;
@@ -169,7 +169,7 @@ impl Recent {
 
     /// Every chunk that has changed since history last had it, for an orderly stop.
     pub fn changed(&self, window: Window, touch: Touch) -> Vec<Chunk> {
-        let touch = touch.and(Touch { from: Window(0), until: window });
+        let touch = touch.and(Touch { until: window, ..Touch::ALL });
         let begun =
             self.held.values().filter(|held| held.changed && held.chunk.key.windows().start <= window);
         begun.map(|held| graded(&held.chunk, touch, window)).chain(self.overdue.values().cloned()).collect()
@@ -179,7 +179,7 @@ impl Recent {
 fn graded(chunk: &Chunk, touch: Touch, now: Window) -> Chunk {
     let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (_, row))| {
         let unknown = **row == Row::default() && (window < touch.from || window > now);
-        (if unknown { Grade::Missing } else { grade(touch, window, now) }, row.clone())
+        (if unknown { Grade::Missing } else { grade(touch, (window, window), now) }, row.clone())
     });
     Chunk { rows: rows.collect(), ..*chunk }
 }

@@ -11,10 +11,10 @@ use crate::census::Census;
 use crate::chunk::{Chunk, ChunkKey, Grade, Row};
 use crate::client::Scope;
 use crate::cluster::Cluster;
-use crate::feed::Touch;
 use crate::reader::Unknown;
 use crate::recent::grade;
 use crate::reply::{Aggregate, LiveEvent, Step};
+use crate::touch::{Touch, Touches};
 
 /// A live stream repeats the revisions of this many windows: 10 seconds.
 const LIVE_WINDOWS: u64 = 50;
@@ -30,8 +30,7 @@ pub struct View {
     pub map: Arc<ClusterMap>,
     pub(crate) census: Arc<Census>,
     pub(crate) chunks: BTreeMap<u64, Arc<Chunk>>,
-    /// By gateway.
-    pub(crate) touches: BTreeMap<u16, Touch>,
+    pub(crate) touches: Touches,
     pub(crate) started: Window,
     pub(crate) known_from: Window,
     /// The newest window that has settled.
@@ -85,7 +84,7 @@ impl View {
             let id = if scope == Scope::Regions { roll.region.into() } else { feeder };
             if let Some(group) = groups.get_mut(id) {
                 group.feeders.push(feeder);
-                group.touch = group.touch.and(*self.touches.get(&placement.owner).unwrap_or(&Touch::NONE));
+                group.touch = group.touch.and(self.touches.of(feeder as u16, placement.owner));
                 if self.may_lack_readings(feeder as u16) {
                     group.touch = group.touch.and(Touch { from: self.started, ..Touch::ALL });
                 }
@@ -167,9 +166,8 @@ impl View {
                 frequency_sum_mhz += cell.frequency_sum_mhz;
                 enrolled += self.census.device_windows(feeder, windows.clone());
             }
-            let live = found.live.into_iter().flat_map(<[Window; 2]>::from);
-            let graded = live.map(|window| grade(group.touch, window, self.time.window()));
-            let grade = graded.fold(found.stored, Grade::and);
+            let live = found.live.map(|live| grade(group.touch, live, self.time.window()));
+            let grade = live.into_iter().fold(found.stored, Grade::and);
             // More devices than are enrolled means that the gateway has a newer roster than this node.
             let millionths = (devices.min(enrolled) * 1_000_000).checked_div(enrolled).unwrap_or(0);
             Aggregate {

@@ -14,10 +14,12 @@ mod plan;
 mod server;
 mod substation;
 mod timeliness;
+mod totals;
 mod world;
 
+pub use network::Party;
 pub use oracle::Tally;
-pub use plan::{Plan, Ways};
+pub use plan::{Damage, Fault, Plan, Ways};
 
 /// Microseconds of true time since the run began.
 type Micros = u64;

@@ -22,6 +22,7 @@ use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
 use crate::server::{COMMAND_SEED, Machine, Server, WALL_AT_START_US};
 use crate::substation::Substation;
 use crate::timeliness::Owed;
+use crate::totals::Told;
 use crate::{MS, Micros, SECOND, STEP};
 
 /// From the last fault's end until every device must obey. Sampling stops then.
@@ -40,6 +41,7 @@ pub struct World {
     pub log: Log,
     pub oracle: Oracle,
     pub owed: VecDeque<Owed>,
+    pub told: Told,
     command_key: VerifyingKey,
     verified: BTreeSet<Vec<u8>>,
 }
@@ -72,6 +74,7 @@ impl World {
             oracle,
             substations: BTreeMap::new(),
             owed: VecDeque::new(),
+            told: Told::default(),
             plan,
         }
     }
@@ -100,6 +103,7 @@ impl World {
                     .flatten()
                     .for_each(|it| self.oracle.on_shown(now, it));
             }
+            self.demand_caught_up();
             if let Some(struck) = self.plan.lone.filter(|_| now < obeying) {
                 self.demand_timeliness(struck);
             }
@@ -184,6 +188,7 @@ impl World {
                 self.oracle.on_issued(now, &head, &self.plan);
                 self.owed.extend(Owed::of(now, &head, *purpose, &self.plan));
             }
+            self.told.on_sent(&message);
             self.network.send(End::Node(server.id), End::Node(to), Payload::Message(Box::new(message)));
         }
     }

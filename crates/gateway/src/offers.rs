@@ -73,6 +73,14 @@ impl Offers {
         })
     }
 
+    /// The feeders whose newest readings are still on offer too. Some may be named twice.
+    pub fn of_everything(&self) -> impl Iterator<Item = FeederId> {
+        let due =
+            self.due.iter().filter(|(key, _)| key.1 == Depth::Everything).flat_map(|(_, feeders)| feeders);
+        let walks = self.walks.iter().filter(|(key, _)| key.1 == Depth::Everything);
+        due.chain(walks.flat_map(|(_, walk)| &walk.feeders)).copied()
+    }
+
     /// `ledger_from` is the first span that the marks in commits cover whole.
     pub fn tick(&mut self, now: Mono, ledger_from: Span, log: &Log, reads: &mut Vec<Read>) {
         let starting: Vec<_> = self.due.extract_if(.., |key, _| !self.walks.contains_key(key)).collect();

@@ -17,6 +17,7 @@ fn honours(heard: &[NodeId], revoked: u64) -> bool {
     let mut report = Report::default();
     report.set_revoked_tokens(&theirs);
     for _ in 0..6 {
+        report.set_roster(1, world.window());
         for node in heard {
             world.deliver(*node, 0, Message::Member(MemberMessage::Report(report.clone())));
         }
@@ -38,14 +39,12 @@ fn it_takes_the_coordinators_the_other_aggregators_or_most_nodes_to_agree() {
 #[test]
 fn reports_that_waited_out_a_pause_count_for_nothing() {
     let mut world = World::new(Retention::default());
+    let before = world.window();
     world.now = world.now + Duration::from_secs(10);
-    for counts in [false, true] {
-        world.deliver(
-            Role::Coordinator.node(0),
-            0,
-            Message::Member(MemberMessage::Report(Report::default())),
-        );
+    for (made, counts) in [(before, false), (world.window().plus(50), false), (world.window(), true)] {
+        let mut report = Report::default();
+        report.set_roster(1, made);
+        world.deliver(Role::Coordinator.node(0), 0, Message::Member(MemberMessage::Report(report)));
         assert_eq!(world.now < world.view(0).tokens_until, counts);
-        world.run_s(0.5);
     }
 }

@@ -14,8 +14,8 @@ use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
 use nordlicht_core::message::lease::Stamp;
-use nordlicht_core::message::member::{Echo, FeederReport, GatewayReport, MemberMessage, Report};
-use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
+use nordlicht_core::message::member::{Echo, MemberMessage, Report};
+use nordlicht_core::message::windows::{FeederWindow, Standing, WindowsMessage};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::*;
 use nordlicht_wire::{Fence, HORIZON_WINDOWS, Window};
@@ -266,16 +266,14 @@ impl World {
         let stream = self.streams.entry((gateway, index)).or_default();
         stream.seq += 1;
         let (seq, refilled, windows) = (stream.seq, stream.refilled, std::mem::take(&mut stream.pending));
-        let owned = [0, 1].map(|half| FeederReport {
-            feeder: gateway * 2 + half,
-            epoch: 1,
-            two_copies: self.compared,
-            ..FeederReport::default()
-        });
-        let report = GatewayReport { owned: owned.into(), ..GatewayReport::default() };
-        let report = MemberMessage::Report(Report { gateway: Some(report), ..Report::default() });
+        let uncompared = if self.compared { Vec::new() } else { vec![gateway * 2, gateway * 2 + 1] };
+        let standing =
+            Some(Standing { time: ClusterTime(EPOCH_US + self.now.0), map_version: 1, uncompared });
+        let mut report = Report::default();
+        report.set_roster(1, self.window());
+        let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
-            let publish = WindowsMessage::Publish { boot: 1, seq, refilled, windows, standing: None };
+            let publish = WindowsMessage::Publish { boot: 1, seq, refilled, windows, standing };
             self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));
             self.deliver(Role::Gateway.node(gateway), index, Message::Member(report));
         }

@@ -32,8 +32,8 @@ pub struct Standing {
     pub time: ClusterTime,
     /// The map by which the gateway owns its feeders.
     pub map_version: u64,
-    /// Owned feeders that may differ from their copy, in rising order. Of the others, it has published all that any
-    /// former owner can have.
+    /// In rising order, the feeders that it owns and whose copy may differ, and those of which it may have readings
+    /// that their owner lacks. Of every other feeder that it owns, it has published all that the two hold.
     pub uncompared: Vec<FeederId>,
 }
 

@@ -1,5 +1,6 @@
 //! What a gateway tells the coordinators and aggregators about itself.
 
+use itertools::Itertools;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::message::windows::Standing;
 use nordlicht_core::{ClusterTime, Mono, Role};
@@ -11,8 +12,9 @@ impl Gateway {
         let silent = self.flights.unreachable(now);
         let owned = self.owned.iter().flatten();
         let uncompared = owned.filter(|owned| !owned.is_agreed() || silent.contains(&owned.placement.copy));
+        let uncompared = uncompared.map(|owned| owned.feeder).chain(self.offers.of_everything());
         let map_version = self.view.as_ref().map_or(0, |(map, _)| map.version);
-        Standing { time, map_version, uncompared: uncompared.map(|owned| owned.feeder).collect() }
+        Standing { time, map_version, uncompared: uncompared.sorted_unstable().collect() }
     }
 
     pub(super) fn report(&mut self, now: Mono) -> Report {

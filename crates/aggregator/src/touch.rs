@@ -1,0 +1,57 @@
+//! For which windows an aggregator holds all that the gateways have published.
+
+use std::collections::BTreeMap;
+
+use nordlicht_core::ClusterMap;
+use nordlicht_wire::{FeederId, Window};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Touch {
+    pub from: Window,
+    /// [`Window::NEVER`] unless a gateway has fallen silent.
+    pub until: Window,
+    /// The start and end of some windows in between, of which an earlier owner may have published more.
+    pub hole: Option<(Window, Window)>,
+}
+
+impl Touch {
+    pub const NONE: Self = Self { from: Window::NEVER, until: Window(0), hole: None };
+    pub const ALL: Self = Self { from: Window(0), until: Window::NEVER, hole: None };
+
+    /// The windows that both vouch for.
+    pub fn and(self, other: Self) -> Self {
+        let hole = self.hole.into_iter().chain(other.hole).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+        Self { from: self.from.max(other.from), until: self.until.min(other.until), hole }
+    }
+
+    pub fn covers(self, first: Window, last: Window) -> bool {
+        self.from <= first
+            && last < self.until
+            && self.hole.is_none_or(|(from, until)| last < from || until <= first)
+    }
+
+    /// Whether late readings are sure to have arrived too, for the windows that it covers.
+    pub fn is_unbroken(self) -> bool {
+        self.until == Window::NEVER && self.hole.is_none()
+    }
+}
+
+/// The touch of every feeder, at one moment.
+#[derive(PartialEq, Eq)]
+pub struct Touches {
+    pub gateways: BTreeMap<u16, Touch>,
+    /// Only those that have changed hands.
+    pub feeders: BTreeMap<FeederId, Touch>,
+}
+
+impl Touches {
+    pub fn of(&self, feeder: FeederId, owner: u16) -> Touch {
+        let touch = *self.gateways.get(&owner).unwrap_or(&Touch::NONE);
+        self.feeders.get(&feeder).map_or(touch, |own| touch.and(*own))
+    }
+
+    pub fn of_all(&self, map: &ClusterMap) -> Touch {
+        let each = (0..=FeederId::MAX).zip(&map.placements).map(|(feeder, it)| self.of(feeder, it.owner));
+        each.fold(Touch::ALL, Touch::and)
+    }
+}
