@@ -16,12 +16,15 @@ use ureq::Body;
 use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
+use crate::failover::{self, Pulse};
 use crate::reply::*;
 
 /// How long an aggregator may take over an answer from its memory, before the next one is asked.
 const QUICK: Duration = Duration::from_secs(1);
 /// The same for answers that need a disk, a gateway or the coordinators.
 const SLOW: Duration = Duration::from_secs(30);
+/// How long an aggregator that is slow to answer may take to show that it is still there.
+const PULSE: Duration = Duration::from_millis(700);
 const MAX_REPLY_BYTES: u64 = 1 << 30;
 
 #[derive(Debug, thiserror::Error)]
@@ -203,10 +206,11 @@ impl Client {
         duration: Duration,
     ) -> Result<impl Iterator<Item = Result<LiveEvent, Error>> + use<>, Error> {
         let response = self.ask(
+            Self::pulse,
             |_| false,
-            |url| {
-                let request = self.agent.get(format!("{url}/v1/{}/live", scope.name()));
-                let request = request.header("authorization", &self.bearer).config();
+            move |client, url| {
+                let request = client.agent.get(format!("{url}/v1/{}/live", scope.name()));
+                let request = request.header("authorization", &client.bearer).config();
                 checked(
                     request
                         .timeout_recv_response(Some(QUICK))
@@ -222,58 +226,73 @@ impl Client {
     }
 
     /// Any `GET` of the API. `path` starts with a slash.
-    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+    pub fn get<T: DeserializeOwned + Send + 'static>(&self, path: &str) -> Result<T, Error> {
         self.get_fresh(path, SLOW, |_| false)
     }
 
     /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice.
-    pub fn post<T: DeserializeOwned>(&self, path: &str, media_type: &str, body: &[u8]) -> Result<T, Error> {
-        let key = rand::random::<u64>().to_string();
+    pub fn post<T: DeserializeOwned + Send + 'static>(
+        &self,
+        path: &str,
+        media_type: &str,
+        body: &[u8],
+    ) -> Result<T, Error> {
+        let (key, path, media_type) =
+            (rand::random::<u64>().to_string(), path.to_owned(), media_type.to_owned());
+        let body = body.to_vec();
         self.ask(
+            Self::pulse_for_orders,
             |_| false,
-            |url| {
+            move |client, url| {
                 let request =
-                    self.agent.post(format!("{url}{path}")).header("authorization", &self.order_bearer);
-                let request = request.header("idempotency-key", &key).content_type(media_type);
+                    client.agent.post(format!("{url}{path}")).header("authorization", &client.order_bearer);
+                let request = request.header("idempotency-key", &key).content_type(&media_type);
                 let patience = if media_type == "text/csv" { 4 * SLOW } else { SLOW / 2 };
-                decode(checked(request.config().timeout_global(Some(patience)).build().send(body))?)
+                decode(checked(request.config().timeout_global(Some(patience)).build().send(&body))?)
             },
         )
     }
 
-    fn get_fresh<T: DeserializeOwned>(
+    fn get_fresh<T: DeserializeOwned + Send + 'static>(
         &self,
         path: &str,
         patience: Duration,
         stale: impl Fn(&T) -> bool,
     ) -> Result<T, Error> {
-        self.ask(stale, |url| {
-            let request = self.agent.get(format!("{url}{path}")).header("authorization", &self.bearer);
-            let request = request.header("accept", format!("{POSTCARD}, application/json"));
-            decode(checked(request.config().timeout_global(Some(patience)).build().call())?)
-        })
+        let path = path.to_owned();
+        self.ask(Self::pulse, stale, move |client, url| decode(checked(client.fetch(url, &path, patience))?))
     }
 
-    /// The first answer that isn't stale, or else the first stale one.
-    fn ask<T>(
-        &self,
-        stale: impl Fn(&T) -> bool,
-        call: impl Fn(&str) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        let first = self.first.load(Relaxed);
-        let (mut best, mut causes) = (None, Vec::new());
-        for index in (first..self.urls.len()).chain(0..first) {
-            match call(&self.urls[index]) {
-                Ok(reply) if stale(&reply) => best = best.or(Some((index, reply))),
-                Ok(reply) => {
-                    best = Some((index, reply));
-                    break;
-                }
-                Err(Error::Unavailable(cause)) => causes.push(format!("{}: {cause}", self.urls[index])),
-                Err(refused) => return Err(refused),
-            }
+    fn fetch(&self, url: &str, path: &str, patience: Duration) -> Result<Response<Body>, ureq::Error> {
+        let request = self.agent.get(format!("{url}{path}")).header("authorization", &self.bearer);
+        let request = request.header("accept", format!("{POSTCARD}, application/json"));
+        request.config().timeout_global(Some(patience)).build().call()
+    }
+
+    fn pulse(&self, url: &str) -> Pulse {
+        self.fetch(url, "/v1/token", PULSE).map_or(Pulse::Silent, |_| Pulse::Well)
+    }
+
+    /// An order also needs the coordinators' leader.
+    fn pulse_for_orders(&self, url: &str) -> Pulse {
+        let Ok(response) = self.fetch(url, "/v1/nodes", PULSE) else { return Pulse::Silent };
+        let nodes = checked(Ok(response)).and_then(decode::<Nodes>);
+        if nodes.is_ok_and(|it| it.nodes.iter().any(|node| node.leader)) {
+            Pulse::Well
+        } else {
+            Pulse::CutOff
         }
-        let (index, reply) = best.ok_or_else(|| Error::Unavailable(causes.join("; ")))?;
+    }
+
+    fn ask<T: Send + 'static>(
+        &self,
+        pulse: fn(&Self, &str) -> Pulse,
+        stale: impl Fn(&T) -> bool,
+        call: impl Fn(&Self, &str) -> Result<T, Error> + Send + Sync + 'static,
+    ) -> Result<T, Error> {
+        let (client, first) = (self.clone(), self.first.load(Relaxed));
+        let (index, reply) =
+            failover::ask(&self.urls, first, |url| pulse(self, url), stale, move |url| call(&client, url))?;
         self.first.store(index, Relaxed);
         Ok(reply)
     }

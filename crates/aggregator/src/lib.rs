@@ -12,6 +12,7 @@ pub mod client;
 mod cluster;
 mod driver;
 mod enrolment;
+mod failover;
 mod feed;
 mod feeds;
 mod headcount;

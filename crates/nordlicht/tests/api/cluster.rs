@@ -33,6 +33,14 @@ impl Drop for Running {
     }
 }
 
+pub struct Paused(Pid);
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        _ = kill(self.0, Signal::SIGCONT);
+    }
+}
+
 pub struct Cluster {
     pub client: Client,
     _up: Running,
@@ -91,10 +99,21 @@ impl Cluster {
     }
 
     pub fn kill(&self, node: NodeId) {
+        kill(self.pid(node), Signal::SIGKILL).unwrap();
+    }
+
+    /// The node goes on when the result is dropped.
+    pub fn pause(&self, node: NodeId) -> Paused {
+        let pid = self.pid(node);
+        kill(pid, Signal::SIGSTOP).unwrap();
+        Paused(pid)
+    }
+
+    fn pid(&self, node: NodeId) -> Pid {
         let pid = eventually("a node's pid", || {
             self.client.nodes().ok()?.nodes.into_iter().find(|found| found.node_id() == node)?.pid
         });
-        kill(Pid::from_raw(pid.cast_signed()), Signal::SIGKILL).unwrap();
+        Pid::from_raw(pid.cast_signed())
     }
 
     /// Sends `request`, such as `GET /v1/nodes`, to the first aggregator, and leaves the reply unread.

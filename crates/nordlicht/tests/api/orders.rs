@@ -76,3 +76,24 @@ fn an_enrolment_is_all_or_nothing_and_coverage_follows_it_from_its_window_on() {
     let earlier = cluster.client.windows(Scope::Feeders, &[0], before.window()..before.window().plus(1));
     assert_eq!(earlier.unwrap()[0].enrolled, before.enrolled);
 }
+
+#[test]
+fn an_enrolment_goes_round_a_paused_aggregator_once_and_that_never_passes_off_the_old_count() {
+    let cluster = Cluster::start();
+    let before = cluster.client.feeders().unwrap()[0].enrolled;
+    std::fs::write(cluster.dir().join("new.csv"), format!("device,feeder\n{DEVICES},0\n")).unwrap();
+    let paused = cluster.pause(Role::Aggregator.node(0));
+    assert!(cluster.run("enrol new.csv").starts_with("1 enrolled"));
+    let counted = eventually("the new device", || {
+        Some(cluster.client.only(1).feeders().ok()?[0]).filter(|feeder| feeder.enrolled > before)
+    });
+
+    drop(paused);
+    eventually("the woken aggregator", || {
+        let feeder = cluster.client.only(0).feeders().ok()?[0];
+        let feeder = Some(feeder).filter(|it| it.window() >= counted.window() && !it.stale)?;
+        assert_eq!(feeder.enrolled, before + 1);
+        Some(())
+    });
+    assert_eq!(cluster.json("audit --json").as_array().unwrap().len(), 1);
+}
