@@ -11,7 +11,7 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::{Outbox, Role};
 use nordlicht_runtime::{Handle, Node, NodeConfig, RecvBatch, SendBatch, random};
 use nordlicht_store::{Reader, Retention, Store};
-use nordlicht_wire::Ack;
+use nordlicht_wire::{Ack, Reading};
 
 use crate::crew::MOST_HANDS;
 use crate::storage::{Done, Read, Write, Writer};
@@ -41,7 +41,7 @@ impl Replies for SendBatch {
     }
 
     #[inline]
-    fn acknowledge<'a>(&mut self, to: SocketAddr, acks: impl Iterator<Item = &'a [u8; Ack::LEN]>) {
+    fn acknowledge(&mut self, to: SocketAddr, acks: &[[u8; Ack::LEN]]) {
         self.bundle_all(to, acks);
     }
 }
@@ -82,7 +82,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         let start = node.now();
         let mut now = start;
         while socket.recv(&mut received) > 0 {
-            gateway.on_datagrams(now, received.iter(), &mut replies);
+            gateway.on_datagrams(now, received.joined(Reading::LEN), &mut replies);
             (now, arrived) = (node.now(), arrived + received.most_bytes());
             if !received.is_full() || now.since(start) >= SLICE {
                 break;

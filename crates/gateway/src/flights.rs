@@ -136,11 +136,7 @@ impl Flights {
         let mut acks = 0;
         let index =
             self.flying.iter().take_while(|flight| now.since(flight.left) > OVERDUE).position(|flight| {
-                acks += flight
-                    .cargo
-                    .iter()
-                    .map(|it| it.receipts.fresh.len() + it.receipts.repeats.len())
-                    .sum::<usize>();
+                acks += flight.cargo.iter().map(|it| it.receipts.count()).sum::<usize>();
                 flight.passed_over || acks > MOST_OVERDUE_ACKS || now.since(flight.left) > LONGEST_FLIGHT
             });
         self.flying.remove(index?)

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use nordlicht_core::message::copy::Mark;
 use nordlicht_core::{ClusterTime, Totals};
-use nordlicht_runtime::prefetch;
+use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Reader, Row, Span};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, SeatId, Window};
 
@@ -13,11 +13,36 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, SeatId, Window};
 const KEPT_WINDOWS: u64 = HORIZON_WINDOWS + 4 * Span::WINDOWS;
 const LOAD_PAGE_BYTES: usize = 8 << 20;
 
-/// Sets a seat's bit. False if it was set.
-#[inline]
-pub fn claim(bits: &mut [u64], seat: SeatId) -> bool {
-    let (word, bit) = (&mut bits[seat as usize / 64], 1 << (seat % 64));
-    std::mem::replace(word, *word | bit) & bit == 0
+/// A seat's bit in a bitmap.
+pub struct Bit<'a> {
+    word: &'a mut u64,
+    mask: u64,
+}
+
+impl<'a> Bit<'a> {
+    /// `None` if the bitmap ends before it.
+    #[inline]
+    fn find(bits: &'a mut [u64], seat: SeatId) -> Option<Self> {
+        Some(Self { word: bits.get_mut(seat as usize / 64)?, mask: 1 << (seat % 64) })
+    }
+
+    #[inline]
+    pub fn of(bits: &'a mut [u64], seat: SeatId) -> Self {
+        Self::find(bits, seat).expect("the bitmap has room for the seat")
+    }
+
+    #[inline]
+    pub fn is_set(&self) -> bool {
+        *self.word & self.mask != 0
+    }
+
+    /// Sets it. False if it was set.
+    #[inline]
+    pub fn claim(self) -> bool {
+        let was_set = self.is_set();
+        *self.word |= self.mask;
+        !was_set
+    }
 }
 
 /// One feeder's window.
@@ -37,13 +62,13 @@ pub struct Entry {
 impl Entry {
     /// A slot's bits. Seats beyond them have no reading.
     #[inline]
-    pub fn bits(&self, slot: u8) -> &[u64] {
+    fn bits(&self, slot: u8) -> &[u64] {
         self.words.get(self.range(slot)).unwrap_or_default()
     }
 
-    /// A slot's bits for at least so many seats. The sums of what is claimed follow with [`Ledger::add_own`].
+    /// A slot's bits for at least so many seats.
     #[inline]
-    pub fn bits_mut(&mut self, slot: u8, seats: usize) -> &mut [u64] {
+    fn bits_mut(&mut self, slot: u8, seats: usize) -> &mut [u64] {
         if self.bits(slot).len() < seats.div_ceil(64) {
             self.grow(slot.into(), seats.div_ceil(64));
         }
@@ -54,13 +79,6 @@ impl Entry {
     #[inline]
     fn range(&self, slot: u8) -> Range<usize> {
         usize::from(slot) * self.width..(usize::from(slot) + 1) * self.width
-    }
-
-    /// Starts loading a slot's bits, unless they are too many for one datagram to touch.
-    #[inline]
-    pub fn warm(&self, slot: u8) {
-        let bits = Some(self.bits(slot)).filter(|bits| bits.len() <= 128).unwrap_or_default();
-        bits.iter().step_by(8).chain(bits.last()).for_each(prefetch);
     }
 
     fn word(&self, slot: u8, index: usize) -> u64 {
@@ -113,36 +131,69 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// The index of a window's span, or where that would go, and the window's place in it.
     #[inline]
-    fn find(&self, span: Span) -> Result<usize, usize> {
-        match self.spans.last() {
+    fn find(&self, window: Window) -> (Result<usize, usize>, usize) {
+        let span = Span::of(window);
+        let index = match self.spans.last() {
             Some((last, _)) if *last == span => Ok(self.spans.len() - 1),
-            _ => self.spans.binary_search_by_key(&span, |(span, _)| *span),
-        }
+            _ => self.search(span),
+        };
+        (index, (window.0 % Span::WINDOWS) as usize)
+    }
+
+    #[inline(never)]
+    fn search(&self, span: Span) -> Result<usize, usize> {
+        self.spans.binary_search_by_key(&span, |(span, _)| *span)
     }
 
     #[inline]
     pub fn get(&self, window: Window) -> Option<&Entry> {
-        Some(&self.spans[self.find(Span::of(window)).ok()?].1[(window.0 % Span::WINDOWS) as usize])
+        let (index, place) = self.find(window);
+        Some(&self.spans[index.ok()?].1[place])
     }
 
-    #[inline]
     pub fn entry(&mut self, window: Window) -> &mut Entry {
-        let span = Span::of(window);
-        let index = self.find(span).unwrap_or_else(|index| {
-            self.spans.insert(index, (span, Box::new(std::array::from_fn(|_| Entry::default()))));
+        let (index, place) = self.find(window);
+        let index = index.unwrap_or_else(|index| {
+            self.spans.insert(index, (Span::of(window), Box::new(std::array::from_fn(|_| Entry::default()))));
             index
         });
-        &mut self.spans[index].1[(window.0 % Span::WINDOWS) as usize]
+        &mut self.spans[index].1[place]
     }
 
-    /// The word with a seat's bit, unless no reading has made room for it yet.
+    /// A reading's bit, unless no reading has made room for it yet.
     #[inline]
-    pub fn word_mut(&mut self, window: Window, slot: u8, seat: SeatId) -> Option<&mut u64> {
-        let index = self.find(Span::of(window)).ok()?;
-        let (entry, word) =
-            (&mut self.spans[index].1[(window.0 % Span::WINDOWS) as usize], seat as usize / 64);
-        entry.words.get_mut(usize::from(slot) * entry.width + word).filter(|_| word < entry.width)
+    pub fn bit(&mut self, window: Window, slot: u8, seat: SeatId) -> Option<Bit<'_>> {
+        let (index, place) = self.find(window);
+        let entry = &mut self.spans[index.ok()?].1[place];
+        let range = entry.range(slot);
+        Bit::find(entry.words.get_mut(range)?, seat)
+    }
+
+    /// A reading's bit, in a slot with room for so many seats. The sums of what is claimed follow with
+    /// [`Self::add_own`].
+    #[inline(never)]
+    pub fn make_bit(&mut self, window: Window, slot: u8, seat: SeatId, seats: usize) -> Bit<'_> {
+        Bit::of(self.entry(window).bits_mut(slot, seats), seat)
+    }
+
+    /// Starts loading the list of spans. Each step of warming needs what the one before has loaded.
+    #[inline]
+    pub fn warm_spans(&self) {
+        self.spans.last().into_iter().for_each(prefetch);
+    }
+
+    #[inline]
+    pub fn warm_entry(&self, window: Window) {
+        self.get(window).into_iter().for_each(prefetch_all);
+    }
+
+    /// Does nothing if a slot's bits are too many for one train of datagrams to touch.
+    #[inline]
+    pub fn warm_bits(&self, window: Window, slot: u8) {
+        let bits = self.get(window).map(|entry| entry.bits(slot)).filter(|bits| bits.len() <= 128);
+        bits.into_iter().for_each(prefetch_all);
     }
 
     pub fn mark(&self, window: Window) -> Mark {
@@ -197,9 +248,7 @@ impl Ledger {
         if block.rows(&mut rows).is_err() {
             return;
         }
-        rows.retain(|row| {
-            claim(self.entry(row.window).bits_mut(row.slot(), row.seat as usize + 1), row.seat)
-        });
+        rows.retain(|row| self.make_bit(row.window, row.slot(), row.seat, row.seat as usize + 1).claim());
         self.add_own(&nordlicht_store::Encoder::default().encode(block.feeder(), &rows));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use nordlicht_wire::{Ack, Window};
 
@@ -9,8 +10,8 @@ use nordlicht_wire::{Ack, Window};
 pub trait Replies {
     fn reply(&mut self, to: SocketAddr, frame: &[u8]);
 
-    fn acknowledge<'a>(&mut self, to: SocketAddr, acks: impl Iterator<Item = &'a [u8; Ack::LEN]>) {
-        acks.for_each(|ack| self.reply(to, ack));
+    fn acknowledge(&mut self, to: SocketAddr, acks: &[[u8; Ack::LEN]]) {
+        acks.iter().for_each(|ack| self.reply(to, ack));
     }
 }
 
@@ -21,12 +22,32 @@ pub struct Receipt {
     pub frame: [u8; Ack::LEN],
 }
 
+/// Acks end to end, so that those for one source are sent with one copy.
+#[derive(Default)]
+pub struct Acks {
+    pub frames: Vec<[u8; Ack::LEN]>,
+    /// Consecutive frames for one source.
+    runs: Vec<(u32, Range<usize>)>,
+}
+
+impl Acks {
+    #[inline(always)]
+    pub fn push(&mut self, Receipt { source, frame }: Receipt) {
+        let index = self.frames.len();
+        self.frames.push(frame);
+        match self.runs.last_mut() {
+            Some((last, run)) if *last == source => run.end = index + 1,
+            _ => self.runs.push((source, index..index + 1)),
+        }
+    }
+}
+
 /// One feeder's acks of one commit.
 #[derive(Default)]
 pub struct Receipts {
     pub sources: Vec<SocketAddr>,
     /// For readings in this commit.
-    pub fresh: Vec<Receipt>,
+    pub fresh: Acks,
     /// For duplicates, each with the first window and the slots that it covers.
     pub repeats: Vec<(Receipt, Window, u32)>,
     pub readings: u64,
@@ -42,11 +63,19 @@ impl Receipts {
     pub fn confirm(&mut self, differs: impl Fn(Window) -> bool) {
         let repeats =
             self.repeats.drain(..).filter(|(_, first, slots)| !windows(*first, *slots).any(&differs));
-        self.fresh.extend(repeats.map(|(receipt, ..)| receipt));
-        if self.sources.len() > 1 && self.sources.len() * 4 <= self.fresh.len() {
-            // Several concentrators: acks bundle only if each one's are together.
-            self.fresh.sort_by_key(|receipt| receipt.source);
+        repeats.for_each(|(receipt, ..)| self.fresh.push(receipt));
+        if self.are_bundled() {
+            // Acks bundle only if each concentrator's are together.
+            self.fresh.runs.sort_by_key(|(source, _)| *source);
         }
+    }
+
+    pub fn count(&self) -> usize {
+        self.fresh.frames.len() + self.repeats.len()
+    }
+
+    fn are_bundled(&self) -> bool {
+        self.sources.len() * 4 <= self.fresh.frames.len()
     }
 }
 
@@ -58,6 +87,7 @@ fn windows(first: Window, slots: u32) -> impl Iterator<Item = Window> {
 #[derive(Default)]
 pub struct Postbox {
     queue: VecDeque<Receipts>,
+    /// How many runs of the first have been sent.
     sent: usize,
     waiting: usize,
 }
@@ -70,7 +100,7 @@ impl Postbox {
     const DIRECT_TURN: usize = 128;
 
     pub fn push(&mut self, receipts: Receipts) {
-        self.waiting += receipts.fresh.len();
+        self.waiting += receipts.count();
         self.queue.push_back(receipts);
         while self.waiting > Self::MOST_WAITING && self.queue.len() > 1 {
             self.pop();
@@ -79,22 +109,23 @@ impl Postbox {
 
     /// False if there was nothing to send.
     pub fn send_some(&mut self, replies: &mut impl Replies) -> bool {
-        let Some(Receipts { sources, fresh, .. }) = self.queue.front() else { return false };
-        let turn = if sources.len() * 4 <= fresh.len() { Self::BUNDLED_TURN } else { Self::DIRECT_TURN };
-        for alike in fresh[self.sent..fresh.len().min(self.sent + turn)].chunk_by(|a, b| a.source == b.source)
-        {
-            replies
-                .acknowledge(sources[alike[0].source as usize], alike.iter().map(|receipt| &receipt.frame));
+        let Some(receipts) = self.queue.front_mut() else { return false };
+        let mut left = if receipts.are_bundled() { Self::BUNDLED_TURN } else { Self::DIRECT_TURN };
+        let Acks { frames, runs } = &mut receipts.fresh;
+        while let Some((source, run)) = runs.get_mut(self.sent).filter(|_| left > 0) {
+            let count = run.len().min(left);
+            replies.acknowledge(receipts.sources[*source as usize], &frames[run.start..][..count]);
+            (run.start, left) = (run.start + count, left - count);
+            self.sent += usize::from(run.start == run.end);
         }
-        self.sent += turn;
-        if self.sent >= fresh.len() {
+        if self.sent == runs.len() {
             self.pop();
         }
         true
     }
 
     fn pop(&mut self) {
-        self.waiting -= self.queue.pop_front().map_or(0, |receipts| receipts.fresh.len());
+        self.waiting -= self.queue.pop_front().map_or(0, |receipts| receipts.count());
         self.sent = 0;
     }
 }

@@ -7,7 +7,7 @@ use nordlicht_wire::{FeederId, Join, Key, Kind, MasterKey, Reading, Seat};
 
 use crate::admission::shed;
 use crate::counters::Counters;
-use crate::ledger::claim;
+use crate::ledger::Bit;
 
 /// Strays opened in one tick, over all feeders. Each costs a key derivation too.
 const MOST_IN_A_TICK: u32 = 25_000;
@@ -66,7 +66,7 @@ impl Strays {
         if genuine && kind == Kind::Join {
             let seats = self.joins.entry(seat.feeder).or_default();
             seats.resize(seats.len().max(roll.seats().div_ceil(64) as usize), 0);
-            claim(seats, seat.index);
+            Bit::of(seats, seat.index).claim();
         }
         genuine.then_some(key)
     }

@@ -25,7 +25,7 @@ pub use config::{
 pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};
 pub use link::MAX_MESSAGE_BYTES;
-pub use memory::{advise_huge_pages, prefetch, prefetch_bytes};
+pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
 pub use node::{Handle, Node, start_logging};
 pub use provision::{ClusterDir, FORM_CLUSTER, RotationStep, provision};
 pub use udp::{DeviceSocket, RecvBatch, SendBatch};

@@ -15,6 +15,21 @@ pub fn prefetch<T>(value: &T) {
     prefetch_line(std::ptr::from_ref(value).cast());
 }
 
+/// Starts loading the place of `table[index]`, which may lie beyond the table's end.
+#[inline(always)]
+pub fn prefetch_at<T>(table: &[T], index: usize) {
+    prefetch_line(table.as_ptr().wrapping_add(index).cast());
+}
+
+/// Starts loading every cache line that `value` touches.
+#[inline(always)]
+pub fn prefetch_all<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    for offset in (0..start.addr() % CACHE_LINE + size_of_val(value)).step_by(CACHE_LINE) {
+        prefetch_line(start.wrapping_add(offset));
+    }
+}
+
 /// Starts loading some of the bytes of a large value, counted from its start.
 #[inline(always)]
 pub fn prefetch_bytes<T>(value: &T, bytes: std::ops::Range<usize>) {

@@ -116,28 +116,6 @@ impl ReadingHead {
     }
 }
 
-/// A reading's values as they are on the wire, once decrypted.
-#[derive(Clone, Copy, Default)]
-pub struct Body([u8; 6]);
-
-impl Body {
-    /// Authenticates a reading, and takes its values.
-    ///
-    /// A processor can't read what the cipher has just written without a stall. So to be quick, open many frames
-    /// before asking any for its values.
-    #[inline]
-    pub fn open(&mut self, frame: &[u8; Reading::LEN], key: &Key) -> Result<(), Rejected> {
-        open_body(key, frame, &mut self.0)
-    }
-
-    #[inline]
-    pub fn values(&self) -> Values {
-        let mut body = Reader(&self.0);
-        let (frequency_mhz, state) = (body.u16(), State(body.u8()));
-        Values { power_w: ((body.uint::<3>() as u32) << 8).cast_signed() >> 8, frequency_mhz, state }
-    }
-}
-
 /// Device to gateway. A retry is the same bytes again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Reading {
@@ -146,7 +124,8 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub const LEN: usize = HEADER + size_of::<Body>() + TAG;
+    pub const LEN: usize = HEADER + Self::BODY + TAG;
+    const BODY: usize = 6;
     /// The wire has 24 bits for power. Anything beyond them saturates, and so stays invalid.
     const POWER_LIMIT: i32 = (1 << 23) - 1;
 
@@ -176,8 +155,10 @@ impl Reading {
     #[inline]
     pub fn run(bundle: &[u8]) -> &[[u8; Self::LEN]] {
         let frames = bundle.as_chunks::<{ Self::LEN }>().0;
-        let belongs =
-            |frame: &&[u8; Self::LEN]| frame[0] & 0xF0 == Kind::Reading as u8 && frame[1..3] == bundle[1..3];
+        // The kind, without the interval, and the feeder.
+        let name = |frame: &[u8; Self::LEN]| Reader(frame).u32() & 0xFF_FFF0;
+        let wanted = frames.first().map_or(0, name) & !0xFF | Kind::Reading as u32;
+        let belongs = |frame: &&[u8; Self::LEN]| name(frame) == wanted;
         &frames[..frames.iter().take_while(belongs).count()]
     }
 
@@ -189,9 +170,18 @@ impl Reading {
 
     #[inline]
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
-        let (frame, mut body) = (sized(Kind::Reading, frame)?, Body::default());
-        body.open(frame, key)?;
-        Ok(Self { head: ReadingHead::read(frame), values: body.values() })
+        let frame = sized(Kind::Reading, frame)?;
+        Ok(Self { head: ReadingHead::read(frame), values: Self::open_values(frame, key)? })
+    }
+
+    /// Authenticates a frame that is known to be a reading, and gives its values.
+    #[inline(always)]
+    pub fn open_values(frame: &[u8; Self::LEN], key: &Key) -> Result<Values, Rejected> {
+        let mut body = [0; Self::BODY];
+        open_body(key, frame, &mut body)?;
+        let mut body = Reader(&body);
+        let (frequency_mhz, state) = (body.u16(), State(body.u8()));
+        Ok(Values { power_w: ((body.uint::<3>() as u32) << 8).cast_signed() >> 8, frequency_mhz, state })
     }
 }
 

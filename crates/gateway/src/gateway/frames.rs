@@ -3,20 +3,23 @@
 use std::net::SocketAddr;
 
 use nordlicht_core::{ClusterTime, Mono};
-use nordlicht_wire::{Key, Kind, MAX_DATAGRAM, Reading, Route, Seat, frames};
+use nordlicht_runtime::prefetch_all;
+use nordlicht_wire::{Key, Kind, Reading, Route, Seat, frames};
 
 use super::Gateway;
 use crate::crew;
-use crate::intake::{Context, Run};
+use crate::intake::{Context, Desk, Run};
 use crate::receipts::Replies;
 
-/// The waits for memory of this many feeders overlap.
-const WARMED_TOGETHER: usize = 4;
+/// Hands that share the work take this many feeders at a time. Each is warmed while those before it are taken.
+const FEEDERS_AT_A_TIME: usize = 4;
+/// A large feeder has several concentrators, and so several runs.
+const RUNS_WARMED: usize = 3;
 /// Fewer frames are not worth another thread.
 const FRAMES_FOR_A_HAND: usize = 1500;
 
 impl Gateway {
-    /// Takes datagrams from devices and concentrators.
+    /// Takes datagrams from devices and concentrators. Those of one source may be joined end to end.
     pub fn on_datagrams<'a>(
         &mut self,
         now: Mono,
@@ -32,9 +35,12 @@ impl Gateway {
             while let Some(frame) = frames(rest).next() {
                 let taken = match frame {
                     Ok((Kind::Reading, _)) => {
-                        let frames = Reading::run(&rest[..rest.len().min(MAX_DATAGRAM)]);
-                        let run = Run { feeder: Reading::head_of(&frames[0]).seat.feeder, from, frames };
-                        runs.extend(self.if_for_a_desk(run, replies));
+                        let frames = Reading::run(rest);
+                        let feeder = Reading::head_of(&frames[0]).seat.feeder;
+                        if let Some(Some(owned)) = self.owned.get(usize::from(feeder)) {
+                            prefetch_all(&**owned);
+                        }
+                        runs.push(Run { feeder, from, frames });
                         size_of_val(frames)
                     }
                     Ok((Kind::Join, frame)) => self.on_join(from, frame, replies),
@@ -44,6 +50,7 @@ impl Gateway {
                 rest = &rest[taken..];
             }
         }
+        runs.retain(|run| self.is_for_a_desk(run, replies));
         self.take_runs(time, runs, replies);
     }
 
@@ -53,40 +60,45 @@ impl Gateway {
     }
 
     #[inline]
-    fn if_for_a_desk<'a>(&mut self, run: Run<'a>, replies: &mut impl Replies) -> Option<Run<'a>> {
+    fn is_for_a_desk(&mut self, run: &Run<'_>, replies: &mut impl Replies) -> bool {
         let owned = self.owned.get(usize::from(run.feeder)).and_then(Option::as_ref);
         if owned.is_none_or(|owned| owned.sends_devices_away(self.ticks)) {
             for frame in run.frames {
                 self.on_stray(run.from, Kind::Reading, frame, Reading::head_of(frame).seat, replies);
             }
         }
-        let owned = self.owned.get_mut(usize::from(run.feeder))?.as_mut()?;
+        let Some(Some(owned)) = self.owned.get_mut(usize::from(run.feeder)) else { return false };
         owned.offered += run.frames.len() as u32;
         if owned.roster_version.is_none() {
             self.counters.shed_not_ready += run.frames.len() as u64;
         } else if self.log.is_behind() {
             self.counters.shed_disk_behind += run.frames.len() as u64;
         } else {
-            return Some(run);
+            return true;
         }
-        None
+        false
     }
 
-    fn take_runs(&mut self, time: ClusterTime, runs: Vec<Run<'_>>, replies: &mut impl Replies) {
+    fn take_runs(&mut self, time: ClusterTime, mut runs: Vec<Run<'_>>, replies: &mut impl Replies) {
         let hands =
             self.hands_for(runs.iter().map(|run| run.frames.len()).sum::<usize>() / FRAMES_FOR_A_HAND);
         let (Some((_, roster)), credit) = (&self.view, self.credit.per_reading) else { return };
         let (time_is_sure, hurried) = (self.member.time_is_sure(), self.hurried);
         let steady_since = self.member.steady_since();
-        let mut trains: Vec<&[Run<'_>]> = Vec::with_capacity(runs.len());
-        trains.extend(runs.chunk_by(|a, b| a.feeder == b.feeder));
-        trains.sort_by_key(|train| train[0].feeder);
-        let by_feeder =
-            trains.chunk_by(|a, b| a[0].feeder == b[0].feeder).map(|trains| (trains[0][0].feeder, trains));
+        runs.sort_by_key(|run| run.feeder);
+        let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = crew::jobs(&mut self.owned, self.ledgers.all_mut(), by_feeder);
-        crew::share(&mut self.hands[..hands], &mut jobs, WARMED_TOGETHER, |hand, jobs| {
-            jobs.iter().for_each(|(owned, ledger, trains)| owned.desk.warm(trains[0][0].frames, ledger));
-            for (owned, ledger, trains) in jobs {
+        let at_a_time = if hands == 1 { usize::MAX } else { FEEDERS_AT_A_TIME };
+        crew::share(&mut self.hands[..hands], &mut jobs, at_a_time, |hand, jobs| {
+            for turn in 0..jobs.len() + Desk::WARMING_STEPS {
+                for step in 0..Desk::WARMING_STEPS {
+                    if let Some((owned, ledger, runs)) = jobs.get(turn.wrapping_sub(step)) {
+                        runs.iter().take(RUNS_WARMED).for_each(|run| owned.desk.warm(step, run, ledger));
+                    }
+                }
+                let Some((owned, ledger, runs)) = jobs.get_mut(turn.wrapping_sub(Desk::WARMING_STEPS)) else {
+                    continue;
+                };
                 let Some(roll) = roster.roll(owned.feeder) else { continue };
                 let mut tally = self.live.tally(owned.feeder);
                 let (desk, trust) = owned.desk_with_trust(steady_since);
@@ -101,7 +113,7 @@ impl Gateway {
                     tally: &mut tally,
                     hand,
                 };
-                trains.iter().for_each(|train| desk.take(train, context));
+                runs.iter().for_each(|run| desk.take(run, context));
                 hand.tallies.push(tally);
             }
         });

@@ -1,11 +1,11 @@
 //! Turns what a desk has taken since its last commit into sealed acks.
 
-use nordlicht_runtime::prefetch;
+use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{Ack, Kind, Refusal, Seat, SeatId, Verdict, Window};
 
 use super::{Chair, Desk, LOOK_AHEAD};
 use crate::admission::Quota;
-use crate::receipts::{Receipt, Receipts};
+use crate::receipts::{Acks, Receipt, Receipts};
 
 /// An ack is sealed once this many more have been drafted.
 const DRAFTS: usize = 4;
@@ -22,6 +22,7 @@ pub struct Note {
 impl Desk {
     /// Seals the acks for everything taken since the last commit, and starts the next. The caller then takes the
     /// rows, which this has loaded into the cache while the cipher ran.
+    #[inline(never)]
     pub fn close(&mut self, now: Window, credit: u8) -> Receipts {
         let feeder = self.feeder;
         let answer = |Note { seat, source, first, slots }, verdict| {
@@ -29,25 +30,26 @@ impl Desk {
             Receipt { source, frame: ack.draft() }
         };
         let draft = |note| answer(note, Verdict::Saved);
-        let seal = |chairs: &[Chair], Receipt { frame, .. }: &mut Receipt| {
+        let seal = |chairs: &[Chair], frame: &mut [u8; Ack::LEN]| {
             let seat = Kind::Ack.seat(frame).expect("an ack names its seat");
             Ack::seal_draft(frame, &chairs[seat.index as usize].key);
         };
-        let (mut rows, mut sealed) = (self.rows.iter().step_by(2), 0);
-        let mut fresh = Vec::with_capacity(self.rows.len().min(self.chairs.len()) + self.late.len());
+        let (mut fresh, mut sealed) = (Acks::default(), 0);
+        let stragglers = 2 * (self.late.len() + self.repeats.len());
+        fresh.frames.reserve(self.rows.len().min(self.chairs.len()) + stragglers);
         for seat in 0..self.chairs.len() {
-            self.chairs.get(seat + LOOK_AHEAD).into_iter().for_each(prefetch);
+            prefetch_at(&self.chairs, seat + LOOK_AHEAD);
             let chair = &mut self.chairs[seat];
             let Chair { source, slots, .. } = *chair;
             (chair.slots, chair.quota) = (0, Quota::default());
             if slots == 0 {
                 continue;
             }
-            rows.next().into_iter().for_each(prefetch);
-            fresh.spare_capacity_mut().get(LOOK_AHEAD).into_iter().for_each(prefetch);
+            prefetch_at(&self.rows, 2 * sealed);
+            prefetch_at(&fresh.frames, sealed + DRAFTS + LOOK_AHEAD);
             fresh.push(draft(Note { seat: seat as SeatId, source, first: self.first, slots }));
-            if fresh.len() > DRAFTS {
-                seal(&self.chairs, &mut fresh[sealed]);
+            if fresh.frames.len() > DRAFTS {
+                seal(&self.chairs, &mut fresh.frames[sealed]);
                 sealed += 1;
             }
         }
@@ -57,12 +59,13 @@ impl Desk {
                 notes.extend_from_within(..);
             }
         }
-        fresh.extend(self.late.drain(..).map(draft));
-        fresh.extend(self.rivals.drain(..).map(|note| answer(note, Verdict::Refused(Refusal::Invalid))));
+        self.late.drain(..).for_each(|note| fresh.push(draft(note)));
+        self.rivals.drain(..).for_each(|note| fresh.push(answer(note, Verdict::Refused(Refusal::Invalid))));
         let mut repeats: Vec<_> =
             self.repeats.drain(..).map(|note| (draft(note), note.first, note.slots)).collect();
-        let unsealed = fresh[sealed..].iter_mut().chain(repeats.iter_mut().map(|(receipt, ..)| receipt));
-        unsealed.for_each(|receipt| seal(&self.chairs, receipt));
+        let unsealed =
+            fresh.frames[sealed..].iter_mut().chain(repeats.iter_mut().map(|(it, ..)| &mut it.frame));
+        unsealed.for_each(|frame| seal(&self.chairs, frame));
         let readings = self.rows.len() as u64;
         (self.first, self.joins) = (now.minus(1), 0);
         Receipts { sources: std::mem::take(&mut self.sources), fresh, repeats, readings }

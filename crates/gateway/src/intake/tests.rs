@@ -71,7 +71,7 @@ impl Bench {
         let (time, from) = (ClusterTime(NOW_MS * 1000), ([127, 0, 0, 1], 1).into());
         let tally = &mut Tally::new(0, u32::MAX);
         desk.take(
-            &[intake::Run { feeder: 0, from, frames }],
+            &intake::Run { feeder: 0, from, frames },
             &mut Context {
                 time,
                 time_is_sure: true,
@@ -99,7 +99,7 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
     let refused =
         [Refusal::TooOld, Refusal::FutureDated, Refusal::Invalid, Refusal::NotEnrolled].map(Verdict::Refused);
     assert_eq!(bench.refusals(), [&refused[..], &[Verdict::Moved]].concat());
-    assert!(bench.desk.close(NOW, CREDIT).fresh.is_empty());
+    assert!(bench.desk.close(NOW, CREDIT).fresh.frames.is_empty());
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
     assert_eq!(bench.desk.rows.len(), 3, "a refusal doesn't take the slot, and older windows were enrolled");
@@ -112,8 +112,8 @@ fn a_reading_is_not_acked_as_the_duplicate_of_an_invalid_one() {
     bench
         .take(&[Reading { values: Values { frequency_mhz: 0, ..valid.values }, ..valid }, valid].map(sealed));
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
-    let receipts = bench.desk.close(NOW, CREDIT);
-    assert!(receipts.fresh.is_empty() && receipts.repeats.is_empty());
+    assert!(bench.desk.close(NOW, CREDIT).repeats.is_empty());
+    assert_eq!(bench.desk.rows, [intake::row(&valid.head, valid.values)], "it is saved in its own right");
 }
 
 #[test]
@@ -140,10 +140,10 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
     bench.take(&frames);
     assert_eq!(bench.hand.votes.len(), 1, "a replay has no second vote");
     let mut receipts = bench.desk.close(NOW, CREDIT);
-    assert!(receipts.readings == 0 && receipts.fresh.is_empty());
+    assert!(receipts.readings == 0 && receipts.fresh.frames.is_empty());
     receipts.confirm(|window| window == NOW.minus(15));
-    assert!(!receipts.fresh.is_empty());
-    for ack in receipts.fresh.iter().map(|receipt| opened(&receipt.frame)) {
+    assert!(!receipts.fresh.frames.is_empty());
+    for ack in receipts.fresh.frames.iter().map(|it| opened(it)) {
         assert_eq!((ack.seat.index, ack.first, ack.slots), (0, NOW.minus(10), 1));
     }
 }
@@ -167,7 +167,7 @@ fn a_slot_from_before_the_start_is_acked_only_to_the_reading_that_the_log_has() 
     }
     let mut receipts = bench.desk.close(NOW, CREDIT);
     receipts.confirm(|_| false);
-    let acks = receipts.fresh.iter().map(|it| opened(&it.frame));
+    let acks = receipts.fresh.frames.iter().map(|it| opened(it));
     let mut verdicts: Vec<_> = acks.map(|ack| (ack.seat.index, ack.verdict)).collect();
     verdicts.dedup();
     let refused = Verdict::Refused(Refusal::Invalid);
@@ -208,7 +208,7 @@ fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
     let taken = usize::from(2 * CREDIT + 2);
     assert_eq!((bench.desk.rows.len(), bench.hand.counters.shed_over_credit), (taken + 2, 98 - taken as u64));
 
-    let acks: Vec<Ack> = bench.desk.close(NOW, CREDIT).fresh.iter().map(|it| opened(&it.frame)).collect();
+    let acks: Vec<Ack> = bench.desk.close(NOW, CREDIT).fresh.frames.iter().map(|it| opened(it)).collect();
     let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
     assert_eq!((2..100).filter(covered).count(), taken, "nothing shed is acked");
 }

@@ -17,11 +17,13 @@ const MAX_SEGMENTS: usize = 64;
 const KERNEL_OVERHEAD: usize = 1024;
 const MAX_RUN_BYTES: usize = 65_000;
 
+/// A source, a local address, and a place in a batch's bytes.
+type Datagram = (SocketAddr, Ipv4Addr, Range<usize>);
+
 pub struct RecvBatch {
     /// The kernel backs only the pages that datagrams have touched.
     bytes: Vec<u8>,
-    /// Each datagram's source, local address and place in `bytes`.
-    datagrams: Vec<(SocketAddr, Ipv4Addr, Range<usize>)>,
+    datagrams: Vec<Datagram>,
     full: bool,
     most_bytes: usize,
 }
@@ -53,6 +55,17 @@ impl RecvBatch {
     /// Each datagram with its source. Those of one source are in the order of arrival.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = (SocketAddr, &[u8])> + Clone {
         self.iter_with_local_ip().map(|(from, _, datagram)| (from, datagram))
+    }
+
+    /// Like [`Self::iter`], but a datagram that is a whole number of frames of this length is joined to the next,
+    /// if the two arrived as one.
+    pub fn joined(&self, frame_len: usize) -> impl Iterator<Item = (SocketAddr, &[u8])> {
+        let joins = move |(_, _, one): &Datagram, (_, _, next): &Datagram| {
+            one.end == next.start && (one.len() as u32).is_multiple_of(frame_len as u32)
+        };
+        self.datagrams
+            .chunk_by(joins)
+            .map(|all| (all[0].0, &self.bytes[all[0].2.start..all[all.len() - 1].2.end]))
     }
 
     /// See [`super::DeviceSocket::with_local_ips`].
@@ -149,17 +162,16 @@ impl SendBatch {
         }
     }
 
-    /// Packs frames for one address into as few new datagrams as hold them.
+    /// [`Self::bundle`] for many frames.
     #[inline]
-    pub fn bundle_all<'a, const N: usize>(
-        &mut self,
-        to: SocketAddr,
-        frames: impl Iterator<Item = &'a [u8; N]>,
-    ) {
-        let start = self.bytes.len();
-        frames.for_each(|frame| self.bytes.extend_from_slice(frame));
-        let datagrams = self.bytes[start..].chunks(MAX_DATAGRAM / N * N);
-        self.datagrams.extend(datagrams.map(|datagram| (Ipv4Addr::UNSPECIFIED, to, datagram.len())));
+    pub fn bundle_all<const N: usize>(&mut self, to: SocketAddr, mut frames: &[[u8; N]]) {
+        while let Some(first) = frames.split_off_first() {
+            self.bundle(to, first);
+            let Some((.., len)) = self.datagrams.last_mut() else { return };
+            let (fitting, rest) = frames.split_at(frames.len().min(MAX_DATAGRAM.saturating_sub(*len) / N));
+            self.bytes.extend_from_slice(fitting.as_flattened());
+            (*len, frames) = (*len + size_of_val(fitting), rest);
+        }
     }
 
     pub fn clear(&mut self) {

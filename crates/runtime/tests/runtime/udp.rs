@@ -43,6 +43,19 @@ fn a_plain_socket_gets_bundles_as_separate_datagrams() {
 }
 
 #[test]
+fn only_datagrams_of_whole_frames_are_joined() {
+    let (sender, receiver, mut batch) = (bind("127.0.0.1:0"), bind("127.0.0.1:0"), SendBatch::default());
+    let (to, frames): (_, Vec<[u8; 48]>) = (receiver.local_addr(), (0..60).map(|n| [n; 48]).collect());
+    batch.bundle_all(to, &frames[..7]);
+    batch.bundle_all(to, &frames[7..]);
+    assert_eq!(sender.send(&mut batch), 3);
+    let mut received = RecvBatch::new(8);
+    until(|| (receiver.recv(&mut received) > 0).then_some(()));
+    assert_eq!(Vec::from_iter(received.joined(48)), [(sender.local_addr(), frames.as_flattened())]);
+    assert_eq!(Vec::from_iter(received.joined(38).map(|(_, bytes)| bytes.len())), [1200, 1200, 480]);
+}
+
+#[test]
 fn an_unsendable_address_costs_only_its_own_datagrams() {
     let (sender, receiver) = (bind("127.0.0.1:0"), bind("127.0.0.1:0"));
     let (good, no_port, other_family) =

@@ -1,0 +1,74 @@
+//! Answers to authenticated readings that are not new, or can't count.
+
+use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict};
+
+use super::acks::{bit, note};
+use super::{Context, Desk, row};
+use crate::admission::{MOST_REFUSALS, Sort};
+use crate::counters::Counters;
+use crate::vetting::Suspect;
+
+impl Desk {
+    #[inline(never)]
+    pub(super) fn turn_away(
+        &mut self,
+        frame: &[u8; Reading::LEN],
+        sort: Sort,
+        values: Values,
+        source: u32,
+        context: &mut Context<'_>,
+    ) {
+        let head = Reading::head_of(frame);
+        match sort {
+            Sort::Repeated if values.is_valid() => self.repeat(&head, values, source, context),
+            Sort::Unwanted(verdict) if values.is_valid() => self.refuse(&head, verdict, source, context),
+            _ => self.refuse(&head, Verdict::Refused(Refusal::Invalid), source, context),
+        }
+    }
+
+    fn repeat(&mut self, head: &ReadingHead, values: Values, source: u32, context: &mut Context<'_>) {
+        let quota = &mut self.chairs[head.seat.index as usize].quota;
+        quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
+        context.hand.credit_spent += 1;
+        if context.trust.covers_held(head.window()) {
+            context.hand.counters.duplicates_accepted += 1;
+            note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
+        } else {
+            self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
+        }
+    }
+
+    /// The log has a suspect's slot. If it has the `same` reading there, that is acked, and otherwise refused.
+    pub fn on_vetted(&mut self, Suspect { row, from }: Suspect, same: bool, counters: &mut Counters) {
+        let source = self.source(from, true);
+        let (notes, counter) = if same {
+            (&mut self.repeats, &mut counters.duplicates_accepted)
+        } else {
+            (&mut self.rivals, &mut counters.refused_slot_taken)
+        };
+        // A desk that was opened since may have no seats yet.
+        if (row.seat as usize) < self.chairs.len() {
+            note(notes, row.seat, source, row.window, row.slot());
+            *counter += 1;
+        }
+    }
+
+    #[cold]
+    fn refuse(&mut self, head: &ReadingHead, verdict: Verdict, source: u32, context: &mut Context<'_>) {
+        let counters = &mut context.hand.counters;
+        *match verdict {
+            Verdict::Refused(Refusal::TooOld) => &mut counters.refused_too_old,
+            Verdict::Refused(Refusal::FutureDated) => &mut counters.refused_future_dated,
+            Verdict::Refused(Refusal::Invalid) => &mut counters.refused_invalid,
+            Verdict::Refused(Refusal::NotEnrolled) => &mut counters.refused_not_enrolled,
+            Verdict::Moved | Verdict::Saved => &mut counters.refused_moved,
+        } += 1;
+        let chair = &mut self.chairs[head.seat.index as usize];
+        if chair.quota.refusals < MOST_REFUSALS {
+            chair.quota.refusals += 1;
+            let (slots, credit) = (bit(0, head.slot()), context.credit);
+            let ack = Ack { seat: head.seat, verdict, first: head.window(), slots, credit };
+            context.hand.refusals.push((self.sources[source as usize], ack.seal(&chair.key)));
+        }
+    }
+}
