@@ -74,19 +74,71 @@ packets held back another was 428 ms ahead. A node now waits for as good a round
 Silence can't be told from devices that have lost the time too, but their hellos can: a device that has had no welcome
 since its boot states a round trip of 0.
 
+## When the devices have lost power too
+
 It seemed harmless to resume from the mark when the wall clocks had been set back and the devices had rebooted. The audit lost
 22,820 acked readings that way, and 15,786 with 0.1.0. A device samples before it knows the time, and dates those readings backwards from
-its first welcome, so they fell into slots of its previous boot. Time must resume a whole backlog, 10 minutes, past the mark. It is
-wrong in either case, and this way nothing is lost. The windows of the outage then lie just beyond what aggregators fill in, and stay
-unpublished. So the step is 9 minutes unless some hello's counter shows a long wait. That leaves one risk: a device that has waited for over
-9 minutes, and is not heard although 25 fresh ones are. The simulation had never switched every device off in a blackout; seed 426 does.
-With a leap of a year, seed 1127 then showed gateways comparing their history through the empty gap, five minutes at a step.
+its first welcome, so they fell into slots of its previous boot, and were acked as duplicates. The simulation had never switched every
+device off in a blackout; seed 426 does. With a leap of a year, seed 1127 then showed gateways comparing their history through the empty gap.
+
+0.2.0 answered with a leap of 9 or 10 minutes, clear of any backlog, whenever the wall clocks were behind the mark. That misdated everything
+afterwards, and missed the steps back that are smaller than the outage. `drills/field/clocks-set-back.toml` steps back by 5 s in an outage of
+8 s, and 0.2.0 loses 87,715 of 682,874 acked readings. Of 200 seeds of that kind, it fails 28; seed 537 is one.
+
+The mistake was to make a safety promise rest on choosing the time well. There are two questions, and each now has its own answer.
+
+### Never ack what is not saved
+
+| Option | Why not, or why |
+|---|---|
+| A floor in the welcome, below which a boot dates nothing | Needs new firmware, and hides the loss: the device drops those readings, where a refusal is counted |
+| Gateways refuse everything from before the blackout | Simple, but also refuses the honest retries of devices that stayed on, even when every clock is right |
+| Keep each reading's boot count | The header has it, but the log doesn't, and the blackout takes the gateway's memory. It needs a new format, and a compare for every reading |
+| Hold the welcome back until the device's readings would be clear | Its uptime grows as fast as the time does |
+| **Look a duplicate up in the log, if it is from before the gateway's start** | Chosen. It is exact, works for any firmware, and needs no word from a coordinator |
+
+Only the last was built. A gateway's own start is the right line because a blackout restarts every gateway, and since then it has watched the time itself.
+Live readings cost nothing more. A retry across a restart waits one commit longer.
+
+A free slot needed a rule too. Marks compare identities and not values, so an owner that lacks the old reading would save the new one, and find that its copy
+"agrees". It therefore waits for the comparison. No seed of 1,000 fails without that rule, and only a unit test shows it.
+
+### Refuse as little as possible
+
+That takes the devices' uptime. A hello seemed to have no room for it, and a longer one seemed due. But a hello's counter
+only has to rise, so it can rise with the uptime. No frame changes, old relays take it, and the counter of old firmware is a lower bound by the same formula.
+
+The uptime is added to the last saved *reading*, which gateways report, and not to the mark. The mark goes on while no reading comes, so devices that had
+waited since before the blackout would condemn right clocks. And gateways go on while coordinators are off, so that even live readings could collide: a
+second way to lose them, which nobody had noticed. The mark stands in only while two gateways are silent.
+
+The longest uptime would let one stolen key move the time by 10 minutes, and the median would leave half of the fleet colliding. The top 1% is left out.
+
+| Taken away, in 1,000 seeds of this kind | Seeds that fail | Readings refused in the others |
+|---|---|---|
+| Nothing | 0 | 566 |
+| The look-up in the log | 9, such as 537 | |
+| The uptime | 82, such as 281. All but two only for using a slot twice where that was avoidable | 66,125 |
+| The gateways' report | 34, such as 1049 | |
+
+Of those two, one showed a fault in the oracle. In the other a feeder that had kept its time was set back, sampled nothing until its next unused slot, and was still limited at the end.
+
+At first relays listened only once they had the roster, half a second after their start. A device that has waited for 6 s greets once a second, and a feeder of those
+went unheard: 3,436 readings were refused. Where the wall clocks were suspect, the extra second of listening made an edge 2.3 s after the power's return 550 ms late.
+Relays now keep the last second of datagrams until they can check them, which cured both. Devices that have waited for over 30 s greet less often still,
+so a group of them that booted in the same second can be missed.
+
+In 18 drills, with steps of an hour back, 5 s back, 1 s back, nothing, 2 s and an hour forward, and the devices returning 7 s before, with and 2 s after the servers, nothing
+is lost or refused. The judge had called the leaps forward not live. It counted the silence off from the last window before the leap, and so demanded
+windows that cluster time had skipped. A silent moment may now have its window on either side.
 
 ## Limits
 
-A step back by less than the blackout lasted can cause the same collision, if devices come back well before the servers.
-Their uptime would expose it, but a hello has no room for that. Its counter gives about half of it, and would also condemn
-right clocks where devices had been waiting since before the power cut.
+If time resumes behind by some seconds, so many seconds of samples have no slot. A device that was out of reach, and had waited for longer than the others,
+has those refused: 3,681 readings of one feeder in a drill.
+
+An ack names no boot, and a mark no values. So where a slot has been used twice, an ack recorded before the blackout and replayed would settle the new reading. And a gateway
+that was away, with an old reading that only it has, keeps that in place of the new one. Both need a misdated device first.
 
 If servers and devices all lose power, no clock is left but the wall clocks, and a leap looks like a long outage. Staying behind
 would misdate every reading after each true one, so they are believed. Retention by age could discount such a gap, but it would have

@@ -14,7 +14,6 @@ impl World {
     /// Brings power, pauses and disks in line with the faults in force.
     pub fn follow_faults(&mut self) {
         let now = self.network.now;
-        self.oracle.misdates = self.plan.misdates;
         let active = self.plan.faults.iter().filter(|(during, _)| during.contains(&now));
         let before = std::mem::replace(&mut self.network.faults, active.map(|(_, fault)| *fault).collect());
         let faults = self.network.faults.clone();

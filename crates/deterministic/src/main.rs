@@ -1,13 +1,13 @@
 //! Plays a range of seeds on all cores.
 
 use std::process::ExitCode;
+use std::sync::Mutex;
 
 use clap::Parser;
 use nordlicht_deterministic::{Plan, Tally, run};
 use rayon::prelude::*;
 
-/// Seeds are played in order, and the count so far is printed after this many.
-const BATCH: u64 = 1000;
+const PROGRESS_EVERY: u64 = 1000;
 
 #[derive(Parser)]
 #[command(about)]
@@ -27,15 +27,19 @@ fn main() -> ExitCode {
     if count == 1 {
         println!("{}", Plan::draw(first));
     }
-    let seed = |index: u64| first.wrapping_add(index.wrapping_mul(step));
-    let play = |seed| run(seed).inspect_err(|failure| println!("seed {seed}: {failure}")).ok();
-    let mut passed: Vec<Tally> = Vec::new();
-    for start in (0..count).step_by(BATCH as usize) {
-        let end = count.min(start.saturating_add(BATCH));
-        passed.par_extend((start..end).into_par_iter().map(seed).filter_map(play));
-        let failed = end - passed.len() as u64;
-        println!("seeds {first} to {}: {} passed, {failed} failed", seed(end - 1), passed.len());
-    }
+    let outcomes = Mutex::new((Vec::new(), 0));
+    // A bridge hands the seeds out in order, so a run that is cut short leaves no gaps but the last few.
+    (0..count).map(|index| first.wrapping_add(index.wrapping_mul(step))).par_bridge().for_each(|seed| {
+        let outcome = run(seed).inspect_err(|failure| println!("seed {seed}: {failure}"));
+        let (passed, played) = &mut *outcomes.lock().expect("no thread panics with the lock");
+        passed.extend(outcome);
+        *played += 1;
+        if *played % PROGRESS_EVERY == 0 || *played == count {
+            let failed = *played - passed.len() as u64;
+            println!("{} passed, {failed} failed, of {count} seeds from {first} on", passed.len());
+        }
+    });
+    let (passed, _): (Vec<Tally>, u64) = outcomes.into_inner().expect("no thread panics with the lock");
     let sum = |field: fn(&Tally) -> u64| passed.iter().map(field).sum::<u64>();
     let (acked, applied, epochs) = (sum(|it| it.acked), sum(|it| it.applied), sum(|it| it.epochs));
     println!("{acked} readings acked, {applied} commands applied, {epochs} epochs issued");

@@ -89,7 +89,9 @@ impl Oracle {
 
     fn on_written(&mut self, identity: Identity, row: Row) {
         if self.rivals.get(&identity) == Some(&row)
-            && let Some(first) = self.readings.get_mut(&identity).filter(|it| !it.acked && !it.copies.exist())
+            && let Some(first) = self.readings.get_mut(&identity).filter(|it| it.row != row)
+            && !first.acked
+            && !first.copies.exist()
         {
             *first = Sampled { row, copies: Copies::default(), acked: false };
         }

@@ -94,6 +94,8 @@ pub struct Plan {
     pub loses_time: bool,
     /// Time may resume without some devices having been heard, so that their readings get wrong dates.
     pub misdates: bool,
+    /// Coordinators learn no device's uptime, as with firmware that only counts its hellos.
+    pub hides_uptime: bool,
 }
 
 impl Plan {
@@ -178,6 +180,7 @@ impl Plan {
             let until = if uneven { on(rng) } else { together };
             self.faults.push((from..until, Fault::DevicesOff(feeder)));
         }
+        self.hides_uptime = self.misdates && rng.random_ratio(1, 3);
     }
 
     /// The first controller's messages to or from `peers` are delayed, and nothing else goes wrong.
@@ -262,6 +265,7 @@ impl Plan {
             lone: None,
             loses_time: false,
             misdates: false,
+            hides_uptime: false,
         }
     }
 

@@ -7,6 +7,7 @@ use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::reply::Aggregate;
 use nordlicht_coordinator::state::Founding;
 use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{Message, NodeId, NodeInfo, NodeState, Role, Roster, Settings};
 use nordlicht_store::Block;
@@ -58,7 +59,7 @@ impl World {
         let feeders = (0..).zip(FEEDER_SIZES).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
         let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator).count();
         let mut oracle = Oracle::default();
-        oracle.majority = coordinators / 2 + 1;
+        (oracle.majority, oracle.misdates) = (coordinators / 2 + 1, plan.misdates);
         Self {
             servers: plan.nodes.iter().map(|id| Server::new(*id, &mut rng)).collect(),
             homes: feeders.zip(0..).map(|(feeder, id)| Home::new(feeder, id, &mut rng)).collect(),
@@ -187,6 +188,9 @@ impl World {
                 let head = Command::parse(signed).expect("a command").head;
                 self.oracle.on_issued(now, &head, &self.plan);
                 self.owed.extend(Owed::of(now, &head, *purpose, &self.plan));
+            }
+            if self.plan.hides_uptime && matches!(message, Message::Member(MemberMessage::Rebooted { .. })) {
+                continue;
             }
             self.told.on_sent(&message);
             self.network.send(End::Node(server.id), End::Node(to), Payload::Message(Box::new(message)));
