@@ -48,7 +48,7 @@ pub struct Shard {
     /// Room for the alarms that are due.
     waking: Vec<(u32, u32)>,
     /// Touched memory that goes back to the allocator once all shards are built, for whatever grows later.
-    reserve: Vec<u8>,
+    reserve: Vec<Vec<u8>>,
 }
 
 impl Shard {

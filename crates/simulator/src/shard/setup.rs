@@ -27,9 +27,14 @@ const NORMAL_LOAD: f32 = 0.6;
 const BOOTS_PER_S: u64 = 500_000;
 /// One thread can't take its share of that if the fleet has few.
 const SHARD_BOOTS_PER_S: u64 = 100_000;
-/// For each device. A page's first touch can stall a thread for milliseconds, and in an outage backlogs grow.
-const RESERVE_BYTES: usize = 160;
-const RESERVE_BYTES_WITH_FAULTS: usize = 400;
+
+/// A page's first touch can stall a thread for milliseconds. The allocator keeps small, medium and large blocks
+/// apart, so this has some of each. An outage takes small ones, for backlogs.
+fn reserve(devices: usize, has_faults: bool) -> Vec<Vec<u8>> {
+    let bytes_per_device = [(1 << 10, if has_faults { 320 } else { 48 }), (32 << 10, 48), (256 << 10, 48)];
+    let blocks = |(size, each): (usize, usize)| std::iter::repeat_n(vec![1; size], devices * each / size);
+    bytes_per_device.into_iter().flat_map(blocks).collect()
+}
 
 fn huge<T>(capacity: usize) -> Vec<T> {
     let mut vec = Vec::with_capacity(capacity);
@@ -125,8 +130,7 @@ impl Shard {
         let now_us = true_monotonic_us();
         let boots = Wheel::new(now_us);
         let (down, faults) = (Downlinks::new(now_us, thread as u64, count), Faults::default());
-        let each = if scenario.faults.is_empty() { RESERVE_BYTES } else { RESERVE_BYTES_WITH_FAULTS };
-        let (waking, reserve) = (Vec::new(), vec![1; each * count]);
+        let (waking, reserve) = (Vec::new(), reserve(count, !scenario.faults.is_empty()));
         Ok(Self { plan, name, homes, world, down, feeders, concentrators, boots, faults, waking, reserve })
     }
 
