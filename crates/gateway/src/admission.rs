@@ -9,6 +9,8 @@ use crate::vetting::Trust;
 
 /// A younger reading is live: it needs no credit, it counts for control, and its ack is not yet due.
 const LIVE_MS: u64 = 400;
+/// A device resends a reading once it has gone unacked for this long, and sooner only with credit to spare.
+const OVERDUE_MS: u64 = 1200;
 /// A reading further ahead is refused. One between this and `MAX_AHEAD_MS` is left for its retry.
 const FUTURE_MS: u64 = 5000;
 /// Refusals for one seat in one commit.
@@ -20,6 +22,16 @@ pub enum Sort {
     Old,
     Repeated,
     Unwanted(Verdict),
+}
+
+/// Which duplicates are opened, to be acked again.
+#[derive(Clone, Copy)]
+pub enum Repeats {
+    None,
+    /// Only those whose devices must have missed the ack. In a flood, most others repeat what was just acked.
+    Overdue,
+    /// All that are no longer live.
+    All,
 }
 
 /// What one device has used since the last commit. Only authenticated frames spend it.
@@ -38,7 +50,8 @@ pub struct Admission<'a> {
     oldest_ms: u64,
     latest_ms: u64,
     allowance: u16,
-    may_repeat: bool,
+    /// Duplicates from then on are shed.
+    repeats_end_ms: u64,
     roll: &'a Roll,
     trust: Trust<'a>,
 }
@@ -48,7 +61,7 @@ impl<'a> Admission<'a> {
         time: ClusterTime,
         time_is_sure: bool,
         credit: u8,
-        may_repeat: bool,
+        repeats: Repeats,
         roll: &'a Roll,
         trust: Trust<'a>,
     ) -> Self {
@@ -60,20 +73,25 @@ impl<'a> Admission<'a> {
             oldest_ms,
             latest_ms,
             allowance: u16::from(credit) * 16,
-            may_repeat,
+            repeats_end_ms: match repeats {
+                Repeats::None => 0,
+                Repeats::Overdue => (time.ms() + 1).saturating_sub(OVERDUE_MS),
+                Repeats::All => (time.ms() + 1).saturating_sub(LIVE_MS),
+            },
             roll,
             trust,
         }
     }
 
     /// `None` sheds the frame unopened. A seat is `limited` if its enrolment starts or ends near the present.
+    /// Most duplicates are shed without a look at the seat's state, which may be far away in memory.
     #[inline(always)]
     pub fn sort(
         &self,
         head: &ReadingHead,
         held: bool,
         quota: &Quota,
-        limited: bool,
+        limited: &bool,
         counters: &mut Counters,
     ) -> Option<Sort> {
         let unwanted = if head.time_ms > self.now_ms + MAX_AHEAD_MS {
@@ -83,7 +101,7 @@ impl<'a> Admission<'a> {
             Some(Verdict::Refused(Refusal::FutureDated))
         } else if head.time_ms < self.oldest_ms {
             Some(Verdict::Refused(Refusal::TooOld))
-        } else if limited && !held {
+        } else if !held && *limited {
             // What a gateway with an older roster has saved must not be saved again on another seat.
             unenrolled(self.roll, *head)
         } else {
@@ -99,7 +117,7 @@ impl<'a> Admission<'a> {
         }
         let live = head.time_ms + LIVE_MS > self.now_ms;
         if held {
-            let allowed = !live && self.may_repeat && quota.repeated < self.allowance;
+            let allowed = head.time_ms < self.repeats_end_ms && quota.repeated < self.allowance;
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
         } else if live {
             Some(Sort::Live)

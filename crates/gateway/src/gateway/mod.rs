@@ -216,7 +216,7 @@ impl Gateway {
         self.idle += idle;
     }
 
-    /// Whether datagrams have been queueing for a while. Until they no longer do, it acks no duplicate and answers
+    /// Whether datagrams have been queueing for a while. Until they no longer do, it answers few duplicates and
     /// few joins for another gateway, so that the kernel has no cause to drop new readings.
     pub fn set_hurried(&mut self, hurried: bool) {
         self.hurried = hurried;

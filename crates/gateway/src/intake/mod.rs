@@ -57,7 +57,7 @@ pub struct Context<'a> {
     pub roll: &'a Roll,
     pub ledger: &'a mut Ledger,
     pub credit: u8,
-    /// Datagrams are queueing, so only new readings are worth opening.
+    /// Datagrams are queueing, so hardly anything but new readings is worth opening.
     pub hurried: bool,
     pub tally: &'a mut Tally,
     pub hand: &'a mut Hand,

@@ -56,14 +56,11 @@ impl Desk {
     /// The cipher waits for every earlier write to reach the cache, so all that this writes must be warm.
     #[inline(never)]
     pub fn take(&mut self, run: &Run<'_>, context: &mut Context<'_>) {
-        let repeats = self.repeats.len() + self.suspects.len();
-        // At the least credit, duplicates would take most of the time of a gateway that is short of it.
-        let may_repeat = !context.hurried && (context.credit > 1 || repeats < self.chairs.len().div_ceil(2));
         let admission = Admission::new(
             context.time,
             context.time_is_sure,
             context.credit,
-            may_repeat,
+            self.repeats_wanted(context),
             context.roll,
             context.trust,
         );
@@ -84,7 +81,7 @@ impl Desk {
             };
             let found = context.ledger.bit(window, slot, seat);
             let held = found.as_ref().is_some_and(Bit::is_set);
-            let Some(sort) = admission.sort(&head, held, &chair.quota, chair.limited, counters) else {
+            let Some(sort) = admission.sort(&head, held, &chair.quota, &chair.limited, counters) else {
                 continue;
             };
             let Ok(values) = Reading::open_values(frame, &chair.key) else {

@@ -4,11 +4,22 @@ use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict};
 
 use super::acks::{bit, note};
 use super::{Context, Desk, row};
-use crate::admission::{MOST_REFUSALS, Sort};
+use crate::admission::{MOST_REFUSALS, Repeats, Sort};
 use crate::counters::Counters;
 use crate::vetting::Suspect;
 
 impl Desk {
+    /// The few duplicates that lost acks cause are answered even in a hurry, so that a quiet feeder doesn't pay for a
+    /// flood by others.
+    pub(super) fn repeats_wanted(&self, context: &Context<'_>) -> Repeats {
+        let few = self.repeats.len() + self.suspects.len() < 8 + self.chairs.len() / 16;
+        match (context.hurried, few) {
+            (false, true) => Repeats::All,
+            (false, false) | (true, true) => Repeats::Overdue,
+            (true, false) => Repeats::None,
+        }
+    }
+
     #[inline(never)]
     pub(super) fn turn_away(
         &mut self,

@@ -191,13 +191,31 @@ fn a_free_slot_from_before_the_start_is_taken_only_once_the_copy_is_known_to_agr
 }
 
 #[test]
-fn a_hurried_desk_opens_new_readings_and_no_duplicates() {
+fn a_hurried_desk_opens_new_readings_and_only_a_few_overdue_duplicates() {
     let mut bench = bench();
-    bench.take(&[sealed(reading(0, 2000))]);
+    let overdue = Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 2000))));
+    bench.take(&[&overdue[..], &[sealed(reading(0, 600))]].concat());
     bench.hurried = true;
-    bench.take(&[reading(0, 2000), reading(0, 0), reading(1, 2000)].map(sealed));
-    let receipts = bench.desk.close(NOW, CREDIT);
-    assert_eq!((receipts.readings, receipts.repeats.len(), bench.hand.counters.shed_duplicates), (3, 0, 1));
+    bench.take(&[reading(0, 600), reading(0, 0), reading(1, 3000)].map(sealed));
+    overdue.iter().for_each(|frame| bench.take(&[*frame]));
+    let counters = &bench.hand.counters;
+    assert_eq!((bench.desk.rows.len(), counters.duplicates_accepted, counters.shed_duplicates), (13, 8, 3));
+}
+
+#[test]
+fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
+    let mut bench = bench();
+    let (recent, overdue) =
+        (Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 600)))), sealed(reading(9, 1200)));
+    bench.take(&[&recent[..], &[overdue]].concat());
+    bench.desk.close(NOW, CREDIT);
+
+    recent.iter().for_each(|frame| bench.take(&[*frame; 4]));
+    bench.take(&[overdue]);
+    let repeats = bench.desk.close(NOW, CREDIT).repeats;
+    let acked = |seat| repeats.iter().map(|(it, ..)| opened(&it.frame)).find(|ack| ack.seat.index == seat);
+    assert!(acked(0).is_some() && acked(8).is_none());
+    assert_eq!(acked(9).map(|ack| (ack.first, ack.slots)), Some((NOW.minus(6), 1)));
 }
 
 #[test]
