@@ -134,17 +134,16 @@ impl Ledger {
     /// The index of a window's span, or where that would go, and the window's place in it.
     #[inline]
     fn find(&self, window: Window) -> (Result<usize, usize>, usize) {
-        let span = Span::of(window);
-        let index = match self.spans.last() {
-            Some((last, _)) if *last == span => Ok(self.spans.len() - 1),
-            _ => self.search(span),
-        };
-        (index, (window.0 % Span::WINDOWS) as usize)
+        match self.spans.last().map(|(last, _)| window.0.wrapping_sub(last.0 * Span::WINDOWS)) {
+            Some(place @ ..Span::WINDOWS) => (Ok(self.spans.len() - 1), place as usize),
+            _ => self.search(window),
+        }
     }
 
     #[inline(never)]
-    fn search(&self, span: Span) -> Result<usize, usize> {
-        self.spans.binary_search_by_key(&span, |(span, _)| *span)
+    fn search(&self, window: Window) -> (Result<usize, usize>, usize) {
+        let index = self.spans.binary_search_by_key(&Span::of(window), |(span, _)| *span);
+        (index, (window.0 % Span::WINDOWS) as usize)
     }
 
     #[inline]

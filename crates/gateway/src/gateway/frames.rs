@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use nordlicht_core::{ClusterTime, Mono};
-use nordlicht_runtime::prefetch_all;
+use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, frames};
 
 use super::Gateway;
@@ -39,6 +39,7 @@ impl Gateway {
                         let feeder = Reading::head_of(&frames[0]).seat.feeder;
                         if let Some(Some(owned)) = self.owned.get(usize::from(feeder)) {
                             prefetch_all(&**owned);
+                            prefetch_at(self.ledgers.all(), feeder.into());
                         }
                         runs.push(Run { feeder, from, frames });
                         size_of_val(frames)
