@@ -1,7 +1,11 @@
 //! Reading an enrolment from CSV, as people and spreadsheets save it.
 
+use std::collections::BTreeSet;
+
 use csv::{ByteRecord, ReaderBuilder};
+use nordlicht_core::Roster;
 use nordlicht_core::message::admin::{MAX_ROWS_PER_ENROLMENT, Row};
+use nordlicht_wire::Window;
 
 /// How many bad lines are named. The rest are counted.
 pub const MAX_NAMED_LINES: usize = 1000;
@@ -41,6 +45,7 @@ impl BadFile {
 struct Header {
     places: [Option<usize>; 4],
     width: usize,
+    delimiter: u8,
 }
 
 pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
@@ -51,7 +56,11 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
         let mut reader =
             ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
         let header = (0..MAX_TITLE_ROWS).find_map(|_| {
-            reader.read_byte_record(&mut record).ok().filter(|more| *more).and_then(|_| Header::of(&record))
+            reader
+                .read_byte_record(&mut record)
+                .ok()
+                .filter(|more| *more)
+                .and_then(|_| Header::of(&record, delimiter))
         });
         header.map(|header| (header, reader))
     });
@@ -90,6 +99,20 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
     }
 }
 
+/// Leaves out the revocations of devices that were once enrolled, and no longer are.
+pub fn without_repeated_revocations(mut rows: Vec<Row>, roster: &Roster) -> Vec<Row> {
+    let revoked = |row: &Row| if let Row::Revoke { device } = *row { Some(device) } else { None };
+    let absent: BTreeSet<_> =
+        rows.iter().filter_map(revoked).filter(|it| roster.seat(*it).is_none()).collect();
+    let ended =
+        roster.feeders().iter().flat_map(|roll| roll.runs.iter()).filter(|run| run.until != Window::NEVER);
+    let gone: BTreeSet<_> = ended
+        .flat_map(|run| absent.range(run.first_device..).take_while(|it| **it - run.first_device < run.count))
+        .collect();
+    rows.retain(|row| revoked(row).is_none_or(|device| !gone.contains(&device)));
+    rows
+}
+
 /// Counts lines as an editor does. The CSV reader's own count is off after blank lines and carriage returns.
 struct Lines<'a> {
     text: &'a [u8],
@@ -114,7 +137,7 @@ impl Lines<'_> {
 
 impl Header {
     /// `None` if this is no header.
-    fn of(record: &ByteRecord) -> Option<Result<Self, String>> {
+    fn of(record: &ByteRecord, delimiter: u8) -> Option<Result<Self, String>> {
         let plain = |field: &[u8]| {
             let letters = field.iter().filter(|byte| byte.is_ascii_alphanumeric());
             let name: String = letters.map(|byte| char::from(byte.to_ascii_lowercase())).collect();
@@ -127,13 +150,26 @@ impl Header {
         let twice = COLUMNS.iter().find(|column| names.iter().filter(|name| name == column).count() > 1);
         Some(match twice {
             Some(column) => Err(format!("the header names the column `{column}` twice")),
-            None => Ok(Self { places, width: names.len() }),
+            None => Ok(Self { places, width: names.len(), delimiter }),
         })
+    }
+
+    /// Whether a further line of a quoted text has a number where a row has its device.
+    fn has_swallowed_a_row(&self, record: &ByteRecord) -> bool {
+        let is_row = |line: &[u8]| {
+            let device = line.split(|byte| *byte == self.delimiter).nth(self.places[0].unwrap_or(0));
+            let digits = device.unwrap_or_default().trim_ascii();
+            line.contains(&self.delimiter) && !digits.is_empty() && digits.iter().all(u8::is_ascii_digit)
+        };
+        record.iter().flat_map(|field| field.split(|byte| b"\r\n".contains(byte)).skip(1)).any(is_row)
     }
 
     fn row(&self, record: &ByteRecord) -> Result<Row, String> {
         if record.iter().skip(self.width).any(|field| !field.trim_ascii().is_empty()) {
             return Err(format!("it has {} fields, and the header has {}", record.len(), self.width));
+        }
+        if self.has_swallowed_a_row(record) {
+            return Err("a quotation mark is left open, and takes in the rows below".to_owned());
         }
         let is_action = |field: &[u8]| {
             [&b"move"[..], b"revoke"].iter().any(|it| field.trim_ascii().eq_ignore_ascii_case(it))
@@ -229,6 +265,12 @@ mod tests {
         assert!(parse(b"1,2\n3,4\n").unwrap_err().cause.starts_with("no header"));
         assert!(parse(b"device,feeder,feeder\n1,2,3\n").unwrap_err().cause.contains("twice"));
         assert!(parse(b"device,feeder,change\n1,2,Revoke\n").unwrap_err().lines[0].contains("`action`"));
+    }
+
+    #[test]
+    fn an_open_quotation_mark_hides_no_rows() {
+        let bad = parse(b"device,feeder,note\n1,2,\"north\n3,4,\n5,6,south\"\n7,8,\n").unwrap_err();
+        assert_eq!(bad.lines, ["line 2: a quotation mark is left open, and takes in the rows below"]);
     }
 
     proptest! {

@@ -14,7 +14,7 @@ pub enum Command {
     /// Start a cluster and a simulated fleet on this machine, and watch them
     Up {
         /// Where the keys and data are kept. A second start resumes from them
-        #[arg(long, default_value = "nordlicht-data")]
+        #[arg(long, default_value = nordlicht_aggregator::cli::DEFAULT_DIR)]
         dir: PathBuf,
         /// The size of the fleet, at the first start [default: sized to the machine]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=100_000_000))]

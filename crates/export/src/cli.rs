@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
+use nordlicht_aggregator::UNSETTLED_LOG_WINDOWS;
 use nordlicht_aggregator::cli::Target;
 use nordlicht_aggregator::client::{Client, Scope};
 use nordlicht_aggregator::moment::{self, Moment};
 use nordlicht_aggregator::reply::Step;
 use nordlicht_wire::{FeederId, RegionId};
+use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::output::Output;
 use crate::selection::Selection;
@@ -124,11 +126,15 @@ impl Options {
         fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<()>,
     ) -> Result<()> {
         let output = Output::create(&self.out, table)?;
+        remove_on_signal(output.partial().to_owned())?;
         let client = self.cluster.client()?;
         // The time first, so that the roster has every seat of the range.
         let now_ms = client.nodes()?.time;
         let selection =
             Selection::new(client.roster()?, now_ms, self.from..self.to, &self.region, &self.feeder)?;
+        // The newest readings are still on their way, and the command log names a gap only once it has settled.
+        let settled_ms = selection.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
+        std::thread::sleep(Duration::from_millis(settled_ms.saturating_sub(now_ms)));
 
         let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
@@ -147,4 +153,16 @@ impl Options {
         );
         Ok(())
     }
+}
+
+/// An interrupted export must not leave households' readings behind in a hidden file.
+fn remove_on_signal(partial: PathBuf) -> Result<()> {
+    let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?;
+    std::thread::spawn(move || {
+        for signal in &mut signals {
+            _ = std::fs::remove_file(&partial);
+            _ = signal_hook::low_level::emulate_default_handler(signal);
+        }
+    });
+    Ok(())
 }

@@ -1,12 +1,10 @@
 //! Exporting windows and commands, which the aggregators hold themselves.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
-use indicatif::ProgressBar;
+use indicatif::{HumanCount, ProgressBar};
 use nordlicht_aggregator::client::{Client, Error, Scope};
+use nordlicht_aggregator::moment;
 use nordlicht_aggregator::reply::{Command, Step};
-use nordlicht_aggregator::{UNSETTLED_LOG_WINDOWS, moment};
 use nordlicht_wire::Window;
 
 use crate::output::Output;
@@ -22,7 +20,7 @@ pub fn windows(
     bar: &ProgressBar,
 ) -> Result<()> {
     let ids = if scope == Scope::Regions { selection.regions() } else { selection.feeder_ids().to_vec() };
-    let mut batch = output.batch();
+    let (mut batch, mut stale) = (output.batch(), 0);
     each_page(selection, bar, |from| {
         let page = retry(|_| {
             let mut pages = client.window_pages(scope, &ids, from..selection.windows.end, step);
@@ -32,10 +30,15 @@ pub fn windows(
         for aggregate in page.windows.into_iter().filter(|one| selection.windows.contains(&one.window())) {
             let region =
                 if scope == Scope::Regions { aggregate.id } else { selection.region_of(aggregate.id) };
+            stale += u64::from(aggregate.stale);
             batch.push(table::Window { aggregate, region })?;
         }
         Ok(page.next)
     })?;
+    if stale > 0 {
+        let what = "windows are marked `stale`: more may be saved than any aggregator has counted";
+        bar.suspend(|| eprintln!("warning: {} {what}", HumanCount(stale)));
+    }
     batch.flush()
 }
 
@@ -50,9 +53,6 @@ pub fn commands(
             selection.feeders.iter().filter(|&&feeder| selection.region_of(feeder) == command.region);
         feeders.any(|feeder| (command.first_feeder..=command.last_feeder).contains(feeder))
     };
-    // The log names a gap only once it has settled.
-    let settled_ms = selection.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
-    std::thread::sleep(Duration::from_millis(settled_ms.saturating_sub(client.nodes()?.time)));
     let (mut batch, mut gaps) = (output.batch(), Vec::new());
     each_page(selection, bar, |from| {
         let page = retry(|_| {

@@ -58,6 +58,10 @@ impl<T> Output<T> {
         Ok(Self { table, sink, partial, path: path.to_owned(), rows: AtomicU64::new(0) })
     }
 
+    pub fn partial(&self) -> &Path {
+        &self.partial
+    }
+
     pub fn batch(&self) -> Batch<'_, T> {
         let limit = if matches!(self.sink, Sink::Csv(_)) { CSV_BATCH } else { BATCH };
         Batch { output: self, records: Vec::new(), limit }

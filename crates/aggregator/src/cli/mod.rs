@@ -15,6 +15,9 @@ use nordlicht_runtime::{ClusterDir, NodeConfig};
 
 use crate::client::{self, Client};
 
+/// Where `nordlicht up` keeps its cluster, unless it is told otherwise.
+pub const DEFAULT_DIR: &str = "nordlicht-data";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run an aggregator.
@@ -32,7 +35,7 @@ pub enum Command {
     /// Print a new token for the HTTP API and the console.
     Token {
         /// The cluster's folder.
-        #[arg(long)]
+        #[arg(long, default_value = DEFAULT_DIR)]
         dir: PathBuf,
         #[arg(long, value_parser = token_role())]
         role: TokenRole,
@@ -48,8 +51,8 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Target {
     /// The cluster's folder.
-    #[arg(long, required_unless_present = "api", conflicts_with = "api")]
-    dir: Option<PathBuf>,
+    #[arg(long, default_value = DEFAULT_DIR, conflicts_with = "api")]
+    dir: PathBuf,
     /// In place of --dir: an aggregator's URL, with a token in NORDLICHT_TOKEN. Repeat it to fail over.
     #[arg(long, value_name = "URL")]
     api: Vec<String>,
@@ -60,8 +63,8 @@ pub struct Target {
 
 impl Target {
     pub fn client(&self) -> anyhow::Result<Client> {
-        if let Some(dir) = &self.dir {
-            return Client::open(dir);
+        if self.api.is_empty() {
+            return Client::open(&self.dir);
         }
         let token = std::env::var("NORDLICHT_TOKEN").context("--api takes a token in NORDLICHT_TOKEN")?;
         let read = |path: &PathBuf| std::fs::read_to_string(path).with_context(|| path.display().to_string());

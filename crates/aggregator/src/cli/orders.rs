@@ -100,7 +100,7 @@ pub enum Node {
     /// Add a node that `nordlicht init` has made a config for, or end its drain.
     Add {
         /// The cluster's folder.
-        #[arg(long)]
+        #[arg(long, default_value = super::DEFAULT_DIR)]
         dir: PathBuf,
         /// Such as gateway:4.
         node: NodeId,
@@ -216,8 +216,8 @@ fn token_id(cluster: &Target, text: &str) -> Result<String> {
     if text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
         return Ok(text.to_owned());
     }
-    let dir = cluster.dir.as_ref().context("without --dir, give the token's id: 16 hexadecimal digits")?;
-    let key = ClusterDir::open(dir)?.token_signing_key().verifying_key();
+    anyhow::ensure!(cluster.api.is_empty(), "with --api, give the token's id: 16 hexadecimal digits");
+    let key = ClusterDir::open(&cluster.dir)?.token_signing_key().verifying_key();
     Ok(format!("{:016x}", Token::verify(text, &key, |_| false)?.id))
 }
 

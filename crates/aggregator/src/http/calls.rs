@@ -14,9 +14,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Failure;
 use super::auth::Caller;
+use crate::View;
 
 /// How long one coordinator may stay silent before the next is asked.
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
+const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 const ELECTION_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Calls {
@@ -92,6 +94,12 @@ impl<const ROLE: usize> Caller<ROLE> {
         let mut hash = blake3::Hasher::new_keyed(blake3::hash(key).as_bytes());
         let hash = hash.update(&self.token.id.to_le_bytes()).update(content).finalize();
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Waits a little for such a view, so that the caller's next request sees its own order.
+    pub async fn see(&self, shows: impl Fn(&View) -> bool) {
+        let mut views = self.api.views.clone();
+        _ = timeout(VIEW_PATIENCE, views.wait_for(|view| view.as_deref().is_some_and(&shows))).await;
     }
 
     /// Asks one coordinator after another, until one has an answer or `patience` is over.

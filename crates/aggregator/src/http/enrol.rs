@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::http::StatusCode;
-use nordlicht_core::message::admin::{MAX_ROWS_PER_PART, Order, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{MAX_ROWS_PER_PART, Order, Refusal, Reply, Request, Row};
 use utoipa_axum::routes;
 
 use super::auth::Admin;
@@ -38,16 +38,32 @@ async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
     let (hash, enrolment) = aside(move || (blake3::hash(&file), enrolment::parse(&file))).await;
     let (upload, enrolment) = (caller.id_for(hash.as_bytes()), enrolment?);
 
-    let mut parts = 0;
-    for rows in enrolment.rows.chunks(MAX_ROWS_PER_PART) {
-        caller
-            .ask_coordinators(Request::Stage { upload, part: parts, rows: rows.to_vec() }, PATIENCE)
-            .await??;
-        parts += 1;
+    let known = caller.api.view()?.census.roster.version;
+    let (mut outcome, mut repeated) = (send(&caller, upload, &enrolment.rows).await?, 0);
+    // The coordinators refuse to revoke a device twice. If that is all that they object to, the rest is sent alone.
+    if let Err(Refusal::BadRows { count, .. }) = outcome {
+        let (roster, rows) = (caller.api.view()?.census.roster.clone(), enrolment.rows);
+        let (all, rest) =
+            aside(move || (rows.len(), enrolment::without_repeated_revocations(rows, &roster))).await;
+        if all - rest.len() == count as usize {
+            (outcome, repeated) = (send(&caller, !upload, &rest).await?, count);
+        }
     }
-    match caller.ask_coordinators(Request::Order(Order::Enrol { upload, parts }), PATIENCE).await? {
+    match outcome {
         Ok(Reply::Enrolled { from, enrolled, moved, revoked, unchanged }) => {
-            Ok(Json(Enrolled { from: from.start_ms(), enrolled, moved, revoked, unchanged }))
+            if enrolled + moved + revoked > 0 {
+                caller.see(|view| view.census.roster.version > known).await;
+            }
+            Ok(Json(Enrolled {
+                from: from.start_ms(),
+                enrolled,
+                moved,
+                revoked,
+                unchanged: unchanged + repeated,
+            }))
+        }
+        Err(Refusal::BadRows { .. }) if repeated > 0 => {
+            Err(Failure::new(StatusCode::CONFLICT, "another enrolment came in between; send this one again"))
         }
         Ok(other) => Err(unexpected(&other)),
         Err(Refusal::BadRows { count, first }) => {
@@ -57,4 +73,15 @@ async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
         }
         Err(refusal) => Err(refusal.into()),
     }
+}
+
+async fn send(caller: &Admin, upload: u64, rows: &[Row]) -> Result<Result<Reply, Refusal>, Failure> {
+    let mut parts = 0;
+    for rows in rows.chunks(MAX_ROWS_PER_PART) {
+        caller
+            .ask_coordinators(Request::Stage { upload, part: parts, rows: rows.to_vec() }, PATIENCE)
+            .await??;
+        parts += 1;
+    }
+    caller.ask_coordinators(Request::Order(Order::Enrol { upload, parts }), PATIENCE).await
 }

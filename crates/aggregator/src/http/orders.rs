@@ -21,8 +21,6 @@ use crate::reply::{AuditEntry, AuditPage, Done, activation};
 use crate::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
 
 const PATIENCE: Duration = Duration::from_secs(8);
-/// How long a reply waits for the new map, so that the caller's next request sees its own order.
-const MAP_PATIENCE: Duration = Duration::from_secs(1);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(4);
 
 type Outcome = Result<Json<Done>, Failure>;
@@ -48,10 +46,7 @@ pub fn routes() -> Routes {
 async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
     match caller.ask_coordinators(Request::Order(order), PATIENCE).await?? {
         Reply::Done { map_version } => {
-            let mut views = caller.api.views.clone();
-            let shown =
-                views.wait_for(|view| view.as_ref().is_some_and(|view| view.map.version >= map_version));
-            _ = tokio::time::timeout(MAP_PATIENCE, shown).await;
+            caller.see(|view| view.map.version >= map_version).await;
             Ok(Json(Done { map_version }))
         }
         other => Err(unexpected(&other)),

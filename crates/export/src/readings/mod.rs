@@ -6,7 +6,6 @@ mod plan;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
@@ -24,8 +23,6 @@ use plan::Plan;
 
 /// More would only load the cluster: each has one request open at a time.
 const MAX_THREADS: usize = 8;
-/// The newest window may have ended on the aggregator that gave the time, and not yet on the one that is asked.
-const AGGREGATORS_APART: Duration = Duration::from_millis(250);
 
 /// What an export can't vouch for, in readings. Without `allow_missing` there is none.
 #[derive(Default)]
@@ -91,12 +88,7 @@ impl Export<'_> {
                 return batch.flush().map(|()| doubts);
             }
             let (group, windows) = self.plan.part(number);
-            let fetch = || fetch::part(self.client, group, &windows, windows.start == self.first);
-            let mut fetched = fetch()?;
-            if (fetched.unchecked > 0 || !fetched.recorded) && windows.end == self.selection.windows.end {
-                std::thread::sleep(AGGREGATORS_APART);
-                fetched = fetch()?;
-            }
+            let fetched = fetch::part(self.client, group, &windows, windows.start == self.first)?;
             ensure!(
                 self.allow_missing || fetched.unchecked == 0,
                 "no window is left of some readings before {}, so nothing shows that none is lacking. \

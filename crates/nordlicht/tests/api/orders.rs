@@ -75,6 +75,16 @@ fn an_enrolment_is_all_or_nothing_and_coverage_follows_it_from_its_window_on() {
     assert!(after.partial && after.enrolled == before.enrolled + 100);
     let earlier = cluster.client.windows(Scope::Feeders, &[0], before.window()..before.window().plus(1));
     assert_eq!(earlier.unwrap()[0].enrolled, before.enrolled);
+
+    let revoke = |devices: &str| {
+        let rows: String = devices.split(' ').map(|device| format!("{device},revoke\n")).collect();
+        std::fs::write(cluster.dir().join("old.csv"), format!("device,action\n{rows}")).unwrap();
+        "enrol old.csv"
+    };
+    assert!(cluster.run(revoke("5")).contains("1 revoked, 0 unchanged"));
+    assert!(cluster.run(revoke("5")).contains("0 revoked, 1 unchanged"));
+    assert!(cluster.refused(revoke("5 6 999999")).contains("line 4: device 999999 is not enrolled"));
+    assert!(cluster.run(revoke("5 6")).contains("1 revoked, 1 unchanged"));
 }
 
 #[test]
