@@ -69,6 +69,13 @@ from 60 ms after a move that the panel made (5d59189).
 
 With 30% of frames held for 15 ms, the step took 15 ms to see. Only 38.5% of the votes were then early, and the estimator relied on no age with under 40%. It now takes 30%, and 11 ms.
 
+## When few meters are left
+
+The audit took 8,500 of a region's 9,000 meters offline, and the other 500 got their command after 105 to 118 ms. I suspected the thinner sample, but 17 votes
+take only 30 ms there. The count of meters still heard was the cause: it had an allowance of a third, and the peak of a noisy count added as much again. The
+minority of that electorate was nearly as large as all who could vote. The allowance now fades with the turnout. With 95% of 9,000 off, the model went from
+42 / 88 ms to 39 / 58, and with 2,500 from 39 / 127 to 36 / 61. False activations stayed as they were.
+
 ## Tried and dropped
 
 In 2 to 7 runs of 100, 45% of liars that scatter still move a region if most of the honest meters are already off. 0.2.0 did the same. Counting every missing vote as honest, unless the

@@ -64,6 +64,8 @@ fn main() {
     step("no sentinels", -250, |world| World { dead_relays: (0, 2), ..world });
     step("30% of meters just off", -250, |world| World { off: (1490, 0.3), ..world });
     step("70% of meters just off", -250, |world| World { off: (1490, 0.7), ..world });
+    step("80% of meters long off", -250, |world| World { off: (0, 0.8), ..world });
+    step("95% of meters long off", -250, |world| World { off: (0, 0.95), ..world });
     step("30% of frames held", -250, |world| World { reorder: 0.3, ..world });
     step("clocks off by up to 6 ms", -250, |world| World { clock_error_ms: 6.0, ..world });
     step("clocks off by up to 30 ms", -250, |world| World { clock_error_ms: 30.0, ..world });

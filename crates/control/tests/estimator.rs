@@ -49,6 +49,14 @@ fn a_step_is_seen_in_time_with_much_of_the_region_lost() {
 }
 
 #[test]
+fn a_few_hundred_meters_that_are_left_speak_for_their_region_in_time() {
+    for seed in 0..24 {
+        let ms = World { off: (0, 0.94), ..World::new(seed * 37, 9000) }.step_ms(-250);
+        assert!(ms.is_some_and(|ms| ms <= 58), "seed {seed}: {ms:?}");
+    }
+}
+
+#[test]
 fn regions_of_a_few_meters_are_followed_too() {
     for devices in [1, 2, 7, 40] {
         let ms = World::new(5, devices).step_ms(200);

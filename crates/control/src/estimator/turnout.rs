@@ -82,7 +82,9 @@ impl Turnout {
         });
         self.has_all_sentinels = turnouts[1] >= 0.8 * FULL_TURNOUT && !self.contested();
         let best = usize::from(turnouts[1] > turnouts[0]);
-        let (path, alive) = (paths[best].0, (turnouts[best] / FULL_TURNOUT).min(1.0));
+        // The allowance fades with the turnout: few votes scatter so much that their peaks are allowance enough.
+        let allowance = (1.0 / FULL_TURNOUT - 1.0) * turnouts[best] / FULL_TURNOUT;
+        let (path, alive) = (paths[best].0, (turnouts[best] * (1.0 + allowance)).min(1.0));
         let last_ms = path.settled_ms(now_ms);
         let slice_ms = ((8.0 / (path.rate * usual)) as u64).clamp(SLICE_MS, 6 * SLICE_MS);
         self.slice.clear();
