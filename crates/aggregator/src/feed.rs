@@ -107,8 +107,8 @@ impl Feed {
 
     /// If `next` begins another stream, the first window that this one may have left incomplete.
     pub fn broken_off_by(&self, next: Head, now: Mono, window: Window) -> Option<Window> {
-        let is_another = self.newest.is_none_or(|(boot, _)| boot != next.boot);
-        is_another.then(|| self.lacks_from(now, window).min(self.unsettled(now, window)))
+        let Some((boot, _)) = self.newest else { return Some(window.minus(HORIZON_WINDOWS)) };
+        (boot != next.boot).then(|| self.lacks_from(now, window).min(self.unsettled(now, window)))
     }
 
     /// The first window within the horizon that may be incomplete.

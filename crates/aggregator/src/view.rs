@@ -131,12 +131,12 @@ impl View {
     pub fn news(&self, selection: &Selection, before: Option<(&Self, &Selection)>) -> LiveEvent {
         let first =
             before.map_or(self.current, |(old, _)| old.known_from.max(self.current.minus(LIVE_WINDOWS)));
+        let same_touch = before.is_some_and(|(old, _)| old.touches == self.touches);
         let mut windows = Vec::new();
         for window in (first.0..=self.current.0).map(Window) {
             let old = before.filter(|(old, _)| window <= old.current);
             let same = |old: &Self| {
-                old.touches == self.touches
-                    && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
+                same_touch && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
             };
             if old.is_some_and(|(old, _)| same(old)) {
                 continue;
