@@ -107,8 +107,7 @@ impl Region {
             let hold_ms = MAX_HOLD_MS;
             let head =
                 CommandHead { region, first_feeder, last_feeder, fence, activation, boost, classes, hold_ms };
-            let anchor = |&relay: &u16| context.relays.anchor(now, relay, lease.until);
-            let anchors: Vec<_> = relays.iter().filter_map(anchor).collect();
+            let anchors = context.relays.anchors(now, &relays, lease.until);
             let signed = Bytes::copy_from_slice(Command::sign(
                 &head,
                 &anchors,
@@ -153,7 +152,7 @@ impl Region {
 
     /// One group, unless the limits or the relays are too many for one datagram.
     fn groups(&self, context: &Context<'_>, limits: Vec<Limit>) -> Vec<Group> {
-        let known: BTreeSet<u16> = context.relays.known(context.now).collect();
+        let known: BTreeSet<u16> = context.relays.known().collect();
         // Where they fit, all relays are named: one that has lost a feeder serves its devices until they move.
         let always = if known.len() <= MAX_ANCHORS { known.clone() } else { BTreeSet::new() };
         let new_group = |first_feeder| Group {

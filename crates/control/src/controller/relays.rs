@@ -1,12 +1,12 @@
 //! What a controller knows of the relays: which ones answer, and what their clocks say.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{ClusterMap, Message, Mono, Outbox, Role};
 use nordlicht_lease::{Contact, RoundTrips};
-use nordlicht_wire::{Anchor, MAX_DRIFT_PPM};
+use nordlicht_wire::{Anchor, MAX_ANCHORS, MAX_DRIFT_PPM};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Three probes lost in a row. It adds to a lease's 400 ms in a takeover.
@@ -21,6 +21,9 @@ const FLAPPING: Duration = Duration::from_millis(1500);
 const PROBES_REMEMBERED: usize = 64;
 /// After this, commands no longer name the relay, which tells its devices to look for another.
 const FORGET: Duration = Duration::from_millis(1000);
+/// Devices take up to this long to greet after a relay has gone or come back. Meanwhile they go by the clock of their
+/// other relay, so commands keep naming that, even if it dies too.
+const SETTLING: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 struct Answer {
@@ -31,9 +34,20 @@ struct Answer {
     round_trips: RoundTrips,
     /// When the last two runs of lost probes ended, the newer first.
     outages: [Option<Mono>; 2],
+    is_named: bool,
 }
 
 impl Answer {
+    /// The span from `now` to the lease's end, on the relay's clock. The relay read its clock before we heard
+    /// of it, so both ends can only be early.
+    fn anchor(&self, now: Mono, lease_until: Mono) -> Anchor {
+        Anchor {
+            relay_boot: self.relay_boot,
+            issued_us: self.clock.0.saturating_add(at_least_us(now.since(self.heard))),
+            accept_us: at_least_us(lease_until.since(now)).min(u32::MAX.into()) as u32,
+        }
+    }
+
     fn flaps(&self, now: Mono) -> bool {
         let [Some(last), Some(before)] = self.outages else { return false };
         last.since(before).max(now.since(last)) < FLAPPING
@@ -49,19 +63,24 @@ fn at_least_us(span: Duration) -> u64 {
 pub struct Relays {
     boot: u64,
     answers: BTreeMap<u16, Answer>,
+    /// The previous starts of relays that restarted before the devices had settled.
+    replaced: BTreeMap<u16, Answer>,
+    settled_at: Mono,
     /// When the latest were sent. While this process stalls it sends none, so that is no outage.
     probes: VecDeque<Mono>,
 }
 
 impl Relays {
     pub fn new(boot: u64) -> Self {
-        Self { boot, answers: BTreeMap::new(), probes: VecDeque::new() }
+        let (answers, replaced, probes) = Default::default();
+        Self { boot, answers, replaced, settled_at: Mono(0), probes }
     }
 
     pub fn probe(&mut self, now: Mono, map: &ClusterMap, out: &mut Outbox) {
         if self.probes.front().is_none_or(|last| now.since(*last) >= PROBE_INTERVAL) {
             self.probes.truncate(PROBES_REMEMBERED - 1);
             self.probes.push_front(now);
+            self.forget(now);
             for (relay, _) in map.with_role(Role::Relay) {
                 out.send(relay, Message::Control(ControlMessage::Probe { boot: self.boot, sent: now }));
             }
@@ -81,7 +100,28 @@ impl Relays {
                     self.probes.iter().take_while(|sent| **sent > known.asked).filter(|sent| **sent < asked);
                 if lost.count() >= 2 { [Some(now), known.outages[0]] } else { known.outages }
             });
-            self.answers.insert(relay, Answer { relay_boot, clock, asked, heard: now, round_trips, outages });
+            let answer =
+                Answer { relay_boot, clock, asked, heard: now, round_trips, outages, is_named: true };
+            let before = self.answers.insert(relay, answer);
+            if let Some(before) = before.filter(|before| !before.is_named || before.relay_boot != relay_boot)
+            {
+                if before.is_named && now < self.settled_at {
+                    self.replaced.insert(relay, before);
+                }
+                self.settled_at = now + SETTLING;
+            }
+        }
+    }
+
+    fn forget(&mut self, now: Mono) {
+        let patience = if now < self.settled_at { SETTLING } else { FORGET };
+        let (mut changed, is_due) = (false, |answer: &Answer| now.since(answer.heard) >= patience);
+        for answer in self.answers.values_mut().filter(|answer| answer.is_named && is_due(answer)) {
+            (answer.is_named, changed) = (false, true);
+        }
+        changed |= self.replaced.extract_if(.., |_, answer| is_due(answer)).count() > 0;
+        if changed {
+            self.settled_at = now + SETTLING;
         }
     }
 
@@ -95,22 +135,15 @@ impl Relays {
     }
 
     /// The relays that commands name.
-    pub fn known(&self, now: Mono) -> impl Iterator<Item = u16> {
-        self.answers
-            .iter()
-            .filter(move |(_, answer)| now.since(answer.heard) < FORGET)
-            .map(|(relay, _)| *relay)
+    pub fn known(&self) -> impl Iterator<Item = u16> {
+        self.answers.iter().filter(|(_, answer)| answer.is_named).map(|(relay, _)| *relay)
     }
 
-    /// The span from `now` to the lease's end, on the relay's clock. The relay read its clock before we heard
-    /// of it, so both ends can only be early.
-    pub fn anchor(&self, now: Mono, relay: u16, lease_until: Mono) -> Option<Anchor> {
-        let answer = self.answers.get(&relay)?;
-        Some(Anchor {
-            relay_boot: answer.relay_boot,
-            issued_us: answer.clock.0.saturating_add(at_least_us(now.since(answer.heard))),
-            accept_us: at_least_us(lease_until.since(now)).min(u32::MAX.into()) as u32,
-        })
+    /// One for each of these relays, and where there is room, one for its previous start.
+    pub fn anchors(&self, now: Mono, relays: &BTreeSet<u16>, lease_until: Mono) -> Vec<Anchor> {
+        let starts =
+            [&self.answers, &self.replaced].map(|all| relays.iter().filter_map(|relay| all.get(relay)));
+        starts.into_iter().flatten().take(MAX_ANCHORS).map(|answer| answer.anchor(now, lease_until)).collect()
     }
 }
 
@@ -126,10 +159,47 @@ mod tests {
         let answer = ControlMessage::Clock { probe_boot: 7, probe_sent: Mono(0), relay_boot: 9, clock };
         relays.on_message(Mono(1000), 0, &answer);
         let relay_clock = |ours: u64| 5_000_000.0 + (ours - 1000) as f64 * 0.999 / 1.001;
-        let anchor = relays.anchor(Mono(900_000), 0, Mono(1_300_000)).unwrap();
+        let anchor = relays.anchors(Mono(900_000), &[0].into(), Mono(1_300_000))[0];
         assert!(anchor.issued_us as f64 <= relay_clock(900_000));
         assert!((anchor.issued_us + u64::from(anchor.accept_us)) as f64 <= relay_clock(1_300_000));
         assert!(anchor.accept_us > 399_000);
+    }
+
+    /// The starts that commands name at each of these times, while `boot_of` says who answers.
+    fn named(at_ms: &[u64], boot_of: impl Fn(u16, u64) -> Option<u64>) -> Vec<Vec<u64>> {
+        let (mut relays, mut named) = (Relays::new(7), Vec::new());
+        for ms in (0..20_000).step_by(20) {
+            let now = Mono(ms * 1000);
+            relays.forget(now);
+            for (relay, relay_boot) in (0..2).filter_map(|relay| Some((relay, boot_of(relay, ms)?))) {
+                let clock = ControlMessage::Clock { probe_boot: 7, probe_sent: now, relay_boot, clock: now };
+                relays.on_message(now, relay, &clock);
+            }
+            if at_ms.contains(&ms) {
+                let anchors = relays.anchors(now, &relays.known().collect(), now);
+                named.push(anchors.iter().map(|anchor| anchor.relay_boot).collect());
+            }
+        }
+        named
+    }
+
+    #[test]
+    fn a_relay_that_dies_soon_after_the_other_came_back_is_named_until_devices_have_greeted() {
+        let boot_of = |relay, ms| match (relay, ms) {
+            (0, ..1000) => Some(10),
+            (0, 8000..) => Some(11),
+            (1, ..8100) => Some(20),
+            _ => None,
+        };
+        let expected = [vec![10, 20], vec![20], vec![11, 20], vec![11]];
+        assert_eq!(named(&[1900, 2100, 12_900, 13_100], boot_of), expected);
+    }
+
+    #[test]
+    fn of_two_restarts_in_a_row_the_second_keeps_its_old_name_for_a_while() {
+        let boot_of =
+            |relay, ms| Some(10 + 10 * u64::from(relay) + u64::from(ms >= [1000, 1500][usize::from(relay)]));
+        assert_eq!(named(&[1000, 6400, 6600], boot_of), [vec![11, 20], vec![11, 21, 20], vec![11, 21]]);
     }
 
     #[test]
