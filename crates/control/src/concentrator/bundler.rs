@@ -11,8 +11,13 @@ use nordlicht_wire::{Kind, MAX_DATAGRAM};
 const TRAIN: usize = 16;
 /// A feeder of 1,700 devices fills five datagrams with readings in this time. It delays the gateways' votes.
 pub const READING_LINGER: Duration = Duration::from_millis(18);
-/// Short, because a hello's wait skews its device's clock by half as much.
-const HELLO_LINGER: Duration = Duration::from_millis(2);
+/// Enough for neighbours that greet together to fill a datagram. A hello's wait skews its device's clock by half as much.
+const HELLO_LINGER: Duration = Duration::from_millis(4);
+/// Hellos that keep coming for longer than a round of greetings wait this long, unless they fill a datagram. That
+/// bounds what a storm of them sends to the relays, whatever the firmware does.
+const STORM_LINGER: Duration = Duration::from_millis(30);
+/// The bundles that a round of greetings takes, with its retries.
+const ROUND_BUNDLES: u32 = 150;
 /// Bundles open at once. To open another, the one that is due first goes early.
 const MAX_BUNDLES: usize = 16;
 const NEVER: Mono = Mono(u64::MAX);
@@ -59,6 +64,8 @@ pub struct Bundler {
     bundles: Vec<Bundle>,
     /// The bundle that took the last frame. It nearly always takes the next.
     last: usize,
+    /// When the bundles of hellos so far would have left, at one in each [`STORM_LINGER`].
+    hellos_clear: Mono,
 }
 
 impl Bundler {
@@ -90,7 +97,9 @@ impl Bundler {
         while !frames.is_empty() {
             let room = bundle.make_room(len, &mut send);
             if bundle.due == NEVER {
-                bundle.due = now + if kind == Kind::Hello as u8 { HELLO_LINGER } else { READING_LINGER };
+                let is_hello = kind == Kind::Hello as u8;
+                bundle.due =
+                    now + if is_hello { hello_linger(&mut self.hellos_clear, now) } else { READING_LINGER };
             }
             let (fitting, rest) =
                 frames.split_at(if frames.len() <= room { frames.len() } else { room / len * len });
@@ -98,7 +107,8 @@ impl Bundler {
             frames = rest;
         }
         // In a large region a concentrator seldom sees a sentinel, so waiting would bundle nothing.
-        if kind == Kind::Sentinel as u8 {
+        let is_full = |bundle: &Bundle| bundle.bytes.len() + len > MAX_DATAGRAM;
+        if kind == Kind::Sentinel as u8 || (kind == Kind::Hello as u8 && is_full(bundle)) {
             bundle.send(&mut send);
         }
     }
@@ -140,6 +150,15 @@ impl Bundler {
     }
 }
 
+#[cold]
+fn hello_linger(clear: &mut Mono, now: Mono) -> Duration {
+    if clear.since(now) >= STORM_LINGER * ROUND_BUNDLES {
+        return STORM_LINGER;
+    }
+    *clear = now.max(*clear) + STORM_LINGER;
+    HELLO_LINGER
+}
+
 #[cfg(test)]
 mod tests {
     use nordlicht_wire::Reading;
@@ -164,6 +183,24 @@ mod tests {
         assert_eq!(sent[..TRAIN], [(1, 31 * Reading::LEN); TRAIN]);
         assert_eq!(sent[TRAIN..], [(2, 34), (1, 2 * Reading::LEN)]);
         assert_eq!(bundler.next_due(), None);
+    }
+
+    #[test]
+    fn a_round_of_hellos_hardly_waits_and_a_storm_of_them_makes_few_datagrams() {
+        let mut bundler = Bundler::new();
+        let mut datagrams = |ms: std::ops::Range<u64>, each_ms: usize| {
+            let mut sent = 0;
+            for now in ms.map(|ms| Mono(ms * 1000)) {
+                bundler.flush(now, |_, _| sent += 1);
+                (0..each_ms)
+                    .for_each(|_| bundler.push(now, server(1), &[Kind::Hello as u8; 32], |_, _| sent += 1));
+            }
+            sent
+        };
+        assert_eq!(datagrams(0..201, 1), 50);
+        datagrams(201..1000, 1);
+        assert!(datagrams(1000..2000, 1) <= 2 * 1000 / 30 + 1);
+        assert!((1000..=1030).contains(&datagrams(2000..3000, 37)));
     }
 
     #[test]

@@ -21,6 +21,8 @@ const SLOTS: usize = 64;
 const BATCH: usize = 64;
 /// Commands waiting for their fan-out. Beyond it the oldest is dropped and counted.
 const MAX_WAITING: usize = 8;
+/// Welcomes wait for the end of a fan-out, unless they are more than one from each relay for every device.
+const MAX_HELD_REPLIES: usize = 2 * MAX_DEVICES;
 const IDLE: Duration = Duration::from_secs(1);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -166,8 +168,10 @@ impl Concentrator<'_> {
             if let Some(next) = waiting.front_mut() {
                 devices.send_to_many(&next.signed, next.listeners.by_ref().take(BATCH));
             }
-            devices.send(&mut replies);
             waiting.retain(|pending| pending.listeners.len() > 0);
+            if waiting.is_empty() || replies.len() >= MAX_HELD_REPLIES {
+                devices.send(&mut replies);
+            }
             if waiting.is_empty() {
                 wait_readable(&[self.relays.as_fd()], IDLE);
             }
