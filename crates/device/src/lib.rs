@@ -17,6 +17,7 @@ mod host;
 mod orders;
 mod schedule;
 mod session;
+mod turn;
 
 pub use alarm::Alarm;
 pub use backlog::{Backlog, Held};

@@ -96,7 +96,8 @@ impl Orders {
         self.bounds.iter().all(Option::is_none)
     }
 
-    pub fn learn(&mut self, relay: usize, relay_boot: u64, clock_us: u64, asked: DeviceTime) {
+    /// Says whether the bound now rests on this round trip, and not on an earlier and tighter one.
+    pub fn learn(&mut self, relay: usize, relay_boot: u64, clock_us: u64, asked: DeviceTime) -> bool {
         let first_us = NonZeroU64::new(clock_us).unwrap_or(NonZeroU64::MIN);
         let mut bound = Bound { relay_boot, clock_us, asked, first_us };
         if let Some(known) = self.bounds.iter().flatten().find(|known| known.relay_boot == relay_boot) {
@@ -104,6 +105,7 @@ impl Orders {
             bound = if tighter { *known } else { Bound { first_us: known.first_us, ..bound } };
         }
         self.bounds[relay] = Some(bound);
+        bound.asked == asked
     }
 
     /// The cheap checks, which come before the signature's.

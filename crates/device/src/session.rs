@@ -1,17 +1,20 @@
 //! When a device greets its relays, and whether it goes through its concentrator.
 
-use nordlicht_wire::{Hello, Seat, WINDOW_MS, Window};
+use nordlicht_wire::{Hello, WINDOW_MS};
 
 use crate::DeviceTime;
+use crate::turn::REFRESH_WINDOWS;
 
-/// A healthy device greets its relays once in this many windows. Its bounds loosen by 2 ms a second.
-const REFRESH_WINDOWS: u64 = 150;
 /// Chores happen once a window, so this means "at the next one".
 const SOON_MS: u64 = WINDOW_MS / 2;
 const WITH_ONE_RELAY_MS: u64 = 5000;
-const WHILE_SERVED_MS: u64 = 4000;
+const UNHURRIED_MS: u64 = 4000;
+const WITH_LOOSE_BOUND_MS: u64 = 1000;
 /// A slower answer proves too little about any clock.
 const LONGEST_ROUND_TRIP_MS: u64 = 1000;
+/// A round trip is slow if it takes this much longer than the link's jitter explains, or [`SLOW_MS`] in all.
+const DELAYED_MS: u64 = 40;
+const SLOW_MS: u64 = 120;
 const BOTH: u8 = 0b11;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,8 +22,16 @@ pub(crate) struct Attempt {
     pub at: DeviceTime,
     pub bundled: bool,
     serial: u32,
-    /// A bit for each relay whose answer has been taken.
+    /// It goes to the relays of the provision, since neither of the device's own answers.
+    pub stranded: bool,
+    /// A bit for each relay whose answer has been taken, or is not needed.
     taken: u8,
+}
+
+impl Attempt {
+    pub fn asks(&self, relay: usize) -> bool {
+        self.taken & 1 << relay == 0
+    }
 }
 
 /// What reaches a device besides welcomes.
@@ -29,11 +40,11 @@ pub(crate) enum Standing {
     /// Both acks and commands.
     Served,
     Wanting,
-    /// Neither, though it has its seat.
+    /// Neither, so its concentrator may be dead.
     CutOff,
 }
 
-/// A round of greetings is a run of attempts, each one hello to each relay, until both have answered.
+/// A round of greetings is a run of attempts, each one hello to each relay that has not answered in it.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Session {
     /// The newest attempt, then the one before.
@@ -55,9 +66,13 @@ pub(crate) struct Session {
     last_bundled: u32,
     /// Rounds in a row that ended without the concentrator.
     direct_rounds: u8,
+    /// Rounds in a row that ended with one relay silent, or with a loose bound on a relay's clock.
+    poor_rounds: u8,
+    /// This round has left such a bound.
+    pub loose: bool,
     /// A round has been completed since boot.
     ever_complete: bool,
-    /// 0 until it has been measured.
+    /// The usual one. 0 until it has been measured.
     pub round_trip_ms: u8,
     /// A hello has told the relays the round trip.
     pub introduced: bool,
@@ -77,27 +92,27 @@ impl Session {
         self.serial << 1 | relay as u32
     }
 
-    /// True now and then while neither of the device's own relays answers.
-    pub fn is_stranded(&self) -> bool {
-        self.answered == 0 && self.attempts % 8 == 6
-    }
-
     /// Makes the next attempt the first of a new round.
     pub fn restart(&mut self) {
         (self.answered, self.attempts, self.round_from) = (0, 0, self.serial + 1);
-        self.detours = 0;
+        (self.detours, self.loose) = (0, false);
     }
 
     /// Starts an attempt, and returns it with the time of the next. Going direct multiplies the servers'
     /// packets by thirty, so a device tries it at once only if it is cut off, twice in a round, and
-    /// otherwise every 32nd: sooner, a fleet that starts at once would bury the relays that it is waiting for.
+    /// otherwise rarely: sooner, a fleet that starts at once would bury the relays that it is waiting for.
+    /// A device that `follows` leaves it to its concentrator's scouts to ask often.
     pub fn attempt(
         &mut self,
         now: DeviceTime,
         has_concentrator: bool,
         standing: Standing,
+        follows: bool,
     ) -> (Attempt, DeviceTime) {
-        if self.answered == BOTH || (self.answered != 0 && self.attempts >= 3) {
+        if self.answered == BOTH {
+            self.restart();
+        } else if self.answered != 0 && self.attempts >= 3 {
+            self.poor_rounds = self.poor_rounds.saturating_add(1);
             self.restart();
         }
         let suspect = standing == Standing::CutOff || self.direct_since.is_some();
@@ -107,14 +122,14 @@ impl Session {
                 self.detours += 1;
                 true
             }
-            attempts => attempts % 32 == 31,
+            attempts => attempts % 32 == 31 || (follows && attempts % 8 == 7),
         };
+        let (bundled, stranded) = (has_concentrator && !direct, self.answered == 0 && self.attempts % 8 == 5);
         self.serial += 1;
         if self.round_trip_ms == 0 {
             self.serial = self.serial.max(Hello::counter_after(now.ms_since(self.booted)) >> 1);
         }
-        let attempt =
-            Attempt { at: now, bundled: has_concentrator && !direct, serial: self.serial, taken: 0 };
+        let attempt = Attempt { at: now, bundled, stranded, serial: self.serial, taken: self.answered };
         self.sent = [attempt, self.sent[0]];
         self.attempts_since_boot = self.attempts_since_boot.saturating_add(1);
         if self.sent[0].bundled {
@@ -123,9 +138,11 @@ impl Session {
         self.introduced = self.round_trip_ms > 0;
         self.attempts = self.attempts.checked_add(1).unwrap_or(32);
         let wait_ms = match self.attempts {
+            3.. if self.answered != 0 && follows => self.backed_off_ms(WITH_ONE_RELAY_MS),
             3.. if self.answered != 0 => WITH_ONE_RELAY_MS,
             // A fleet that has begun to ask must stop once its trouble is over, or the relays stay buried.
-            2.. if standing == Standing::Served => WHILE_SERVED_MS,
+            2 | 3 if standing == Standing::Served => SOON_MS + 3 * WINDOW_MS,
+            3.. if standing == Standing::Served || follows => UNHURRIED_MS,
             4.. => SOON_MS + WINDOW_MS,
             _ => SOON_MS,
         };
@@ -142,9 +159,27 @@ impl Session {
     pub fn answered_by(&mut self, now: DeviceTime, counter: u32) -> Option<(usize, Attempt)> {
         let (serial, relay) = (counter >> 1, counter & 1);
         let attempt = self.sent.iter_mut().find(|attempt| attempt.serial == serial && serial > 0)?;
-        let fresh = attempt.taken & 1 << relay == 0 && now.ms_since(attempt.at) <= LONGEST_ROUND_TRIP_MS;
+        let fresh = attempt.asks(relay as usize) && now.ms_since(attempt.at) <= LONGEST_ROUND_TRIP_MS;
         attempt.taken |= 1 << relay;
         fresh.then_some((relay as usize, *attempt))
+    }
+
+    pub fn is_slow(&self, round_trip_ms: u64) -> bool {
+        round_trip_ms > SLOW_MS || (self.round_trip_ms > 0 && round_trip_ms > self.jittered_ms() + DELAYED_MS)
+    }
+
+    /// A passing delay hardly raises the usual round trip. Otherwise the next slow welcome would set the clock, and
+    /// relays would serve the device before those that need it more.
+    pub fn on_round_trip(&mut self, round_trip_ms: u64) {
+        let usual_ms = u64::from(self.round_trip_ms);
+        let is_usual = usual_ms == 0 || round_trip_ms <= self.jittered_ms();
+        self.introduced &= 2 * round_trip_ms + DELAYED_MS >= usual_ms;
+        self.round_trip_ms =
+            if is_usual { round_trip_ms } else { usual_ms + usual_ms / 8 + 1 }.clamp(1, 255) as u8;
+    }
+
+    fn jittered_ms(&self) -> u64 {
+        u64::from(self.round_trip_ms) * 3 / 2 + 5
     }
 
     /// Notes which way a hello was answered. True if the concentrator is at fault, and not the relays: it has
@@ -163,16 +198,21 @@ impl Session {
         before != BOTH && self.answered == BOTH
     }
 
+    /// After a completed round: how soon another must tighten a bound, if at all.
+    pub fn loose_retry_ms(&mut self) -> Option<u64> {
+        let retry_ms = self.loose.then(|| self.backed_off_ms(WITH_LOOSE_BOUND_MS));
+        self.poor_rounds = if self.loose { self.poor_rounds.saturating_add(1) } else { 0 };
+        retry_ms
+    }
+
+    fn backed_off_ms(&self, first_ms: u64) -> u64 {
+        (first_ms << self.poor_rounds.min(8)).min(REFRESH_WINDOWS * WINDOW_MS)
+    }
+
     /// How long a device that had to go direct waits before it tries its concentrator again.
     pub fn concentrator_retry_ms(&mut self, has_concentrator: bool) -> Option<u64> {
         let went_direct = has_concentrator && self.direct_since.is_some();
         self.direct_rounds = if went_direct { (self.direct_rounds + 1).min(6) } else { 0 };
         went_direct.then(|| 100 << self.direct_rounds)
     }
-}
-
-/// The next routine round after `window`. A concentrator's devices share it, so that their hellos bundle.
-pub(crate) fn next_refresh(seat: Seat, window: Window) -> Window {
-    let turn = u64::from(seat.feeder) * 61 + u64::from(seat.index / 2000) * 7;
-    window.plus(REFRESH_WINDOWS - (window.0 + turn) % REFRESH_WINDOWS)
 }

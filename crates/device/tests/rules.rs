@@ -60,6 +60,12 @@ struct Bench {
     seat: Seat,
     /// Whether hellos are answered: direct, and through the concentrator.
     answers: [bool; 2],
+    /// The ports of the relays that welcomes and commands name. A relay's boot is its port.
+    relays: [u16; 2],
+    /// How long a hello takes to reach its relay, and those that are on their way.
+    delay_ms: u64,
+    under_way: VecDeque<(DeviceTime, SocketAddr, Hello)>,
+    seq: u64,
 }
 
 impl Bench {
@@ -68,7 +74,8 @@ impl Bench {
         let provision =
             Provision { id: 1, telemetry_key: TELEMETRY, control_key: CONTROL, relays, has_concentrator };
         let device = Device::boot(&provision, boot, now, VecDeque::new());
-        Self { device, wires: Wires::default(), now, seat: SEAT, answers: [true; 2] }
+        let (wires, delay_ms, under_way, seq) = Default::default();
+        Self { device, wires, now, seat: SEAT, answers: [true; 2], relays: [1, 2], delay_ms, under_way, seq }
     }
 
     fn attached() -> Self {
@@ -80,6 +87,7 @@ impl Bench {
     fn run_ms(&mut self, ms: u64) {
         let end = DeviceTime(self.now.0 + ms * 1000);
         while self.device.next_wake() <= end {
+            self.answer(self.device.next_wake());
             self.now = self.now.max(self.device.next_wake());
             let before = self.wires.sent.len();
             self.device.wake(self.now, &mut self.wires);
@@ -87,15 +95,48 @@ impl Bench {
             for (to, bundled, frame) in sent {
                 if let (Ok(hello), true) = (Hello::open(&frame, &CONTROL), self.answers[usize::from(bundled)])
                 {
-                    self.receive(&self.welcome(to, &hello));
+                    self.under_way.push_back((DeviceTime(self.now.0 + self.delay_ms * 1000), to, hello));
                 }
             }
+            self.answer(self.now);
         }
+        self.answer(end);
         self.now = end;
     }
 
+    fn answer(&mut self, until: DeviceTime) {
+        while let Some((at, to, hello)) = self.under_way.pop_front_if(|(at, ..)| *at <= until) {
+            self.now = self.now.max(at);
+            self.receive(&self.welcome(to, &hello));
+        }
+    }
+
+    /// Runs for so many windows, with acks and commands if they `come`, and counts each window's hellos.
+    fn hellos(&mut self, windows: usize, [acks_come, commands_come]: [bool; 2]) -> Vec<usize> {
+        let window = |_| {
+            self.wires.sent.clear();
+            if commands_come {
+                self.seq += 1;
+                self.receive(&self.command(1, self.seq, &signing()));
+            }
+            for reading in self.device.unacked().filter(|_| acks_come).collect::<Vec<_>>() {
+                self.give(Verdict::Saved, &reading);
+            }
+            self.run_ms(200);
+            self.wires.sent.iter().filter(|sent| Hello::peek(&sent.2).is_ok()).count()
+        };
+        (0..windows).map(window).collect()
+    }
+
+    /// A served device behind a concentrator.
+    fn served(feeder: u16, index: u32) -> Self {
+        let mut bench = Self { seat: Seat { feeder, index }, ..Self::boot(1, DeviceTime(0), true) };
+        bench.hellos(10, [true; 2]);
+        bench
+    }
+
     fn welcome(&self, relay: SocketAddr, hello: &Hello) -> [u8; Welcome::LEN] {
-        let (gateways, relays) = ([address(10), address(11)], [address(1), address(2)]);
+        let (gateways, relays) = ([address(10), address(11)], self.relays.map(address));
         let welcome = Welcome {
             device: 1,
             boot: hello.boot,
@@ -125,15 +166,15 @@ impl Bench {
         let head = CommandHead {
             region: 0,
             first_feeder: 0,
-            last_feeder: 9,
+            last_feeder: u16::MAX,
             fence,
             activation,
             boost,
             classes,
             hold_ms,
         };
-        let anchors = [1, 2].map(|relay_boot| Anchor {
-            relay_boot,
+        let anchors = self.relays.map(|port| Anchor {
+            relay_boot: port.into(),
             issued_us: self.now.0 + RELAY_US,
             accept_us: 300_000,
         });
@@ -365,6 +406,94 @@ fn stops_pressing_silent_relays_once_acks_and_commands_come_again() {
             bench.wires.sent.iter().filter(|sent| Hello::peek(&sent.2).is_ok()).count() / 2;
     }
     assert_eq!(hellos, [10, 1]);
+}
+
+/// The most hellos in one window, and all of them, from one device on each of 600 feeders.
+fn fleet_hellos(play: impl Fn(&mut Bench) -> Vec<usize>) -> (usize, usize) {
+    let devices: Vec<_> = (0..600).map(|feeder| play(&mut Bench::served(feeder, 9))).collect();
+    let windows =
+        (0..devices[0].len()).map(|window| devices.iter().map(|hellos| hellos[window]).sum::<usize>());
+    (windows.clone().max().unwrap(), windows.sum())
+}
+
+#[test]
+fn a_large_fleet_takes_turns_to_greet_a_new_relay_and_obeys_meanwhile() {
+    let (most, _) = fleet_hellos(|bench| {
+        bench.relays = [3, 2];
+        let hellos = bench.hellos(34, [true; 2]);
+        assert!(!bench.wires.events.contains(&Event::Ignored(Ignored::Expired)));
+        bench.relays = [3, 4];
+        assert!(bench.obeys(&bench.command(2, 1, &signing())), "it knows the new relay's clock");
+        hellos
+    });
+    assert!(most <= 200, "{most}");
+}
+
+#[test]
+fn a_second_without_commands_makes_few_greet() {
+    let (_, all) =
+        fleet_hellos(|bench| [bench.hellos(6, [true, false]), bench.hellos(20, [true; 2])].concat());
+    // Routine greetings alone make 208.
+    assert!(all <= 450, "{all}");
+}
+
+#[test]
+fn scouts_keep_asking_silent_relays_and_their_neighbours_back_off() {
+    let hellos = [0, 9].map(|index| {
+        let mut bench = Bench { answers: [false; 2], ..Bench::served(500, index) };
+        bench.hellos(100, [true, false]).iter().sum::<usize>() / 2
+    });
+    assert!(hellos[0] >= 48 && hellos[1] <= 8, "{hellos:?}");
+}
+
+#[test]
+fn a_bound_from_a_slow_welcome_is_tightened_before_it_costs_a_command() {
+    let mut bench = Bench::served(0, 9);
+    // The delay takes 280 of a command's 300 ms, so prompt ones still pass, and nothing else makes it greet.
+    (bench.relays, bench.delay_ms) = ([3, 4], 280);
+    bench.hellos(8, [true; 2]);
+    bench.delay_ms = 0;
+    bench.hellos(20, [true; 2]);
+    let command = bench.command(2, 1, &signing());
+    bench.run_ms(40);
+    assert!(bench.obeys(&command));
+}
+
+#[test]
+fn a_run_of_slow_welcomes_leaves_the_clock_and_the_stated_round_trip_alone() {
+    let mut bench = Bench::attached();
+    let phase = |bench: &Bench| bench.device.next_wake().0 % 200_000;
+    let before = phase(&bench);
+    bench.delay_ms = 150;
+    bench.run_ms(4000);
+    assert_eq!(phase(&bench), before);
+    assert!(
+        bench.wires.sent.iter().filter_map(|sent| Hello::peek(&sent.2).ok()).all(|it| it.round_trip_ms < 20)
+    );
+}
+
+#[test]
+fn a_slow_answer_from_a_flashed_relay_costs_no_bound_on_its_own() {
+    let mut bench = Bench { relays: [3, 4], ..Bench::boot(1, DeviceTime(0), false) };
+    bench.hellos(10, [true; 2]);
+    (bench.answers, bench.delay_ms) = ([false; 2], 280);
+    while !bench.wires.sent.iter().any(|sent| sent.0 == address(1)) {
+        bench.hellos(1, [true, false]);
+    }
+    let hellos = bench.wires.sent.iter().filter_map(|(to, _, frame)| Some((*to, Hello::peek(frame).ok()?)));
+    bench.under_way = hellos.map(|(to, hello)| (DeviceTime(bench.now.0 + 100_000), to, hello)).collect();
+    bench.run_ms(140);
+    assert!(bench.under_way.is_empty() && bench.obeys(&bench.command(2, 1, &signing())));
+}
+
+#[test]
+fn a_direct_device_spreads_a_short_backlog_whatever_its_credit() {
+    let mut bench = Bench::attached();
+    bench.run_ms(2000);
+    bench.give(Verdict::Saved, &bench.sampled().pop().unwrap());
+    bench.wires.sent.clear();
+    bench.run_ms(200);
+    assert_eq!(bench.readings_sent().len(), 1 + 2);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use core::net::SocketAddr;
 
 use crate::bytes::{ADDRESS, Reader};
 use crate::frame::{open, seal};
-use crate::{DeviceId, HEADER, Key, Kind, RegionId, Rejected, Seat, TAG, WINDOW_MS};
+use crate::{DeviceId, FeederId, HEADER, Key, Kind, RegionId, Rejected, Seat, TAG, WINDOW_MS};
 
 /// Device to relay. A relay answers only rising (boot, counter) pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +28,12 @@ impl Hello {
     /// The counter of a device that has waited this long for its first welcome. The next is for its other relay.
     pub const fn counter_after(uptime_ms: u64) -> u32 {
         (2 * (uptime_ms / WINDOW_MS + 1)) as u32
+    }
+
+    /// The windows over which greetings with a common cause are spread, among the feeders up to this one. Feeders
+    /// are numbered from 0, so a small fleet hardly waits.
+    pub fn spread_windows(feeder: FeederId) -> u64 {
+        (1 + u64::from(feeder) / 4).min(32)
     }
 
     /// For how long at least the device has been up, if it has had no welcome since.

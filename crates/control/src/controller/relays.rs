@@ -6,7 +6,7 @@ use std::time::Duration;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{ClusterMap, Message, Mono, Outbox, Role};
 use nordlicht_lease::{Contact, RoundTrips};
-use nordlicht_wire::{Anchor, MAX_ANCHORS, MAX_DRIFT_PPM};
+use nordlicht_wire::{Anchor, FeederId, Hello, MAX_ANCHORS, MAX_DRIFT_PPM, WINDOW_MS};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Three probes lost in a row. It adds to a lease's 400 ms in a takeover.
@@ -21,9 +21,8 @@ const FLAPPING: Duration = Duration::from_millis(1500);
 const PROBES_REMEMBERED: usize = 64;
 /// After this, commands no longer name the relay, which tells its devices to look for another.
 const FORGET: Duration = Duration::from_millis(1000);
-/// Devices take up to this long to greet after a relay has gone or come back. Meanwhile they go by the clock of their
-/// other relay, so commands keep naming that, even if it dies too.
-const SETTLING: Duration = Duration::from_secs(5);
+/// The time for a device to hear that a relay has gone or come back, and to greet four times.
+const GREETING: Duration = Duration::from_millis(2100);
 
 #[derive(Clone, Copy)]
 struct Answer {
@@ -65,6 +64,9 @@ pub struct Relays {
     answers: BTreeMap<u16, Answer>,
     /// The previous starts of relays that restarted before the devices had settled.
     replaced: BTreeMap<u16, Answer>,
+    /// How long the fleet takes to greet after a relay has gone or come back, and when it will have. Meanwhile
+    /// devices go by the clock of their other relay, so commands keep naming that, even if it dies too.
+    settling: Duration,
     settled_at: Mono,
     /// When the latest were sent. While this process stalls it sends none, so that is no outage.
     probes: VecDeque<Mono>,
@@ -73,13 +75,16 @@ pub struct Relays {
 impl Relays {
     pub fn new(boot: u64) -> Self {
         let (answers, replaced, probes) = Default::default();
-        Self { boot, answers, replaced, settled_at: Mono(0), probes }
+        Self { boot, answers, replaced, settling: GREETING, settled_at: Mono(0), probes }
     }
 
     pub fn probe(&mut self, now: Mono, map: &ClusterMap, out: &mut Outbox) {
         if self.probes.front().is_none_or(|last| now.since(*last) >= PROBE_INTERVAL) {
             self.probes.truncate(PROBES_REMEMBERED - 1);
             self.probes.push_front(now);
+            let last_feeder = map.placements.len().saturating_sub(1) as FeederId;
+            self.settling =
+                GREETING + Duration::from_millis((Hello::spread_windows(last_feeder) - 1) * WINDOW_MS);
             self.forget(now);
             for (relay, _) in map.with_role(Role::Relay) {
                 out.send(relay, Message::Control(ControlMessage::Probe { boot: self.boot, sent: now }));
@@ -108,20 +113,20 @@ impl Relays {
                 if before.is_named && now < self.settled_at {
                     self.replaced.insert(relay, before);
                 }
-                self.settled_at = now + SETTLING;
+                self.settled_at = now + self.settling;
             }
         }
     }
 
     fn forget(&mut self, now: Mono) {
-        let patience = if now < self.settled_at { SETTLING } else { FORGET };
+        let patience = if now < self.settled_at { self.settling } else { FORGET };
         let (mut changed, is_due) = (false, |answer: &Answer| now.since(answer.heard) >= patience);
         for answer in self.answers.values_mut().filter(|answer| answer.is_named && is_due(answer)) {
             (answer.is_named, changed) = (false, true);
         }
         changed |= self.replaced.extract_if(.., |_, answer| is_due(answer)).count() > 0;
         if changed {
-            self.settled_at = now + SETTLING;
+            self.settled_at = now + self.settling;
         }
     }
 
@@ -167,7 +172,8 @@ mod tests {
 
     /// The starts that commands name at each of these times, while `boot_of` says who answers.
     fn named(at_ms: &[u64], boot_of: impl Fn(u16, u64) -> Option<u64>) -> Vec<Vec<u64>> {
-        let (mut relays, mut named) = (Relays::new(7), Vec::new());
+        let (mut relays, mut named) =
+            (Relays { settling: Duration::from_secs(5), ..Relays::new(7) }, Vec::new());
         for ms in (0..20_000).step_by(20) {
             let now = Mono(ms * 1000);
             relays.forget(now);

@@ -10,8 +10,8 @@ use nordlicht_wire::RegionId;
 
 use super::Delivery;
 
-/// Commands may take 5 s to tell of a restart, and a large fleet then spreads its greetings over 3.2 s.
-const LOAN: Duration = Duration::from_secs(10);
+/// Commands may take 8.3 s to tell of a restart, and a large fleet takes as long again to greet.
+const LOAN: Duration = Duration::from_secs(17);
 const RETRY: Duration = Duration::from_millis(50);
 /// So many fit the urgent lane. The bulk lane would have to connect first.
 const PER_MESSAGE: usize = 50;
@@ -101,11 +101,11 @@ mod tests {
             out.0.iter().map(|(to, _)| to.index).collect::<Vec<_>>()
         };
         assert_eq!(asked(&mut handover, 0), [1, 2]);
-        assert_eq!(handover.on_answer(Mono(1000), Role::Relay.node(1), 50), Some(Mono(10_000_000)));
+        assert_eq!(handover.on_answer(Mono(1000), Role::Relay.node(1), 50), Some(Mono(17_000_000)));
         assert!(asked(&mut handover, 10).is_empty());
         assert_eq!(asked(&mut handover, 50), [2]);
-        assert!(asked(&mut handover, 10_000).is_empty());
-        assert_eq!(handover.on_answer(Mono(10_000_000), Role::Relay.node(2), 50), None);
+        assert!(asked(&mut handover, 17_000).is_empty());
+        assert_eq!(handover.on_answer(Mono(17_000_000), Role::Relay.node(2), 50), None);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
 
 mod dispatch;
+mod doorman;
 pub(crate) mod driver;
 mod handover;
 mod hearsay;

@@ -12,6 +12,7 @@ use nordlicht_wire::{
 };
 use rustc_hash::FxHashSet;
 
+use super::doorman::Doorman;
 use super::subscriptions::{Delivery, Greeting, Subscriptions};
 use crate::digester::{Cadence, Digester};
 use crate::panel::Panel;
@@ -19,9 +20,6 @@ use crate::votes::{is_fresh, region_sizes};
 
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
 const RELIST: Duration = Duration::from_secs(1);
-/// After this long without an empty receive queue, hellos are shed until there is one. A hello that waits
-/// gives its device a loose clock, and makes the sentinels behind it stale.
-const BACKLOG: Duration = Duration::from_millis(40);
 /// Hellos of devices that are not enrolled leave no state, so they can be replayed. This bounds the answers.
 const REFUSALS_PER_S: u32 = 10_000;
 const PARTING_WINDOWS: u64 = RELAY_PARTING.as_millis() as u64 / WINDOW_MS;
@@ -101,7 +99,7 @@ pub struct Reception {
     refusals: (u64, u32),
     counters: Counters,
     round_trips: RoundTrips,
-    behind_since: Option<Mono>,
+    doorman: Doorman,
     /// As of the last tick.
     window: Window,
 }
@@ -123,7 +121,7 @@ impl Reception {
             refusals: (0, 0),
             counters: Counters::default(),
             round_trips: RoundTrips([0; 256]),
-            behind_since: None,
+            doorman: Doorman::default(),
             window: Window(0),
         }
     }
@@ -160,7 +158,7 @@ impl Reception {
 
     /// Says whether more datagrams wait behind those that come next.
     pub fn on_batch(&mut self, now: Mono, more_waiting: bool) {
-        self.behind_since = more_waiting.then(|| self.behind_since.unwrap_or(now));
+        self.doorman.on_batch(now, more_waiting);
     }
 
     /// `now` must be read after the datagram arrived. `reply` gets each frame that goes back to `from`.
@@ -173,10 +171,10 @@ impl Reception {
         mut reply: impl FnMut(&[u8]),
     ) {
         let Some(version) = self.map_version else { return };
-        let is_behind = self.behind_since.is_some_and(|since| now.since(since) >= BACKLOG);
+        let sheds = !self.doorman.admits(now);
         for frame in frames(datagram) {
             let outcome = frame.and_then(|(kind, frame)| match kind {
-                Kind::Hello if is_behind => {
+                Kind::Hello if sheds => {
                     self.counters.shed_hellos += 1;
                     Ok(())
                 }
@@ -307,6 +305,7 @@ impl Reception {
             place,
         };
         self.unique += 1;
+        self.doorman.on_welcome(now);
         reply(&welcome.seal(&key, self.unique));
         if hello.key_list == 0 {
             self.counters.fixed_key_hellos += u64::from(place.is_some());

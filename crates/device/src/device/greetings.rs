@@ -7,7 +7,8 @@ use nordlicht_wire::{Hello, Join, KeyList, Place, Rejected, Route, Seat, Welcome
 use crate::backlog::Status;
 use crate::orders::Orders;
 use crate::schedule::FIRST_ROUND_TRIP_MS;
-use crate::session::{Standing, next_refresh};
+use crate::session::Standing;
+use crate::turn::{is_scout, next_refresh, wait_ms};
 use crate::{Backlog, DeviceTime, Event, Host, Path};
 
 use super::{
@@ -28,29 +29,45 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         // If the relays answer and still no command comes, the trouble is upstream, and asking often won't help.
         let patience_ms =
             (now.ms_since(self.last_command) / 3).clamp(COMMAND_SILENCE_MS, LONGEST_PATIENCE_MS);
+        let (standing, turn_ms) = (self.standing(now), wait_ms(self.seat));
+        let patience_ms =
+            patience_ms + if self.follows() && standing != Standing::CutOff { turn_ms } else { 0 };
         let no_commands = now.ms_since(self.last_command).min(no_hello_ms) >= patience_ms;
-        let lost = no_ack_ms.min(no_hello_ms) >= (no_ack_ms / 3).clamp(LOST_MS, LONGEST_PATIENCE_MS);
+        let lost =
+            no_ack_ms.min(no_hello_ms) >= (no_ack_ms / 3).clamp(LOST_MS, LONGEST_PATIENCE_MS) + turn_ms;
         if now >= self.greet_at || (!self.contacts().turned_away && (no_commands || lost)) {
-            self.greet(now, no_ack_ms, host);
+            self.greet(now, standing, host);
         }
     }
 
-    fn greet(&mut self, now: DeviceTime, no_ack_ms: u64, host: &mut impl Host) {
-        let commanded = self.order(now).is_some() && now.ms_since(self.last_command) < COMMAND_SILENCE_MS;
-        let standing = match (no_ack_ms < ACK_SILENCE_MS, commanded) {
+    /// While the other relay's clock still serves, the greeting can wait for its turn.
+    #[cold]
+    pub(super) fn on_relay_changed(&mut self, now: DeviceTime, is_served: bool) {
+        self.greet_at = self.greet_at.min(now.plus_ms(if is_served { wait_ms(self.seat) } else { 0 }));
+    }
+
+    fn follows(&self) -> bool {
+        self.bundled && !is_scout(self.seat)
+    }
+
+    fn standing(&self, now: DeviceTime) -> Standing {
+        let has_order = self.order(now).is_some();
+        let commanded = has_order && now.ms_since(self.last_command) < COMMAND_SILENCE_MS;
+        // Slow servers look the same as a dead concentrator. With no order to keep, most can wait and see.
+        let hurries = self.schedule.synced && (has_order || wait_ms(self.seat) == 0);
+        match (now.ms_since(self.last_ack) < ACK_SILENCE_MS, commanded) {
             (true, true) => Standing::Served,
-            (false, false) if self.schedule.synced => Standing::CutOff,
+            (false, false) if hurries => Standing::CutOff,
             _ => Standing::Wanting,
-        };
-        let contacts = self.contacts_mut();
-        let (attempt, next) = contacts.session.attempt(now, contacts.has_concentrator, standing);
+        }
+    }
+
+    fn greet(&mut self, now: DeviceTime, standing: Standing, host: &mut impl Host) {
+        let (follows, contacts) = (self.follows(), self.contacts_mut());
+        let (attempt, next) = contacts.session.attempt(now, contacts.has_concentrator, standing, follows);
         self.greet_at = next;
-        let relays = if self.contacts().session.is_stranded() {
-            &self.contacts().first_relays
-        } else {
-            &self.contacts().relays
-        };
-        for (index, server) in relays.iter().enumerate() {
+        let relays = if attempt.stranded { &self.contacts().first_relays } else { &self.contacts().relays };
+        for (index, server) in relays.iter().enumerate().filter(|&(index, _)| attempt.asks(index)) {
             let hello = Hello {
                 device: self.contacts().id,
                 boot: self.boot,
@@ -86,7 +103,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if current {
             self.orders.join(place.region, place.seat.feeder);
         }
-        self.orders.learn(relay, welcome.relay_boot, welcome.relay_clock_us, attempt.at);
+        // A slow answer from a stranger must not push out what is known of the device's own relay.
+        let is_slow = self.contacts().session.is_slow(round_trip_ms);
+        let is_spurned = is_slow && attempt.stranded && self.schedule.synced;
+        if is_spurned || self.orders.learn(relay, welcome.relay_boot, welcome.relay_clock_us, attempt.at) {
+            self.contacts_mut().session.loose |= is_slow;
+        }
         if self.schedule.synced {
             let quick = round_trip_ms <= u64::from(self.contacts().session.round_trip_ms) + 5;
             self.schedule.correct(now, attempt.at, welcome.cluster_time_us, quick);
@@ -96,7 +118,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         } else {
             self.attach(now, attempt.at, welcome.cluster_time_us, place.seat, host);
         }
-        self.contacts_mut().session.round_trip_ms = round_trip_ms.clamp(1, 255) as u8;
+        self.contacts_mut().session.on_round_trip(round_trip_ms);
         self.sentinel_every = place.sentinel_every;
         // One direct answer may only mean that the servers are back, and a fleet that then sent its readings
         // direct would bury them again.
@@ -133,8 +155,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.contacts_mut().session.restart();
             self.greet_at = now;
         } else if self.contacts_mut().session.complete(counter) {
-            let contacts = self.contacts_mut();
-            let retry_ms = contacts.session.concentrator_retry_ms(contacts.has_concentrator);
+            let (turn_ms, contacts) = (wait_ms(self.seat), self.contacts_mut());
+            let loose_ms = contacts.session.loose_retry_ms().map(|ms| ms + turn_ms);
+            let retry_ms = contacts.session.concentrator_retry_ms(contacts.has_concentrator).or(loose_ms);
             let refresh = next_refresh(self.seat, Window::of_ms(self.schedule.time_ms(now)));
             self.greet_at = retry_ms.map_or(self.schedule.local(refresh.start_ms()), |ms| now.plus_ms(ms));
         }

@@ -242,7 +242,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let (outcome, relay_changed) = self.orders.apply(now, command, feeder);
         if relay_changed {
-            self.greet_at = now;
+            self.on_relay_changed(now, outcome.is_ok());
         }
         if outcome.is_ok() {
             self.last_command = now;

@@ -15,6 +15,9 @@ use super::{ACK_SILENCE_MS, Contacts, Device, RESEND_MS};
 
 /// While no acks come, a device that samples tries one old reading in this many windows.
 const WINDOWS_BETWEEN_PROBES: u64 = 5;
+/// A direct device's every retry is a datagram, so it spreads its backlog over about this many windows. All at once,
+/// the devices of a dead gateway would send ten times the usual packets, just when their links must carry commands.
+const DIRECT_REPLAY_WINDOWS: usize = 8;
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it once a window, with a backlog that is not empty.
@@ -30,7 +33,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             }
             return;
         }
-        let credit = (usize::from(self.credit) << slot.interval as u8).max(1);
+        let most = if self.bundled { usize::MAX } else { (count / DIRECT_REPLAY_WINDOWS).max(2) };
+        let credit = (usize::from(self.credit) << slot.interval as u8).clamp(1, most);
         let answered = (0..count).rfind(|&index| !self.backlog.at(index).is(Status::Unacked));
         let (end, answer_ms) = match answered {
             _ if !samples => (count, 0),
