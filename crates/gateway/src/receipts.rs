@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use nordlicht_wire::{Ack, Window};
+use nordlicht_wire::{Ack, Kind, Window};
 
 /// Where a gateway's frames to devices go. Consecutive frames to one address may share a datagram.
 pub trait Replies {
@@ -67,6 +67,29 @@ impl Receipts {
         if self.are_bundled() {
             // Acks bundle only if each concentrator's are together.
             self.fresh.runs.sort_by_key(|(source, _)| *source);
+        } else {
+            self.gather_backlogs();
+        }
+    }
+
+    /// While direct devices replay a backlog, each one's acks share a datagram. A few retries are left apart,
+    /// since their acks are sent twice so that one loss doesn't take both.
+    fn gather_backlogs(&mut self) {
+        let seat = |frame: &[u8; Ack::LEN]| Kind::Ack.seat(frame).map(|seat| seat.index);
+        let Acks { frames, runs } = &self.fresh;
+        let live = frames.chunk_by(|a, b| seat(a) < seat(b)).next().map_or(0, <[_]>::len);
+        if frames.len() - live <= 32 + live / 2 {
+            return;
+        }
+        let receipts = runs.iter().flat_map(|(source, run)| {
+            frames[run.clone()].iter().map(|&frame| Receipt { source: *source, frame })
+        });
+        let mut receipts: Vec<Receipt> = receipts.collect();
+        receipts.sort_by_key(|receipt| seat(&receipt.frame));
+        self.fresh = Acks::default();
+        let address = |receipt: &Receipt| self.sources[receipt.source as usize];
+        for alike in receipts.chunk_by(|a, b| address(a) == address(b)) {
+            alike.iter().for_each(|receipt| self.fresh.push(Receipt { source: alike[0].source, ..*receipt }));
         }
     }
 
@@ -127,5 +150,31 @@ impl Postbox {
     fn pop(&mut self) {
         self.waiting -= self.queue.pop_front().map_or(0, |receipts| receipts.count());
         self.sent = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::{Seat, Verdict};
+
+    use super::*;
+
+    /// How many acks each datagram has, if they were for these direct devices.
+    fn datagrams(seats: impl Iterator<Item = u32>) -> Vec<usize> {
+        let mut receipts = Receipts::default();
+        for (source, index) in (0..).zip(seats) {
+            let seat = Seat { feeder: 0, index };
+            let ack = Ack { seat, verdict: Verdict::Saved, first: Window(0), slots: 1, credit: 1 };
+            receipts.sources.push(([127, 0, 0, 1], index as u16).into());
+            receipts.fresh.push(Receipt { source, frame: ack.draft() });
+        }
+        receipts.confirm(|_| false);
+        receipts.fresh.runs.iter().map(|(_, run)| run.len()).collect()
+    }
+
+    #[test]
+    fn direct_devices_get_a_backlogs_acks_together_and_a_lone_retrys_apart() {
+        assert_eq!(datagrams((0..40).cycle().take(120)), [3; 40]);
+        assert_eq!(datagrams((0..40).chain([3, 7, 3, 7])), [1; 44]);
     }
 }
