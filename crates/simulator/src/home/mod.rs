@@ -29,7 +29,7 @@ use crate::network::{Line, Mailbox, NO_CONCENTRATOR, Network, Verifier, fault};
 use crate::status::{Status, Work};
 use crate::wheel::{Wheel, tick_after};
 
-const WINDOW_US: u64 = nordlicht_wire::WINDOW_MS * 1000;
+pub const WINDOW_US: u64 = nordlicht_wire::WINDOW_MS * 1000;
 /// Activations that may wait to be acted on. Further ones are lost.
 const MAX_DEFERRED: usize = 16 << 20;
 const TOLD_STEP_US: u64 = 16;

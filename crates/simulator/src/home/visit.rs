@@ -7,16 +7,12 @@ use nordlicht_wire::{Command, Key, Reading, State, Values};
 use super::{Home, Household, WINDOW_US, World, misbehave};
 use crate::network::{Parsed, fault};
 use crate::status::Work;
-use crate::wheel::tick_after;
 
 const FREQUENCY_NOISE_MHZ: f32 = 5.0;
 const POWER_NOISE_W: f32 = 21.0;
 /// A device that is later than this skips the windows that it has missed, or a stall would never end.
 /// So does one whose cluster time has leapt.
 const MAX_CATCH_UP_US: i64 = 1_000_000;
-/// Before time 0, a device that is later than this waits for its next window. Stale samples would get no commands,
-/// and a fleet that then asks its relays why costs too much for a late shard ever to catch up.
-const MAX_WARM_UP_LAG_US: u64 = 50_000;
 
 /// A device while it samples.
 struct Sampling<'a> {
@@ -221,10 +217,6 @@ impl Home {
         let warming_up = now_us < world.grid.zero_us;
         match clock.until(now_us, due) {
             1.. => return self.set_alarm(world, index, now_us),
-            early_us if warming_up && late_us > MAX_WARM_UP_LAG_US => {
-                let next_us = now_us + WINDOW_US - early_us.unsigned_abs() % WINDOW_US;
-                return world.alarms.push(tick_after(next_us), (index, alarm));
-            }
             early_us if early_us <= if warming_up { -(WINDOW_US as i64) } else { -MAX_CATCH_UP_US } => {
                 world.late(Work::Samples, late_us, 1);
                 due.0 = due.0.wrapping_add(early_us.unsigned_abs() / WINDOW_US * WINDOW_US);

@@ -45,6 +45,7 @@ pub struct Shard {
     /// A home to power on, and whether that ends a fault.
     boots: Wheel<(u32, bool)>,
     faults: Faults,
+    rests_until_us: u64,
     /// Room for the alarms that are due.
     waking: Vec<(u32, u32)>,
     /// Touched memory that goes back to the allocator once all shards are built, for whatever grows later.

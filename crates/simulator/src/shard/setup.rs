@@ -131,7 +131,20 @@ impl Shard {
         let boots = Wheel::new(now_us);
         let (down, faults) = (Downlinks::new(now_us, thread as u64, count), Faults::default());
         let (waking, reserve) = (Vec::new(), reserve(count, !scenario.faults.is_empty()));
-        Ok(Self { plan, name, homes, world, down, feeders, concentrators, boots, faults, waking, reserve })
+        Ok(Self {
+            plan,
+            name,
+            homes,
+            world,
+            down,
+            feeders,
+            concentrators,
+            boots,
+            faults,
+            rests_until_us: 0,
+            waking,
+            reserve,
+        })
     }
 
     /// Spreads the first boots out from now.

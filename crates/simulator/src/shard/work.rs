@@ -4,7 +4,7 @@ use nordlicht_runtime::{prefetch, prefetch_bytes, true_monotonic_us};
 
 use super::Shard;
 use crate::grid::law;
-use crate::home::{self, Footprint, Home, Obeyed, World};
+use crate::home::{self, Footprint, Home, Obeyed, WINDOW_US, World};
 use crate::network::{Downlinks, Parsed};
 use crate::status::{Edge, Work};
 use crate::wheel::TICK_US;
@@ -23,6 +23,11 @@ const AHEAD: usize = 12;
 const BATCH: usize = 32;
 /// Until time 0, no device boots while this many of the shard's wait for their seats.
 const MAX_UNSEATED: u32 = 2000;
+/// Until time 0 is known, a shard that is later than this lets its devices skip their samples for a while.
+/// One that worked on would starve the servers beside it, and unanswered devices cost too much for it ever to
+/// catch up. None boots for as long again.
+const MAX_WARM_UP_LAG_US: u64 = 25_000;
+const REST_US: u64 = 100_000;
 
 /// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next
 /// visit, so the `footprint` of each is fetched while earlier ones are at work.
@@ -137,7 +142,8 @@ impl Shard {
         busy |= turn(NOTICES, |now_us, most| self.deliver_notices(now_us, most));
         busy |= turn(ACKS, |now_us, most| self.deliver_acks(now_us, most));
         // Until time 0, devices boot only as fast as the shard can attach them.
-        if !busy && self.world.unseated < MAX_UNSEATED || now_us >= self.world.grid.zero_us {
+        let rested = now_us >= self.rests_until_us + REST_US;
+        if !busy && rested && self.world.unseated < MAX_UNSEATED || now_us >= self.world.grid.zero_us {
             busy |= turn(BOOTS, |now_us, most| self.boot(now_us, most));
         }
         busy || self.replay_commands() | self.flood()
@@ -148,6 +154,17 @@ impl Shard {
         let (late_us, alarms) = self.world.alarms.take(now_us, most)?;
         let due = &mut self.waking;
         alarms.clone_into(due);
+        if self.world.grid.zero_us == u64::MAX {
+            if late_us > MAX_WARM_UP_LAG_US && now_us >= self.rests_until_us {
+                self.rests_until_us = now_us + REST_US;
+                self.world.status.lag.add(Work::Samples, late_us, due.len());
+            }
+            if now_us < self.rests_until_us {
+                let next = (now_us - late_us + WINDOW_US) / TICK_US;
+                due.iter().for_each(|&alarm| self.world.alarms.push(next, alarm));
+                return Some(due.len());
+            }
+        }
         // A few samples would use few of these.
         if due.len() > self.feeders.len() {
             self.world.network.prefetch_inflows();
