@@ -137,6 +137,10 @@ windows that cluster time had skipped. A silent moment may now have its window o
 If time resumes behind by some seconds, so many seconds of samples have no slot. A device that was out of reach, and had waited for longer than the others,
 has those refused: 3,681 readings of one feeder in a drill.
 
+The look-up needs one good copy. In seed 57369 one holder came back with an old disk and the other lost power, and a third gateway saved a misdated reading in a slot that
+only the absent one had. That is two bad copies, and the seeds that misdate now take only one gateway away. A cure would tell gateways where the saved readings
+end, and whether a feeder's holders have them all. That was not built.
+
 An ack names no boot, and a mark no values. So where a slot has been used twice, an ack recorded before the blackout and replayed would settle the new reading. And a gateway
 that was away, with an old reading that only it has, keeps that in place of the new one. Both need a misdated device first.
 

@@ -43,7 +43,8 @@ pub struct Oracle {
     /// The first broken promise.
     pub failure: Option<String>,
     pub majority: usize,
-    /// See [`Plan::misdates`].
+    /// See [`Plan::loses_time`] and [`Plan::misdates`].
+    pub loses_time: bool,
     pub misdates: bool,
     pub reigns: BTreeMap<RegionId, Reigns>,
     readings: BTreeMap<Identity, Sampled>,
@@ -128,7 +129,11 @@ impl Oracle {
                     slot.insert(Sampled { row, copies: Copies::default(), acked: false });
                 } else {
                     self.rivals.insert(identity, row);
-                    self.require(self.misdates, now, || format!("a slot was used twice: {reading:?}"));
+                    // No server can know of a reading that its device took with it when it lost power.
+                    let unknown = self.loses_time && !self.readings[&identity].copies.exist();
+                    self.require(self.misdates || unknown, now, || {
+                        format!("a slot was used twice: {reading:?}")
+                    });
                 }
             }
             Event::Acked(reading) => {

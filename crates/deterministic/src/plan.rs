@@ -161,6 +161,14 @@ impl Plan {
         if !uneven {
             self.faults.clear();
         }
+        // A misdated reading can take a used slot if neither gateway that has the slot is there to object.
+        let mut absent = None;
+        self.faults.retain(|(_, fault)| match *fault {
+            Fault::PowerCut(node, _) | Fault::Pause(node) if self.misdates && node.role == Role::Gateway => {
+                *absent.get_or_insert(node) == node
+            }
+            _ => true,
+        });
         self.faults.extend([(from..back, Fault::Blackout), (from + STEP..back, Fault::Leap(leap))]);
         if rng.random_ratio(1, 3) {
             let coordinators = self.nodes.iter().filter(|node| node.role == Role::Coordinator);

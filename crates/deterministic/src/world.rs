@@ -59,7 +59,8 @@ impl World {
         let feeders = (0..).zip(FEEDER_SIZES).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
         let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator).count();
         let mut oracle = Oracle::default();
-        (oracle.majority, oracle.misdates) = (coordinators / 2 + 1, plan.misdates);
+        oracle.majority = coordinators / 2 + 1;
+        (oracle.loses_time, oracle.misdates) = (plan.loses_time, plan.misdates);
         Self {
             servers: plan.nodes.iter().map(|id| Server::new(*id, &mut rng)).collect(),
             homes: feeders.zip(0..).map(|(feeder, id)| Home::new(feeder, id, &mut rng)).collect(),
