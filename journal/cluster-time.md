@@ -132,6 +132,9 @@ In 18 drills, with steps of an hour back, 5 s back, 1 s back, nothing, 2 s and a
 is lost or refused. The judge had called the leaps forward not live. It counted the silence off from the last window before the leap, and so demanded
 windows that cluster time had skipped. A silent moment may now have its window on either side.
 
+A device that outlives the servers and then loses power takes unsaved readings with it, and its next boot may use their slots. No server can know, and nothing acked is touched.
+The oracle objected (seed 1009627), and so did the judge, where the two readings had the same values by chance. Both now allow it.
+
 ## Limits
 
 If time resumes behind by some seconds, so many seconds of samples have no slot. A device that was out of reach, and had waited for longer than the others,

@@ -75,8 +75,13 @@ pub fn check(
         let nothing = Stored { feeder, window, ..Stored::default() };
         let unsampled = Account { start: windows.start(window), ..Account::default() };
         let account = windows.accounts.get(cell).unwrap_or(&unsampled);
-        let listing = listings.get(cell).copied().unwrap_or_default();
-        storage.check_window(account, stored.get(cell).copied().unwrap_or(&nothing), listing, findings);
+        let mut listing = listings.get(cell).copied().unwrap_or_default();
+        let stored = stored.get(cell).copied().unwrap_or(&nothing);
+        // Then no unacked reading is stored, though a later boot may have used its slot for the same values.
+        if stored.tally() == account.acked {
+            listing.unacked = Unacked { listed: listing.unacked.listed, ..Unacked::default() };
+        }
+        storage.check_window(account, stored, listing, findings);
     }
 }
 

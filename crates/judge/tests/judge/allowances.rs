@@ -1,6 +1,7 @@
 //! What a scenario excuses, and no more than that.
 
 use nordlicht_judge::{Figure, Verdict};
+use nordlicht_record::devices::Listed;
 use nordlicht_record::{Fault, Outcome, Record};
 use nordlicht_wire::Reading;
 
@@ -148,6 +149,19 @@ fn a_reading_that_its_device_forgot_may_be_stored_or_not() {
     };
     let violations = judged(Stage { outcome, tamper, ..Stage::default() }, |_| {}).report.violations;
     assert_eq!((violations.lost, violations.invented), (0, 0));
+}
+
+#[test]
+fn a_forgotten_reading_does_not_hide_an_acked_one_with_the_same_slot_and_values() {
+    let verdict = judged(Stage { trace_one_in: 1, ..Stage::default() }, |record| {
+        let part = &mut record.parts[0];
+        let twin = Listed { outcome: Outcome::Forgotten, ..part.readings[0] };
+        let row = part.windows.iter_mut().find(|row| (row.feeder, row.window) == (twin.feeder, twin.window));
+        let row = row.unwrap();
+        (row.sampled, row.forgotten) = (row.sampled + 1, 1);
+        part.readings.push(twin);
+    });
+    assert_eq!(found(&verdict), []);
 }
 
 #[test]
