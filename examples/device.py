@@ -198,7 +198,7 @@ class Device:
             return 300 * MS
         silences = (now - self.applied, 900 * MS), (now - self.acked, 3 * SECOND)
         waits = [min(max(patience, silence // 3), 8 * SECOND) for silence, patience in silences if silence > patience]
-        return min(waits, default=30 * SECOND)
+        return min(waits, default=(6 if self.sentinel_every else 30) * SECOND)
 
     def greet(self, now: int) -> None:
         self.greeted = now

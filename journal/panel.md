@@ -62,7 +62,10 @@ Votes are counted by date, and each millisecond of error cost the loop one: 100.
 | Learn each feeder's error | Not built. 15% of the feeders could line up their members in the same way |
 | Learn one error for the region | Safe, but devices greet at different times, so their errors are spread over the whole range |
 | Carry the time in commands | Not built. It shows a slow clock but not a fast one, unless every clock runs slow on purpose |
-| **Members greet more often** | There are few of them, so it costs little |
+| **Members greet every 6 s** | There are few of them, so it costs little. The worst edge went from 100.5 to 58.4 ms with fast devices, and from 85 to 57.5 with clocks drifting apart |
+
+A relay took any device that greeted again within 6 s for one in trouble, and sent it every renewal. That would have been every direct member. The span is now 5.5 s, and
+a jump in the hellos' counter shows the tries that went to a silent relay.
 
 Gateways' votes come from all meters, and keep the large error. With clocks 25 ms ahead, readings from before a step took the panel's estimate back. They now count only
 from 60 ms after a move that the panel made (5d59189).

@@ -102,6 +102,18 @@ fn hellos_are_shed_only_while_a_backlog_lasts() {
 }
 
 #[test]
+fn a_direct_device_gets_every_renewal_only_while_its_hellos_show_trouble() {
+    let (mut relay, key) = (reception(0), KEY.device_key(5));
+    let gets_all =
+        [(0, 2), (6000, 4), (12_000, 10), (18_000, 12), (21_000, 14), (51_000, 16)].map(|(ms, counter)| {
+            let hello = Hello { device: 5, boot: 1, counter, bundled: false, round_trip_ms: 10, key_list: 0 };
+            relay.on_datagram(at(ms), TIME, address(100), &hello.seal(&key), |_| {});
+            relay.relist(at(ms + 1100)).unwrap().1[0].turn.is_none()
+        });
+    assert_eq!(gets_all, [false, false, true, false, true, false]);
+}
+
+#[test]
 fn a_relay_soon_forgets_devices_that_it_only_pointed_the_way() {
     let mut relay = reception(2);
     greet(&mut relay, 5, 2, 100, 0).unwrap();

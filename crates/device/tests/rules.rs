@@ -66,6 +66,7 @@ struct Bench {
     delay_ms: u64,
     under_way: VecDeque<(DeviceTime, SocketAddr, Hello)>,
     seq: u64,
+    sentinel_every: u16,
 }
 
 impl Bench {
@@ -74,8 +75,19 @@ impl Bench {
         let provision =
             Provision { id: 1, telemetry_key: TELEMETRY, control_key: CONTROL, relays, has_concentrator };
         let device = Device::boot(&provision, boot, now, VecDeque::new());
-        let (wires, delay_ms, under_way, seq) = Default::default();
-        Self { device, wires, now, seat: SEAT, answers: [true; 2], relays: [1, 2], delay_ms, under_way, seq }
+        let (wires, delay_ms, under_way, seq, sentinel_every) = Default::default();
+        Self {
+            device,
+            wires,
+            now,
+            seat: SEAT,
+            answers: [true; 2],
+            relays: [1, 2],
+            delay_ms,
+            under_way,
+            seq,
+            sentinel_every,
+        }
     }
 
     fn attached() -> Self {
@@ -147,7 +159,7 @@ impl Bench {
             place: Some(Place {
                 seat: self.seat,
                 region: 0,
-                sentinel_every: 0,
+                sentinel_every: self.sentinel_every,
                 version: 1,
                 gateways,
                 relays,
@@ -427,6 +439,16 @@ fn a_large_fleet_takes_turns_to_greet_a_new_relay_and_obeys_meanwhile() {
         hellos
     });
     assert!(most <= 200, "{most}");
+}
+
+#[test]
+fn a_sentinel_sets_its_clock_five_times_as_often() {
+    let rounds = [0, 3].map(|sentinel_every| {
+        let mut bench = Bench { sentinel_every, ..Bench::served(7, 9) };
+        bench.hellos(150, [true; 2]);
+        bench.hellos(300, [true; 2]).iter().sum::<usize>() / 2
+    });
+    assert_eq!(rounds, [2, 10]);
 }
 
 #[test]

@@ -18,8 +18,8 @@ const SLOWEST: u8 = 100;
 /// start on different devices, yet each reaches all slow links before it turns to the fast ones.
 const SECOND_COPY_MS: u8 = 24;
 /// A device that greets again within this span misses commands or its other relay, and gets every renewal.
-/// Sooner, it is still attaching.
-const OUT_OF_TURN: Range<Duration> = Duration::from_millis(800)..Duration::from_secs(6);
+/// Sooner, it is still attaching. A sentinel's routine greetings are 6 s apart.
+const OUT_OF_TURN: Range<Duration> = Duration::from_millis(800)..Duration::from_millis(5500);
 
 #[derive(Clone, Copy, Default)]
 struct Seat {
@@ -88,8 +88,10 @@ impl Subscriptions {
         let listener = &mut self.listeners[slot as usize];
         news |= now.since(listener.heard) >= LIFETIME || (listener.seats == 1 && listener.round_trip_ms == 0);
         let gap = now.since(listener.heard);
+        // Each try raises the counter by two, also one that went only to a silent relay.
+        let has_retried = hello.boot == seat.greeted.0 && hello.counter - seat.greeted.1 > 2;
         let is_needy = listener.seats == 1
-            && (OUT_OF_TURN.contains(&gap) || (listener.is_needy && gap < OUT_OF_TURN.start));
+            && if gap < OUT_OF_TURN.start { listener.is_needy } else { gap < OUT_OF_TURN.end || has_retried };
         news |= is_needy && !listener.is_needy;
         listener.is_needy = is_needy;
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);

@@ -158,7 +158,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             let (turn_ms, contacts) = (wait_ms(self.seat), self.contacts_mut());
             let loose_ms = contacts.session.loose_retry_ms().map(|ms| ms + turn_ms);
             let retry_ms = contacts.session.concentrator_retry_ms(contacts.has_concentrator).or(loose_ms);
-            let refresh = next_refresh(self.seat, Window::of_ms(self.schedule.time_ms(now)));
+            let refresh =
+                next_refresh(self.seat, Window::of_ms(self.schedule.time_ms(now)), self.sentinel_every != 0);
             self.greet_at = retry_ms.map_or(self.schedule.local(refresh.start_ms()), |ms| now.plus_ms(ms));
         }
         self.on_route(now, &Route { seat: place.seat, version: place.version, gateways: place.gateways });
