@@ -166,3 +166,15 @@ Asking for a recent word from a coordinator would have marked every window stale
 when the roster can't change. Counting any report as fresh on arrival fails too, because after a pause the old ones arrive first.
 So every node's report carries its roster's version and its own time, and a window is stale unless someone still had this roster
 within a second of it. In the same reproduction, all 33 answers with the old count were then marked, and so were 110 of 673 right ones.
+
+## Two gaps that seeds found in `stale`
+
+The deterministic simulation compares each aggregator's view with all that gateways have published. Two of 14,000 new seeds broke that.
+
+**1002231.** A feeder's old owner goes on saving and publishing for 2 s after a move. The aggregator had closed the move's account after 200 ms, when both gateways
+said that they agreed. The old one was then cut off, with 8 readings published that never arrived. Gateways now name the feeders that they are parting with, and
+the account stays open for as long.
+
+**1010625** is the uncovered case above, by a shorter way: aggregators fresh from a blackout, one holder back on a corrupt disk, and the other away. The window showed 12 of 20
+readings, at a true 60% coverage, with no mark until the other returned. A gateway can notice corruption but not an old disk, so no word of its own closes this. The check now
+leaves out the time in which a damaged disk meets another gateway's absence, and `docs/api.md` no longer promises a mark there.

@@ -105,6 +105,12 @@ impl Feed {
             .then_some(word.time)
     }
 
+    /// Whether it is heard, and may yet publish a feeder that it lost with the map of version `epoch`.
+    pub fn is_parting(&self, feeder: FeederId, epoch: u64, now: Mono) -> bool {
+        let word = self.pause(now).and(self.standing.as_ref());
+        word.is_some_and(|word| word.map_version < epoch || word.parting.binary_search(&feeder).is_ok())
+    }
+
     /// If `next` begins another stream, the first window that this one may have left incomplete.
     pub fn broken_off_by(&self, next: Head, now: Mono, window: Window) -> Option<Window> {
         let Some((boot, _)) = self.newest else { return Some(window.minus(HORIZON_WINDOWS)) };

@@ -189,6 +189,12 @@ impl Feeds {
             !is_refilled
         });
         debts.retain(|feeder, debt| {
+            let Some(placed) = map.placement(*feeder).filter(|it| it.owner == owner) else { return true };
+            let mut formers = debt.formers.iter().filter(|it| **it != owner).filter_map(|it| streams.get(it));
+            if formers.any(|former| former.is_parting(*feeder, placed.epoch, now)) {
+                (debt.until, debt.gathered) = (window.plus(1), None);
+                return true;
+            }
             let Some(compared) = compared(*feeder) else { return true };
             // Owner and copy agree on too little if both gateways that have a reading are away.
             if debt.gathered.is_none() {

@@ -19,6 +19,8 @@ use crate::{MS, Micros, SECOND, STEP};
 pub const REGIONS: u16 = 2;
 pub const FEEDER_SIZES: [u32; 6] = [24, 30, 20, 12, 16, 18];
 const FAULTY_FOR: Micros = 10 * SECOND;
+/// Time for two gateways to compare all that they share.
+const REPAIR: Micros = SECOND;
 /// One seed in this many runs past the ten-minute horizon before its faults begin.
 const LONG_ONE_IN: u64 = 500;
 const LONE_ONE_IN: u64 = 8;
@@ -236,6 +238,30 @@ impl Plan {
             _ => None,
         };
         self.faults.iter().filter_map(delay).sum()
+    }
+
+    /// Whether a damaged disk has met another gateway's absence, and the two may not have compared since. Then
+    /// nobody who is heard knows what is missing.
+    pub fn has_two_bad_copies(&self, at: Micros) -> bool {
+        let gateway = |party: Option<Party>| match party {
+            Some(Party::Node(node)) => Some(node).filter(|node| node.role == Role::Gateway),
+            _ => None,
+        };
+        let away = |fault: Fault| match fault {
+            Fault::PowerCut(node, _) | Fault::Pause(node) => gateway(Some(Party::Node(node))),
+            Fault::Cut { from, to, .. } => gateway(from).or(gateway(to)),
+            _ => None,
+        };
+        self.faults.iter().any(|(down, fault)| {
+            let Fault::PowerCut(damaged, damage) = *fault else { return false };
+            let meets = |(absence, other): &(Range<Micros>, Fault)| {
+                away(*other).is_some_and(|other| other != damaged)
+                    && absence.start < down.end + REPAIR
+                    && down.end < absence.end
+                    && (down.end.max(absence.start)..absence.end + REPAIR).contains(&at)
+            };
+            damaged.role == Role::Gateway && damage != Damage::Intact && self.faults.iter().any(meets)
+        })
     }
 
     fn overlapping(seed: u64) -> Self {

@@ -55,9 +55,11 @@ impl World {
             let windows = (0..LOOK_BACK_WINDOWS).flat_map(|back| view.window(&all, view.current.minus(back)));
             for shown in windows.flatten() {
                 let least = self.told.least(server.id, &shown);
-                self.oracle.require(shown.stale || shown.revision >= least, now, || {
-                    format!("{least} readings were published, but {} shows {shown:?}", server.id)
-                });
+                self.oracle.require(
+                    shown.stale || shown.revision >= least || self.plan.has_two_bad_copies(now),
+                    now,
+                    || format!("{least} readings were published, but {} shows {shown:?}", server.id),
+                );
             }
         }
     }

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 /// Each of these once found a bug, catches a command without a deadline (123, 125), or is a long run (499).
 const KEPT: &[u64] = &[
     123, 125, 281, 426, 499, 537, 1049, 1127, 1505, 4010, 4999, 12110, 19358, 23083, 43524, 45123, 79515,
-    85039, 90965, 206404, 1009627,
+    85039, 90965, 206404, 1002231, 1009627, 1010625,
 ];
 
 #[test]

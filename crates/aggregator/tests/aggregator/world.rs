@@ -267,8 +267,12 @@ impl World {
         stream.seq += 1;
         let (seq, refilled, windows) = (stream.seq, stream.refilled, std::mem::take(&mut stream.pending));
         let uncompared = if self.compared { Vec::new() } else { vec![gateway * 2, gateway * 2 + 1] };
-        let standing =
-            Some(Standing { time: ClusterTime(EPOCH_US + self.now.0), map_version: 1, uncompared });
+        let standing = Some(Standing {
+            time: ClusterTime(EPOCH_US + self.now.0),
+            map_version: 1,
+            uncompared,
+            parting: Vec::new(),
+        });
         let mut report = Report::default();
         report.set_roster(1, self.window());
         let report = MemberMessage::Report(report);

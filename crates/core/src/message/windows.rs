@@ -35,6 +35,8 @@ pub struct Standing {
     /// In rising order, the feeders that it owns and whose copy may differ, and those of which it may have readings
     /// that their owner lacks. Of every other feeder that it owns, it has published all that the two hold.
     pub uncompared: Vec<FeederId>,
+    /// In rising order, the feeders that it has handed over, and still saves and publishes until their devices leave.
+    pub parting: Vec<FeederId>,
 }
 
 /// For a last field that the messages of 0.2.0 end without.
@@ -56,7 +58,8 @@ mod tests {
 
     #[test]
     fn a_publish_can_be_read_with_or_without_its_standing() {
-        let standing = Some(Standing { time: ClusterTime(5), map_version: 6, uncompared: vec![7] });
+        let standing =
+            Some(Standing { time: ClusterTime(5), map_version: 6, uncompared: vec![7], parting: vec![8] });
         let publish = WindowsMessage::Publish { boot: 1, seq: 2, refilled: 3, windows: Vec::new(), standing };
         let (whole, short) = (postcard::to_stdvec(&publish).unwrap(), [0, 1, 2, 3, 0]);
         assert!(whole.starts_with(&short));

@@ -14,7 +14,13 @@ impl Gateway {
         let uncompared = owned.filter(|owned| !owned.is_agreed() || silent.contains(&owned.placement.copy));
         let uncompared = uncompared.map(|owned| owned.feeder).chain(self.offers.of_everything());
         let map_version = self.view.as_ref().map_or(0, |(map, _)| map.version);
-        Standing { time, map_version, uncompared: uncompared.sorted_unstable().collect() }
+        let parting = self.owned.iter().flatten().filter(|it| it.handed_over.is_some()).map(|it| it.feeder);
+        Standing {
+            time,
+            map_version,
+            uncompared: uncompared.sorted_unstable().collect(),
+            parting: parting.collect(),
+        }
     }
 
     pub(super) fn report(&mut self, now: Mono) -> Report {
