@@ -156,3 +156,16 @@ the time. As it is, 25 could, if no honest device is heard.
 
 Nothing steers cluster time to UTC, since steering would let a stepped majority move it. A stalled disk saves no
 marks, so time may resume from an older mark than it should, until devices are heard.
+
+## A first time over a lopsided path
+
+The outside audit restarted a relay while its messages to the coordinators took 450 ms, and theirs none. It took the middle of the round trip, which was
+225 ms ahead, and every round trip agreed. Devices set their clocks by whichever relay answered last, so half of the panel's votes were dated in the future. Edges
+took up to 96 ms for the rest of the drill (`audit/scenarios/misled-relay.toml`).
+
+| Option | Outcome |
+|---|---|
+| Answer no hellos until the time is exact | Not built. A cluster whose coordinators are all far away would never start |
+| Tell devices how exact the time is | Not built. A welcome has no room, and released firmware would ignore it |
+| Ask near nodes, and move only within the coordinators' bounds | Late edges went back to 49 ms, but those at 4 and 5.5 s still took 67 and 87. The clock needs 450 ms to fall back, and the fleet had greeted meanwhile |
+| **The same, and devices wait for it** | Every edge at about 50 ms |

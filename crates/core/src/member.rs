@@ -11,7 +11,7 @@ use fetch::Fetcher;
 
 use crate::message::lease::Stamp;
 use crate::message::member::{Echo, Heartbeat, MemberMessage, Report, Waiting};
-use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
+use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster};
 
 /// What a relay without a sure time has learnt from its devices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +38,10 @@ pub struct Member {
     boot: u64,
     coordinators: Vec<NodeId>,
     clock: Clock,
+    /// The peer that was last asked for the time.
+    asked: Option<NodeId>,
+    /// How many more it asks before devices are told the time. 0 for good once they have been.
+    first_asks: u8,
     hearsay: Clock,
     hears_devices: bool,
     waiting: Option<Waiting>,
@@ -56,6 +60,8 @@ impl Member {
             boot,
             coordinators,
             clock: Clock::default(),
+            asked: None,
+            first_asks: 4,
             hearsay: Clock::default(),
             hears_devices: false,
             waiting: None,
@@ -74,10 +80,17 @@ impl Member {
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
-        if from.role != Role::Coordinator {
-            return;
-        }
         match message {
+            MemberMessage::AskTime { boot, sent } => {
+                if let Some(time) = self.sure_time(now).filter(|_| !self.clock.is_vague()) {
+                    out.send(from, Message::Member(MemberMessage::PeerTime { boot, sent, time }));
+                }
+                return;
+            }
+            MemberMessage::PeerTime { boot, sent, time } if boot == self.boot && tells_time(from) => {
+                return self.clock.narrow(sent..now, time);
+            }
+            _ if from.role != Role::Coordinator => return,
             MemberMessage::Echo(echo) if echo.boot == self.boot => self.on_echo(now, from, echo, false, out),
             MemberMessage::TentativeEcho(echo) if echo.boot == self.boot => {
                 self.on_echo(now, from, echo, true, out)
@@ -116,6 +129,14 @@ impl Member {
             self.next_echo = now + ECHOES;
         }
         self.tell_coordinators(&MemberMessage::Heartbeat(heartbeat), out);
+        if self.clock.is_vague() {
+            self.ask_a_peer(now, out);
+        }
+        if settled && !self.clock.is_vague() {
+            self.first_asks = 0;
+        } else if settled && !self.clock.is_falling_back() {
+            self.first_asks = self.first_asks.saturating_sub(1);
+        }
     }
 
     /// Never retreats. None until a coordinator has given the time.
@@ -128,6 +149,11 @@ impl Member {
     #[inline]
     pub fn sure_time(&self, now: Mono) -> Option<ClusterTime> {
         self.clock.sure_time(now)
+    }
+
+    /// None also until peers have had their say on a vague first time.
+    pub fn time_for_devices(&self, now: Mono) -> Option<ClusterTime> {
+        self.sure_time(now).filter(|_| self.first_asks == 0 || !self.clock.is_vague())
     }
 
     pub fn time_is_sure(&self) -> bool {
@@ -186,6 +212,17 @@ impl Member {
         self.tell_coordinators(&MemberMessage::Leave { boot: self.boot }, out);
     }
 
+    /// A slow path may be slow in one direction only. A relay would pass that error on to its devices.
+    fn ask_a_peer(&mut self, now: Mono, out: &mut Outbox) {
+        let nodes = self.map().into_iter().flat_map(|map| &map.nodes);
+        let up = nodes.filter(|(_, it)| it.state != NodeState::Down).map(|(node, _)| *node);
+        let peers = up.filter(|node| tells_time(*node) && *node != self.me);
+        self.asked = peers.clone().find(|node| Some(*node) > self.asked).or(peers.min());
+        if let Some(peer) = self.asked {
+            out.send(peer, Message::Member(MemberMessage::AskTime { boot: self.boot, sent: now }));
+        }
+    }
+
     fn on_echo(&mut self, now: Mono, from: NodeId, echo: Echo, tentative: bool, out: &mut Outbox) {
         if let Some(time) = echo.time {
             self.clock.follow(from.index, echo.sent..now, time, tentative, None);
@@ -216,4 +253,9 @@ impl Member {
             out.send(coordinator, Message::Member(message.clone()));
         }
     }
+}
+
+/// These roles have a say in the devices' commands or clocks anyway.
+fn tells_time(node: NodeId) -> bool {
+    matches!(node.role, Role::Controller | Role::Relay)
 }

@@ -182,7 +182,7 @@ impl Server {
             (from, Payload::Datagram(bytes), Machine::Relay(parts)) => {
                 let (relay, reception, _, hearsay) = &mut **parts;
                 if let (Some(map), Some(roster), Some(time)) =
-                    (relay.member.map(), relay.member.roster(), relay.member.sure_time(now))
+                    (relay.member.map(), relay.member.roster(), relay.member.time_for_devices(now))
                 {
                     reception.configure(map, roster);
                     let from = from.address();
@@ -220,7 +220,7 @@ impl Server {
                     member.report(now, Report::default(), out);
                 }
                 if let (Some(map), Some(roster), Some(time)) =
-                    (member.map(), member.roster(), member.sure_time(now))
+                    (member.map(), member.roster(), member.time_for_devices(now))
                 {
                     reception.configure(map, roster);
                     reception.tick(now, time, out);

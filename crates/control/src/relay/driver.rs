@@ -100,7 +100,7 @@ impl Shared {
             let member = &mut relay.member;
             if let (Some(map), Some(roster)) = (member.map(), member.roster()) {
                 node.set_peers(map);
-                let clocks = member.sure_time(now).map(|time| (now, time));
+                let clocks = member.time_for_devices(now).map(|time| (now, time));
                 *lock(&self.membership) =
                     Some(Membership { map: map.clone(), roster: roster.clone(), clocks });
                 if let Some(word) = clocks.is_none().then(|| lock(&self.hearsay).word(now, roster)).flatten()

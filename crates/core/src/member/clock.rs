@@ -15,6 +15,8 @@ const GOOD_ROUND_TRIP_US: i64 = 4000;
 const PATIENCE: Duration = Duration::from_millis(300);
 /// A longer one can keep a clock right, but not set it: that could be wrong by half as much.
 const LONGEST_FIRST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// Bounds that are further apart may hide an error that slows the loop.
+const VAGUE_US: i64 = 20_000;
 /// A clock that is this far ahead has not merely drifted.
 const STEP_BACK_US: i64 = 100_000;
 
@@ -38,6 +40,10 @@ impl Bounds {
 #[derive(Clone, Debug, Default)]
 pub struct Clock {
     sources: BTreeMap<u16, Bounds>,
+    /// From a quick round trip to another node. It picks a place within the sources' bounds, and none outside.
+    peer: Option<Bounds>,
+    is_vague: bool,
+    is_falling_back: bool,
     offset: Option<i64>,
     /// The clock waits here after a step back.
     floor: ClusterTime,
@@ -62,6 +68,24 @@ impl Clock {
 
     pub fn is_sure(&self) -> bool {
         self.offset.is_some() && !self.tentative
+    }
+
+    /// Whether the coordinators' answers leave much room for the time.
+    pub fn is_vague(&self) -> bool {
+        self.is_vague && !self.tentative
+    }
+
+    pub fn is_falling_back(&self) -> bool {
+        self.is_falling_back
+    }
+
+    /// A node whose time is sure, and not vague, read `time` during `trip`.
+    pub fn narrow(&mut self, trip: Range<Mono>, time: ClusterTime) {
+        let peer = Bounds { low: offset(time, trip.end), high: offset(time, trip.start), at: trip.end };
+        if self.is_vague() && (0..=VAGUE_US).contains(&peer.high.saturating_sub(peer.low)) {
+            self.peer = Some(peer);
+            self.steer(trip.end, None);
+        }
     }
 
     /// The time at which the clock became sure, or was last found to be well ahead of the coordinators.
@@ -138,6 +162,11 @@ impl Clock {
             self.sources.insert(own, Bounds { low: offset, high: offset, at: now });
         }
         let Some((low, high)) = self.median(now) else { return };
+        self.is_vague = high.saturating_sub(low) > VAGUE_US;
+        let peer = self.peer.filter(|peer| self.is_vague && now.since(peer.at) < SOURCE_LIFE);
+        let within = |bound: i64| bound.min(high).max(low);
+        let (low, high) =
+            peer.map(|it| it.aged(now)).map_or((low, high), |it| (within(it.low), within(it.high)));
         if let Some(offset) = self.offset {
             self.floor = self.time(now).unwrap_or(self.floor);
             if offset.saturating_sub(high) > STEP_BACK_US {
@@ -146,6 +175,7 @@ impl Clock {
             // Going back, the clock runs at half speed: windows must keep coming.
             let furthest_back = offset.saturating_sub(now.since(self.steered).as_micros() as i64 / 2);
             self.offset = Some(offset.min(high).max(low).max(furthest_back));
+            self.is_falling_back = furthest_back > high;
         } else if high.saturating_sub(low) <= GOOD_ROUND_TRIP_US
             || self.first_sample.is_some_and(|first| now.since(first) >= PATIENCE)
         {
@@ -240,6 +270,28 @@ mod tests {
             clock.follow(0, Mono(sent)..Mono(sent + 600_000), ClusterTime(START + sent), false, None);
         }
         assert_eq!(clock.time(Mono(4_000_000)), None);
+    }
+
+    #[test]
+    fn a_near_peer_corrects_a_lopsided_first_time_within_the_coordinators_bounds() {
+        let error_ms = |up: u64, down: u64, peer_error: u64| {
+            let mut clock = Clock::default();
+            for now in (1_000_000..4_000_000).step_by(100_000) {
+                clock.follow(
+                    0,
+                    Mono(now - up - down)..Mono(now),
+                    ClusterTime(START + now - down),
+                    false,
+                    None,
+                );
+                if now > 2_000_000 {
+                    clock.narrow(Mono(now)..Mono(now + 1000), ClusterTime(START + now + 500 + peer_error));
+                }
+            }
+            clock.time(Mono(4_000_000)).unwrap().0.abs_diff(START + 4_000_000) / 1000
+        };
+        assert_eq!([error_ms(450_000, 0, 0), error_ms(0, 450_000, 0)], [0, 0]);
+        assert_eq!([error_ms(50_000, 0, 9_000_000), error_ms(500, 500, 9_000_000)], [50, 0]);
     }
 
     #[test]

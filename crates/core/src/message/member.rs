@@ -67,6 +67,17 @@ pub enum MemberMessage {
     Saved {
         until: ClusterTime,
     },
+    /// To a controller or relay, from a node whose round trips to the coordinators leave its time vague.
+    AskTime {
+        boot: u64,
+        sent: Mono,
+    },
+    /// The answer, if the peer's own time is not vague.
+    PeerTime {
+        boot: u64,
+        sent: Mono,
+        time: ClusterTime,
+    },
 }
 
 impl MemberMessage {
