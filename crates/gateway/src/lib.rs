@@ -5,6 +5,7 @@
 //! restore a missing copy.
 
 mod admission;
+mod agreement;
 pub mod cli;
 mod counters;
 mod credit;

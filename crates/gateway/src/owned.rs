@@ -1,6 +1,6 @@
-//! A feeder that this gateway owns: its desk, and what is still to be agreed with its copy.
+//! A feeder that this gateway owns: its desk, and the parcels that go to its copy.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use nordlicht_core::message::copy::Parcel;
@@ -8,25 +8,15 @@ use nordlicht_core::{ClusterTime, Placement};
 use nordlicht_store::{Block, Encoder, Span};
 use nordlicht_wire::{FeederId, Window};
 
+use crate::agreement::Agreement;
 use crate::flights::Cargo;
 use crate::intake::Desk;
 use crate::ledger::Ledger;
 use crate::receipts::Receipts;
 use crate::vetting::Trust;
 
-/// Unsettled windows are compared again this many in a commit, the newest first.
-const MOST_UNSETTLED_MARKS: usize = 512;
 /// About two seconds, which is as far back as devices on working links resend.
 const RECENT_BLOCKS: usize = 6;
-
-/// The comparison of the whole ledger with the copy's, which each new pairing starts with.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum FullComparison {
-    Due,
-    /// In the parcel with this number.
-    InFlight(u64),
-    Done,
-}
 
 pub struct Owned {
     pub feeder: FeederId,
@@ -40,9 +30,7 @@ pub struct Owned {
     pub last_turn: u64,
     /// The tick on which it got another owner. The desk goes on saving until its devices have left.
     pub handed_over: Option<u64>,
-    full_comparison: FullComparison,
-    /// Windows in which the two may hold different readings.
-    pub unsettled: BTreeSet<Window>,
+    pub agreement: Agreement,
     /// The newest blocks. A new copy gets them unasked, so that no ack or total waits for its repair.
     recent: VecDeque<Bytes>,
     copy_is_new: bool,
@@ -60,8 +48,7 @@ impl Owned {
             turn: 0,
             last_turn: tick,
             handed_over: None,
-            full_comparison: FullComparison::Due,
-            unsettled: BTreeSet::new(),
+            agreement: Agreement::default(),
             recent: VecDeque::new(),
             copy_is_new: false,
             offered: 0,
@@ -71,29 +58,21 @@ impl Owned {
     pub fn place(&mut self, placement: Placement) {
         self.copy_is_new |= placement.copy != self.placement.copy;
         (self.placement, self.handed_over) = (placement, None);
-        self.compare_all();
+        self.agreement.compare_all();
     }
 
-    /// From now on the comparing is left to the new owner.
     pub fn hand_over(&mut self, tick: u64) {
         self.handed_over.get_or_insert(tick);
-        self.full_comparison = FullComparison::Done;
-        self.unsettled.clear();
+        self.agreement.leave_to_next_owner();
     }
 
-    pub fn compare_all(&mut self) {
-        self.full_comparison = FullComparison::Due;
-    }
-
-    /// Whether the copy is known to have the same ledger.
     pub fn is_agreed(&self) -> bool {
-        self.full_comparison == FullComparison::Done && self.unsettled.is_empty()
+        self.agreement.is_settled()
     }
 
     /// The desk, and how far it can go by the ledger.
     pub fn desk_with_trust(&mut self, steady_since: Option<ClusterTime>) -> (&mut Desk, Trust<'_>) {
-        let unsettled = (self.full_comparison == FullComparison::Done).then_some(&self.unsettled);
-        (&mut self.desk, Trust::new(steady_since, unsettled))
+        (&mut self.desk, Trust::new(steady_since, self.agreement.unsettled()))
     }
 
     /// Turns the desk's readings into blocks, one for each span.
@@ -117,17 +96,11 @@ impl Owned {
         floor: Window,
         receipts: Receipts,
     ) -> (Parcel, Cargo) {
-        self.unsettled = self.unsettled.split_off(&floor);
         let mut windows: Vec<Window> =
             blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
-        windows.extend(
-            receipts
-                .repeated_windows()
-                .chain(self.unsettled.iter().rev().take(MOST_UNSETTLED_MARKS).copied()),
-        );
-        let compares_all = self.full_comparison == FullComparison::Due;
+        windows.extend(receipts.repeated_windows());
+        let compares_all = self.agreement.on_packed(number, floor, &mut windows);
         if compares_all {
-            self.full_comparison = FullComparison::InFlight(number);
             windows.extend(ledger.since(floor).map(|(window, _)| window));
         }
         windows.sort_unstable();
@@ -152,23 +125,19 @@ impl Owned {
         self.recent.drain(..self.recent.len().saturating_sub(RECENT_BLOCKS));
         sent
     }
+}
 
-    /// The copy has answered a parcel.
-    pub fn on_landed(&mut self, cargo: &Cargo) {
-        self.full_comparison = match self.full_comparison {
-            FullComparison::InFlight(number) if number == cargo.number => FullComparison::Done,
-            // Parcels land in order, so that one was lost.
-            FullComparison::InFlight(number) if number < cargo.number => FullComparison::Due,
-            other => other,
-        };
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    /// A parcel has been given up, so what it compared has to be compared again.
-    pub fn on_lost(&mut self, cargo: &Cargo) {
-        if self.full_comparison == FullComparison::InFlight(cargo.number) {
-            self.compare_all();
-        } else {
-            self.unsettled.extend(cargo.totals.iter().map(|(window, _)| window));
-        }
+    #[test]
+    fn a_feeder_that_is_handed_over_uncompared_takes_no_slot_from_before_the_start() {
+        let (now, placement) =
+            (Window(9_000_000_000), Placement { epoch: 1, owner: 0, copy: 1, relays: [0, 1] });
+        let (mut owned, started) = (Owned::new(0, placement, now, 0), ClusterTime(now.start_ms() * 1000));
+        owned.hand_over(1);
+        let (_, trust) = owned.desk_with_trust(Some(started));
+        assert!(!trust.covers_free(now.minus(10)) && trust.covers_free(now.plus(10)));
     }
 }

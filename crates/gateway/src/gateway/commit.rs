@@ -75,7 +75,7 @@ impl Gateway {
             self.counters.copies_unconfirmed += 1;
             for cargo in flight.cargo {
                 if let Some(owned) = self.owned_mut(cargo.feeder) {
-                    owned.on_lost(&cargo);
+                    owned.agreement.on_lost(cargo.number, cargo.totals.iter().map(|(window, _)| *window));
                 }
             }
         }
@@ -102,17 +102,17 @@ impl Gateway {
             // A window that has grown since the parcel left stays unsettled, if it was.
             for &(window, totals) in &cargo.totals {
                 if window < floor || !differs(window) && ledger.mark(window).readings == totals.readings {
-                    owned.unsettled.remove(&window);
+                    owned.agreement.settle(window);
                 }
             }
             for (_, theirs) in differing {
-                owned.unsettled.insert(theirs.window);
+                owned.agreement.unsettle([theirs.window]);
                 let sent = cargo.totals.binary_search_by_key(&theirs.window, |(window, _)| *window);
                 if theirs.readings >= sent.map_or(0, |index| cargo.totals[index].1.readings).max(1) {
                     self.mender.want_window(peer, feeder, theirs.window);
                 }
             }
-            owned.on_landed(&cargo);
+            owned.agreement.on_landed(cargo.number);
         }
         cargo.receipts.confirm(|window| window < floor || differs(window));
         self.counters.readings_acked += cargo.receipts.readings;

@@ -97,7 +97,7 @@ impl Gateway {
     fn pass_on(&mut self, sender: u16, block: &Block, time: ClusterTime) {
         let (feeder, old) = (block.feeder(), block.span() < Ledgers::history_before(time.window()));
         if let Some(owned) = self.owned_mut(feeder) {
-            owned.unsettled.extend(block.planes().map(|plane| plane.window));
+            owned.agreement.unsettle(block.planes().map(|plane| plane.window));
         } else {
             self.unshared.on_block(feeder, sender, block.planes().map(|plane| plane.window));
         }

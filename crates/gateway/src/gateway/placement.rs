@@ -95,7 +95,7 @@ impl Gateway {
     /// The peer may have lost anything, so all that is shared with it is compared again.
     pub(super) fn compare_again(&mut self, peer: u16, depth: Depth) {
         let owned = self.owned.iter_mut().flatten().filter(|owned| owned.handed_over.is_none());
-        owned.filter(|owned| owned.placement.copy == peer).for_each(|owned| owned.compare_all());
+        owned.filter(|owned| owned.placement.copy == peer).for_each(|owned| owned.agreement.compare_all());
         self.offer_all(Some((peer, depth)));
     }
 

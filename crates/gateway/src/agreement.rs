@@ -1,0 +1,84 @@
+//! How far an owner knows that a feeder's copy holds the same readings.
+
+use std::collections::BTreeSet;
+
+use nordlicht_wire::Window;
+
+/// Unsettled windows are compared again this many in a commit, the newest first.
+const MOST_UNSETTLED_MARKS: usize = 512;
+
+/// The comparison of the whole ledger with the copy's, which each new pairing starts with.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum FullComparison {
+    #[default]
+    Due,
+    /// In the parcel with this number.
+    InFlight(u64),
+    Done,
+    /// It is the next owner's task, and says nothing of this ledger.
+    Left,
+}
+
+#[derive(Default)]
+pub struct Agreement {
+    full: FullComparison,
+    unsettled: BTreeSet<Window>,
+}
+
+impl Agreement {
+    /// Whether this gateway has nothing left to compare.
+    pub fn is_settled(&self) -> bool {
+        matches!(self.full, FullComparison::Done | FullComparison::Left) && self.unsettled.is_empty()
+    }
+
+    /// The windows in which the two may hold different readings. None is all of them.
+    pub fn unsettled(&self) -> Option<&BTreeSet<Window>> {
+        (self.full == FullComparison::Done).then_some(&self.unsettled)
+    }
+
+    pub fn unsettle(&mut self, windows: impl IntoIterator<Item = Window>) {
+        self.unsettled.extend(windows);
+    }
+
+    pub fn settle(&mut self, window: Window) {
+        self.unsettled.remove(&window);
+    }
+
+    pub fn compare_all(&mut self) {
+        self.full = FullComparison::Due;
+    }
+
+    pub fn leave_to_next_owner(&mut self) {
+        *self = Self { full: FullComparison::Left, ..Self::default() };
+    }
+
+    /// Adds the windows that parcel `number` is to compare again. True if it is to compare all from `floor` on.
+    pub fn on_packed(&mut self, number: u64, floor: Window, windows: &mut Vec<Window>) -> bool {
+        self.unsettled = self.unsettled.split_off(&floor);
+        windows.extend(self.unsettled.iter().rev().take(MOST_UNSETTLED_MARKS));
+        let compares_all = self.full == FullComparison::Due;
+        if compares_all {
+            self.full = FullComparison::InFlight(number);
+        }
+        compares_all
+    }
+
+    /// The copy has answered a parcel.
+    pub fn on_landed(&mut self, parcel: u64) {
+        self.full = match self.full {
+            FullComparison::InFlight(number) if number == parcel => FullComparison::Done,
+            // Parcels land in order, so that one was lost.
+            FullComparison::InFlight(number) if number < parcel => FullComparison::Due,
+            other => other,
+        };
+    }
+
+    /// A parcel has been given up, so what it compared has to be compared again.
+    pub fn on_lost(&mut self, parcel: u64, windows: impl IntoIterator<Item = Window>) {
+        if self.full == FullComparison::InFlight(parcel) {
+            self.compare_all();
+        } else {
+            self.unsettle(windows);
+        }
+    }
+}
