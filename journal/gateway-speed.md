@@ -107,3 +107,37 @@ scale those shares to the 203 ns that gateways cost on machines of their own, so
 
 Cipher and kernel are 56%. What could still be had, by estimate: 20 ns from opening several frames at once, 12 from
 committing every 600 ms, and perhaps 10 from laying seats out in the order of their phase, so that they are read in sequence.
+
+## After 0.2.0: one pass
+
+The last profile had 44 ns in sorting, splitting and the row, around 65 ns of cipher. Sorting, opening and accepting were two passes over each datagram, a
+shape left from the stall on the cipher's output. Once everything that a reading writes was prefetched, one pass was faster, and the ledger's bit no longer had to be given
+back (7c3b9d2). A train of datagrams from one concentrator became one run, acks were laid end to end, a division left the ledger (1240e63), and bulk streams are read in large pieces (4908330).
+The steps were not timed apart. Together they took a gateway in `fleet.toml` from 166 ns a reading to 131, on the same Zen 5 machine.
+
+That machine is much faster than the last ones: 0.2.0 itself did 4.6 million readings a CPU-second on it, against 3.0 to 3.1. So the goal of 4 million was met more by the hardware
+than by this work.
+
+All 14 gateways for 10 s of the full fleet, at ba841f0, by `perf record -e cpu-clock`. The other roles are from the drill's `usage.csv`.
+
+| Part | ns a reading |
+|---|---|
+| Gateway: opening frames | 42 |
+| Gateway: sealing acks | 10 |
+| Gateway, kernel: receiving, sending and waking | 17 |
+| Gateway, kernel: the log's page cache 6, the copies' streams 4 | 10 |
+| Gateway: the ledger's bit, the row, loads and votes | 11 |
+| Gateway: encoding blocks | 10 |
+| Gateway: splitting datagrams and grouping them | 7 |
+| Gateway: collecting acks 3, copying memory 4 | 7 |
+| Gateway: TLS, checksums, the copy's ledger, the allocator, and all else under 1 ns each | 13 |
+| Gateway: not in the samples | 4 |
+| Relays, kernel | 15 |
+| Relays: deriving keys and the cipher 5, subscriptions and sentinels 9 | 14 |
+| Controllers | 9 |
+| Aggregators | 7 |
+| Coordinators | 4 |
+| All | 180 |
+
+Cipher and kernel are 62% of a gateway, and no other part of it is over 13 ns. The next real step would be to open several frames in one vector, which the library
+does not offer, and which we will not write ourselves.

@@ -79,6 +79,14 @@ take only 30 ms there. The count of meters still heard was the cause: it had an 
 minority of that electorate was nearly as large as all who could vote. The allowance now fades with the turnout. With 95% of 9,000 off, the model went from
 42 / 88 ms to 39 / 58, and with 2,500 from 39 / 127 to 36 / 61. False activations stayed as they were.
 
+With fewer still, the panel is the limit, since it is drawn from the enrolled meters. Of 40,000, with 4,000 left the edges took 64 to 69 ms (a void run), with 2,000 left 84 to 89, with 1,200 left
+105 to 126, and with 400 left 148 to 190. 0.2.0 took 162 to 173 ms in that last case. **This is not fixed.** Two remedies were worked through and not built:
+
+- A flag in commands that makes every meter a sentinel while few are heard. Flooded relays also hear few, and the flag would then feed the flood. When an outage ends, a
+  whole region would be sending.
+- Gateways that pass on every vote while few are heard. Their path takes 56 ms with 300 meters, so it would barely meet the 100. And a gateway that missed the request would leave its
+  meters with a tenth of the say, so that liars on the others could pass for nine in ten. That trades a late command for a wrong one.
+
 ## Tried and dropped
 
 In 2 to 7 runs of 100, 45% of liars that scatter still move a region if most of the honest meters are already off. 0.2.0 did the same. Counting every missing vote as honest, unless the
