@@ -178,3 +178,23 @@ the account stays open for as long.
 **1010625** is the uncovered case above, by a shorter way: aggregators fresh from a blackout, one holder back on a corrupt disk, and the other away. The window showed 12 of 20
 readings, at a true 60% coverage, with no mark until the other returned. A gateway can notice corruption but not an old disk, so no word of its own closes this. The check now
 leaves out the time in which a damaged disk meets another gateway's absence, and `docs/api.md` no longer promises a mark there.
+
+## An hour off, and one empty disk
+
+The audit cut all power, moved the clocks on by an hour, and brought one gateway back empty. Windows that had shown 2,020 readings showed 1,000 for good, though storage had them all.
+
+The last 12 s before a cut are not yet in history, so they had to come from the gateways. After a long outage a gateway keeps its old ledger for 30 s, and publishes what it and
+its copy agree on. An emptied gateway has no old ledger, so nothing was agreed on any feeder that it owned or copied. Its repair came through offers, which go to the log and
+past the ledger. The same held for an old disk, for a feeder's new copy, and for any gateway or aggregator that came back more than 30 s after the rest.
+
+| Option | Why not |
+|---|---|
+| Lower the emptied gateway's floor to its partner's | Still a race against 30 s, and lost to a second power cut |
+| The good gateway publishes its old ledger once its offers are taken | An aggregator that starts later misses it, and nobody remembers that |
+| Aggregators read blocks and add them up | Moves every reading over the network |
+
+Only the aggregator knows what it lacks, and its grades already record that on disk. So it asks for each chunk that isn't final, and gateways count it from their logs. All are
+asked, since a feeder's holders of today say nothing about who has its past. Gateways that answered early are asked once more if another was slow, because that one may have
+been passing them readings. The drill now passes, and no revision falls in it.
+
+The cost is one more read of at most 11 minutes of log for each aggregator. After each chunk the gateways get twice its time to rest. This was not measured with the full fleet.

@@ -106,6 +106,16 @@ impl Row {
         }
     }
 
+    /// Keeps the revision with more readings, and returns whether that is the new one.
+    pub fn revise(&mut self, feeder: usize, totals: Totals) -> bool {
+        let is_newer = totals.readings > self.cell(feeder).readings;
+        if is_newer {
+            self.widen(feeder + 1);
+            self.cells[feeder] = totals;
+        }
+        is_newer
+    }
+
     pub fn log(&mut self, command: Logged) {
         if let Err(place) = self.commands.binary_search(&command) {
             self.commands.insert(place, command);

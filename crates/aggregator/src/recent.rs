@@ -92,11 +92,9 @@ impl Recent {
         }
         let chunk = self.overdue.entry(key).or_insert_with(|| Chunk::empty(key));
         let (grade, row) = &mut chunk.rows[key.row_of(new.window)];
-        let row = Arc::make_mut(row);
-        row.widen(feeder + 1);
-        if new.totals.readings > row.cells[feeder].readings {
+        if Arc::make_mut(row).revise(feeder, new.totals) {
             // Nothing says that the row's other feeders are whole, unless history knows it already.
-            (*grade, row.cells[feeder]) = (Grade::Stale, new.totals);
+            *grade = Grade::Stale;
         }
         true
     }

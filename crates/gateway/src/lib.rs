@@ -22,6 +22,7 @@ mod offers;
 mod owned;
 mod publisher;
 mod receipts;
+mod recount;
 pub mod storage;
 mod strays;
 mod unshared;

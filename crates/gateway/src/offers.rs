@@ -73,6 +73,11 @@ impl Offers {
         })
     }
 
+    /// Whether no peer has yet to take anything of this span.
+    pub fn have_passed(&self, span: Span) -> bool {
+        self.due.is_empty() && self.walks.values().all(|walk| walk.before <= span)
+    }
+
     /// The feeders whose newest readings are still on offer too. Some may be named twice.
     pub fn of_everything(&self) -> impl Iterator<Item = FeederId> {
         let due =

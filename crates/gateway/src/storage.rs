@@ -4,11 +4,13 @@ use std::io;
 use std::ops::Range;
 
 use nordlicht_core::message::copy::SpanMark;
+use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{Message, NodeId, Role};
 use nordlicht_store::{Block, Reader, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
+use crate::recount::recount;
 use crate::vetting::{Suspect, vet};
 
 const QUERY_PAGE_BYTES: usize = 2 << 20;
@@ -53,6 +55,12 @@ pub enum Read {
     Vet {
         feeder: FeederId,
         suspects: Vec<Suspect>,
+    },
+    /// The totals of a span. It `is_whole` if retention has left it alone.
+    Recount {
+        to: NodeId,
+        span: Span,
+        is_whole: bool,
     },
 }
 
@@ -169,6 +177,8 @@ impl Read {
             Self::Vet { feeder, suspects } => {
                 vet(reader, feeder, suspects).map(|findings| Done::Vetted { feeder, findings })
             }
+            Self::Recount { to, span, is_whole } => recount(reader, span, is_whole)
+                .map(|counted| Done::Send(to, Message::History(HistoryMessage::Recounted(counted)))),
         };
         outcome.inspect_err(|error| tracing::warn!("can't read the log: {error}")).ok()
     }

@@ -1,6 +1,7 @@
-//! History: chunks on disk, their coarser sums, retention, and repair from other aggregators.
+//! History: chunks on disk, their coarser sums, retention, and repair from other aggregators and the gateways.
 
 mod format;
+mod recount;
 mod repair;
 mod shelf;
 
@@ -11,12 +12,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nordlicht_core::message::history::{CATALOG_PAGE, ChunkSummary, HistoryMessage};
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, lock};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, lock};
 use nordlicht_wire::Window;
+use recount::Recount;
 use repair::Repair;
 pub use shelf::{Shelf, ShelfError};
 
-use crate::chunk::{Chunk, ChunkKey};
+use crate::chunk::{Chunk, ChunkKey, Grade};
 use crate::reader::Reader;
 use crate::recent::KEPT_WINDOWS;
 use crate::reply::Step;
@@ -53,6 +55,7 @@ pub struct Keeper {
     removed_until: [Window; 3],
     window: Window,
     repair: Repair,
+    recount: Recount,
     scrubbed: Option<ChunkKey>,
     next_scrub: Mono,
 }
@@ -70,6 +73,7 @@ impl Keeper {
             removed_until: [Window(0); 3],
             window: Window(0),
             repair: Repair::default(),
+            recount: Recount::default(),
             scrubbed: None,
             next_scrub: Mono(0),
         }
@@ -85,8 +89,14 @@ impl Keeper {
         hold(&mut self.unsaved_logs, chunk, &self.shelf);
     }
 
+    /// Learns which gateways can count windows again.
+    pub fn follow(&mut self, map: &ClusterMap) {
+        self.recount.follow(map);
+    }
+
     pub fn on_message(&mut self, from: NodeId, message: HistoryMessage, out: &mut Outbox) {
-        if from.role != Role::Aggregator || !self.is_indexed() {
+        let is_recount = matches!(message, HistoryMessage::Recounted(_));
+        if from.role != if is_recount { Role::Gateway } else { Role::Aggregator } || !self.is_indexed() {
             return;
         }
         match message {
@@ -120,6 +130,7 @@ impl Keeper {
                     self.save(chunk);
                 }
             }
+            HistoryMessage::Recounted(answer) => self.recount.on_recounted(from, &answer),
         }
     }
 
@@ -144,10 +155,26 @@ impl Keeper {
             self.next_scrub = now + SCRUB_EVERY;
             self.scrub();
         }
-        if self.repair.is_done() && self.unsaved.is_empty() {
+        // Another aggregator's chunk costs less than the gateways' logs.
+        let recounts = self.repair.is_done() && self.unsaved.is_empty() && self.recount(now, out);
+        if self.repair.is_done() && self.unsaved.is_empty() && !self.recount.is_awaited(now) {
             self.shelf.whole.store(true, Relaxed);
         }
-        logged || worked
+        logged || worked || recounts
+    }
+
+    /// Returns whether more work is waiting.
+    fn recount(&mut self, now: Mono, out: &mut Outbox) -> bool {
+        let is_final = |key| {
+            let summary = self.shelf.entries().get(&key).and_then(|entry| entry.summary);
+            summary.is_some_and(|it| it.grades == ChunkKey::rows_of(Step::Window) * Grade::Final as u64)
+        };
+        let kept = (self.removed_until[Step::Window as usize], self.window);
+        let Some(chunk) = self.recount.tick(now, kept, is_final, out) else {
+            return self.recount.is_busy(now);
+        };
+        self.save(chunk);
+        true
     }
 
     /// Writes all that it can before an orderly stop.
@@ -221,6 +248,7 @@ impl Keeper {
         self.shelf.remove(key);
         self.unsummed.extend(Some(key).filter(|key| key.step != Step::Window));
         self.repair.start_round();
+        self.recount.start_over();
         true
     }
 

@@ -1,5 +1,6 @@
 //! Windows that have left memory.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use nordlicht_aggregator::history::Retention;
 use nordlicht_aggregator::reply::Step;
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::message::history::CATALOG_PAGE;
+use nordlicht_core::{NodeState, Role};
 use nordlicht_wire::Window;
 
 use crate::world::World;
@@ -138,6 +140,60 @@ fn after_a_long_outage_of_all_nodes_the_last_windows_come_from_the_gateways_and_
     let last = world.assert_exact(0, Step::Window, World::span(1, 44));
     assert!(last.iter().all(|window| !window.is_final));
     assert!(world.read(0, Step::Window, World::span(50, 80_000)).unwrap().is_empty());
+}
+
+/// Everything was off for a day after 45 s, and only gateway 1 has kept its log.
+fn after_a_day_off() -> World {
+    let mut world = World::after(45.0);
+    (0..2).for_each(|index| world.kill(index));
+    (world.now, world.logs) = (world.now + Duration::from_secs(86_400), vec![1]);
+    (0..2).for_each(|index| world.start(index));
+    world
+}
+
+fn set_state(world: &mut World, gateway: u16, state: NodeState) {
+    Arc::make_mut(&mut world.map).nodes.get_mut(&Role::Gateway.node(gateway)).unwrap().state = state;
+}
+
+#[test]
+fn windows_that_no_gateway_publishes_again_are_counted_from_one_log_and_refused_until_then() {
+    let mut world = after_a_day_off();
+    world.cuts.push((1, 0));
+    world.kill(1);
+    world.run_s(20.0);
+    assert!(matches!(world.read(0, Step::Window, World::span(1, 44)), Err(Unknown::Repairing)));
+    world.cuts.clear();
+    world.run_s(12.0);
+    assert_final(&world, 0, Step::Window, 1, 44);
+    assert_final(&world, 0, Step::Second, 1, 44);
+    assert!(world.read(0, Step::Window, World::span(50, 80_000)).unwrap().is_empty());
+}
+
+#[test]
+fn a_gateway_that_is_down_holds_up_no_recount_and_none_is_final_without_it() {
+    for absent in 0..2 {
+        let mut world = after_a_day_off();
+        set_state(&mut world, absent, NodeState::Down);
+        world.run_s(900.0);
+        if absent == 0 {
+            let read = world.assert_exact(0, Step::Window, World::span(1, 44));
+            assert!(read.iter().all(|window| !window.is_final && !window.stale));
+        }
+        set_state(&mut world, absent, NodeState::Up);
+        world.run_s(5.0);
+        assert_final(&world, 0, Step::Window, 1, 44);
+    }
+}
+
+#[test]
+fn windows_that_every_aggregator_missed_are_counted_from_the_logs() {
+    let mut world = World::after(30.0);
+    (world.cuts, world.logs) = (vec![(0, 0), (0, 1)], vec![0, 1]);
+    world.run_s(800.0);
+    world.cuts.clear();
+    world.run_s(200.0);
+    assert_final(&world, 0, Step::Window, 1, 300);
+    assert_final(&world, 1, Step::Second, 60, 240);
 }
 
 #[test]

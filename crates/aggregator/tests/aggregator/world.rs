@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_aggregator::chunk::ChunkKey;
 use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::history::{Keeper, Retention, Shelf};
 use nordlicht_aggregator::reply::{Aggregate, Step};
@@ -13,8 +14,10 @@ use nordlicht_control::controller::Logbook;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
+use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::message::member::{Echo, MemberMessage, Report};
+use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::windows::{FeederWindow, Standing, WindowsMessage};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::*;
@@ -61,6 +64,8 @@ pub struct World {
     pub kept_windows: u64,
     /// Everything that gateways have saved.
     pub saved: BTreeMap<(Window, u16), Totals>,
+    /// The gateways whose logs still have all of that. The others' are empty.
+    pub logs: Vec<u16>,
     pub controllers: [Option<Controller>; 2],
     /// The controller that signs a command with each tick, while it runs.
     pub holder: Option<usize>,
@@ -102,6 +107,7 @@ impl World {
             compared: true,
             kept_windows: HORIZON_WINDOWS + 50,
             saved: BTreeMap::new(),
+            logs: Vec::new(),
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
             signed: BTreeMap::new(),
@@ -289,6 +295,7 @@ impl World {
         aggregator.tick(now, &mut out);
         aggregator.take_chunks().into_iter().for_each(|chunk| keeper.save(chunk));
         aggregator.take_logs().into_iter().for_each(|chunk| keeper.save_log(chunk));
+        keeper.follow(&self.map);
         while keeper.tick(now, window, &[Role::Aggregator.node(1 - index as u16)], &mut out) {}
         self.route(index, out);
     }
@@ -334,6 +341,11 @@ impl World {
                     }
                     continue;
                 }
+                Message::Query(QueryMessage::Recount { span }) if !self.cuts.contains(&(to.index, index)) => {
+                    let answer = HistoryMessage::Recounted(self.recount(to.index, span));
+                    self.deliver(to, index, Message::History(answer));
+                    continue;
+                }
                 Message::History(_) => {
                     self.deliver(Role::Aggregator.node(index as u16), to.index.into(), message);
                     continue;
@@ -342,6 +354,20 @@ impl World {
             };
             self.deliver(to, index, Message::Member(answer));
         }
+    }
+
+    fn recount(&self, gateway: u16, span: u64) -> Recounted {
+        let Range { start, end } = ChunkKey { step: Step::Window, number: span }.windows();
+        let log = |range| self.saved.range(range).filter(|_| self.logs.contains(&gateway));
+        let windows = log((start, 0)..(end, 0)).map(|(&(window, feeder), &totals)| FeederWindow {
+            feeder,
+            window,
+            totals,
+        });
+        let earlier = log((Window(0), 0)..(start, 0)).next_back();
+        let empty_from =
+            earlier.map_or(0, |((last, _), _)| ChunkKey::containing(Step::Window, *last).number + 1);
+        Recounted { span, windows: windows.collect(), is_whole: true, empty_from }
     }
 
     fn refill(&mut self, gateway: u16, index: usize, id: u64, from: Window) {

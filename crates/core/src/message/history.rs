@@ -1,7 +1,9 @@
-//! Aggregators among themselves: repairing history that is older than what the gateways can publish again.
+//! Repairing an aggregator's history that is older than what the gateways can publish again.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use super::windows::FeederWindow;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HistoryMessage {
@@ -13,6 +15,19 @@ pub enum HistoryMessage {
     File(Bytes),
     /// Asks for the page of the catalog that follows this file.
     ListAfter(String),
+    /// A gateway's answer to [`super::query::QueryMessage::Recount`].
+    Recounted(Recounted),
+}
+
+/// The totals of all that one gateway's log holds of a span. Another gateway holds those readings too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recounted {
+    pub span: u64,
+    pub windows: Vec<FeederWindow>,
+    /// False if retention may have deleted some of it.
+    pub is_whole: bool,
+    /// The log holds nothing from this span up to `span`.
+    pub empty_from: u64,
 }
 
 /// Without retention there are 3.7 million files a year, which no one message can name.

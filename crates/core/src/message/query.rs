@@ -25,4 +25,8 @@ pub enum QueryMessage {
         id: u64,
         cause: String,
     },
+    /// Asks for the totals of a span of 10 s. A gateway answers only once its partners have all that it has of it.
+    Recount {
+        span: u64,
+    },
 }

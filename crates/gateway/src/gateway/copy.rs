@@ -122,8 +122,21 @@ impl Gateway {
                     self.mender.ask(now, out);
                 }
             }
-            QueryMessage::Page { .. } | QueryMessage::Failed { .. } => {}
+            QueryMessage::Recount { span } if self.has_shared(now, Span(span)) => {
+                let is_whole = Span(span).windows().start >= self.log.state.oldest;
+                self.reads.push(Read::Recount { to: from, span: Span(span), is_whole });
+            }
+            QueryMessage::Page { .. } | QueryMessage::Failed { .. } | QueryMessage::Recount { .. } => {}
         }
+    }
+
+    /// Whether a span is over, and all that the log holds of it is on a second disk.
+    fn has_shared(&mut self, now: Mono, span: Span) -> bool {
+        let (Some(time), Some(_)) = (self.member.time(now), &self.view) else { return false };
+        let silent = self.flights.unreachable(now);
+        span < Span::of(time.window())
+            && self.offers.have_passed(span)
+            && self.owned.iter().flatten().all(|owned| !silent.contains(&owned.placement.copy))
     }
 
     pub(super) fn on_compared(
