@@ -70,12 +70,12 @@ class Case:
 
     @cached_property
     def holdups(self) -> list[tuple[int, int, int]]:
-        """From when, until when and by how much the scenario could delay a command, or the readings behind it."""
+        """From when, until when and by how much the scenario could delay a command. Late readings are no excuse."""
         return [
             (fault.at_us, fault.until_us + LONGEST_TRANSIT, LONGEST_TRANSIT if fault.do == "pause" else fault.delay_us)
             for fault in self.record.faults
             if fault.do == "pause" or (fault.do == "cut" and fault.delay_us)
-            if not all(node.startswith(("coordinator", "aggregator")) for node in fault.nodes)
+            if any(name.startswith(("controller", "relay")) for name in fault.nodes)
         ]
 
     @cached_property

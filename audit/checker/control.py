@@ -28,8 +28,9 @@ def no_false_activation(case: Case) -> Iterator[str]:
 
 def follows_the_droop(case: Case) -> Iterator[str]:
     """Lying meters shift a median by a few mHz, so 20 mHz are allowed. Asking nothing is safe after a shortage."""
+    starved = case.void and case.stall_us > 270 * MS  # A simulator that stalls for so long blinds the controllers.
     for c, low, high in recent_frequencies(case, SECOND):
-        if not c.activation and overlaps(case.shortages[c.region], c.received_us, c.received_us):
+        if not c.activation and (starved or overlaps(case.shortages[c.region], c.received_us, c.received_us)):
             continue
         if not case.law(c.region, high + 0.02) - 1 <= c.activation <= case.law(c.region, low - 0.02) + 1:
             grid = f"{low:.3f} to {high:.3f} Hz"

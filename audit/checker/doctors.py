@@ -142,8 +142,21 @@ def lower_revision(r: Record) -> Record:
 
 
 def step_the_clock(r: Record) -> Record:
+    """Servers and devices lose power and wall clocks are set back, but cluster time leaps ahead."""
     last = max(r.windows, key=lambda w: w.window)
-    return replace(r, windows=[*r.windows, last._replace(window=last.window + 5)])
+    nodes = [f"{role[:-1]}:{number}" for role, count in r.run["cluster"].items() for number in range(count)]
+    start, end, fleet = last.start_us + MS, last.start_us + SECOND, sum(part["devices"] for part in r.parts)
+    faults = [Fault("kill", start, end, nodes), Fault("off", start, end, [], devices=fleet)]
+    step = f'fault = [{{ at = {(start + MS) / SECOND}, do = "clock", node = "all", step_s = -120 }}]'
+    after = last._replace(window=last.window + 10, start_us=end)
+    return replace(r, run=r.run | {"scenario": step}, faults=faults, windows=[*r.windows, after])
+
+
+def publish_before_sync(r: Record) -> Record:
+    row = full_cell(r)
+    p = final(r)._replace(region=r.region_of(row.feeder), feeder=row.feeder, window=row.window, readings=row.readings)
+    stored = swap(r.stored, row, row._replace(synced_us=FAR_FUTURE + SECOND))
+    return replace(republish(r, p), faults=[], disks=[d._replace(witnessed=True) for d in r.disks], stored=stored)
 
 
 def skip_window(r: Record) -> Record:
@@ -207,6 +220,15 @@ def renew_blindly(r: Record) -> Record:
 def revert_needlessly(r: Record) -> Record:
     r, at_us = unexcused(r)
     return replace(r, reversions=[*r.reversions, Reversion(at_us, r.feeders_of(0)[0], True, 1)])
+
+
+def hide_reversion(r: Record) -> Record:
+    return replace(calm(r), events=[Event(MS - 2 * SECOND, 0, 0, "applied", 1, 1)])
+
+
+def excuse_device(r: Record) -> Record:
+    fleet = sum(part["devices"] for part in r.parts)
+    return replace(r, faults=[], shifts=[Shift(-SECOND, 0, 0, fleet), Shift(0, 0, 0, -1)])
 
 
 def command_at(r: Record, hz: float, activation: int) -> Record:

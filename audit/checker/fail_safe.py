@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from .case import Case
 from .fenced import name
 from .health import overlaps
-from .record import MS, SECOND, all_readings, group, seconds
+from .record import MS, NEVER, SECOND, all_readings, group, seconds
 from .tally import is_traced
 
 LEASE, SLACK, BLIND = 2 * SECOND, 50 * MS, SECOND
@@ -56,3 +56,19 @@ def no_needless_reversion(case: Case) -> Iterator[str]:
         shortages = case.shortages[case.record.region_of(r.feeder)]
         if r.owed and r.at_us >= 0 and not overlaps(shortages, r.at_us - 250 * MS, r.at_us):
             yield f"feeder {r.feeder}: {r.devices} owed devices fell to their default at {seconds(r.at_us)}"
+
+
+def no_unseen_reversion(case: Case) -> Iterator[str]:
+    """The same from the gaps between a traced device's commands, whether or not the simulator saw it fall."""
+    record = case.record
+    for (feeder, seat), history in group(record.events, lambda e: (e.feeder, e.seat)).items():
+        changes = [e for e in history if e.event != "reverted"]
+        owed, due = True, NEVER
+        for at_us, event in [*((e.at_us, e.event) for e in changes), (record.duration_us, "end")]:
+            if due < at_us:
+                shortages = case.shortages[record.region_of(feeder)]
+                if owed and 0 <= due < record.duration_us and not overlaps(shortages, due - 250 * MS, due):
+                    yield f"feeder {feeder}, seat {seat}: owed, and without a command for 2 s at {seconds(due)}"
+                due = NEVER
+            owed = {"owed": True, "excused": False, "off": False}.get(event, owed)
+            due = {"applied": at_us + LEASE, "off": NEVER}.get(event, due)

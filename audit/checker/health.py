@@ -20,6 +20,18 @@ def names(node: str, listed: list[str]) -> bool:
     return node in listed or node.partition(":")[0] in listed
 
 
+def relearned_us(record: Record, fault: Fault) -> int:
+    """A coordinator with a damaged disk may have forgotten an epoch. It counts 2 s after a majority could tell it."""
+    if not fault.damaged:
+        return fault.until_us
+    count, halts = record.run["cluster"]["coordinators"], [f for f in record.faults if f.do in HALTS]
+    for at_us in sorted(f.until_us for f in halts if f.until_us >= fault.until_us):
+        away = {node for f in halts if f is fault or f.at_us <= at_us < f.until_us for node in f.nodes}
+        if count - sum(node.startswith("coordinator") for node in away) > count // 2:
+            return at_us + GRACE
+    return NEVER
+
+
 class Moment:
     """The cluster under one set of faults. A delayed link is not a healthy one, so it counts as cut."""
 
@@ -30,7 +42,7 @@ class Moment:
         self.relearning = {
             node
             for fault in record.faults
-            if fault.damaged and fault.until_us <= at_us < fault.until_us + GRACE
+            if fault.damaged and fault.until_us <= at_us < relearned_us(record, fault)
             for node in fault.nodes
         }
 
@@ -85,7 +97,7 @@ class Moment:
 class Health:
     def __init__(self, record: Record, holder: Callable[[int, int], str | None]) -> None:
         self.record, self.holder = record, holder
-        changes = {at for f in record.faults for at in (f.at_us, f.until_us, f.until_us + GRACE * f.damaged)}
+        changes = {at for f in record.faults for at in (f.at_us, f.until_us, relearned_us(record, f))}
         times = sorted({-NEVER, NEVER} | {at for at in changes if at < NEVER})
         self.periods = [(start, end, Moment(record, start)) for start, end in pairwise(times)]
 
@@ -145,18 +157,6 @@ class Health:
                     end = max(end, until)
             spans.append((start, end))
         return spans
-
-    @cached_property
-    def blind_steps(self) -> list[Span]:
-        """When wall clocks were wrong, and the coordinators and every device had lost their monotonic ones."""
-        faults, fleet = self.record.faults, sum(part["devices"] for part in self.record.parts)
-        all_off = [(f.at_us, f.until_us) for f in faults if f.do == "off" and f.devices == fleet]
-        stepped = [(f.at_us, f.until_us) for f in faults if f.do == "clock" and f.nodes]
-        return [
-            (start, end)
-            for start, end, moment in self.periods
-            if not moment.running("coordinator") and overlaps(all_off, start, end) and overlaps(stepped, start, end)
-        ]
 
     def shortages(self, region: int) -> list[Span]:
         """When too little was left to control the region, and 2 s after."""

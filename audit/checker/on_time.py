@@ -47,7 +47,7 @@ def waits(case: Case) -> dict[int, list[Wait]]:
             for since, until in excuses:
                 if since <= start + DEADLINE:
                     start = max(start, until)
-            if start + DEADLINE > (over_us if start > first else case.record.duration_us):
+            if start >= min(over_us if start > first else NEVER, case.record.duration_us):
                 continue
             for step in edge:
                 for r in responses.get(step.step, []):

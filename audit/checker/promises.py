@@ -3,7 +3,20 @@
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from . import control, doctors, fail_safe, fenced, on_time, played, saved, simulated, soundness, takeover, truthful
+from . import (
+    clocks,
+    control,
+    doctors,
+    fail_safe,
+    fenced,
+    on_time,
+    played,
+    saved,
+    simulated,
+    soundness,
+    takeover,
+    truthful,
+)
 from .case import Case
 from .record import Record
 
@@ -34,10 +47,11 @@ PROMISES = [
     Promise(fenced.only_under_lease, doctors.invent_epoch),
     Promise(fenced.epoch_issued_once, doctors.grant_again),
     Promise(truthful.true_totals, doctors.double_total, by_window=True),
+    Promise(truthful.counts_only_saved, doctors.publish_before_sync, by_window=True),
     Promise(truthful.true_coverage, doctors.round_up, by_window=True),
     Promise(truthful.marked_partial, doctors.hide_partial, by_window=True),
     Promise(truthful.revisions_rise, doctors.lower_revision, by_window=True),
-    Promise(truthful.steady_cluster_time, doctors.step_the_clock, by_window=True),
+    Promise(clocks.steady_cluster_time, doctors.step_the_clock, by_window=True),
     Promise(truthful.every_window_published, doctors.skip_window, by_window=True, timing=True),
     Promise(on_time.commands_on_time, doctors.answer_late, timing=True),
     Promise(on_time.tracks_the_grid, doctors.ignore_the_grid, timing=True),
@@ -48,6 +62,7 @@ PROMISES = [
     Promise(fail_safe.follows_only_fresh_commands, doctors.follow_after_reboot),
     Promise(fail_safe.blind_controller_stops, doctors.renew_blindly),
     Promise(fail_safe.no_needless_reversion, doctors.revert_needlessly, timing=True),
+    Promise(fail_safe.no_unseen_reversion, doctors.hide_reversion, timing=True),
     Promise(control.no_false_activation, doctors.activate_falsely),
     Promise(control.follows_the_droop, doctors.push_the_wrong_way),
     Promise(control.no_needless_order, doctors.order_needlessly),
@@ -62,6 +77,7 @@ PROMISES = [
     Promise(played.faults_as_written, doctors.skip_fault, timing=True),
     Promise(played.grid_as_written, doctors.bend_the_grid),
     Promise(played.floods_as_written, doctors.thin_the_flood, timing=True),
+    Promise(simulated.owed_as_written, doctors.excuse_device, timing=True),
     Promise(simulated.samples_on_schedule, doctors.skip_samples, by_window=True, timing=True),
     Promise(simulated.scattered_and_noisy, doctors.remove_noise),
     Promise(simulated.links_take_their_time, doctors.back_date),

@@ -1,11 +1,12 @@
 """Promise 1: saved once acked, counted once."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from .case import Case
 from .health import HALTS
 from .record import NEVER, SECOND, seconds
-from .tally import Cell, name
+from .tally import Cell, name, values
 
 RESTORE = 5 * SECOND
 
@@ -73,8 +74,9 @@ def stored_once(case: Case) -> Iterator[str]:
     for cell in case.cells.values():
         if cell.row is not None and cell.row.repeats:
             yield f"{cell}: {cell.row.repeats} readings are twice in one log"
-        for copies in cell.copies.values():
-            if len({copy.gateway for copy in copies}) < len(copies):
+        listings = Counter((reading.seat, reading.slot) for reading in cell.listed)
+        for slot, copies in cell.copies.items():
+            if len({copy.gateway for copy in copies}) * max(listings[slot], 1) < len(copies):
                 yield f"{name(copies[0])}: twice in one log"
 
 
@@ -89,13 +91,12 @@ def stored_as_sampled(case: Case) -> Iterator[str]:
         if cell.row is not None and cell.row.conflicts:
             yield f"{cell}: gateways disagree about {cell.row.conflicts} readings"
         for r in cell.listed:
-            values = r.interval_ms, r.power_w, r.frequency_mhz, r.state
             valid = 40_000 <= r.frequency_mhz <= 60_000 and abs(r.power_w) <= 1_000_000
             for c in cell.copies_of(r):
                 if not valid or r.outcome == "invalid":
                     yield f"{name(r)}: gateway {c.gateway} stored an invalid reading"
-                elif (c.interval_ms, c.power_w, c.frequency_mhz, c.state) != values:
-                    yield f"{name(r)}: sampled as {values}, but stored as {c}"
+                elif values(c) != values(r):
+                    yield f"{name(r)}: sampled as {values(r)}, but stored as {c}"
         for seat, slot in cell.copies.keys() - {(r.seat, r.slot) for r in cell.listed}:
             yield f"{name(cell.copies[seat, slot][0])}: stored, but never sampled"
 
@@ -110,7 +111,9 @@ def refused_with_reason(case: Case) -> Iterator[str]:
 
 
 def backlog_drains(case: Case) -> Iterator[str]:
-    if case.health.at(case.record.ended_us).can_save():
+    """Gateways and relays that were never struck need no coordinator for that."""
+    struck = any(name.startswith(("gateway", "relay")) for f in case.record.faults for name in f.nodes + f.peers)
+    if not struck or case.health.at(case.record.ended_us).can_save():
         for w in case.record.windows:
             if w.held:
                 yield f"feeder {w.feeder}, window {w.window}: {w.held} readings were still unacked at the end"

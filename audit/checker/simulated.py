@@ -7,13 +7,51 @@ from math import sqrt
 from statistics import fmean
 
 from .case import Case
-from .record import MS, SECOND, WINDOW, all_readings, group, quantile, seconds
+from .health import GRACE, HALTS
+from .on_time import edges
+from .played import micros
+from .record import MS, SECOND, WINDOW, Fault, all_readings, group, quantile, seconds
+from .tally import is_traced
 
 ENOUGH = 2_000
 """With so many samples, chance stays far inside the margins below."""
 
 # At least this share of devices has links with at least this delay. The shares are set low, to allow for chance.
 SLOW_LINKS = {"home": [(0.99, 4 * MS), (0.38, 11 * MS), (0.06, 24 * MS)], "fibre": [(0.99, 4 * MS)], "ideal": []}
+
+
+def disturbs(fault: Fault) -> bool:
+    """A fault of a concentrator names no node. One that is cut from any of its peers counts as disabled."""
+    if fault.do in (*HALTS, "cut"):
+        return not fault.nodes or "concentrator" in fault.peers
+    return fault.do in ("off", "offline", "hold", "readdress", "garble")
+
+
+def owed_as_written(case: Case) -> Iterator[str]:
+    """Only a fault of its own link, power or concentrator excuses a device, and for no more than 2 s after."""
+    record, slack = case.record, 50 * MS + case.stall_us + case.clock_error_us
+    fleet = sum(part["devices"] for part in record.parts)
+    spread = max((micros(entry, "spread_s", 0) for entry in record.scenario.get("fault", [])), default=0)
+    causes = [
+        ((f.at_us - slack, f.until_us + spread * (f.do == "off") + GRACE + slack), f.devices or fleet)
+        for f in record.faults
+        if disturbs(f)
+    ]
+    shifts, owed = sorted(record.shifts, key=lambda shift: -shift.at_us), 0
+    for now in range(0, record.duration_us, 50 * MS):
+        while shifts and shifts[-1].at_us <= now:
+            owed += shifts.pop().change
+        if owed < (least := fleet - sum(devices for (start, end), devices in causes if start <= now <= end)):
+            yield f"at {seconds(now)}, {owed} devices were owed commands, and not {least}"
+    asked = Counter[int]()
+    for response in record.responses:
+        asked[response.step] += response.devices * (response.feeder is None)
+    for region in case.regions:
+        size = sum(record.run["feeders"][feeder]["devices"] for feeder in record.feeders_of(region))
+        for edge in (edge for edge in edges(case, region) if edge[0].at_us < record.duration_us):
+            least = size - sum(devices for (start, end), devices in causes if start <= edge[0].at_us <= end)
+            if (listed := sum(asked[step.step] for step in edge)) < least:
+                yield f"region {region}: the edge at {seconds(edge[0].at_us)} lists {listed} devices, and not {least}"
 
 
 def samples_on_schedule(case: Case) -> Iterator[str]:
@@ -31,7 +69,9 @@ def samples_on_schedule(case: Case) -> Iterator[str]:
 def scattered_and_noisy(case: Case) -> Iterator[str]:
     devices = group(sorted(all_readings(case.record)), lambda r: (r.feeder, r.seat)).values()
     # Of an untraced device only a few unacked readings are listed, and a fault picks those by their phase.
-    phases = Counter(readings[5].sampled_us % WINDOW * 4 // WINDOW for readings in devices if len(readings) > 9)
+    seed, one_in = case.record.run["seed"], case.record.parts[0]["trace_one_in"]
+    traced = (readings for readings in devices if is_traced(seed, one_in, readings[0].feeder, readings[0].seat))
+    phases = Counter(readings[len(readings) // 2].sampled_us % WINDOW * 4 // WINDOW for readings in traced)
     faster = any(fault.do == "rate" for fault in case.record.faults)
     if phases.total() >= ENOUGH // 4 and not faster and min(phases[n] for n in range(4)) < phases.total() / 8:
         yield f"the quarters of a window have {sorted(phases.values())} of the devices' samples"

@@ -7,11 +7,11 @@ from functools import partial
 from itertools import pairwise
 
 from .case import Case
+from .clocks import steady_cluster_time
 from .parallel import results
 from .promises import PROMISES, Promise
 from .record import NEVER, Record, group, read_windows, sampled_windows
 from .rows import Window
-from .truthful import steady_cluster_time
 
 ROWS_AT_ONCE, FEWEST_WINDOWS = 200_000, 20
 SHOWN = 5

@@ -6,7 +6,7 @@ from functools import reduce
 from typing import NamedTuple
 
 from . import rows
-from .record import Record
+from .record import NEVER, Record
 
 M = 2**64
 
@@ -44,6 +44,10 @@ def is_traced(seed: int, one_in: int, feeder: int, seat: int) -> bool:
     return mix(mix(seed ^ (feeder << 24 | seat))) % one_in == 0
 
 
+def values(r: rows.Reading | rows.Copy) -> tuple[int, int, int, int]:
+    return r.interval_ms, r.power_w, r.frequency_mhz, r.state
+
+
 def name(r: rows.Reading | rows.Copy) -> str:
     return f"feeder {r.feeder}, window {r.window}, seat {r.seat}, slot {r.slot}"
 
@@ -67,7 +71,9 @@ class Cell:
         return f"feeder {self.feeder}, window {self.window}"
 
     def copies_of(self, reading: rows.Reading) -> list[rows.Copy]:
-        return self.copies.get((reading.seat, reading.slot), [])
+        """After time has resumed too soon, the slot of an unacked reading can hold another, with other values."""
+        same_slot = self.copies.get((reading.seat, reading.slot), [])
+        return [copy for copy in same_slot if reading.outcome == "acked" or values(copy) == values(reading)]
 
     def expected(self) -> tuple[Tally, int]:
         """What storage must hold, and how many unlisted, unacked readings it may hold besides."""
@@ -87,6 +93,8 @@ class Truth:
     devices: int = 0
     enrolled: int = 0
     exact: bool = True
+    start_us: int = -NEVER
+    synced_us: int = -NEVER
 
     def add(self, enrolled: int, cell: Cell | None) -> None:
         self.enrolled += enrolled
@@ -95,6 +103,9 @@ class Truth:
             self.acked += cell.acked.readings
             self.devices += cell.sampled.readings if cell.deleted else cell.row.devices if cell.row else 0
             self.exact &= not cell.deleted
+            if cell.parts and cell.row is not None and cell.row.synced_us is not None:
+                self.start_us = cell.parts[0].start_us
+                self.synced_us = max(self.synced_us, cell.row.synced_us)
 
 
 def cells(record: Record) -> dict[tuple[int, int], Cell]:

@@ -5,11 +5,14 @@ from itertools import pairwise
 from math import isclose
 
 from .case import Case
-from .health import HALTS, overlaps
-from .record import NEVER, SECOND, WINDOW, group, seconds
+from .clocks import outages
+from .health import GRACE, overlaps
+from .record import NEVER, SECOND, WINDOW, Record, group, seconds
 from .rows import Published
 
-PUBLISHED_WITHIN = 2 * SECOND
+HORIZON = 600 * SECOND
+PUBLISHED_WITHIN = SECOND
+"""A window settles within 900 ms of its end, and then has to reach the reader."""
 
 
 def name(p: Published) -> str:
@@ -34,6 +37,19 @@ def true_totals(case: Case) -> Iterator[str]:
             yield f"{name(p)}: counts {p.readings} readings after the run, but {facts.acked} were acked"
 
 
+def counts_only_saved(case: Case) -> Iterator[str]:
+    """An answer that counts all of a window's readings comes after their second fsync, if its time has survived."""
+    record = case.record
+    if not all(disk.witnessed for disk in record.disks):
+        return
+    wipes = (f.until_us for f in record.faults if f.damaged and any(node.startswith("gateway") for node in f.nodes))
+    wiped_us = max(wipes, default=-NEVER)
+    for p, facts in case.aggregates:
+        whole = facts.exact and p.readings == facts.most.readings
+        if whole and wiped_us < facts.start_us and p.at_us < facts.synced_us - case.clock_error_us:
+            yield f"{name(p)}: counts a reading that was fsynced twice only at {seconds(facts.synced_us)}"
+
+
 def true_coverage(case: Case) -> Iterator[str]:
     for p, facts in case.aggregates:
         # Each reading that a revision lacks can take away one device, and a device has at most 8 in a window.
@@ -55,8 +71,15 @@ def marked_partial(case: Case) -> Iterator[str]:
 
 
 def revisions_rise(case: Case) -> Iterator[str]:
-    """Only an aggregator that has lost its disk may know less than before, and must then say that it is stale."""
-    restarts = [(f.at_us, node) for f in case.record.faults if f.damaged for node in f.nodes]
+    """An aggregator may know less only if it lost its disk and two gateways are bad, and must say that it is stale."""
+    faults = case.record.faults
+    restarts = [(f.at_us, node) for f in faults if f.damaged for node in f.nodes]
+
+    def copies_are_bad(at_us: int) -> bool:
+        bad = (f for f in faults if f.at_us <= at_us and (f.damaged or at_us < f.until_us + GRACE))
+        named = [name for f in bad for name in f.nodes + f.peers]
+        return "gateway" in named or len({name for name in named if name.startswith("gateway")}) >= 2
+
     for published in (answers for answers in case.series.values() if len(answers) > 1):
         for aggregator, answers in group(sorted(published), lambda p: p.aggregator).items():
             best = answers[0]
@@ -65,40 +88,33 @@ def revisions_rise(case: Case) -> Iterator[str]:
                     best = p
                 elif p.at_us > best.at_us:
                     since = [node for at_us, node in restarts if best.at_us - SECOND <= at_us <= p.at_us]
-                    if not (p.stale and f"aggregator:{aggregator}" in since):
+                    if not (p.stale and f"aggregator:{aggregator}" in since and copies_are_bad(p.at_us)):
                         yield f"{name(p)}: revision {p.readings} follows {best.readings}"
 
 
-def steady_cluster_time(case: Case) -> Iterator[str]:
-    """Devices date their readings by it, so their windows start 200 ms apart unless it leaps."""
-    blind = case.health.blind_steps
-    for feeder, windows in group(case.record.windows, lambda w: w.feeder).items():
-        for a, b in pairwise(sorted(windows)):
-            leap = (b.window - a.window) * WINDOW - (b.start_us - a.start_us)
-            if blind and a.start_us < b.start_us and overlaps(blind, a.start_us, b.start_us):
-                continue
-            if abs(leap) > SECOND // 2 + abs(b.start_us - a.start_us) // 500:
-                yield f"feeder {feeder}: cluster time leaps by {seconds(leap)} after window {a.window}"
+def window_ends(record: Record) -> Iterator[tuple[int, int]]:
+    """Each window of the run, and when it ended. A silence is counted back from its end, in case time leapt in it."""
+    starts = sorted({w.window: w.start_us for w in record.windows if 0 <= w.start_us < record.duration_us}.items())
+    for (before, before_us), (window, start_us) in pairwise(starts[:1] + starts):
+        for back in range(max(1, min(window - before, round((start_us - before_us) / WINDOW)))):
+            yield window - back, start_us + (1 - back) * WINDOW
 
 
 def every_window_published(case: Case) -> Iterator[str]:
     record, found = case.record, case.series
     excused = list(case.health.without_aggregator)
-    halts = [(f.at_us, f.at_us) for f in record.faults if f.do in HALTS and any("aggregator" in n for n in f.nodes)]
     can_answer = not overlaps(excused, record.ended_us, NEVER)
     excused += case.health.untimed
-    by_window = group((w for w in record.windows if 0 <= w.start_us < record.duration_us), lambda w: w.window)
-    if not by_window:
-        return
     owners = [(region, feeder) for region in case.regions for feeder in (None, *record.feeders_of(region))]
-    first = min(by_window)
-    for window in range(first, min(max(by_window), first + record.duration_us // WINDOW + 10) + 1):
-        start = by_window[window][0].start_us if window in by_window else None
-        end = (by_window[first][0].start_us + (window - first) * WINDOW if start is None else start) + WINDOW
+    # After an outage that seems to outlast the horizon, the windows that it cut short unsaved are left out.
+    lost = [(o.start_us - SECOND, o.start_us + WINDOW) for o in outages(case) if o.step_us > HORIZON]
+    saved = {row.window for row in record.stored}
+    for window, end in window_ends(record):
+        if window not in saved and overlaps(lost, end, end):
+            continue
         for region in case.regions:
             times = [p.at_us for p in found.get((region, None, window), []) if not p.afterwards]
             due = end + PUBLISHED_WITHIN + case.stall_us * case.void
-            due += PUBLISHED_WITHIN * overlaps(halts, end - PUBLISHED_WITHIN, due)
             if min(times, default=NEVER) > due and not overlaps(excused, end, due):
                 when = f"at {seconds(min(times))}" if times else "not during the run"
                 yield f"region {region}, window {window}: ended at {seconds(end)}, and was published {when}"

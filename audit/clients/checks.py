@@ -100,7 +100,7 @@ def aggregates_match_devices(h: History) -> Iterator[str]:
             if stated not in (sums[-1:] if a["source"] == "afterwards" else sums) or a["devices"] != a["revision"]:
                 yield f"{name(a)}: states {stated}; its devices' readings add up to {sums[-1]}"
             enrolled = sum(e["change"] for e in h.api["enrolment"] if e["from_ms"] <= a["window_start"])
-            if a["enrolled"] != enrolled and (not a["stale"] or a["source"] == "afterwards"):
+            if a["enrolled"] != enrolled:
                 yield f"{name(a)}: states {a['enrolled']} enrolled, not {enrolled}; stale is {a['stale']}"
 
 
@@ -159,7 +159,7 @@ def reverts_only_in_a_blackout(h: History) -> Iterator[str]:
     start, end = next((fault["at_us"], healed["at_us"]) for fault, healed in spans if len(fault["nodes"]) > 6)
     for device in SPEAKING[:-1]:
         times = [event["at_us"] for event in h.events(device, "reverted")]
-        if not any(start <= at <= start + 2_100_000 for at in times):
+        if not any(start <= at <= start + 2_050_000 for at in times):
             yield f"device {device}: did not revert within 2 s of the blackout at {start} µs: {times}"
         yield from (f"device {device}: reverted needlessly at {at} µs" for at in times if not start <= at <= end)
 
