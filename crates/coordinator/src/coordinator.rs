@@ -205,7 +205,7 @@ impl Coordinator {
         if serving.is_some_and(|cluster| cluster.stocked.is_empty()) {
             self.timekeeper.expect_no_hearsay(now);
         }
-        self.timekeeper.tick(now, voters, serving.map(|cluster| &*cluster.map));
+        self.timekeeper.tick(now, voters, serving);
         let is_tentative = self.is_tentative(now);
         if std::mem::replace(&mut self.was_tentative, is_tentative) != is_tentative {
             if is_tentative {
@@ -263,6 +263,14 @@ impl Coordinator {
                 if stamp.boot == self.boot && from.role == Role::Relay =>
             {
                 self.timekeeper.on_rebooted(now, from, waiting);
+            }
+            (MemberMessage::Uptimes { stamp, page }, _)
+                if stamp.boot == self.boot && from.role == Role::Relay =>
+            {
+                self.timekeeper.reboots.on_uptimes(now, &page);
+            }
+            (MemberMessage::LastSaved(page), _) if from.role == Role::Gateway => {
+                self.timekeeper.reboots.on_last_saved(&page);
             }
             (MemberMessage::Saved { until }, _) if from.role == Role::Gateway => {
                 self.timekeeper.on_saved(from, until);

@@ -11,6 +11,7 @@ mod duties;
 mod peers;
 pub mod placement;
 pub mod raft;
+mod reboots;
 pub mod state;
 pub mod timekeeper;
 mod watch;

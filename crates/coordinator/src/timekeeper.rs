@@ -5,8 +5,9 @@
 //! majority count only if the devices agree, or have lost the time too. While no device is heard, the time is
 //! *tentative*: it goes on from where it stopped, since a step forward can be made later but never taken back.
 //!
-//! Whatever the wall clocks say, time resumes no earlier than the last saved reading, plus the time for which
-//! rebooted devices have waited. They date what they have sampled backwards from then, into unused slots.
+//! If the devices have lost the time too, the wall clocks are believed unless they are proven to be behind. Then time
+//! resumes from the last saved reading, plus the time for which rebooted devices have waited. They date what they have sampled
+//! backwards from then, into unused slots.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,9 +16,13 @@ use std::time::Duration;
 use nordlicht_core::member::{Clock, HEARTBEAT};
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::message::member::Waiting;
+use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_DRIFT_PPM, WINDOW_MS};
 use serde::{Deserialize, Serialize};
+
+use crate::reboots::{BOOT_SLACK_US, Reboots};
+use crate::state::Cluster;
 
 /// How often a [`Mark`] is saved.
 pub const MARK_EVERY: Duration = Duration::from_millis(500);
@@ -32,7 +37,7 @@ const PATIENCE: Duration = Duration::from_millis(1000);
 /// the mark has surely passed.
 const DEVICES_WAIT: Duration = Duration::from_millis(1000);
 /// Once devices without the time are heard, how long those that have it may take. If the wall clocks say that
-/// the blackout was shorter than it can have been, or lasted over a minute, relays listen for longer.
+/// the blackout was shorter than devices have waited, or lasted over a minute, relays listen for longer.
 const HEARSAY_WAIT: Duration = Duration::from_millis(200);
 const SUSPICIOUS_WAIT: Duration = Duration::from_millis(1000);
 const LIKELY_BLACKOUT_US: u64 = 60_000_000;
@@ -40,8 +45,6 @@ const LIKELY_BLACKOUT_US: u64 = 60_000_000;
 const HEARSAY_ERROR_US: u64 = 150_000;
 /// A device keeps no older readings, so a longer wait is no reason to move the time.
 const LONGEST_WAIT: Duration = Duration::from_millis((HORIZON_WINDOWS + 10) * WINDOW_MS);
-/// Devices may have booted this long before the last saved window ended. They use no slot for twice as long.
-const BOOT_SLACK_US: u64 = 300_000;
 /// A mark is out of date at once when the wall clock has stepped by more.
 const STEP_US: u64 = 50_000;
 
@@ -100,6 +103,7 @@ pub struct Timekeeper {
     rebooted: BTreeMap<NodeId, (Waiting, Mono)>,
     /// For each gateway, where the readings in its log end.
     saved: BTreeMap<NodeId, ClusterTime>,
+    pub(crate) reboots: Reboots,
     /// Another coordinator has the time, and the clock is about to take it.
     led_at: Option<Mono>,
 }
@@ -121,6 +125,7 @@ impl Timekeeper {
             no_hearsay_since: None,
             rebooted: BTreeMap::new(),
             saved: BTreeMap::new(),
+            reboots: Reboots::default(),
             led_at: None,
         }
     }
@@ -183,8 +188,8 @@ impl Timekeeper {
         }
     }
 
-    /// There is a map to be `served` once relays can fetch the roster.
-    pub fn tick(&mut self, now: Mono, voters: &Voters, served: Option<&ClusterMap>) {
+    /// There is a cluster to be `served` once relays can fetch the roster.
+    pub fn tick(&mut self, now: Mono, voters: &Voters, served: Option<&Cluster>) {
         if served.is_some() {
             self.serving_since.get_or_insert(now);
         }
@@ -205,10 +210,13 @@ impl Timekeeper {
         }
     }
 
-    fn after_blackout(&self, now: Mono, voters: &Voters, map: Option<&ClusterMap>) -> Option<ClusterTime> {
-        let (floor, clear) = (self.floor(), self.clear_of_saved_readings(now, map));
+    fn after_blackout(&self, now: Mono, voters: &Voters, cluster: Option<&Cluster>) -> Option<ClusterTime> {
+        let (floor, clear) = (self.floor(), self.clear_of_saved_readings(now, cluster.map(|it| &*it.map)));
+        let proven = cluster.and_then(|cluster| self.reboots.proven(now, quorum(&cluster.roster)));
+        // Liars must be both a quorum of the witnesses and more than the relays' outliers.
+        let proven = proven.unwrap_or_default().min(clear);
         let walls = self.wall_clocks(now, voters);
-        let by_walls = walls.as_deref().and_then(|walls| median(possible(walls, floor.max(clear))));
+        let by_walls = walls.as_deref().and_then(|walls| median(possible(walls, floor.max(proven))));
         let hearsay = sorted(now, self.hearsay.values());
         let dark_us = |time: ClusterTime| time.0.saturating_sub(floor.0);
         let time = match median(possible(&hearsay, floor)) {
@@ -222,13 +230,16 @@ impl Timekeeper {
             None => {
                 walls?;
                 let awake_us = now.since(self.started).as_micros() as u64;
-                let likely = by_walls.is_some_and(|time| dark_us(time) < LIKELY_BLACKOUT_US + awake_us);
+                let likely = by_walls.is_some_and(|time| {
+                    !is_well_behind(time, clear) && dark_us(time) < LIKELY_BLACKOUT_US + awake_us
+                });
                 let heard_for = self.longest(now, |waiting| waiting.heard_for);
                 let waited = self.no_hearsay_since.map(|since| now.since(since)).is_some_and(|wait| {
                     wait >= HEARSAY_WAIT && (likely || wait.max(heard_for) >= SUSPICIOUS_WAIT)
                 });
+                let time = by_walls.map_or(floor.max(clear), |time| time.max(proven));
                 // A new cluster has no devices to ask.
-                (waited || self.not_before == ClusterTime(0)).then(|| by_walls.unwrap_or(floor).max(clear))?
+                (waited || self.not_before == ClusterTime(0)).then_some(time)?
             }
         };
         // After a short blackout, waiting for the mark keeps the time true where jumping to it would not.
@@ -240,8 +251,8 @@ impl Timekeeper {
         self.saved.values().fold(self.not_before, |floor, until| floor.max(*until))
     }
 
-    /// The earliest time from which rebooted devices can date their readings backwards. If they booted after the
-    /// last reading was saved, the true time is later still.
+    /// The earliest time from which rebooted devices can date their readings backwards. It is ahead of the true time if
+    /// they were waiting before the last reading was saved, so it is no reason to doubt the wall clocks.
     fn clear_of_saved_readings(&self, now: Mono, map: Option<&ClusterMap>) -> ClusterTime {
         let waited_us = self.longest(now, |waiting| waiting.uptime).min(LONGEST_WAIT).as_micros() as u64;
         // Each acked reading is on two gateways, so one may be silent.
@@ -270,7 +281,11 @@ impl Timekeeper {
 
 /// Leaves out the clocks that are well behind `earliest`, and so have been set back.
 fn possible(sorted: &[ClusterTime], earliest: ClusterTime) -> &[ClusterTime] {
-    &sorted[sorted.partition_point(|time| time.0.saturating_add(MARK_AHEAD_US) < earliest.0)..]
+    &sorted[sorted.partition_point(|time| is_well_behind(*time, earliest))..]
+}
+
+fn is_well_behind(time: ClusterTime, other: ClusterTime) -> bool {
+    time.0.saturating_add(MARK_AHEAD_US) < other.0
 }
 
 fn sorted<'a>(now: Mono, readings: impl Iterator<Item = &'a Reading>) -> Vec<ClusterTime> {

@@ -11,6 +11,7 @@ pub mod settings;
 pub mod time;
 pub mod token;
 pub mod totals;
+pub mod witnesses;
 
 pub use map::{ClusterMap, NodeInfo, NodeState, Placement, RELAY_PARTING};
 pub use message::{Lane, Message, Outbox};
@@ -19,6 +20,7 @@ pub use roster::Roster;
 pub use settings::Settings;
 pub use time::{ClusterTime, Mono};
 pub use totals::Totals;
+pub use witnesses::Witnesses;
 
 /// Release builds abort on a panic, and no holder leaves its data half changed: poisoning says nothing.
 pub fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

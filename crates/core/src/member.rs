@@ -11,15 +11,17 @@ use fetch::Fetcher;
 
 use crate::message::lease::Stamp;
 use crate::message::member::{Echo, Heartbeat, MemberMessage, Report, Waiting};
-use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster};
+use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster, Witnesses};
 
 /// What a relay without a sure time has learnt from its devices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Word {
     /// The time by their clocks.
     Time(ClusterTime),
-    /// They are there, and can't tell the time. It says more if enough of them have rebooted.
-    NoTime(Option<Waiting>),
+    /// They are there, and can't tell the time.
+    NoTime,
+    /// The same, and enough of them have rebooted. Each witness has its uptime minus the relay's clock.
+    Rebooted(Waiting, Arc<Witnesses>),
 }
 
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -44,8 +46,9 @@ pub struct Member {
     first_asks: u8,
     hearsay: Clock,
     hears_devices: bool,
-    waiting: Option<Waiting>,
+    waiting: Option<(Waiting, Arc<Witnesses>)>,
     saved_until: Option<ClusterTime>,
+    last_saved: Witnesses,
     fetcher: Fetcher,
     next_heartbeat: Mono,
     next_echo: Mono,
@@ -66,6 +69,7 @@ impl Member {
             hears_devices: false,
             waiting: None,
             saved_until: None,
+            last_saved: Witnesses::default(),
             fetcher: Fetcher::new(me.index.into()),
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
@@ -75,8 +79,8 @@ impl Member {
     }
 
     /// For a gateway whose log has no reading from `until` on. After a blackout, time resumes beyond it.
-    pub fn having_saved(self, until: ClusterTime) -> Self {
-        Self { saved_until: Some(until), ..self }
+    pub fn having_saved(self, until: ClusterTime, last_saved: Witnesses) -> Self {
+        Self { saved_until: Some(until), last_saved, ..self }
     }
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
@@ -171,7 +175,8 @@ impl Member {
         self.hears_devices = true;
         match word {
             Word::Time(time) => self.hearsay.start(now, time),
-            Word::NoTime(waiting) => self.waiting = waiting,
+            Word::NoTime => self.waiting = None,
+            Word::Rebooted(waiting, witnesses) => self.waiting = Some((waiting, witnesses)),
         }
     }
 
@@ -239,10 +244,13 @@ impl Member {
         if let Some(time) = own.or(self.hearsay.time(now)) {
             tell(MemberMessage::Time { stamp, time, hearsay: own.is_none() });
         } else if let Some(until) = self.saved_until {
+            self.last_saved.pages(0).for_each(|page| tell(MemberMessage::LastSaved(page)));
             tell(MemberMessage::Saved { until });
         } else if self.hears_devices {
-            if let Some(waiting) = self.waiting {
-                tell(MemberMessage::Rebooted { stamp, waiting });
+            if let Some((waiting, witnesses)) = &self.waiting {
+                let uptimes = witnesses.pages((now.0 / 1000).cast_signed());
+                uptimes.for_each(|page| tell(MemberMessage::Uptimes { stamp, page }));
+                tell(MemberMessage::Rebooted { stamp, waiting: *waiting });
             }
             tell(MemberMessage::NoHearsay { stamp, long_wait: true });
         }

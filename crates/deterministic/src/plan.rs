@@ -193,6 +193,26 @@ impl Plan {
         self.hides_uptime = self.misdates && rng.random_ratio(1, 3);
     }
 
+    /// Some feeders reboot and get no welcome while the others report. Then those lose power with the servers, and
+    /// return before or after them. No clock is touched.
+    pub fn long_waiters(seed: u64) -> Self {
+        let (rng, plan) = (&mut SmallRng::seed_from_u64(seed), Self::overlapping(seed * LONG_ONE_IN));
+        let start = plan.healed - FAULTY_FOR;
+        let from = start + rng.random_range(SECOND..6 * SECOND);
+        let back = from + rng.random_range(SECOND / 10..2 * SECOND);
+        let (mut faults, waiters) = (vec![(from..back, Fault::Blackout)], rng.random_range(1..=4));
+        for feeder in 0..FEEDER_SIZES.len() as FeederId {
+            if feeder < waiters {
+                let cut = Fault::Cut { from: Some(Party::Feeder(feeder)), to: None, delay: None };
+                faults.extend([(start..start + SECOND / 10, Fault::DevicesOff(feeder)), (start..from, cut)]);
+            } else {
+                let on = rng.random_range(from + SECOND / 10..back + 2 * SECOND);
+                faults.push((from..on, Fault::DevicesOff(feeder)));
+            }
+        }
+        Self { faults, ..plan }
+    }
+
     /// The first controller's messages to or from `peers` are delayed, and nothing else goes wrong.
     pub fn delayed_controller(seed: u64, peers: &[Role], ways: Ways, delay: Micros) -> Self {
         let controller = Some(Party::Node(Role::Controller.node(0)));

@@ -1,4 +1,4 @@
-use nordlicht_deterministic::run;
+use nordlicht_deterministic::{Plan, play, run};
 use rayon::prelude::*;
 
 /// Each of these once found a bug, catches a command without a deadline (123, 125), or is a long run (499).
@@ -12,6 +12,15 @@ fn every_promise_holds_under_a_fixed_set_of_seeds() {
     (0..96).into_par_iter().chain(KEPT.par_iter().copied()).for_each(|seed| {
         let tally = run(seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
         assert!(tally.acked > 3000 && tally.applied > 1000 && tally.epochs >= 2, "seed {seed}: {tally:?}");
+    });
+}
+
+#[test]
+fn devices_that_waited_before_a_blackout_do_not_move_the_time() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let tally =
+            play(Plan::long_waiters(seed), seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        assert!(tally.acked > 3000, "seed {seed}: {tally:?}");
     });
 }
 

@@ -4,13 +4,15 @@ use std::io;
 use std::ops::Range;
 
 use nordlicht_core::message::copy::Mark;
-use nordlicht_core::{ClusterTime, Totals};
+use nordlicht_core::{ClusterTime, Totals, Witnesses};
 use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Reader, Row, Span};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, SeatId, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Seat, SeatId, Window};
 
 /// The horizon, and time to settle the last readings that came within it.
 const KEPT_WINDOWS: u64 = HORIZON_WINDOWS + 4 * Span::WINDOWS;
+/// Witnesses are sought among the seats of so many words of each feeder.
+const WITNESS_WORDS: usize = 16;
 const LOAD_PAGE_BYTES: usize = 8 << 20;
 
 /// A seat's bit in a bitmap.
@@ -100,11 +102,18 @@ impl Entry {
         self.words.len() / self.width.max(1)
     }
 
+    /// A word of the seats that have a reading in any slot.
+    fn seen(&self, index: usize) -> u64 {
+        if index >= self.width {
+            return 0;
+        }
+        self.words[index..].iter().step_by(self.width).fold(0, |seen, word| seen | word)
+    }
+
     pub fn totals(&self) -> Totals {
-        let seen = |index| self.words[index..].iter().step_by(self.width).fold(0, |seen, word| seen | word);
         let devices = match self.slots() {
             1 => self.sums.readings,
-            _ => (0..self.width).map(|index| seen(index).count_ones()).sum(),
+            _ => (0..self.width).map(|index| self.seen(index).count_ones()).sum(),
         };
         Totals { devices, ..self.sums }
     }
@@ -208,6 +217,27 @@ impl Ledger {
         all.filter(move |(window, entry)| *window >= first && entry.sums.readings > 0)
     }
 
+    /// Tells the newest window of each seat of word `index` that has a reading.
+    fn last_windows(&self, index: usize, mut tell: impl FnMut(SeatId, Window)) {
+        let mut told = 0;
+        for (span, entries) in self.spans.iter().rev() {
+            for (place, entry) in entries.iter().enumerate().rev() {
+                let mut new = entry.seen(index) & !told;
+                told |= new;
+                while new != 0 {
+                    tell(
+                        index as SeatId * 64 + new.trailing_zeros(),
+                        span.windows().start.plus(place as u64),
+                    );
+                    new &= new - 1;
+                }
+            }
+            if told == u64::MAX {
+                break;
+            }
+        }
+    }
+
     /// Adds the sums of a block whose bits were claimed one by one.
     pub fn add_own(&mut self, block: &Block) {
         for plane in block.planes() {
@@ -282,6 +312,22 @@ impl Ledgers {
         ClusterTime(newest.map_or(0, |window| window.plus(1).start_ms() * 1000))
     }
 
+    /// For each of the first seats, the end of the newest window that has a reading of it.
+    pub(crate) fn witnesses(&self) -> Witnesses {
+        let mut witnesses = Witnesses::default();
+        for index in 0..WITNESS_WORDS {
+            for (feeder, ledger) in (0..=FeederId::MAX).zip(&self.feeders) {
+                ledger.last_windows(index, |index, window| {
+                    witnesses.note(Seat { feeder, index }, window.plus(1).start_ms().cast_signed());
+                });
+            }
+            if witnesses.is_full() {
+                break;
+            }
+        }
+        witnesses
+    }
+
     pub(crate) fn floor_at(now: Window) -> Window {
         Span::of(now.minus(KEPT_WINDOWS)).windows().start
     }
@@ -319,5 +365,22 @@ impl Ledgers {
 
     pub(crate) fn all(&self) -> &[Ledger] {
         &self.feeders
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_witness_has_its_own_last_window() {
+        let mut ledgers = Ledgers::default();
+        let readings = [(0, 3, 100, 0), (0, 3, 101, 5), (0, 4, 100, 0), (0, 4, 900, 0), (2, 70, 7, 0)];
+        for (feeder, seat, window, slot) in readings {
+            ledgers.of(feeder).make_bit(Window(window), slot, seat, seat as usize + 1).claim();
+        }
+        let ends = [(0, 3, 20_400), (0, 4, 180_200), (2, 70, 1600)];
+        let ends = ends.map(|(feeder, index, ms)| (Seat { feeder, index }, ms));
+        assert_eq!(ledgers.witnesses(), ends.into_iter().collect());
     }
 }

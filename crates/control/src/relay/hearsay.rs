@@ -3,17 +3,18 @@
 //! While a relay has no sure cluster time, it reads it off sentinels, and tells the coordinators.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::member::Word;
 use nordlicht_core::message::member::Waiting;
-use nordlicht_core::{ClusterTime, Mono, Roster};
+use nordlicht_core::witnesses::quorum;
+use nordlicht_core::{ClusterTime, Mono, Roster, Witnesses};
 use nordlicht_wire::{DeviceId, Hello, Kind, MasterKey, Seat, Sentinel, frames};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// One vote a seat, so that a few stolen keys can't outshout the fleet.
 const MAX_VOTES: usize = 1024;
-const ENOUGH_VOTES: u32 = 25;
 const LISTEN: Duration = Duration::from_millis(50);
 /// How long a few devices wait for enough others. They are too few to overrule the wall clocks.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -38,6 +39,8 @@ pub struct Hearsay {
     rebooted: FxHashSet<DeviceId>,
     /// How many of them booted when, in [`BOOT_STEP_MS`] of this node's clock.
     boots: BTreeMap<i64, usize>,
+    /// Some of them, each with its uptime minus this node's clock.
+    witnesses: Arc<Witnesses>,
     first_hello: Option<Mono>,
 }
 
@@ -51,6 +54,7 @@ impl Hearsay {
             first_vote: None,
             rebooted: FxHashSet::default(),
             boots: BTreeMap::new(),
+            witnesses: Arc::default(),
             first_hello: None,
         }
     }
@@ -69,12 +73,13 @@ impl Hearsay {
     /// The median time, late by the usual delay of a link. None until enough devices have spoken.
     pub fn word(&mut self, now: Mono, roster: &Roster) -> Option<Word> {
         self.read(now, roster);
-        let seats: u64 = roster.feeders().iter().map(|roll| u64::from(roll.seats())).sum();
-        let enough = (seats / 4).clamp(1, ENOUGH_VOTES.into()) as usize;
+        let enough = quorum(roster);
         if self.offsets_us.len() < enough {
             let (many, heard_for) = (self.rebooted.len() >= enough, now.since(self.first_hello?));
-            let waiting = self.longest_wait(now).filter(|_| many).map(|uptime| Waiting { uptime, heard_for });
-            return (many || heard_for >= PATIENCE).then_some(Word::NoTime(waiting));
+            return match self.longest_wait(now).filter(|_| many) {
+                Some(uptime) => Some(Word::Rebooted(Waiting { uptime, heard_for }, self.witnesses.clone())),
+                None => (many || heard_for >= PATIENCE).then_some(Word::NoTime),
+            };
         }
         let mut offsets: Vec<i64> = self.offsets_us.values().copied().collect();
         let median = *offsets.select_nth_unstable(self.offsets_us.len() / 2).1;
@@ -120,7 +125,7 @@ impl Hearsay {
 
     fn on_hello(&mut self, now: Mono, roster: &Roster, frame: &[u8]) {
         if let Ok(Hello { device, .. }) = Hello::peek(frame)
-            && roster.seat(device).is_some()
+            && let Some(seat) = roster.seat(device)
             && let Ok(hello) = Hello::open(frame, &self.key.device_key(device))
         {
             if let Some(waited_ms) = hello.waited_ms()
@@ -128,6 +133,7 @@ impl Hearsay {
             {
                 let boot_ms = (now.0 / 1000).cast_signed() - waited_ms.cast_signed();
                 *self.boots.entry(boot_ms.div_euclid(BOOT_STEP_MS)).or_default() += 1;
+                Arc::make_mut(&mut self.witnesses).note(seat, -boot_ms);
             }
             self.first_hello.get_or_insert(now);
         }
@@ -173,7 +179,10 @@ mod tests {
             }
         }
         let waiting = Waiting { uptime: Duration::from_secs(9), heard_for: Duration::from_secs(1) };
-        assert_eq!(hearsay.word(Mono(2_000_000), &roster), Some(Word::NoTime(Some(waiting))));
+        let Some(Word::Rebooted(told, witnesses)) = hearsay.word(Mono(2_000_000), &roster) else { panic!() };
+        assert_eq!(told, waiting);
+        let leads_ms = [0, 2, 199].map(|index| witnesses.get(Seat { feeder: 0, index }));
+        assert_eq!(leads_ms, [899_000, 7000, -600].map(Some));
     }
 
     #[test]
@@ -188,9 +197,10 @@ mod tests {
             hearsay.word(Mono(0), &roster);
             hearsay.word(Mono(now_s * 1_000_000), &roster)
         };
-        assert_eq!(word(0..25, 0, &key, 0), Some(Word::NoTime(Some(Waiting::default()))));
-        assert_eq!([word(0..24, 0, &key, 4), word(0..200, 9, &key, 4)], [None; 2]);
-        assert_eq!(word(0..1, 9, &key, 5), Some(Word::NoTime(None)));
-        assert_eq!([word(0..25, 0, &MasterKey([2; 32]), 9), word(200..225, 0, &key, 9)], [None; 2]);
+        let witnesses = Arc::new((0..25).map(|index| (Seat { feeder: 0, index }, 0)).collect());
+        assert_eq!(word(0..25, 0, &key, 0), Some(Word::Rebooted(Waiting::default(), witnesses)));
+        assert_eq!([word(0..24, 0, &key, 4), word(0..200, 9, &key, 4)], [None, None]);
+        assert_eq!(word(0..1, 9, &key, 5), Some(Word::NoTime));
+        assert_eq!([word(0..25, 0, &MasterKey([2; 32]), 9), word(200..225, 0, &key, 9)], [None, None]);
     }
 }

@@ -111,6 +111,28 @@ fn devices_that_waited_before_the_blackout_do_not_condemn_right_clocks() {
 }
 
 #[test]
+fn devices_that_waited_while_others_reported_do_not_condemn_right_clocks() {
+    for waited_ms in [600, 9000, 300_000] {
+        let mut world = World::start(founding(3, 2, 4, 1));
+        let booted = world.now;
+        world.run(waited_ms);
+        (world.saved_until, world.absent_for_ms) = (world.now, waited_ms as i64);
+        world.devices = Devices::Rebooted(booted);
+        blackout(&mut world, 3000, [0; 3], |_| true);
+        assert_eq!(error_ms(&world), 0, "{waited_ms}");
+    }
+}
+
+#[test]
+fn a_few_that_lie_about_their_uptime_do_not_move_right_clocks() {
+    let mut world = World::start(founding(3, 2, 4, 1));
+    world.run(20_000);
+    (world.saved_until, world.devices, world.rebooted) = (world.now, Devices::Rebooted(0), 24);
+    blackout(&mut world, 3000, [0; 3], |_| true);
+    assert_eq!(error_ms(&world), 0);
+}
+
+#[test]
 fn devices_overrule_wall_clocks_that_all_stepped_in_a_blackout() {
     for (step, error) in [(3600, -8), (-3600, -8), (2, -8), (-2, -8), (0, 0)] {
         let mut world = World::start(founding(2, 2, 4, 1));

@@ -13,8 +13,9 @@ use nordlicht_core::message::member::{FeederReport, GatewayReport, Report, Waiti
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Roster, Settings,
+    Witnesses,
 };
-use nordlicht_wire::SigningKey;
+use nordlicht_wire::{Seat, SigningKey};
 
 pub const WALL_US: u64 = 1_800_000_000_000_000;
 const STEP_US: u64 = 20_000;
@@ -44,6 +45,11 @@ pub fn founding(gateways: u16, relays: u16, feeders: u32, regions: u16) -> Arc<F
     })
 }
 
+/// The first `count` seats of a feeder.
+fn witnesses(count: u32, ms: i64) -> Witnesses {
+    (0..count).map(|index| (Seat { feeder: 0, index }, ms)).collect()
+}
+
 /// Changes a healthy gateway's report.
 pub type Ailment = Box<dyn Fn(u16, &ClusterMap, &mut GatewayReport)>;
 
@@ -70,6 +76,9 @@ pub struct World {
     pub devices: Devices,
     /// The moment of the last reading that gateways have saved.
     pub saved_until: u64,
+    /// How long before that the rebooted devices' own readings end, and how many of them relays hear.
+    pub absent_for_ms: i64,
+    pub rebooted: u32,
     pub ailment: Ailment,
     /// Changes of owner or copy so far.
     pub moves: usize,
@@ -93,6 +102,8 @@ impl World {
             wall_steps_s: [0; 3],
             devices: Devices::Few,
             saved_until: 0,
+            absent_for_ms: 0,
+            rebooted: 40,
             ailment: Box::new(|_, _, _| {}),
             moves: 0,
             leader: Some(0),
@@ -127,8 +138,9 @@ impl World {
                 .and_modify(|disk| disk.0 = if me.role == Role::Gateway { disk.1 } else { disk.0 });
             let (member, saved) =
                 (Member::new(me, coordinators, self.now), ClusterTime(WALL_US + self.saved_until));
+            let last = witnesses(40, saved.ms() as i64 - self.absent_for_ms);
             self.members
-                .insert(me, if me.role == Role::Gateway { member.having_saved(saved) } else { member });
+                .insert(me, if me.role == Role::Gateway { member.having_saved(saved, last) } else { member });
             return;
         }
         let setup = Setup {
@@ -193,12 +205,11 @@ impl World {
                 let (mut out, mut member) = (Outbox::default(), self.members.remove(&node).unwrap());
                 let word = match self.devices {
                     Devices::Silent => None,
-                    Devices::Few => Some(Word::NoTime(None)),
+                    Devices::Few => Some(Word::NoTime),
                     Devices::Rebooted(at) => self.now.checked_sub(at).map(|us| {
-                        Word::NoTime(Some(Waiting {
-                            uptime: Duration::from_micros(us),
-                            heard_for: Duration::ZERO,
-                        }))
+                        let waiting =
+                            Waiting { uptime: Duration::from_micros(us), heard_for: Duration::ZERO };
+                        Word::Rebooted(waiting, Arc::new(witnesses(self.rebooted, -(at as i64) / 1000)))
                     }),
                     Devices::Running => Some(Word::Time(ClusterTime(WALL_US + self.now - 8000))),
                 };

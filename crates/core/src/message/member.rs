@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use super::lease::Stamp;
 use crate::roster::{Page, PageCursor, Patch};
-use crate::{ClusterMap, ClusterTime, Mono, NodeId};
+use crate::{ClusterMap, ClusterTime, Mono, NodeId, Witnesses};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MemberMessage {
@@ -78,6 +78,13 @@ pub enum MemberMessage {
         sent: Mono,
         time: ClusterTime,
     },
+    /// With `Rebooted`: for how long these devices have been up without a welcome.
+    Uptimes {
+        stamp: Stamp,
+        page: Witnesses,
+    },
+    /// With `Saved`: the cluster time at which each of these devices' readings end.
+    LastSaved(Witnesses),
 }
 
 impl MemberMessage {

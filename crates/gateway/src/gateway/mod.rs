@@ -97,7 +97,7 @@ impl Gateway {
         Self {
             me,
             master,
-            member: Member::new(me, coordinators, boot).having_saved(ledgers.end()),
+            member: Member::new(me, coordinators, boot).having_saved(ledgers.end(), ledgers.witnesses()),
             live: LiveView::new(me),
             view: None,
             owned: Vec::new(),
