@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::windows::Standing;
-use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
 use crate::feed::{Feed, Head};
@@ -28,11 +28,19 @@ struct Debt {
     gathered: Option<ClusterTime>,
 }
 
+/// A feeder's former owners that may still publish it. Each leaves a debt when it stops.
+#[derive(Default)]
+struct Parting {
+    formers: BTreeSet<u16>,
+    keepers: BTreeSet<u16>,
+}
+
 pub struct Feeds {
     boot: u64,
     map: Arc<ClusterMap>,
     streams: BTreeMap<u16, Feed>,
     debts: BTreeMap<FeederId, Debt>,
+    partings: BTreeMap<FeederId, Parting>,
     /// The end of each debt that was settled only when the gateways no longer had its first windows.
     unpaid: BTreeMap<FeederId, Window>,
     /// The window from which each feeder's owner has published it again since this aggregator's start. Those that
@@ -43,8 +51,9 @@ pub struct Feeds {
 
 impl Feeds {
     pub fn new(boot: u64, map: Arc<ClusterMap>, window: Window) -> Self {
-        let (streams, debts, unpaid, restoring, restored_from) = Default::default();
-        let mut feeds = Self { boot, map: map.clone(), streams, debts, unpaid, restoring, restored_from };
+        let (streams, debts, partings, unpaid, restoring, restored_from) = Default::default();
+        let mut feeds =
+            Self { boot, map: map.clone(), streams, debts, partings, unpaid, restoring, restored_from };
         for feeder in (0..=FeederId::MAX).take(map.placements.len()) {
             feeds.restoring.insert(feeder, Window::NEVER);
             let anyone = map.with_role(Role::Gateway).map(|(node, _)| node.index);
@@ -70,7 +79,11 @@ impl Feeds {
             // An epoch is the version of the map that made it. In a map that was skipped, anyone may have held it.
             let unseen = up.iter().copied().filter(|_| is.epoch > old.version + 1);
             let keepers = unseen.clone().chain([was.owner, was.copy, is.owner, is.copy]);
-            self.owe(feeder, window, keepers).formers.extend(unseen.chain([was.owner]));
+            let formers = unseen.chain([was.owner]);
+            self.owe(feeder, window, keepers.clone()).formers.extend(formers.clone());
+            let parting = self.partings.entry(feeder).or_default();
+            parting.formers.extend(formers);
+            parting.keepers.extend(keepers);
         }
         self.streams.retain(|gateway, _| map.nodes.contains_key(&Role::Gateway.node(*gateway)));
     }
@@ -96,6 +109,10 @@ impl Feeds {
         if let Some(from) = broken_off {
             self.on_restart(gateway, from, window);
         }
+        self.end_partings(window, |feeder, placed, former, feed| {
+            placed.owner == gateway
+                && (former == gateway || feed.is_none_or(|it| !it.is_parting(feeder, placed.epoch, now)))
+        });
         self.settle(gateway, now, window);
         gap
     }
@@ -133,10 +150,14 @@ impl Feeds {
             .iter()
             .map(|(feeder, until)| (*feeder, Touch { from: *until, ..Touch::ALL }))
             .collect();
-        for (feeder, debt) in &self.debts {
-            let from = debt.formers.iter().map(lacking).fold(debt.from, Window::min);
-            if from < debt.until {
-                feeders.entry(*feeder).or_insert(Touch::ALL).hole = Some((from, debt.until));
+        let debts = self.debts.iter().map(|(feeder, it)| (feeder, &it.formers, it.from, it.until));
+        let partings =
+            self.partings.iter().map(|(feeder, it)| (feeder, &it.formers, Window::NEVER, window.plus(1)));
+        for (feeder, formers, from, until) in debts.chain(partings) {
+            let from = formers.iter().map(lacking).fold(from, Window::min);
+            if from < until {
+                let touch = feeders.entry(*feeder).or_insert(Touch::ALL);
+                *touch = touch.and(Touch { hole: Some((from, until)), ..Touch::ALL });
             }
         }
         Touches { gateways: gateways.collect(), feeders }
@@ -157,8 +178,28 @@ impl Feeds {
         debt
     }
 
+    /// Turns into debts what may be lacking from the former owners that have `ended`.
+    fn end_partings(
+        &mut self,
+        window: Window,
+        ended: impl Fn(FeederId, &Placement, u16, Option<&Feed>) -> bool,
+    ) {
+        let (map, mut partings) = (self.map.clone(), std::mem::take(&mut self.partings));
+        partings.retain(|&feeder, Parting { formers, keepers }| {
+            let Some(placed) = map.placement(feeder) else { return false };
+            let gone: Vec<_> =
+                formers.extract_if(.., |it| ended(feeder, placed, *it, self.streams.get(it))).collect();
+            if !gone.is_empty() {
+                self.owe(feeder, window, keepers.iter().copied()).formers.extend(gone);
+            }
+            !formers.is_empty()
+        });
+        self.partings = partings;
+    }
+
     /// A gateway that has restarted doesn't remember what it had published.
     fn on_restart(&mut self, gateway: u16, lacks_from: Window, window: Window) {
+        self.end_partings(window, |_, _, former, _| former == gateway);
         for debt in self.debts.values_mut().filter(|debt| debt.formers.contains(&gateway)) {
             debt.from = debt.from.min(lacks_from);
         }
@@ -189,12 +230,6 @@ impl Feeds {
             !is_refilled
         });
         debts.retain(|feeder, debt| {
-            let Some(placed) = map.placement(*feeder).filter(|it| it.owner == owner) else { return true };
-            let mut formers = debt.formers.iter().filter(|it| **it != owner).filter_map(|it| streams.get(it));
-            if formers.any(|former| former.is_parting(*feeder, placed.epoch, now)) {
-                (debt.until, debt.gathered) = (window.plus(1), None);
-                return true;
-            }
             let Some(compared) = compared(*feeder) else { return true };
             // Owner and copy agree on too little if both gateways that have a reading are away.
             if debt.gathered.is_none() {
@@ -209,5 +244,83 @@ impl Feeds {
             debt.until = debt.until.min(whole_from);
             !is_refilled
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::message::windows::WindowsMessage;
+    use nordlicht_core::settings::Droop;
+    use nordlicht_core::{NodeInfo, Settings};
+
+    use super::*;
+
+    const START: ClusterTime = ClusterTime(1_800_000_000_000_000);
+
+    /// Feeder 0, and gateways that refill at once. Gateway 0 never gets a map after the first.
+    struct Bench {
+        feeds: Feeds,
+        now: Mono,
+        heads: [Head; 3],
+    }
+
+    fn map(version: u64, owner: u16) -> Arc<ClusterMap> {
+        let placements = vec![Placement { epoch: version, owner, copy: 2, relays: [0; 2] }];
+        let (nodes, settings) = (BTreeMap::new(), Settings::new(1, Droop::default()));
+        let mut map = ClusterMap { version, nodes, placements, roster_version: 1, settings };
+        for gateway in 0..3 {
+            let (peer, site) = (([127, 0, 0, 1], 1).into(), String::new());
+            let info = NodeInfo { peer, public: None, site, state: NodeState::Up };
+            map.nodes.insert(Role::Gateway.node(gateway), info);
+        }
+        Arc::new(map)
+    }
+
+    impl Bench {
+        fn window(&self) -> Window {
+            ClusterTime(START.0 + self.now.0).window()
+        }
+
+        fn run_for_a_second(&mut self, heard: &[u16]) {
+            for _ in 0..10 {
+                self.now = self.now + Duration::from_millis(100);
+                for &gateway in heard {
+                    let (head, time) =
+                        (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
+                    let map_version = if gateway == 0 { 1 } else { self.feeds.map.version };
+                    let standing =
+                        Standing { time, map_version, uncompared: Vec::new(), parting: Vec::new() };
+                    head.seq += 1;
+                    self.feeds.on_publish(self.now, time, gateway, *head, Some(standing), true);
+                    let asked = self.feeds.streams.get_mut(&gateway).and_then(|it| it.refill_due(self.now));
+                    if let Some(WindowsMessage::Refill { id, .. }) = asked {
+                        head.refilled = id;
+                    }
+                }
+            }
+        }
+
+        fn is_stale(&self, window: Window) -> bool {
+            !self
+                .feeds
+                .touches(self.now, self.window(), Touch::ALL)
+                .of_all(&self.feeds.map)
+                .covers(window, window)
+        }
+    }
+
+    #[test]
+    fn a_former_owner_with_an_old_map_makes_windows_stale_only_when_it_falls_silent() {
+        let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
+        let mut bench = Bench { feeds: Feeds::new(1, map(1, 0), START.window()), now: Mono(0), heads };
+        bench.run_for_a_second(&[0, 1, 2]);
+        bench.feeds.follow(&map(2, 1), bench.window());
+        bench.heads[1].boot = 2;
+        (0..3).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        let last_heard = bench.window();
+        assert!(!bench.is_stale(last_heard.minus(2)), "the new owner's restart is long over");
+
+        (0..2).for_each(|_| bench.run_for_a_second(&[1]));
+        assert!(bench.is_stale(last_heard.minus(2)) && !bench.is_stale(bench.window().minus(2)));
     }
 }
