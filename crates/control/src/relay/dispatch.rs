@@ -77,6 +77,8 @@ struct Region {
     deliveries: Arc<[Delivery]>,
     /// Another relay's listeners, and until when they are served.
     borrowed: (Vec<Delivery>, Mono),
+    /// Both lists in one, until either changes.
+    merged: Option<Arc<[Delivery]>>,
     epoch: u64,
     /// That of the last command.
     activation: i16,
@@ -86,14 +88,16 @@ impl Region {
     fn all_deliveries(&mut self, now: Mono) -> Arc<[Delivery]> {
         let (borrowed, until) = &mut self.borrowed;
         if now >= *until {
-            *borrowed = Vec::new();
+            (*borrowed, self.merged) = (Vec::new(), None);
             return Arc::clone(&self.deliveries);
         }
-        let mut seen = FxHashSet::default();
-        let mut all: Vec<Delivery> = self.deliveries.iter().chain(&*borrowed).copied().collect();
-        all.retain(|delivery| seen.insert((delivery.address, delivery.feeder)));
-        all.sort_by_key(|delivery| Reverse(delivery.urgency));
-        all.into()
+        Arc::clone(self.merged.get_or_insert_with(|| {
+            let mut seen = FxHashSet::default();
+            let mut all: Vec<Delivery> = self.deliveries.iter().chain(&*borrowed).copied().collect();
+            all.retain(|delivery| seen.insert((delivery.address, delivery.feeder)));
+            all.sort_by_key(|delivery| Reverse(delivery.urgency));
+            all.into()
+        }))
     }
 }
 
@@ -117,22 +121,23 @@ impl Dispatch {
 
     /// Commands under way keep to the list with which they started.
     pub fn set_deliveries(&mut self, region: RegionId, deliveries: Arc<[Delivery]>) {
-        self.region(region).deliveries = deliveries;
+        let region = self.region(region);
+        (region.deliveries, region.merged) = (deliveries, None);
         self.set_pace();
     }
 
-    /// The listeners that have greeted this relay.
-    pub fn deliveries(&self) -> impl Iterator<Item = (RegionId, &[Delivery])> {
-        (0..=RegionId::MAX).zip(self.regions.iter().map(|region| &*region.deliveries))
+    /// Everyone whom this relay serves, borrowed or not.
+    pub fn deliveries(&mut self, now: Mono) -> impl Iterator<Item = (RegionId, Arc<[Delivery]>)> {
+        (0..=RegionId::MAX).zip(self.regions.iter_mut().map(move |region| region.all_deliveries(now)))
     }
 
     /// Serves these listeners too, for a while. Nothing tells when they have greeted, so they get every renewal.
     pub fn borrow(&mut self, region: RegionId, listeners: &[Listener], until: Mono) {
         let delivery =
             |&Listener { address, feeder, urgency }| Delivery { address, feeder, urgency, turn: None };
-        let borrowed = &mut self.region(region).borrowed;
-        borrowed.0.extend(listeners.iter().map(delivery));
-        borrowed.1 = until;
+        let region = self.region(region);
+        region.borrowed.0.extend(listeners.iter().map(delivery));
+        (region.borrowed.1, region.merged) = (until, None);
         self.set_pace();
     }
 

@@ -1,7 +1,8 @@
 //! A relay that starts has no subscribers until devices hear of it and greet it, and their other relay may fail
-//! before that. So it borrows that relay's list.
+//! before that. So it borrows that relay's list, with whatever that has borrowed itself.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::control::{ControlMessage, Listener};
@@ -10,8 +11,8 @@ use nordlicht_wire::RegionId;
 
 use super::Delivery;
 
-/// Commands may take 8.3 s to tell of a restart, and a large fleet takes as long again to greet.
-const LOAN: Duration = Duration::from_secs(17);
+/// Commands may not tell of a restart while other relays keep failing, but every device greets once in 30 s.
+const LOAN: Duration = Duration::from_secs(35);
 const RETRY: Duration = Duration::from_millis(50);
 /// So many fit the urgent lane. The bulk lane would have to connect first.
 const PER_MESSAGE: usize = 50;
@@ -53,10 +54,10 @@ impl Handover {
 }
 
 /// Tells `asker` who listens on the feeders that the map gives it.
-pub fn answer<'a>(
+pub fn answer(
     asker: NodeId,
     map: &ClusterMap,
-    regions: impl Iterator<Item = (RegionId, &'a [Delivery])>,
+    regions: impl Iterator<Item = (RegionId, Arc<[Delivery]>)>,
     out: &mut Outbox,
 ) {
     let is_shared = |delivery: &&Delivery| {
@@ -101,11 +102,11 @@ mod tests {
             out.0.iter().map(|(to, _)| to.index).collect::<Vec<_>>()
         };
         assert_eq!(asked(&mut handover, 0), [1, 2]);
-        assert_eq!(handover.on_answer(Mono(1000), Role::Relay.node(1), 50), Some(Mono(17_000_000)));
+        assert_eq!(handover.on_answer(Mono(1000), Role::Relay.node(1), 50), Some(Mono(35_000_000)));
         assert!(asked(&mut handover, 10).is_empty());
         assert_eq!(asked(&mut handover, 50), [2]);
-        assert!(asked(&mut handover, 17_000).is_empty());
-        assert_eq!(handover.on_answer(Mono(17_000_000), Role::Relay.node(2), 50), None);
+        assert!(asked(&mut handover, 35_000).is_empty());
+        assert_eq!(handover.on_answer(Mono(35_000_000), Role::Relay.node(2), 50), None);
     }
 
     #[test]
@@ -114,7 +115,7 @@ mod tests {
         let deliveries: Vec<_> =
             (0..240).map(|index| Delivery { address, feeder: index % 3, urgency: 255, turn: None }).collect();
         let (mut out, mut feeders) = (Outbox::default(), Vec::new());
-        answer(Role::Relay.node(0), &map(), [(0, &deliveries[..])].into_iter(), &mut out);
+        answer(Role::Relay.node(0), &map(), [(0, deliveries.into())].into_iter(), &mut out);
         for (_, message) in &out.0 {
             // High feeder numbers take two more bytes each.
             assert!(postcard::to_stdvec(message).unwrap().len() + 2 * PER_MESSAGE <= Lane::URGENT_BYTES);

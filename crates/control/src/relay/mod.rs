@@ -70,7 +70,7 @@ impl Relay {
             }
             (Role::Relay, Message::Control(ControlMessage::AskListeners)) => {
                 if let Some(map) = self.member.map() {
-                    handover::answer(from, map, dispatch().deliveries(), out);
+                    handover::answer(from, map, dispatch().deliveries(now), out);
                 }
             }
             (Role::Relay, Message::Control(ControlMessage::Listeners { region, listeners })) => {
