@@ -122,6 +122,26 @@ fn a_relay_soon_forgets_devices_that_it_only_pointed_the_way() {
 }
 
 #[test]
+fn a_device_that_greeted_just_before_its_feeder_moved_stays_subscribed_and_so_does_one_that_was_early() {
+    for index in [0, 2] {
+        let mut relay = reception(index);
+        greet(&mut relay, 5, 2, 5, 10);
+        place(&mut relay, 2, [2, 1], 6000);
+        assert_eq!(listeners(&mut relay, 31_000), [5]);
+    }
+}
+
+#[test]
+fn a_welcome_states_as_many_turns_as_the_fleet_needs() {
+    let turns = [6000, 100_000, 4_000_000].map(|meters| {
+        let mut relay = Reception::new(Role::Relay.node(0), u64::MAX - 1, KEY);
+        place(&mut relay, 1, [0, 1], meters);
+        greet(&mut relay, 5, 2, 5, 10).unwrap().place.unwrap().turns.count()
+    });
+    assert_eq!(turns, [1, 5, 32]);
+}
+
+#[test]
 fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
     let [first, second] = [0, 1].map(|index| {
         let mut relay = reception(index);
@@ -295,6 +315,18 @@ fn borrowed_listeners_get_one_copy_each_until_the_loan_ends() {
     assert_eq!((dispatch.backlog(), next(&mut dispatch, 0)), (321, Some((1, 900))));
     dispatch.push(at(3000), command(0, 1, 2, at(3000)), Purpose::Change);
     assert_eq!(dispatch.backlog(), 320);
+}
+
+#[test]
+fn a_relay_lends_what_it_has_borrowed_and_whoever_has_greeted_it_since() {
+    let mut dispatch = Dispatch::new(BOOT);
+    let lent = |dispatch: &mut Dispatch, ms| -> Vec<u16> {
+        dispatch.deliveries(at(ms)).flat_map(|(_, all)| all.to_vec()).map(|it| it.address.port()).collect()
+    };
+    dispatch.borrow(0, &[Listener { address: address(1), feeder: 0, urgency: 9 }], at(100));
+    assert_eq!(lent(&mut dispatch, 0), [1]);
+    dispatch.set_deliveries(0, [Delivery { address: address(2), feeder: 0, urgency: 5, turn: None }].into());
+    assert_eq!([1, 100].map(|ms| lent(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
 }
 
 #[test]

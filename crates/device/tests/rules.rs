@@ -67,6 +67,7 @@ struct Bench {
     under_way: VecDeque<(DeviceTime, SocketAddr, Hello)>,
     seq: u64,
     sentinel_every: u16,
+    turns: Turns,
 }
 
 impl Bench {
@@ -75,7 +76,7 @@ impl Bench {
         let provision =
             Provision { id: 1, telemetry_key: TELEMETRY, control_key: CONTROL, relays, has_concentrator };
         let device = Device::boot(&provision, boot, now, VecDeque::new());
-        let (wires, delay_ms, under_way, seq, sentinel_every) = Default::default();
+        let (wires, delay_ms, under_way, seq, sentinel_every, turns) = Default::default();
         Self {
             device,
             wires,
@@ -87,6 +88,7 @@ impl Bench {
             under_way,
             seq,
             sentinel_every,
+            turns,
         }
     }
 
@@ -140,9 +142,14 @@ impl Bench {
         (0..windows).map(window).collect()
     }
 
-    /// A served device behind a concentrator.
+    /// A served device behind a concentrator, in a fleet of a million.
     fn served(feeder: u16, index: u32) -> Self {
-        let mut bench = Self { seat: Seat { feeder, index }, ..Self::boot(1, DeviceTime(0), true) };
+        Self::served_among(1_000_000, feeder, index)
+    }
+
+    fn served_among(devices: u64, feeder: u16, index: u32) -> Self {
+        let (seat, turns) = (Seat { feeder, index }, Turns::of_fleet(devices));
+        let mut bench = Self { seat, turns, ..Self::boot(1, DeviceTime(0), true) };
         bench.hellos(10, [true; 2]);
         bench
     }
@@ -160,6 +167,7 @@ impl Bench {
                 seat: self.seat,
                 region: 0,
                 sentinel_every: self.sentinel_every,
+                turns: self.turns,
                 version: 1,
                 gateways,
                 relays,
@@ -439,6 +447,30 @@ fn a_large_fleet_takes_turns_to_greet_a_new_relay_and_obeys_meanwhile() {
         hellos
     });
     assert!(most <= 200, "{most}");
+}
+
+#[test]
+fn a_small_fleet_takes_no_turns_however_many_feeders_it_has() {
+    for feeder in [0, 199, 2399] {
+        let mut bench = Bench::served_among(16_000, feeder, 9);
+        bench.relays = [3, 2];
+        assert!(bench.hellos(1, [true; 2])[0] > 0);
+        bench.answers = [false; 2];
+        assert!(bench.hellos(100, [true, false]).iter().sum::<usize>() / 2 >= 48, "it is a scout");
+    }
+}
+
+#[test]
+fn a_concentrator_whose_scouts_are_off_is_soon_subscribed_again() {
+    for feeder in [131, 200, 2399] {
+        let windows_until_greeting = |index| {
+            let mut bench = Bench::served(feeder, index);
+            bench.hellos(50, [true, false]).iter().position(|&hellos| hellos > 0).unwrap()
+        };
+        let waits: Vec<_> = (5..70).map(windows_until_greeting).collect();
+        let prompt = waits.iter().filter(|&&windows| windows <= 5).count();
+        assert!((1..20).contains(&prompt), "{waits:?}");
+    }
 }
 
 #[test]

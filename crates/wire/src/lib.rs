@@ -23,7 +23,7 @@ pub use key_list::KeyList;
 pub use keys::{Key, MasterKey};
 pub use reading::{Ack, Class, Reading, ReadingHead, Refusal, Sentinel, State, Values, Verdict};
 pub use route::{Join, Route};
-pub use session::{Hello, Place, Welcome};
+pub use session::{Hello, Place, Turns, Welcome};
 pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};
 pub use uplink::{ENVELOPE, unwrap_envelope, wrap_envelope};
 

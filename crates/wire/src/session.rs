@@ -5,7 +5,7 @@ use core::net::SocketAddr;
 
 use crate::bytes::{ADDRESS, Reader};
 use crate::frame::{open, seal};
-use crate::{DeviceId, FeederId, HEADER, Key, Kind, RegionId, Rejected, Seat, TAG, WINDOW_MS};
+use crate::{DeviceId, HEADER, Key, Kind, RegionId, Rejected, Seat, TAG, WINDOW_MS};
 
 /// Device to relay. A relay answers only rising (boot, counter) pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,12 +28,6 @@ impl Hello {
     /// The counter of a device that has waited this long for its first welcome. The next is for its other relay.
     pub const fn counter_after(uptime_ms: u64) -> u32 {
         (2 * (uptime_ms / WINDOW_MS + 1)) as u32
-    }
-
-    /// The windows over which greetings with a common cause are spread, among the feeders up to this one. Feeders
-    /// are numbered from 0, so a small fleet hardly waits.
-    pub fn spread_windows(feeder: FeederId) -> u64 {
-        (1 + u64::from(feeder) / 4).min(32)
     }
 
     /// For how long at least the device has been up, if it has had no welcome since.
@@ -62,6 +56,30 @@ impl Hello {
     }
 }
 
+/// Over how many windows a fleet spreads greetings that have a common cause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Turns {
+    last: u8,
+}
+
+impl Turns {
+    const MOST: u8 = 32;
+    /// Two relays answer so many in a third of a window.
+    const DEVICES_EACH: u64 = 25_000;
+
+    pub fn of_fleet(devices: u64) -> Self {
+        Self { last: (devices / Self::DEVICES_EACH).min(u64::from(Self::MOST - 1)) as u8 }
+    }
+
+    pub fn count(self) -> u64 {
+        u64::from(self.last) + 1
+    }
+
+    pub fn longest_wait_ms(self) -> u64 {
+        u64::from(self.last) * WINDOW_MS
+    }
+}
+
 /// Where an enrolled device belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
@@ -69,6 +87,7 @@ pub struct Place {
     pub region: RegionId,
     /// See [`crate::Sentinel::is_due`].
     pub sentinel_every: u16,
+    pub turns: Turns,
     /// The version of the cluster map that the addresses come from.
     pub version: u64,
     /// The owner, then the gateway that takes over from it.
@@ -97,10 +116,12 @@ pub struct Welcome {
 impl Welcome {
     pub const LEN: usize = HEADER + 32 + 17 + 4 * ADDRESS + TAG;
 
-    /// The low 88 bits of `unique` must never repeat: count up from a random number drawn at boot.
+    /// The low 80 bits of `unique` must never repeat: count up from a random number drawn at boot.
     pub fn seal(&self, key: &Key, unique: u128) -> [u8; Self::LEN] {
         seal(key, Kind::Welcome as u8 | u8::from(self.place.is_some()), |writer| {
-            writer.uint::<4>(self.device).bytes(&unique.to_le_bytes()[..11]);
+            writer.uint::<4>(self.device).bytes(&unique.to_le_bytes()[..10]);
+            // The plaintext has no room, and older firmware ignores this byte of the header.
+            writer.uint::<1>(self.place.map_or(0, |place| place.turns.last));
             writer.uint::<4>(self.boot).uint::<4>(self.counter).uint::<8>(self.relay_boot);
             writer.uint::<8>(self.relay_clock_us).uint::<8>(self.cluster_time_us);
             if let Some(place) = &self.place {
@@ -127,6 +148,7 @@ impl Welcome {
                 seat: body.seat(),
                 region: body.u16(),
                 sentinel_every: body.u16(),
+                turns: Turns { last: frame[HEADER - 1] % Turns::MOST },
                 version: body.uint::<8>(),
                 gateways: [body.address(), body.address()],
                 relays: [body.address(), body.address()],

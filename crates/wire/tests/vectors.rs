@@ -40,7 +40,15 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         relay_boot: 99,
         relay_clock_us: 5_000_000,
         cluster_time_us: 1_800_000_000_000_000,
-        place: Some(Place { seat: SEAT, region: 5, sentinel_every: 100, version: 12, gateways, relays }),
+        place: Some(Place {
+            seat: SEAT,
+            region: 5,
+            sentinel_every: 100,
+            turns: Default::default(),
+            version: 12,
+            gateways,
+            relays,
+        }),
     };
     let command_head = CommandHead {
         region: 5,

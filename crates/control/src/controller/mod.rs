@@ -201,6 +201,7 @@ impl Controller {
         if self.configured.replace((map.version, roster.version)) == Some((map.version, roster.version)) {
             return;
         }
+        self.relays.configure(roster.turns());
         for id in (0..=RegionId::MAX).take(region_sizes(roster).len()) {
             if self.regions.len() == usize::from(id) {
                 self.regions.push(Region::new(id));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{ClusterMap, Message, Mono, Outbox, Role};
 use nordlicht_lease::{Contact, RoundTrips};
-use nordlicht_wire::{Anchor, FeederId, Hello, MAX_ANCHORS, MAX_DRIFT_PPM, WINDOW_MS};
+use nordlicht_wire::{Anchor, MAX_ANCHORS, MAX_DRIFT_PPM, Turns};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Three probes lost in a row. It adds to a lease's 400 ms in a takeover.
@@ -23,6 +23,8 @@ const PROBES_REMEMBERED: usize = 64;
 const FORGET: Duration = Duration::from_millis(1000);
 /// The time for a device to hear that a relay has gone or come back, and to greet four times.
 const GREETING: Duration = Duration::from_millis(2100);
+/// Every device greets once in 30 s, so none goes by a clock that has been silent for this long.
+const LONGEST_NAMED: Duration = Duration::from_secs(33);
 
 #[derive(Clone, Copy)]
 struct Answer {
@@ -62,29 +64,31 @@ fn at_least_us(span: Duration) -> u64 {
 pub struct Relays {
     boot: u64,
     answers: BTreeMap<u16, Answer>,
-    /// The previous starts of relays that restarted before the devices had settled.
-    replaced: BTreeMap<u16, Answer>,
-    /// How long the fleet takes to greet after a relay has gone or come back, and when it will have. Meanwhile
-    /// devices go by the clock of their other relay, so commands keep naming that, even if it dies too.
+    /// Earlier starts of relays that commands still name, the oldest first.
+    replaced: Vec<(u16, Answer)>,
+    /// How long the fleet takes to greet after a relay's start has gained or lost its name.
     settling: Duration,
-    settled_at: Mono,
+    /// When it will have, for each such relay. Until then a device may know no clock but its other relay's, so no
+    /// other relay's start loses its name, dead or not.
+    settled_at: BTreeMap<u16, Mono>,
     /// When the latest were sent. While this process stalls it sends none, so that is no outage.
     probes: VecDeque<Mono>,
 }
 
 impl Relays {
     pub fn new(boot: u64) -> Self {
-        let (answers, replaced, probes) = Default::default();
-        Self { boot, answers, replaced, settling: GREETING, settled_at: Mono(0), probes }
+        let (answers, replaced, settled_at, probes) = Default::default();
+        Self { boot, answers, replaced, settling: GREETING, settled_at, probes }
+    }
+
+    pub fn configure(&mut self, turns: Turns) {
+        self.settling = GREETING + Duration::from_millis(turns.longest_wait_ms());
     }
 
     pub fn probe(&mut self, now: Mono, map: &ClusterMap, out: &mut Outbox) {
         if self.probes.front().is_none_or(|last| now.since(*last) >= PROBE_INTERVAL) {
             self.probes.truncate(PROBES_REMEMBERED - 1);
             self.probes.push_front(now);
-            let last_feeder = map.placements.len().saturating_sub(1) as FeederId;
-            self.settling =
-                GREETING + Duration::from_millis((Hello::spread_windows(last_feeder) - 1) * WINDOW_MS);
             self.forget(now);
             for (relay, _) in map.with_role(Role::Relay) {
                 out.send(relay, Message::Control(ControlMessage::Probe { boot: self.boot, sent: now }));
@@ -108,25 +112,34 @@ impl Relays {
             let answer =
                 Answer { relay_boot, clock, asked, heard: now, round_trips, outages, is_named: true };
             let before = self.answers.insert(relay, answer);
-            if let Some(before) = before.filter(|before| !before.is_named || before.relay_boot != relay_boot)
-            {
-                if before.is_named && now < self.settled_at {
-                    self.replaced.insert(relay, before);
-                }
-                self.settled_at = now + self.settling;
+            // The relays that answer a new controller's first probes have been there before it.
+            let is_new = before.map_or(self.probes.len() == PROBES_REMEMBERED, |before| {
+                !before.is_named || before.relay_boot != relay_boot
+            });
+            if is_new {
+                self.replaced.extend(before.filter(|before| before.is_named).map(|before| (relay, before)));
+                self.replaced.drain(..self.replaced.len().saturating_sub(MAX_ANCHORS));
+                self.settled_at.insert(relay, now + self.settling);
+                self.forget(now);
             }
         }
     }
 
+    /// Takes the names from dead starts, one relay at a time: each device then keeps one of its two clocks.
     fn forget(&mut self, now: Mono) {
-        let patience = if now < self.settled_at { self.settling } else { FORGET };
-        let (mut changed, is_due) = (false, |answer: &Answer| now.since(answer.heard) >= patience);
-        for answer in self.answers.values_mut().filter(|answer| answer.is_named && is_due(answer)) {
-            (answer.is_named, changed) = (false, true);
-        }
-        changed |= self.replaced.extract_if(.., |_, answer| is_due(answer)).count() > 0;
-        if changed {
-            self.settled_at = now + self.settling;
+        self.settled_at.retain(|_, settled_at| now < *settled_at);
+        let (settled_at, settling) = (&mut self.settled_at, self.settling);
+        let mut forgets = |relay: u16, answer: &Answer| {
+            let may =
+                settled_at.keys().all(|&other| other == relay) || now.since(answer.heard) >= LONGEST_NAMED;
+            if may {
+                settled_at.insert(relay, now + settling);
+            }
+            may
+        };
+        self.replaced.retain(|(relay, answer)| !forgets(*relay, answer));
+        for (&relay, answer) in self.answers.iter_mut().filter(|(_, answer)| answer.is_named) {
+            answer.is_named = now.since(answer.heard) < FORGET || !forgets(relay, answer);
         }
     }
 
@@ -144,11 +157,14 @@ impl Relays {
         self.answers.iter().filter(|(_, answer)| answer.is_named).map(|(relay, _)| *relay)
     }
 
-    /// One for each of these relays, and where there is room, one for its previous start.
+    /// One for each of these relays, and where there is room, for their earlier starts.
     pub fn anchors(&self, now: Mono, relays: &BTreeSet<u16>, lease_until: Mono) -> Vec<Anchor> {
-        let starts =
-            [&self.answers, &self.replaced].map(|all| relays.iter().filter_map(|relay| all.get(relay)));
-        starts.into_iter().flatten().take(MAX_ANCHORS).map(|answer| answer.anchor(now, lease_until)).collect()
+        let earlier = self.replaced.iter().rev().filter(|(relay, _)| relays.contains(relay));
+        let starts = relays
+            .iter()
+            .filter_map(|relay| self.answers.get(relay))
+            .chain(earlier.map(|(_, answer)| answer));
+        starts.take(MAX_ANCHORS).map(|answer| answer.anchor(now, lease_until)).collect()
     }
 }
 
@@ -174,8 +190,10 @@ mod tests {
     fn named(at_ms: &[u64], boot_of: impl Fn(u16, u64) -> Option<u64>) -> Vec<Vec<u64>> {
         let (mut relays, mut named) =
             (Relays { settling: Duration::from_secs(5), ..Relays::new(7) }, Vec::new());
-        for ms in (0..20_000).step_by(20) {
+        for ms in (0..50_000).step_by(20) {
             let now = Mono(ms * 1000);
+            relays.probes.truncate(PROBES_REMEMBERED - 1);
+            relays.probes.push_front(now);
             relays.forget(now);
             for (relay, relay_boot) in (0..2).filter_map(|relay| Some((relay, boot_of(relay, ms)?))) {
                 let clock = ControlMessage::Clock { probe_boot: 7, probe_sent: now, relay_boot, clock: now };
@@ -205,7 +223,38 @@ mod tests {
     fn of_two_restarts_in_a_row_the_second_keeps_its_old_name_for_a_while() {
         let boot_of =
             |relay, ms| Some(10 + 10 * u64::from(relay) + u64::from(ms >= [1000, 1500][usize::from(relay)]));
-        assert_eq!(named(&[1000, 6400, 6600], boot_of), [vec![11, 20], vec![11, 21, 20], vec![11, 21]]);
+        assert_eq!(named(&[1000, 5900, 6000], boot_of), [vec![11, 20], vec![11, 21, 20], vec![11, 21]]);
+    }
+
+    /// Relay 0 restarts at 1 s, relay 1 at 2 s, and so on for `restarts` seconds. Their boots count from 100 and 200.
+    fn alternating(restarts: u64) -> impl Fn(u16, u64) -> Option<u64> {
+        move |relay, ms| {
+            Some(100 + 100 * u64::from(relay) + ((ms / 1000).min(restarts) + 1 - u64::from(relay)) / 2)
+        }
+    }
+
+    #[test]
+    fn after_a_run_of_restarts_one_relays_old_names_go_and_the_others_once_devices_have_greeted() {
+        let all = vec![102, 202, 201, 101, 200];
+        let expected = [all, vec![102, 202, 101], vec![102, 202, 101], vec![102, 202]];
+        assert_eq!(named(&[7900, 8000, 12_900, 13_000], alternating(4)), expected);
+    }
+
+    #[test]
+    fn no_start_is_named_for_long_after_its_death() {
+        let boot_of = |relay, ms: u64| alternating(99)(relay, ms * 10 / 24);
+        let named = named(&[37_700, 37_800], boot_of);
+        assert_eq!([0, 1].map(|index| named[index].contains(&200)), [true, false]);
+    }
+
+    #[test]
+    fn a_relay_that_was_dead_when_the_controller_started_is_new_to_the_devices_too() {
+        let boot_of = |relay, ms| match (relay, ms) {
+            (0, 3000..) => Some(11),
+            (1, ..3100) => Some(20),
+            _ => None,
+        };
+        assert_eq!(named(&[7900, 8000], boot_of), [vec![11, 20], vec![11]]);
     }
 
     #[test]

@@ -7,8 +7,8 @@ use std::time::Duration;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, RELAY_PARTING, Roster};
 use nordlicht_wire::{
-    FeederId, Hello, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Sentinel, Values, WINDOW_MS,
-    Welcome, Window, frames,
+    FeederId, Hello, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Sentinel, Turns, Values,
+    WINDOW_MS, Welcome, Window, frames,
 };
 use rustc_hash::FxHashSet;
 
@@ -27,8 +27,6 @@ const PARTING_WINDOWS: u64 = RELAY_PARTING.as_millis() as u64 / WINDOW_MS;
 #[derive(Default)]
 struct Feeder {
     region: RegionId,
-    /// Which of the feeder's two relays this is.
-    rank: Option<u8>,
     /// For even and odd seats: the first window whose sentinels don't come here.
     sentinels_until: [Window; 2],
     /// Gateways, then relays.
@@ -87,6 +85,7 @@ pub struct Reception {
     /// For devices that hold an older one.
     pub key_list: Option<KeyList>,
     roster: Arc<Roster>,
+    turns: Turns,
     map_version: Option<u64>,
     feeders: Vec<Feeder>,
     regions: Vec<Region>,
@@ -112,12 +111,13 @@ impl Reception {
             key,
             key_list: None,
             roster: Arc::default(),
+            turns: Turns::default(),
             map_version: None,
             feeders: Vec::new(),
             regions: Vec::new(),
             voted: Default::default(),
             digester: Digester::new(Cadence::RELAY),
-            unique: u128::from(boot) << 24,
+            unique: u128::from(boot) << 16,
             refusals: (0, 0),
             counters: Counters::default(),
             round_trips: RoundTrips([0; 256]),
@@ -132,7 +132,7 @@ impl Reception {
         {
             return;
         }
-        self.roster = Arc::clone(roster);
+        (self.roster, self.turns) = (Arc::clone(roster), roster.turns());
         let sizes = region_sizes(roster);
         self.digester.configure(map, sizes.len());
         self.regions.resize_with(sizes.len(), Region::default);
@@ -150,7 +150,7 @@ impl Reception {
             for (until, mine) in feeder.sentinels_until.iter_mut().zip(mine) {
                 *until = if mine { Window::NEVER } else { self.window.plus(PARTING_WINDOWS).min(*until) };
             }
-            feeder.rank = (0..2).find(|&rank| mine[usize::from(rank)]);
+            feeder.subscriptions.set_rank((0..2).find(|&rank| mine[usize::from(rank)]));
             feeder.addresses = map.gateway_addresses(id).zip(map.relay_addresses(id));
             self.regions[usize::from(roll.region)].feeders.push(id);
         }
@@ -210,8 +210,7 @@ impl Reception {
         })?;
         let mut deliveries = Vec::with_capacity(region.listed);
         for &id in &region.feeders {
-            let feeder = &mut self.feeders[usize::from(id)];
-            feeder.subscriptions.deliveries(now, id, feeder.rank, &mut deliveries);
+            self.feeders[usize::from(id)].subscriptions.deliveries(now, id, &mut deliveries);
         }
         deliveries.sort_by_key(|delivery| std::cmp::Reverse(delivery.urgency));
         (region.listed_at, region.listed, region.changed) = (now, deliveries.len(), false);
@@ -280,6 +279,7 @@ impl Reception {
                 seat,
                 region: feeder.region,
                 sentinel_every: if region.panel.has(lot, time) { region.panel.every } else { 0 },
+                turns: self.turns,
                 version,
                 gateways,
                 relays,

@@ -36,6 +36,7 @@ struct Listener {
     seats: u32,
     round_trip_ms: u8,
     heard: Mono,
+    until: Mono,
     is_needy: bool,
 }
 
@@ -56,8 +57,8 @@ pub struct Subscriptions {
     listeners: Vec<Listener>,
     by_address: FxHashMap<SocketAddr, u32>,
     free: Vec<u32>,
-    /// The last moment at which the feeder was this relay's.
-    served_at: Option<Mono>,
+    /// Which of the feeder's two relays this is, if either.
+    rank: Option<u8>,
 }
 
 /// What a hello did.
@@ -70,6 +71,14 @@ pub enum Greeting {
 }
 
 impl Subscriptions {
+    /// Guests become subscribers when the feeder comes to this relay. Subscribers stay when it goes, since they
+    /// hear of that only at their next greeting.
+    pub fn set_rank(&mut self, rank: Option<u8>) {
+        if std::mem::replace(&mut self.rank, rank).is_none() && rank.is_some() {
+            self.listeners.iter_mut().for_each(|listener| listener.until = listener.heard + LIFETIME);
+        }
+    }
+
     /// Takes an authenticated hello of an enrolled seat. It can move only that seat.
     pub fn on_hello(&mut self, now: Mono, index: SeatId, hello: &Hello, from: SocketAddr) -> Greeting {
         let seat = *self.seat(index);
@@ -86,7 +95,7 @@ impl Subscriptions {
                 slot
             });
         let listener = &mut self.listeners[slot as usize];
-        news |= now.since(listener.heard) >= LIFETIME || (listener.seats == 1 && listener.round_trip_ms == 0);
+        news |= now >= listener.until || (listener.seats == 1 && listener.round_trip_ms == 0);
         let gap = now.since(listener.heard);
         // Each try raises the counter by two, also one that went only to a silent relay.
         let has_retried = hello.boot == seat.greeted.0 && hello.counter - seat.greeted.1 > 2;
@@ -95,21 +104,18 @@ impl Subscriptions {
         news |= is_needy && !listener.is_needy;
         listener.is_needy = is_needy;
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
+        listener.until =
+            listener.until.max(now + if self.rank.is_some() { LIFETIME } else { GUEST_LIFETIME });
         *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1 };
         if news { Greeting::Subscribed } else { Greeting::Refreshed }
     }
 
-    /// Appends the live listeners. `rank` says which of the feeder's two relays this is, if either.
-    pub fn deliveries(&mut self, now: Mono, feeder: FeederId, rank: Option<u8>, all: &mut Vec<Delivery>) {
-        self.served_at = rank.map(|_| now).or(self.served_at);
-        for listener in self.listeners.iter().filter(|listener| listener.seats > 0) {
-            let is_guest = self.served_at.is_none_or(|served_at| served_at < listener.heard);
-            if now.since(listener.heard) >= if is_guest { GUEST_LIFETIME } else { LIFETIME } {
-                continue;
-            }
+    /// Appends the live listeners.
+    pub fn deliveries(&self, now: Mono, feeder: FeederId, all: &mut Vec<Delivery>) {
+        for listener in self.listeners.iter().filter(|listener| listener.seats > 0 && now < listener.until) {
             let is_known = listener.seats == 1 && listener.round_trip_ms > 0;
             let round_trip_ms = if is_known { listener.round_trip_ms.min(SLOWEST) } else { SLOWEST };
-            let turn = rank.map(|rank| rank ^ half(listener.address));
+            let turn = self.rank.map(|rank| rank ^ half(listener.address));
             let urgency = round_trip_ms + if turn == Some(0) { SECOND_COPY_MS } else { 0 };
             // A concentrator's copy costs little and stands for many devices.
             let turn = turn.filter(|_| listener.seats == 1 && !listener.is_needy);
@@ -137,7 +143,8 @@ impl Subscriptions {
 
     fn join(&mut self, now: Mono, address: SocketAddr) -> u32 {
         let slot = *self.by_address.entry(address).or_insert_with(|| {
-            let listener = Listener { address, seats: 0, round_trip_ms: 0, heard: now, is_needy: false };
+            let listener =
+                Listener { address, seats: 0, round_trip_ms: 0, heard: now, until: now, is_needy: false };
             let slot = self.free.pop().unwrap_or(self.listeners.len() as u32);
             match self.listeners.get_mut(slot as usize) {
                 Some(freed) => *freed = listener,

@@ -29,7 +29,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         // If the relays answer and still no command comes, the trouble is upstream, and asking often won't help.
         let patience_ms =
             (now.ms_since(self.last_command) / 3).clamp(COMMAND_SILENCE_MS, LONGEST_PATIENCE_MS);
-        let (standing, turn_ms) = (self.standing(now), wait_ms(self.seat));
+        let (standing, turn_ms) = (self.standing(now), self.wait_ms());
         let patience_ms =
             patience_ms + if self.follows() && standing != Standing::CutOff { turn_ms } else { 0 };
         let no_commands = now.ms_since(self.last_command).min(no_hello_ms) >= patience_ms;
@@ -43,18 +43,22 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// While the other relay's clock still serves, the greeting can wait for its turn.
     #[cold]
     pub(super) fn on_relay_changed(&mut self, now: DeviceTime, is_served: bool) {
-        self.greet_at = self.greet_at.min(now.plus_ms(if is_served { wait_ms(self.seat) } else { 0 }));
+        self.greet_at = self.greet_at.min(now.plus_ms(if is_served { self.wait_ms() } else { 0 }));
+    }
+
+    fn wait_ms(&self) -> u64 {
+        wait_ms(self.seat, self.contacts().turns)
     }
 
     fn follows(&self) -> bool {
-        self.bundled && !is_scout(self.seat)
+        self.bundled && !is_scout(self.seat, self.contacts().turns)
     }
 
     fn standing(&self, now: DeviceTime) -> Standing {
         let has_order = self.order(now).is_some();
         let commanded = has_order && now.ms_since(self.last_command) < COMMAND_SILENCE_MS;
         // Slow servers look the same as a dead concentrator. With no order to keep, most can wait and see.
-        let hurries = self.schedule.synced && (has_order || wait_ms(self.seat) == 0);
+        let hurries = self.schedule.synced && (has_order || self.wait_ms() == 0);
         match (now.ms_since(self.last_ack) < ACK_SILENCE_MS, commanded) {
             (true, true) => Standing::Served,
             (false, false) if hurries => Standing::CutOff,
@@ -120,6 +124,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         self.contacts_mut().session.on_round_trip(round_trip_ms);
         self.sentinel_every = place.sentinel_every;
+        self.contacts_mut().turns = place.turns;
         // One direct answer may only mean that the servers are back, and a fleet that then sent its readings
         // direct would bury them again.
         let blamed = self.contacts_mut().session.blames_concentrator(welcome.counter, attempt.bundled);
@@ -155,7 +160,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.contacts_mut().session.restart();
             self.greet_at = now;
         } else if self.contacts_mut().session.complete(counter) {
-            let (turn_ms, contacts) = (wait_ms(self.seat), self.contacts_mut());
+            let (turn_ms, contacts) = (self.wait_ms(), self.contacts_mut());
             let loose_ms = contacts.session.loose_retry_ms().map(|ms| ms + turn_ms);
             let retry_ms = contacts.session.concentrator_retry_ms(contacts.has_concentrator).or(loose_ms);
             let refresh =

@@ -10,7 +10,7 @@ use core::net::SocketAddr;
 use core::ops::Range;
 
 use nordlicht_wire::{
-    Ack, Command, DeviceId, Interval, Key, KeyList, Kind, Reading, ReadingHead, Rejected, Route, Seat,
+    Ack, Command, DeviceId, Interval, Key, KeyList, Kind, Reading, ReadingHead, Rejected, Route, Seat, Turns,
     Welcome, Window, frames,
 };
 
@@ -55,6 +55,7 @@ pub struct Contacts {
     session: Session,
     id: DeviceId,
     joins: u32,
+    turns: Turns,
     has_concentrator: bool,
     turned_away: bool,
 }
@@ -115,6 +116,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             session: Session::new(now),
             id: provision.id,
             joins: 0,
+            turns: Turns::default(),
             has_concentrator: provision.has_concentrator,
             turned_away: false,
         };

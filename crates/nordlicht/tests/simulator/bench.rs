@@ -227,7 +227,15 @@ impl Bench {
                     relay_boot: server as u64,
                     relay_clock_us: true_monotonic_us(),
                     cluster_time_us: true_monotonic_us() + CLUSTER_US,
-                    place: Some(Place { seat, region: 0, sentinel_every: 0, version: 1, gateways, relays }),
+                    place: Some(Place {
+                        seat,
+                        region: 0,
+                        sentinel_every: 0,
+                        turns: Default::default(),
+                        version: 1,
+                        gateways,
+                        relays,
+                    }),
                 };
                 Ok(welcome.seal(&CONTROL.device_key(device), self.unique.into()).to_vec())
             }
