@@ -146,13 +146,31 @@ impl<'a> Health<'a> {
     pub fn disables(&self, fault: &Fault, node: Node) -> bool {
         let parts_from = |role: &Role| {
             let others = || role.nodes(self.run).filter(|other| *other != node);
-            // A relay needs no particular coordinator.
-            let needs_each = (node.0, *role) != (Role::Relay, Role::Coordinator);
             let cut = others().filter(|other| cuts_off(fault, node, *other)).count();
-            cut > if needs_each { 0 } else { others().count() / 2 }
-                || others().count() > 0 && others().all(|other| cuts_off(fault, other, node))
+            let too_many = match (node.0, role) {
+                (Role::Relay, Role::Coordinator) => cut > others().count() / 2,
+                (Role::Coordinator, _) => cut > 0,
+                (_, Role::Coordinator) => cut > 0 && !self.keeps_a_majority(fault, node),
+                _ => cut > 0,
+            };
+            too_many || others().count() > 0 && others().all(|other| cuts_off(fault, other, node))
         };
         halts(fault, node) || node.0.needs().iter().any(parts_from)
+    }
+
+    /// Whether most coordinators serve the node throughout a fault, whatever else happens meanwhile.
+    fn keeps_a_majority(&self, fault: &Fault, node: Node) -> bool {
+        let ((from, until), coordinators) = (span(fault), Role::Coordinator.nodes(self.run));
+        let serves = |&coordinator: &Node| {
+            let out = self.during(|other| {
+                cuts_off(other, node, coordinator)
+                    || cuts_off(other, coordinator, node)
+                    || hampers_disk(other, coordinator)
+                    || self.disables(other, coordinator)
+            });
+            !out.lasting_longer_by(RECOVERY).touches(from, until)
+        };
+        coordinators.len() < 2 * coordinators.filter(serves).count()
     }
 
     fn disabled(&self, node: Node) -> Spans {

@@ -207,3 +207,13 @@ fn the_copies_of_a_gateway_that_never_comes_back_are_restored_within_five_second
     let gone = |ms| found(&judged(Stage { gateway_gone_ms: Some(ms), ..Stage::default() }, |_| {}));
     assert_eq!((gone(3400), gone(3700)), (vec![("lost", 43 * 200)], vec![]));
 }
+
+#[test]
+fn a_node_is_disabled_only_without_a_majority_of_coordinators() {
+    for role in ["controller:all", "gateway:all", "aggregator:all"] {
+        let cut = Fault { from: vec!["coordinator:0".into()], ..fault("cut", &[role], 0..1500) };
+        let exit_code = |faults: &[Fault]| with_faults(late(), faults).exit_code();
+        assert_eq!(exit_code(std::slice::from_ref(&cut)), 1, "{role}");
+        assert_eq!(exit_code(&[cut, fault("kill", &["coordinator:1"], 0..1500)]), 0, "{role}");
+    }
+}
