@@ -11,6 +11,8 @@ pub(crate) const FIRST_ROUND_TRIP_MS: u64 = 400;
 const FRESH_AFTER_BOOT_MS: u64 = MAX_AHEAD_MS + 100;
 /// Until it knows the time, a device samples only from this long after its boot, for the same reason.
 const BLIND_AFTER_BOOT_MS: u64 = FRESH_AFTER_BOOT_MS + WINDOW_MS + FIRST_ROUND_TRIP_MS;
+/// A clock that is set back by more would leave the device idle for too long, if it waited for its next slot.
+const LONGEST_IDLE_MS: u64 = 1000;
 /// The way down is taken as half the round trip, but no more than this.
 const LONGEST_WAY_DOWN_US: u64 = 40_000;
 
@@ -27,7 +29,8 @@ pub(crate) struct Schedule {
     /// Cluster time less device time, modulo 2^64. Zero until `synced`.
     offset_us: u64,
     next_ms: u64,
-    booted: DeviceTime,
+    /// Earlier slots yield no reading: this boot or the last may have used them.
+    unused_from_ms: u64,
     phase_ms: u8,
     interval: Interval,
     pub wanted: Interval,
@@ -38,7 +41,8 @@ impl Schedule {
     pub fn new(now: DeviceTime) -> Self {
         let interval = Interval::Ms200;
         let next_ms = now.0.div_ceil(1000);
-        Self { offset_us: 0, next_ms, booted: now, phase_ms: 0, interval, wanted: interval, synced: false }
+        let unused_from_ms = now.0 / 1000 + BLIND_AFTER_BOOT_MS;
+        Self { offset_us: 0, next_ms, unused_from_ms, phase_ms: 0, interval, wanted: interval, synced: false }
     }
 
     #[inline]
@@ -58,7 +62,12 @@ impl Schedule {
 
     #[inline]
     pub fn may_sample(&self, slot: &Slot) -> bool {
-        self.synced || slot.time_ms >= self.booted.0 / 1000 + BLIND_AFTER_BOOT_MS
+        self.synced || self.is_unused(slot)
+    }
+
+    #[inline]
+    pub fn is_unused(&self, slot: &Slot) -> bool {
+        slot.time_ms >= self.unused_from_ms
     }
 
     /// The slot that is due, if any. Slots missed by more than a window are skipped.
@@ -96,6 +105,15 @@ impl Schedule {
 
     /// Corrects the clock from a round trip. A slow one moves it no further than it must.
     pub fn correct(&mut self, now: DeviceTime, asked: DeviceTime, cluster_us: u64, quick: bool) {
+        self.set_clock(now, asked, cluster_us, quick);
+        let time_ms = self.time_ms(now);
+        if self.next_ms > time_ms + LONGEST_IDLE_MS {
+            self.unused_from_ms = self.unused_from_ms.max(Window::of_ms(self.next_ms).plus(1).start_ms());
+            self.start(Window::of_ms(time_ms).plus(1));
+        }
+    }
+
+    fn set_clock(&mut self, now: DeviceTime, asked: DeviceTime, cluster_us: u64, quick: bool) {
         let round_trip_us = now.0 - asked.0;
         let time_us = if quick {
             cluster_us + (round_trip_us / 2).min(LONGEST_WAY_DOWN_US)
@@ -107,11 +125,40 @@ impl Schedule {
 
     /// Sets the clock for the first time. `last_blind_ms` is the newest sample so far, on the device's clock.
     pub fn sync(&mut self, now: DeviceTime, asked: DeviceTime, cluster_us: u64, last_blind_ms: Option<u64>) {
-        self.correct(now, asked, cluster_us, true);
-        self.synced = true;
-        let booted_by_ms = (cluster_us / 1000).saturating_sub(asked.ms_since(self.booted));
+        self.set_clock(now, asked, cluster_us, true);
+        let booted = DeviceTime((self.unused_from_ms - BLIND_AFTER_BOOT_MS) * 1000);
+        (self.synced, self.unused_from_ms) = (true, 0);
+        let booted_by_ms = (cluster_us / 1000).saturating_sub(asked.ms_since(booted));
         let used_ms = last_blind_ms.map_or(0, |ms| self.time_ms(DeviceTime(ms * 1000)));
         let taken_ms = used_ms.max(booted_by_ms + FRESH_AFTER_BOOT_MS).max(self.time_ms(now));
         self.start(Window::of_ms(taken_ms).plus(1));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_is_set_back_keeps_waking_and_uses_no_slot_twice() {
+        let mut schedule = Schedule::new(DeviceTime(0));
+        schedule.sync(DeviceTime(0), DeviceTime(0), 3_600_000_000, None);
+        let (mut now, mut used_ms, mut skipped) = (DeviceTime(0), 0, 0);
+        for wake in 0..1000 {
+            // The second step comes before the first has been made up.
+            if wake == 50 || wake == 100 {
+                schedule.correct(now, now, (schedule.time_ms(now) - 30_000) * 1000, true);
+            }
+            assert!(wake == 0 || schedule.next().ms_since(now) <= WINDOW_MS);
+            now = schedule.next();
+            let slot = schedule.take(now).unwrap();
+            if schedule.is_unused(&slot) {
+                assert!(slot.time_ms >= used_ms + WINDOW_MS);
+                used_ms = slot.time_ms;
+            } else {
+                skipped += 1;
+            }
+        }
+        assert_eq!(skipped, 301);
     }
 }

@@ -2,7 +2,7 @@
 
 use core::borrow::BorrowMut;
 
-use nordlicht_wire::{Ack, HORIZON_WINDOWS, Refusal, Route, Sentinel, Verdict, WINDOW_MS, Window};
+use nordlicht_wire::{Ack, HORIZON_WINDOWS, Reading, Refusal, Route, Sentinel, Verdict, WINDOW_MS, Window};
 
 use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
@@ -14,23 +14,36 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     pub(super) fn sample(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
         let Some(values) = host.measure() else { return };
+        let held = Held::new(slot.time_ms, slot.interval, values, now);
+        if !self.schedule.is_unused(slot) {
+            return self.only_vote(slot, &held, host);
+        }
         if self.backlog.is_full() {
             self.forget_oldest(host);
         }
-        let held = Held::new(slot.time_ms, slot.interval, values, now);
         self.backlog.push_newest(held);
         if !self.schedule.synced {
             return;
         }
         let reading = self.reading(&held);
         host.note(Event::Sampled(reading));
-        let window = reading.head.window();
-        if slot.leads && self.is_sentinel(window, values.frequency_mhz) {
-            let sentinel = Sentinel { head: reading.head, frequency_mhz: values.frequency_mhz };
+        self.vote(slot, &reading, host);
+        host.send_reading(self.path(&self.contacts().owner), &reading, &self.telemetry_key);
+    }
+
+    /// The clock was set back, so the slot may have a reading. The region still needs the device's vote.
+    #[cold]
+    fn only_vote(&mut self, slot: &Slot, held: &Held, host: &mut impl Host) {
+        self.vote(slot, &self.reading(held), host);
+    }
+
+    #[inline(always)]
+    fn vote(&mut self, slot: &Slot, &Reading { head, values }: &Reading, host: &mut impl Host) {
+        if slot.leads && self.is_sentinel(head.window(), values.frequency_mhz) {
+            let sentinel = Sentinel { head, frequency_mhz: values.frequency_mhz };
             let relay = &self.contacts().relays[(self.seat.index & 1) as usize];
             host.send(self.path(relay), &sentinel.seal(&self.contacts().control_key));
         }
-        host.send_reading(self.path(&self.contacts().owner), &reading, &self.telemetry_key);
     }
 
     /// Takes each window's vote, and says whether it also goes to a relay.

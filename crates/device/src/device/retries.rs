@@ -5,9 +5,9 @@
 
 use core::borrow::BorrowMut;
 
-use nordlicht_wire::Window;
+use nordlicht_wire::{MAX_AHEAD_MS, Window};
 
-use crate::backlog::Status;
+use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Host};
 
@@ -22,9 +22,13 @@ const DIRECT_REPLAY_WINDOWS: usize = 8;
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it once a window, with a backlog that is not empty.
     pub(super) fn retry(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
-        let (count, silence_ms) = (self.backlog.count(), now.ms_since(self.last_ack));
+        // After the clock was set back, readings wait until their time has come again.
+        let count = first_from(&self.backlog, slot.time_ms + MAX_AHEAD_MS);
+        let Some(newest) = count.checked_sub(1) else { return };
+        let silence_ms = now.ms_since(self.last_ack);
         // Without new readings, nothing would ever show the old ones to be lost.
-        let samples = slot.time_ms < self.backlog.at(count - 1).time_ms() + u64::from(RESEND_MS);
+        let samples = self.schedule.is_unused(slot)
+            && slot.time_ms < self.backlog.at(newest).time_ms() + u64::from(RESEND_MS);
         if silence_ms >= ACK_SILENCE_MS {
             let probes = Window::of_ms(slot.time_ms).0.is_multiple_of(WINDOWS_BETWEEN_PROBES);
             // A short silence is most often two lost acks.
