@@ -135,6 +135,42 @@ windows that cluster time had skipped. A silent moment may now have its window o
 A device that outlives the servers and then loses power takes unsaved readings with it, and its next boot may use their slots. No server can know, and nothing acked is touched.
 The oracle objected (seed 1009627), and so did the judge, where the two readings had the same values by chance. Both now allow it.
 
+### A wrong guess: that the longest uptime is a lower bound
+
+"The last saved reading plus the longest uptime" was called the earliest possible time. It is that only if the device booted after the reading. The outside audit
+let 9% of a fleet wait 9 s for a welcome while the rest reported, and then cut the power. No clock was touched, and cluster time leapt 8.7 s ahead, for good
+(`audit/scenarios/dark-long-waiters.toml`). The docs had admitted it, but a cure for wrong clocks must not harm right ones.
+
+| Option | Why not, or why |
+|---|---|
+| Believe any wall clock that is past the last reading | Gives up the steps that are smaller than the outage, as in `clocks-set-back.toml` |
+| The median or the shortest uptime | The long waiters may be the only ones that are heard, since they kept their power |
+| Leave out as many uptimes as seats were silent at the end | Sound, but a relay hears 65,536 at most, and a large fleet has more than that silent |
+| The boot count | The log doesn't keep it |
+| Ask gateways about the devices that were heard | Exact, but needs a round trip while the fleet waits |
+| **Add each device's uptime to its own last reading, for a sample that all agree on** | Chosen. The sample is the 512 lowest seats, so gateways and relays report without being asked |
+
+Only the last was built. The proof only decides whether the wall clocks are wrong. If they are, the old sum still picks the time, since it leaves the fewest readings without a slot.
+It takes 25 witnesses, where before 2 liars among 25 devices could overrule right clocks. The price is that a small step back goes unnoticed if under 25 witnesses
+show it, or if the gateways return late. In 2,000 seeds of this kind, refused readings rose from 56,396 to 57,972.
+
+### Devices that are heard too late, or are too few
+
+Two more of the audit's scenarios set the wall clocks back by an hour, and still fail (`audit/scenarios/limits/`). In `dark-late-half`, half of the fleet had been up for 6 s
+longer and was heard 3 s later: 88,282 readings were refused. In `dark-survivors`, 20 devices had kept the true time: 51 were refused. Nothing acked was lost. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Date the refused readings again | There are fewer slots than samples |
+| Step forward when the late ones are heard | Devices learn of a step only when they next greet, up to 30 s later. Until then their votes look stale, so old readings would be bought with control |
+| Wait for the missing witnesses | They may be off for good. Any wait delays control for all, and the next scenario is a second longer |
+| Leap 10 minutes, as 0.2.0 did | It misdates more, and can't be taken back |
+| Believe the 20 | To the servers, that run is the same as one with a shorter outage and 20 stolen keys |
+
+Three of those 2,000 seeds showed a fault that could be fixed (2089, 14025, 26425). A device whose clock was set back slept until its next unused slot, and all its chores hang on
+slots. For as long as time was behind, which may be hours, it sent no retry, no hello and no vote. It now wakes in every slot, and only takes no reading. It holds back
+readings whose time has not come again, which would be refused. Firmware of 0.2.0 still sleeps.
+
 ## Limits
 
 If time resumes behind by some seconds, so many seconds of samples have no slot. A device that was out of reach, and had waited for longer than the others,
@@ -152,7 +188,7 @@ would misdate every reading after each true one, so they are believed. Retention
 to be saved: the first segment after an outage takes repairs from before it, and a restart knows only each segment's bounds. That was not built.
 
 Five seconds in which under 25 devices are heard also end in the wall clocks. Believing those few would let one stolen key set
-the time. As it is, 25 could, if no honest device is heard.
+the time. As it is, 25 could, if no honest device is heard. A hello has no proof of its age, so 25 recorded ones that tell of a long wait could too, if they are over 1% of those heard.
 
 Nothing steers cluster time to UTC, since steering would let a stepped majority move it. A stalled disk saves no
 marks, so time may resume from an older mark than it should, until devices are heard.
