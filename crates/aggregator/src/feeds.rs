@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::windows::Standing;
+use nordlicht_core::message::windows::{Copied, Standing};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
@@ -105,7 +105,14 @@ impl Feeds {
         if !all_kept {
             feed.lose(window);
         }
+        let placed =
+            |it: &Copied| Some((*it, *self.map.placement(it.feeder).filter(|by| by.owner != it.sender)?));
+        let strays: Vec<_> = standing.iter().flat_map(|word| &word.copied).filter_map(placed).collect();
         feed.hear(now, time, self.map.version, standing);
+        // A former owner that isn't heard may still be publishing. Only its copy can tell.
+        for (Copied { feeder, sender, newest }, Placement { owner, copy, .. }) in strays {
+            self.owe(feeder, newest, [sender, gateway, owner, copy]).formers.insert(sender);
+        }
         if let Some(from) = broken_off {
             self.on_restart(gateway, from, window);
         }
@@ -173,7 +180,7 @@ impl Feeds {
         let (formers, none) = Default::default();
         let debt = Debt { from: Window::NEVER, until: window, formers, keepers: none, gathered: None };
         let debt = self.debts.entry(feeder).or_insert(debt);
-        (debt.until, debt.gathered) = (window.plus(1), None);
+        (debt.until, debt.gathered) = (debt.until.max(window.plus(1)), None);
         debt.keepers.extend(keepers);
         debt
     }
@@ -288,8 +295,8 @@ mod tests {
                     let (head, time) =
                         (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
                     let map_version = if gateway == 0 { 1 } else { self.feeds.map.version };
-                    let standing =
-                        Standing { time, map_version, uncompared: Vec::new(), parting: Vec::new() };
+                    let (uncompared, parting, copied) = Default::default();
+                    let standing = Standing { time, map_version, uncompared, parting, copied };
                     head.seq += 1;
                     self.feeds.on_publish(self.now, time, gateway, *head, Some(standing), true);
                     let asked = self.feeds.streams.get_mut(&gateway).and_then(|it| it.refill_due(self.now));

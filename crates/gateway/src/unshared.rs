@@ -4,14 +4,23 @@
 //! that it has touched, so its copy names these until the two agree on them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use nordlicht_core::Mono;
+use nordlicht_core::message::windows::Copied;
 use nordlicht_wire::{FeederId, Window};
+
+/// A commit is named for at least this long, which is one word to the aggregators.
+const NAMED_FOR: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub struct Unshared {
     /// For each feeder, the newest placement epoch that a parcel has named, and who sent it.
     owners: BTreeMap<FeederId, (u64, u16)>,
     windows: BTreeSet<(FeederId, Window)>,
+    /// When each sender last committed a feeder here, and up to which window. This gateway's map may be too old
+    /// to tell which of them is a former owner.
+    commits: BTreeMap<(FeederId, u16), (Mono, Window)>,
 }
 
 impl Unshared {
@@ -20,6 +29,20 @@ impl Unshared {
         let newest = self.owners.entry(feeder).or_insert((epoch, sender));
         *newest = (epoch, sender).max(*newest);
         newest.1 == sender
+    }
+
+    pub fn on_commit(&mut self, now: Mono, Copied { feeder, sender, newest }: Copied) {
+        let known = self.commits.entry((feeder, sender)).or_default();
+        *known = (now, newest.max(known.1));
+    }
+
+    /// The commits that are new, or of a feeder that `is_open` still.
+    pub fn copied(&mut self, now: Mono, is_open: impl Fn(FeederId) -> bool) -> Vec<Copied> {
+        self.commits.retain(|(feeder, _), (at, _)| now.since(*at) < NAMED_FOR || is_open(*feeder));
+        self.commits
+            .iter()
+            .map(|(&(feeder, sender), &(_, newest))| Copied { feeder, sender, newest })
+            .collect()
     }
 
     pub fn on_block(&mut self, feeder: FeederId, sender: u16, windows: impl Iterator<Item = Window>) {

@@ -278,6 +278,7 @@ impl World {
             map_version: 1,
             uncompared,
             parting: Vec::new(),
+            copied: Vec::new(),
         });
         let mut report = Report::default();
         report.set_roster(1, self.window());

@@ -37,6 +37,16 @@ pub struct Standing {
     pub uncompared: Vec<FeederId>,
     /// In rising order, the feeders that it has handed over, and still saves and publishes until their devices leave.
     pub parting: Vec<FeederId>,
+    /// The commits that it has just saved for others, or not yet passed on. A former owner publishes its own.
+    pub copied: Vec<Copied>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copied {
+    pub feeder: FeederId,
+    /// The gateway that takes itself for the owner.
+    pub sender: u16,
+    pub newest: Window,
 }
 
 /// For a last field that the messages of 0.2.0 end without.
@@ -58,8 +68,8 @@ mod tests {
 
     #[test]
     fn a_publish_can_be_read_with_or_without_its_standing() {
-        let standing =
-            Some(Standing { time: ClusterTime(5), map_version: 6, uncompared: vec![7], parting: vec![8] });
+        let (uncompared, parting, copied) = (vec![7], vec![8], Vec::new());
+        let standing = Some(Standing { time: ClusterTime(5), map_version: 6, uncompared, parting, copied });
         let publish = WindowsMessage::Publish { boot: 1, seq: 2, refilled: 3, windows: Vec::new(), standing };
         let (whole, short) = (postcard::to_stdvec(&publish).unwrap(), [0, 1, 2, 3, 0]);
         assert!(whole.starts_with(&short));

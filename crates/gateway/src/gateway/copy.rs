@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use nordlicht_core::message::copy::{Comparison, CopyMessage, Parcel, SpanMark};
 use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::message::windows::Copied;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_store::{Block, Span};
 
@@ -45,6 +46,9 @@ impl Gateway {
         let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
         for Parcel { feeder, epoch, blocks, marks, complete_from } in parcels {
             let newest_owner = self.unshared.on_parcel(feeder, epoch, owner);
+            if let Some(newest) = marks.last().map(|mark| mark.window) {
+                self.unshared.on_commit(now, Copied { feeder, sender: owner, newest });
+            }
             self.save_blocks(now, owner, blocks, false)?;
             let ledger = self.ledgers.of(feeder);
             for theirs in marks.iter().filter(|mark| mark.window >= floor) {

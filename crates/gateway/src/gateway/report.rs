@@ -4,6 +4,7 @@ use itertools::Itertools;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::message::windows::Standing;
 use nordlicht_core::{ClusterTime, Mono, Role};
+use nordlicht_wire::FeederId;
 
 use super::Gateway;
 
@@ -13,14 +14,14 @@ impl Gateway {
         let owned = self.owned.iter().flatten();
         let uncompared = owned.filter(|owned| !owned.is_agreed() || silent.contains(&owned.placement.copy));
         let uncompared = uncompared.map(|owned| owned.feeder).chain(self.offers.of_everything());
+        let placed = self.view.iter().flat_map(|(map, _)| (0..=FeederId::MAX).zip(&map.placements));
+        let unshared = placed
+            .filter(|(feeder, it)| it.copy == self.me.index && self.unshared.of(*feeder).next().is_some());
+        let uncompared = uncompared.chain(unshared.map(|(feeder, _)| feeder)).sorted_unstable().collect_vec();
+        let copied = self.unshared.copied(now, |feeder| uncompared.binary_search(&feeder).is_ok());
         let map_version = self.view.as_ref().map_or(0, |(map, _)| map.version);
         let parting = self.owned.iter().flatten().filter(|it| it.handed_over.is_some()).map(|it| it.feeder);
-        Standing {
-            time,
-            map_version,
-            uncompared: uncompared.sorted_unstable().collect(),
-            parting: parting.collect(),
-        }
+        Standing { time, map_version, uncompared, parting: parting.collect(), copied }
     }
 
     pub(super) fn report(&mut self, now: Mono) -> Report {
