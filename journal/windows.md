@@ -198,3 +198,27 @@ asked, since a feeder's holders of today say nothing about who has its past. Gat
 been passing them readings. The drill now passes, and no revision falls in it.
 
 The cost is one more read of at most 11 minutes of log for each aggregator. After each chunk the gateways get twice its time to rest. This was not measured with the full fleet.
+
+## A gateway that is taken for dead
+
+Seeds 1017144, 1021386, 1031080, 1033008 and 1035152, one in 4,000, had one cause. A gateway's messages to coordinators and aggregators were late or lost, so its feeders moved. It
+still reached its devices and its copy, and went on saving and publishing. The aggregator closed the move's account as it would after a death. The new owner published the same readings
+about a second later, and until then the window stood at 0% with no mark.
+
+The fix for 1002231 had relied on the old gateway's own word. Holding the account open for a silent one would mark live windows after every real death. But whatever a gateway publishes,
+its copy has saved first, so the copy is a witness. Each gateway now names the commits that it has just saved, and an aggregator opens the account again, up to the named window, if
+their sender is not the owner.
+
+A sweep that cuts gateways from coordinators and aggregators (`lingering.rs`) found the rest.
+
+| Rule | Seeds that failed | Left over |
+|---|---|---|
+| None | 13 of 60 | |
+| The copy names senders that aren't owners by its own map | 21 before the run was stopped | The copy's map was as old as the sender's |
+| It names all, and the aggregator judges | 2 before the run was stopped | Neither the old owner nor its copy was heard |
+| Then `partial` windows are marked too | RESULT | |
+
+Two unheard gateways can't be told from two dead ones. Marking all their feeders' windows would last until one returns. A window that is whole can't lack many devices, so only partial ones
+are marked. The doubt ends once the copy has been heard for 3 s without such a commit, so two deaths that are further apart mark nothing.
+
+Still unmarked: an aggregator that starts while such a pair is already unheard doesn't know that they ever held the feeder.

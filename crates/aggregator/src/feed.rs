@@ -151,7 +151,7 @@ impl Feed {
 
     pub fn touch(&self, now: Mono, window: Window) -> Touch {
         let until = if self.pause(now).is_some() { Window::NEVER } else { self.unsettled(now, window) };
-        Touch { from: self.whole_from, until, hole: None }
+        Touch { from: self.whole_from, until, ..Touch::ALL }
     }
 
     /// The first window that was still being published when it last spoke.

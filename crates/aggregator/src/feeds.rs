@@ -14,6 +14,7 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use crate::feed::{Feed, Head};
 use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
 use crate::touch::{Touch, Touches};
+use crate::unheard::Unheard;
 
 /// Windows of one feeder, from before it changed hands, that this aggregator may lack.
 struct Debt {
@@ -41,6 +42,7 @@ pub struct Feeds {
     streams: BTreeMap<u16, Feed>,
     debts: BTreeMap<FeederId, Debt>,
     partings: BTreeMap<FeederId, Parting>,
+    unheard: Unheard,
     /// The end of each debt that was settled only when the gateways no longer had its first windows.
     unpaid: BTreeMap<FeederId, Window>,
     /// The window from which each feeder's owner has published it again since this aggregator's start. Those that
@@ -51,9 +53,18 @@ pub struct Feeds {
 
 impl Feeds {
     pub fn new(boot: u64, map: Arc<ClusterMap>, window: Window) -> Self {
-        let (streams, debts, partings, unpaid, restoring, restored_from) = Default::default();
-        let mut feeds =
-            Self { boot, map: map.clone(), streams, debts, partings, unpaid, restoring, restored_from };
+        let (streams, debts, partings, unheard, unpaid, restoring, restored_from) = Default::default();
+        let mut feeds = Self {
+            boot,
+            map: map.clone(),
+            streams,
+            debts,
+            partings,
+            unheard,
+            unpaid,
+            restoring,
+            restored_from,
+        };
         for feeder in (0..=FeederId::MAX).take(map.placements.len()) {
             feeds.restoring.insert(feeder, Window::NEVER);
             let anyone = map.with_role(Role::Gateway).map(|(node, _)| node.index);
@@ -84,8 +95,11 @@ impl Feeds {
             let parting = self.partings.entry(feeder).or_default();
             parting.formers.extend(formers);
             parting.keepers.extend(keepers);
+            self.unheard.on_move(feeder, was, is.epoch);
         }
-        self.streams.retain(|gateway, _| map.nodes.contains_key(&Role::Gateway.node(*gateway)));
+        let is_member = |gateway| map.nodes.contains_key(&Role::Gateway.node(gateway));
+        self.streams.retain(|gateway, _| is_member(*gateway));
+        self.unheard.retain(is_member);
     }
 
     /// Notes one `Publish`, and returns whether any before it was lost. `all_kept` is about its own windows.
@@ -99,20 +113,22 @@ impl Feeds {
         all_kept: bool,
     ) -> bool {
         let window = time.window();
+        let silent = self.unheard.silent(&self.streams, now, window).map(|(pair, _)| pair);
+        let returning: Vec<_> = silent.filter(|pair| [pair.owner, pair.copy].contains(&gateway)).collect();
+        let is_stray = |it: &Copied| self.map.placement(it.feeder).is_some_and(|by| by.owner != it.sender);
+        let strays: Vec<_> =
+            standing.iter().flat_map(|word| &word.copied).copied().filter(is_stray).collect();
         let feed = self.streams.entry(gateway).or_insert_with(|| Feed::new(self.boot));
-        let broken_off = feed.broken_off_by(head, now, window);
+        let (broken_off, was_heard) = (feed.broken_off_by(head, now, window), feed.pause(now).is_some());
         let gap = feed.on_publish(window, head);
         if !all_kept {
             feed.lose(window);
         }
-        let placed =
-            |it: &Copied| Some((*it, *self.map.placement(it.feeder).filter(|by| by.owner != it.sender)?));
-        let strays: Vec<_> = standing.iter().flat_map(|word| &word.copied).filter_map(placed).collect();
         feed.hear(now, time, self.map.version, standing);
+        self.unheard.on_word(now, gateway, feed, was_heard, &strays);
         // A former owner that isn't heard may still be publishing. Only its copy can tell.
-        for (Copied { feeder, sender, newest }, Placement { owner, copy, .. }) in strays {
-            self.owe(feeder, newest, [sender, gateway, owner, copy]).formers.insert(sender);
-        }
+        strays.iter().for_each(|it| self.owe_from(it.feeder, it.newest, it.sender, gateway));
+        returning.iter().for_each(|it| self.owe_from(it.feeder, window, it.owner, it.copy));
         if let Some(from) = broken_off {
             self.on_restart(gateway, from, window);
         }
@@ -167,6 +183,10 @@ impl Feeds {
                 *touch = touch.and(Touch { hole: Some((from, until)), ..Touch::ALL });
             }
         }
+        for (pair, unheard_from) in self.unheard.silent(&self.streams, now, window) {
+            let touch = feeders.entry(pair.feeder).or_insert(Touch::ALL);
+            *touch = touch.and(Touch { unheard_from, ..Touch::ALL });
+        }
         Touches { gateways: gateways.collect(), feeders }
     }
 
@@ -183,6 +203,13 @@ impl Feeds {
         (debt.until, debt.gathered) = (debt.until.max(window.plus(1)), None);
         debt.keepers.extend(keepers);
         debt
+    }
+
+    /// A `former` owner may have saved windows up to `newest` with its `copy`, and published them.
+    fn owe_from(&mut self, feeder: FeederId, newest: Window, former: u16, copy: u16) {
+        if let Some(&placed) = self.map.placement(feeder) {
+            self.owe(feeder, newest, [former, copy, placed.owner, placed.copy]).formers.insert(former);
+        }
     }
 
     /// Turns into debts what may be lacking from the former owners that have `ended`.
@@ -329,5 +356,21 @@ mod tests {
 
         (0..2).for_each(|_| bench.run_for_a_second(&[1]));
         assert!(bench.is_stale(last_heard.minus(2)) && !bench.is_stale(bench.window().minus(2)));
+    }
+
+    #[test]
+    fn two_unheard_holders_cast_doubt_only_on_partial_windows_and_only_if_they_went_together() {
+        for (copy_heard_s, is_doubted) in [(0, true), (1, true), (4, false)] {
+            let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
+            let mut bench = Bench { feeds: Feeds::new(1, map(1, 0), START.window()), now: Mono(0), heads };
+            bench.run_for_a_second(&[0, 1, 2]);
+            bench.run_for_a_second(&[1, 2]);
+            bench.feeds.follow(&map(2, 1), bench.window());
+            (0..copy_heard_s).for_each(|_| bench.run_for_a_second(&[1, 2]));
+            (0..2).for_each(|_| bench.run_for_a_second(&[1]));
+            let (now, window) = (bench.now, bench.window());
+            let touch = bench.feeds.touches(now, window, Touch::ALL).of(0, 1);
+            assert_eq!((touch.unheard_from < window, bench.is_stale(window.minus(2))), (is_doubted, false));
+        }
     }
 }

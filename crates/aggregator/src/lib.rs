@@ -25,6 +25,7 @@ mod recent;
 pub mod reply;
 pub mod request;
 mod touch;
+mod unheard;
 mod view;
 
 pub use aggregator::Aggregator;

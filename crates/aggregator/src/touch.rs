@@ -12,16 +12,20 @@ pub struct Touch {
     pub until: Window,
     /// The start and end of some windows in between, of which an earlier owner may have published more.
     pub hole: Option<(Window, Window)>,
+    /// From here on, a partial window may lack devices that report to gateways that aren't heard.
+    pub unheard_from: Window,
 }
 
 impl Touch {
-    pub const NONE: Self = Self { from: Window::NEVER, until: Window(0), hole: None };
-    pub const ALL: Self = Self { from: Window(0), until: Window::NEVER, hole: None };
+    pub const NONE: Self = Self { from: Window::NEVER, until: Window(0), ..Self::ALL };
+    pub const ALL: Self =
+        Self { from: Window(0), until: Window::NEVER, hole: None, unheard_from: Window::NEVER };
 
     /// The windows that both vouch for.
     pub fn and(self, other: Self) -> Self {
         let hole = self.hole.into_iter().chain(other.hole).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
-        Self { from: self.from.max(other.from), until: self.until.min(other.until), hole }
+        let unheard_from = self.unheard_from.min(other.unheard_from);
+        Self { from: self.from.max(other.from), until: self.until.min(other.until), hole, unheard_from }
     }
 
     pub fn covers(self, first: Window, last: Window) -> bool {

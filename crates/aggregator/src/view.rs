@@ -166,7 +166,11 @@ impl View {
                 frequency_sum_mhz += cell.frequency_sum_mhz;
                 enrolled += self.census.device_windows(feeder, windows.clone());
             }
-            let live = found.live.map(|live| grade(group.touch, live, self.time.window()));
+            let partial = is_partial(devices, enrolled);
+            let live = found.live.map(|live| match partial && live.1 >= group.touch.unheard_from {
+                true => Grade::Stale,
+                false => grade(group.touch, live, self.time.window()),
+            });
             let grade = live.into_iter().fold(found.stored, Grade::and);
             // More devices than are enrolled means that the gateway has a newer roster than this node.
             let millionths = (devices.min(enrolled) * 1_000_000).checked_div(enrolled).unwrap_or(0);
@@ -175,7 +179,7 @@ impl View {
                 window_start: windows.start.start_ms(),
                 window_end: windows.end.start_ms(),
                 coverage: millionths as f64 / 1e6,
-                partial: is_partial(devices, enrolled),
+                partial,
                 stale: grade <= Grade::Stale || devices > enrolled,
                 is_final: grade == Grade::Final,
                 revision: readings,
