@@ -216,7 +216,7 @@ A sweep that cuts gateways from coordinators and aggregators (`lingering.rs`) fo
 | None | 13 of 60 | |
 | The copy names senders that aren't owners by its own map | 21 before the run was stopped | The copy's map was as old as the sender's |
 | It names all, and the aggregator judges | 2 before the run was stopped | Neither the old owner nor its copy was heard |
-| Then `partial` windows are marked too | RESULT | |
+| Then `partial` windows are marked too | 0 of 60 | |
 
 Two unheard gateways can't be told from two dead ones. Marking all their feeders' windows would last until one returns. A window that is whole can't lack many devices, so only partial ones
 are marked. The doubt ends once the copy has been heard for 3 s without such a commit, so two deaths that are further apart mark nothing.
