@@ -4,6 +4,7 @@ import argparse
 import gc
 import os
 import sys
+from concurrent.futures.process import BrokenProcessPool
 from functools import partial
 from pathlib import Path
 
@@ -73,6 +74,8 @@ def main() -> int:
         return (self_test if arguments.self_test else check)(record, arguments.jobs)
     except BadRecord as error:
         print(f"bad record: {error}", file=sys.stderr)
+    except BrokenProcessPool:
+        print("a process was killed, probably for lack of memory: use fewer --jobs", file=sys.stderr)
     except (KeyError, IndexError) as error:
         print(
             f"bad record: {folder}: it lacks a key, or names an unknown feeder or region: {error!r}",

@@ -2,7 +2,7 @@
 
 import json
 import tomllib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -146,6 +146,17 @@ def joined(folder: Path, run: Json, name: str, kind: type[Row]) -> list[Row]:
     return [row for part in part_table(folder, run, name, kind) for row in part]
 
 
+def pooled_trips(folder: Path, run: Json, steps: list[list[rows.Step]]) -> list[rows.Trip]:
+    """One histogram for each step of a region, under one part's number for it. Apart, they outgrow all other tables."""
+    numbers: dict[tuple[int, int], int] = {}
+    pooled = Counter[tuple[int, int]]()
+    for n, part in enumerate(run["parts"]):
+        number = {s.step: numbers.setdefault((s.region, round(s.at_us, -3)), s.step * len(steps) + n) for s in steps[n]}
+        for trip in table(folder / "devices" / part, "trips", rows.Trip, 0):
+            pooled[number[trip.step], trip.trip_us] += trip.devices
+    return [rows.Trip(*key, devices) for key, devices in pooled.items()]
+
+
 def read(folder: Path, jobs: int) -> Record:
     """The tables that have a `window` column are only shelved."""
     run = document(folder / "run.json")
@@ -156,7 +167,6 @@ def read(folder: Path, jobs: int) -> Record:
     shelves = {shelf.path: shelf for shelf in results([partial(Shelf, path) for path in paths], jobs)}
     steps = part_table(folder, run, "steps", rows.Step)
     responses = part_table(folder, run, "responses", rows.Response)
-    trips = part_table(folder, run, "trips", rows.Trip)
     count = len(steps)
     return Record(
         folder=folder,
@@ -171,7 +181,7 @@ def read(folder: Path, jobs: int) -> Record:
         reversions=joined(folder, run, "reversions", rows.Reversion),
         steps=[r._replace(step=r.step * count + n) for n, part in enumerate(steps) for r in part],
         responses=[r._replace(step=r.step * count + n) for n, part in enumerate(responses) for r in part],
-        trips=[r._replace(step=r.step * count + n) for n, part in enumerate(trips) for r in part],
+        trips=pooled_trips(folder, run, steps),
         offered=joined(folder, run, "offered", rows.Offered),
         shifts=joined(folder, run, "shifts", rows.Shift),
         heard=joined(folder, run, "heard", rows.Heard),
