@@ -66,6 +66,21 @@ A cluster of 0.1.0 was also upgraded to 89c7123 node by node, under 10,000 simul
 device reverted, their longest wait for a command was 631 ms, and each of their readings was stored once. With the controllers last, on
 an earlier commit, all four reverted for about 2 s, which is why the changelog fixes the order. No real concentrator took part.
 
+### From 0.2.0
+
+A drill's `stop` faults restarted each of 12 nodes as the new binary, 1.5 to 4 s apart, with steps in between. The fleet was 60,000 bundled or 15,000 direct devices.
+All 13 runs were safe and live, with no reading refused and no reversion. They were made from 07ce015 to da0e388.
+
+| Firmware | Runs | Worst edge p99, ms |
+|---|---|---|
+| 0.2.0, in four orders of the roles | 6 | 82, while controllers and relays differed |
+| New, with the controllers before the relays | 3 | 82 |
+| New, on servers that were restarted as 0.2.0 | 2 | 64 |
+| New, with the relays first and 1.5 s apart | 2 | **330 and 373**, at one edge each ([greetings.md](greetings.md#what-is-left)) |
+
+A cluster of 0.2.0's `up` was upgraded too, aggregators first, under 20,000 simulated devices and six Python ones, four of them of 0.2.0. None of the six reverted,
+and each of their 4,575 acked readings was stored once. Queries that reached back before the aggregators' restart got 503 until the last gateway was new. No real concentrator took part.
+
 ## Does the deterministic simulation catch bugs?
 
 Five patches of `planted/` were applied to 1842ec0. Without one, all 96 seeds pass.

@@ -6,8 +6,8 @@ The product can be measured only as far as the simulator keeps up. `fleet.toml` 
 10 million acks and 13 million command deliveries a second, on the 25 cores that the servers leave, and a drill is
 void if it runs over 5 ms late at p99. Each device must run the real library, with its own keys and clock.
 
-**Result: `storm.toml` and `heatwave.toml` fit one 32-core machine with room. `fleet.toml` is safe, live and on time
-there, but still void, at 10 ms.** So is `worst-day.toml` on a good day. The aim was 450 ns a reading; it costs 800.
+**Result at 0.2.0: `storm.toml` and `heatwave.toml` fit one 32-core machine with room. `fleet.toml` is safe, live and on time
+there, but still void, at 10 ms.** So is `worst-day.toml` on a good day. The aim was 450 ns a reading; it costs 800. [Later work](#after-020-the-stalls-at-an-edge) went for the stalls.
 
 "Idle" is a 32-vCPU Zen 3 VM with nothing else on it, whose host sometimes withheld CPU. "Busy" is a shared 32-vCPU
 Xeon VM at a load of 30 to 160, where the same binary's cost varied by a third from one minute to the next.
@@ -97,6 +97,22 @@ On a machine that is too small, the fleet never becomes steady, and the drill sa
 A fleet that boots against undersized relays has the same loop without any simulator, as separate machines showed. A device whose
 relays have never both answered now waits 1 s from its 16th try and 6 s from its 40th. A first version, which any stray answer
 reset, did not end the collapse there. This one has not been tried there.
+
+## After 0.2.0: the stalls at an edge
+
+The lag came at edges, and part of it was not the edge's own work. The changes were not timed apart. `docs/performance.md` has the outcome.
+
+| Found | Change |
+|---|---|
+| Each tick of a wheel had its own vector, and a fleet's first edge grew hundreds. The first touches of those pages took 340 ms of processor time within 30 ms | One store for all ticks, touched beforehand (ee7f73d) |
+| Edges and outages stalled on new pages elsewhere too | A reserve of touched memory, which the allocator is told to keep (987ff69). It needs blocks of every size, since small and large ones are kept apart (347b2dd) |
+| A shard's small tables had left the cache by its next turn | They are prefetched, and acks' waits are recorded in batches (987ff69) |
+| Threads that sleep half of the time look light. The scheduler stacked them on two thirds of the cores, and spread them only after the edge | A core for each, where the simulator needs them all (45e7750) |
+| A slow commit releases dozens of acks for a device at once, and each cost a visit | The mailbox holds a burst (3e497bc) |
+
+Skipping late samples before time 0, above, was not enough. It kept a shard saturated, which starved the gateways beside it, and unacked devices then
+cost so much that the start never ended, even on enough cores. A late shard now rests (ac26d49). A start that gets no further for 10 s ends as void, and
+says how many cores the simulator had (604eaf9).
 
 ## Shape
 
