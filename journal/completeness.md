@@ -30,7 +30,8 @@ The check can't fail on a mark too many, and neither can a drill. Two such fault
 - A gateway that had never been heard counted as silent since the machine's start. Every feeder then kept a debt that could not be paid (b43d411).
 - A former owner goes on publishing until it gets the new map, and at first that kept its feeders' debts growing with the clock. A gateway that is cut
   from the coordinators never gets it. After one other gateway's restart, about half of all answers in a drill were stale until the cut ended, over 20 s later.
-  Such a gateway now leaves a debt only when it stops, and the marks end within a second (5fa26ab).
+  Such a gateway now leaves a debt only when it stops, and the marks ended within a second (5fa26ab).
+  Since its commits reopen the debt too (804532d), they last until its devices have left: 4 s with 8,000 devices, and 11 s with 60,000. That was left, as it errs on the safe side.
 
 ## The price
 
