@@ -195,7 +195,7 @@ past the ledger. The same held for an old disk, for a feeder's new copy, and for
 
 Only the aggregator knows what it lacks, and its grades already record that on disk. So it asks for each chunk that isn't final, and gateways count it from their logs. All are
 asked, since a feeder's holders of today say nothing about who has its past. Gateways that answered early are asked once more if another was slow, because that one may have
-been passing them readings. The drill now passes, and no revision falls in it.
+been passing them readings. The drill now passes, and no revision falls in it. So do its variants with an old, torn or corrupt disk, and with a gateway that returns 35 s late or never.
 
 The cost is one more read of at most 11 minutes of log for each aggregator. After each chunk the gateways get twice its time to rest. This was not measured with the full fleet.
 
@@ -216,7 +216,7 @@ A sweep that cuts gateways from coordinators and aggregators (`lingering.rs`) fo
 | None | 13 of 60 | |
 | The copy names senders that aren't owners by its own map | 21 before the run was stopped | The copy's map was as old as the sender's |
 | It names all, and the aggregator judges | 2 before the run was stopped | Neither the old owner nor its copy was heard |
-| Then `partial` windows are marked too | 0 of 60 | |
+| Then `partial` windows are marked too | 0 of 3,000 | |
 
 Two unheard gateways can't be told from two dead ones. Marking all their feeders' windows would last until one returns. A window that is whole can't lack many devices, so only partial ones
 are marked. The doubt ends once the copy has been heard for 3 s without such a commit, so two deaths that are further apart mark nothing.

@@ -28,3 +28,31 @@ pub fn recount(reader: &Reader, span: Span, is_whole: bool) -> io::Result<Recoun
     let empty_from = reader.end_before(span)?.map_or(0, |end| end.0);
     Ok(Recounted { span: span.0, windows: windows.collect(), is_whole, empty_from })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nordlicht_core::disk::MemoryDisk;
+    use nordlicht_store::{Encoder, Retention, Row, Store};
+    use nordlicht_wire::Interval;
+
+    use super::*;
+
+    #[test]
+    fn it_counts_each_device_once_across_blocks_and_points_past_an_outage() {
+        let mut store = Store::open(Arc::new(MemoryDisk::new()), Retention::FOREVER).unwrap();
+        let (before, after) = (Span(180_000_000), Span(180_000_360));
+        for (span, seat, offset_ms) in [(before, 1, 0), (after, 1, 0), (after, 1, 100), (after, 2, 0)] {
+            let window = span.windows().start;
+            let row = Row { window, seat, offset_ms, interval: Interval::Ms100, ..Row::default() };
+            store.append(Encoder::default().encode(7, &[row]));
+        }
+        store.commit().unwrap();
+        let counted = recount(&store.reader(), after, true).unwrap();
+        let [FeederWindow { feeder: 7, window, totals }] = counted.windows[..] else { panic!("{counted:?}") };
+        assert_eq!((window, totals.readings, totals.devices), (after.windows().start, 3, 2));
+        assert_eq!(counted.empty_from, before.next().0);
+        assert_eq!(recount(&store.reader(), before, true).unwrap().empty_from, 0);
+    }
+}
