@@ -96,6 +96,9 @@ impl Controller {
                     out.send(from, Message::Control(answer));
                 }
             }
+            (Role::Controller, Message::Control(ControlMessage::Unsettled(starts))) => {
+                self.relays.inherit(now, &starts);
+            }
             (Role::Controller, Message::Control(ControlMessage::Reach(reach))) => {
                 self.fitness.on_reach(now, from, reach);
             }
@@ -135,7 +138,7 @@ impl Controller {
             (self.survey_due, self.surveys) = (now + SURVEY, self.surveys + 1);
             self.fitness.survey(self.me, &context, &self.regions, &self.holder, out);
         }
-        self.relays.probe(now, &map, out);
+        self.relays.probe(now, self.me, &map, out);
         self.holder.tick(now, &map, |region| self.fitness.is_able(region), out);
     }
 

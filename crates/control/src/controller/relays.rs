@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use nordlicht_core::message::control::ControlMessage;
-use nordlicht_core::{ClusterMap, Message, Mono, Outbox, Role};
+use nordlicht_core::message::control::{ControlMessage, SilentStart};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_lease::{Contact, RoundTrips};
 use nordlicht_wire::{Anchor, MAX_ANCHORS, MAX_DRIFT_PPM, Turns};
 
@@ -25,6 +25,8 @@ const FORGET: Duration = Duration::from_millis(1000);
 const GREETING: Duration = Duration::from_millis(2100);
 /// Every device greets once in 30 s, so none goes by a clock that has been silent for this long.
 const LONGEST_NAMED: Duration = Duration::from_secs(33);
+/// Stands for whichever relay changed before this controller started.
+const UNKNOWN_RELAY: u16 = u16::MAX;
 
 #[derive(Clone, Copy)]
 struct Answer {
@@ -85,7 +87,7 @@ impl Relays {
         self.settling = GREETING + Duration::from_millis(turns.longest_wait_ms());
     }
 
-    pub fn probe(&mut self, now: Mono, map: &ClusterMap, out: &mut Outbox) {
+    pub fn probe(&mut self, now: Mono, me: NodeId, map: &ClusterMap, out: &mut Outbox) {
         if self.probes.front().is_none_or(|last| now.since(*last) >= PROBE_INTERVAL) {
             self.probes.truncate(PROBES_REMEMBERED - 1);
             self.probes.push_front(now);
@@ -93,7 +95,60 @@ impl Relays {
             for (relay, _) in map.with_role(Role::Relay) {
                 out.send(relay, Message::Control(ControlMessage::Probe { boot: self.boot, sent: now }));
             }
+            if !self.settled_at.is_empty() {
+                for (rival, _) in map.with_role(Role::Controller).filter(|(node, _)| *node != me) {
+                    out.send(rival, Message::Control(ControlMessage::Unsettled(self.silent_starts(now))));
+                }
+            }
         }
+    }
+
+    fn silent_starts(&self, now: Mono) -> Vec<SilentStart> {
+        let starts =
+            self.answers.iter().chain(self.replaced.iter().rev().map(|(relay, answer)| (relay, answer)));
+        let silent = starts.filter(|(_, answer)| answer.is_named && now.since(answer.heard) >= 2 * SILENCE);
+        let tell = |(&relay, &Answer { relay_boot, clock, heard, .. }): (&u16, &Answer)| SilentStart {
+            relay,
+            relay_boot,
+            clock,
+            age_us: at_least_us(now.since(heard)),
+        };
+        silent.take(MAX_ANCHORS).map(tell).collect()
+    }
+
+    /// A controller that has just started names the dead starts that another still does, since devices may know no
+    /// other clock. The message's delay makes a reading seem younger, so its anchors can only be early.
+    pub fn inherit(&mut self, now: Mono, starts: &[SilentStart]) {
+        if !self.is_starting() {
+            return;
+        }
+        self.settled_at.insert(UNKNOWN_RELAY, now + self.settling);
+        for &SilentStart { relay, relay_boot, clock, age_us } in starts {
+            let mut known = self.answers.values().chain(self.replaced.iter().map(|(_, answer)| answer));
+            if known.any(|answer| answer.relay_boot == relay_boot) {
+                continue;
+            }
+            let heard = Mono(now.0.saturating_sub(age_us));
+            let round_trips = RoundTrips::new(PROBE_INTERVAL, PROMPT_ROUND_TRIP);
+            let answer = Answer {
+                relay_boot,
+                clock,
+                asked: heard,
+                heard,
+                round_trips,
+                outages: [None; 2],
+                is_named: true,
+            };
+            if self.answers.entry(relay).or_insert(answer).relay_boot != relay_boot
+                && self.replaced.len() < MAX_ANCHORS
+            {
+                self.replaced.insert(0, (relay, answer));
+            }
+        }
+    }
+
+    fn is_starting(&self) -> bool {
+        self.probes.len() < PROBES_REMEMBERED
     }
 
     pub fn on_message(&mut self, now: Mono, relay: u16, message: &ControlMessage) {
@@ -113,9 +168,8 @@ impl Relays {
                 Answer { relay_boot, clock, asked, heard: now, round_trips, outages, is_named: true };
             let before = self.answers.insert(relay, answer);
             // The relays that answer a new controller's first probes have been there before it.
-            let is_new = before.map_or(self.probes.len() == PROBES_REMEMBERED, |before| {
-                !before.is_named || before.relay_boot != relay_boot
-            });
+            let is_new = before
+                .map_or(!self.is_starting(), |before| !before.is_named || before.relay_boot != relay_boot);
             if is_new {
                 self.replaced.extend(before.filter(|before| before.is_named).map(|before| (relay, before)));
                 self.replaced.drain(..self.replaced.len().saturating_sub(MAX_ANCHORS));
@@ -255,6 +309,26 @@ mod tests {
             _ => None,
         };
         assert_eq!(named(&[7900, 8000], boot_of), [vec![11, 20], vec![11]]);
+    }
+
+    #[test]
+    fn a_new_controller_inherits_a_dead_relays_clock_and_anchors_no_later_than_that_allows() {
+        let (mut old, mut new, clock) = (Relays::new(7), Relays::new(8), Mono(5_000_000));
+        old.on_message(
+            Mono(0),
+            1,
+            &ControlMessage::Clock { probe_boot: 7, probe_sent: Mono(0), relay_boot: 9, clock },
+        );
+        // The old controller's clock runs fast, the relay's slow, and the message takes no time.
+        let (starts, now) = (old.silent_starts(Mono(2_002_000)), Mono(70_000_000));
+        new.inherit(now, &starts);
+        new.inherit(now, &starts);
+        new.forget(now);
+        let anchors = new.anchors(now, &new.known().collect(), now + Duration::from_millis(400));
+        assert_eq!((anchors.len(), anchors[0].relay_boot, new.contact(now, 1)), (1, 9, Contact::None));
+        assert!((6_990_000..=6_998_000).contains(&anchors[0].issued_us));
+        new.forget(now + GREETING);
+        assert_eq!(new.known().count(), 0);
     }
 
     #[test]

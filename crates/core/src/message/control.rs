@@ -36,6 +36,18 @@ pub enum ControlMessage {
     Listeners { region: RegionId, listeners: Vec<Listener> },
     /// Relay to controllers: the votes of the regions' panels.
     Sentinels(Digest),
+    /// Controller to controllers, while devices are greeting relays: the silent starts that its commands name.
+    Unsettled(Vec<SilentStart>),
+}
+
+/// The last reading of a relay's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SilentStart {
+    pub relay: u16,
+    pub relay_boot: u64,
+    pub clock: Mono,
+    /// Since the reading, any clock has advanced by at least this.
+    pub age_us: u64,
 }
 
 impl ControlMessage {
