@@ -38,7 +38,46 @@ lists are lent on (5a705a2). The worst edge's p99 in ms, one run each on a busy 
 
 Fleets that small now take no turns at all, so these two rows don't show that turns are safe in a large one.
 
+## The causes, one by one
+
+Shorter turns would have passed the audit's small drills, and hidden these from them. So the first four were mended first, and
+tried on a build that gave every fleet all 32 turns. It passed the four failing drills.
+
+| Cause | Fix |
+|---|---|
+| A relay lent only the listeners that had greeted it. After two restarts in a row, a feeder whose turn had not come had no subscription | It lends what it borrowed too. The loan is 35 s, so a routine greeting falls inside it |
+| A dead relay's name went 8.3 s after its death. While both of its clocks are named a device sees no cause to greet, so it could lose the second while it waited for its turn after the first. And only one earlier start was kept | No name goes until the fleet has had time to greet after every *other* relay's last change. A device has one clock of each relay, so it loses one at a time |
+| A whole neighbourhood shared a turn. With its scouts switched off, nobody subscribed its concentrator for up to 7 s | Turns go by sampling phase too. Each has some of every concentrator's devices, and their hellos still come close enough to bundle |
+| Turns grew with the feeder's number | They grow with the fleet |
+| A controller that started after a relay's death never knew its clock | The others pass it their last readings (fd7aec4) |
+| A relay noted "this feeder is mine" only when it listed its listeners, once a second. A hello between that and the feeder's move counted as a guest's, and lapsed in 3 s | Each hello sets its own expiry. 0.2.0 has this fault too |
+
+The last showed once, as an edge of 657 ms in `spare-relay.toml`, and was found by reading the code. It has not shown in seven runs since.
+
+| Drill, worst edge's p99 in ms | Before | 32 turns | After |
+|---|---|---|---|
+| `turns-direct`, 6,000 devices | 1,106 | 59 | 60 |
+| `turns-concentrators`, 16,000 | 369 | 58 | 57 |
+| `turns-few-powered`, 2,000 of 16,000 on | Never | 95 | 94 |
+| Four relays. One is back after its feeders moved, and another dies 0.5 s later | 1,092 | 78 | 73 |
+| `relay-during-turns` with 800,000 devices on 480 feeders | 518 | | 58 |
+| `large/turns-new-controllers`, 800,000, before and after fd7aec4 | Never, and 69,704 reversions | | 60, and none |
+
+Beside builds and other drills, three runs were late: `turns-few-powered` at 102 ms, `spare-relay` at 100.5, and `turns-direct` at 110, where the median
+was 30 ms up as well. The first two have an edge near 90 in 0.2.0 or before the change too. Four million devices failed to become steady twice, while the
+simulator got 8 and 15 cores. On a quieter machine the drill was valid, with edges up to 55.9 ms.
+
+Three other ways were weighed and not built:
+
+- **Name every dead clock for 35 s, and let routine greetings do the rest.** That needs no turns. But devices would hear of a spare relay 30 s late.
+- **Mark dead clocks in the command.** Firmware of 0.2.0 would not see the mark. Dropping names in order works for any firmware.
+- **No turn for a device without commands.** A second without a controller would again make the whole fleet greet at once.
+
 ## What is left
+
+If all controllers restart during a large fleet's turns, the dead clocks are lost and the waiting devices greet at once. That is what
+`turns-new-controllers` did before fd7aec4, and 1.5% of its devices were still without commands 2 s later. Why it took so long was not established.
+A relay borrows listeners only at its start, and not when it gains a feeder.
 
 The count of turns took a byte of the welcome's nonce, since its plaintext had no room. A relay of 0.2.0 has a random number there, and a
 controller of 0.2.0 forgets a dead relay after a second. With new firmware on such servers, and relays restarted 1.5 s apart, one edge took 373 ms.
