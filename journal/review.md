@@ -70,6 +70,7 @@ an earlier commit, all four reverted for about 2 s, which is why the changelog f
 
 A drill's `stop` faults restarted each of 12 nodes as the new binary, 1.5 to 4 s apart, with steps in between. The fleet was 60,000 bundled or 15,000 direct devices.
 All 13 runs were safe and live, with no reading refused and no reversion. They were made from 07ce015 to da0e388.
+Two more, to de4190e with firmware of 0.2.0, passed with worst edges of 79 and 83 ms.
 
 | Firmware | Runs | Worst edge p99, ms |
 |---|---|---|
