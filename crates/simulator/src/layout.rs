@@ -77,6 +77,15 @@ fn pieces(plan: &Plan) -> Vec<(Piece, f64)> {
 
 /// At the scenario's worst.
 fn cost_of_a_device(scenario: &Scenario, feeder: FeederId) -> f64 {
+    let (rate, flood) = worst_rate_and_flood(scenario, feeder);
+    match scenario.fleet.access {
+        Access::Bundled => rate + FLOOD_COST * flood,
+        Access::Direct => DIRECT_COST * (rate + flood),
+    }
+}
+
+/// The most readings, and frames of a flood, that a feeder's average device sends in a window.
+pub fn worst_rate_and_flood(scenario: &Scenario, feeder: FeederId) -> (f64, f64) {
     let fleet = &scenario.fleet;
     let (mut rate, mut flood) = (1.0_f64, 0.0_f64);
     for fault in &scenario.faults {
@@ -93,10 +102,7 @@ fn cost_of_a_device(scenario: &Scenario, feeder: FeederId) -> f64 {
             _ => {}
         }
     }
-    match fleet.access {
-        Access::Bundled => rate + FLOOD_COST * flood,
-        Access::Direct => DIRECT_COST * (rate + flood),
-    }
+    (rate, flood)
 }
 
 #[cfg(test)]

@@ -8,14 +8,14 @@ use fastrand::Rng;
 use nordlicht_core::Settings;
 use nordlicht_record::{Recorder, Setup, trace_one_in};
 use nordlicht_runtime::{advise_huge_pages, true_monotonic_us};
-use nordlicht_scenario::{Draws, Fleet};
+use nordlicht_scenario::{Draws, Fleet, Scenario};
 use nordlicht_wire::{Class, DeviceId, MasterKey, Seat, phase_ms};
 
 use super::faults::Faults;
 use super::{Feeder, Shard};
 use crate::grid::{TrueGrid, law};
 use crate::home::{Appliance, Factory, Gaussian, Home, Papers, World};
-use crate::layout::Piece;
+use crate::layout::{Piece, worst_rate_and_flood};
 use crate::network::{Directory, Downlinks, Line, NO_CONCENTRATOR, Network, Trips, Verifier};
 use crate::plan::Plan;
 use crate::status::{Batteries, Status};
@@ -30,10 +30,16 @@ const SHARD_BOOTS_PER_S: u64 = 100_000;
 
 /// A page's first touch can stall a thread for milliseconds. The allocator keeps small, medium and large blocks
 /// apart, so this has some of each. An outage takes small ones, for backlogs.
-fn reserve(devices: usize, has_faults: bool) -> Vec<Vec<u8>> {
-    let bytes_per_device = [(1 << 10, if has_faults { 320 } else { 48 }), (32 << 10, 48), (256 << 10, 48)];
-    let blocks = |(size, each): (usize, usize)| std::iter::repeat_n(vec![1; size], devices * each / size);
-    bytes_per_device.into_iter().flat_map(blocks).collect()
+fn reserve(scenario: &Scenario, pieces: &[Piece]) -> Vec<Vec<u8>> {
+    let blocks = |piece: &Piece| {
+        // A usual backlog starts beside its device. One of a faster device is all outside, and outgrows blocks.
+        let (rate, _) = worst_rate_and_flood(scenario, piece.feeder);
+        let small = if scenario.faults.is_empty() { 48 } else { (640.0 * rate) as usize - 320 };
+        [small, 48, 48].map(|each| each * piece.devices.len())
+    };
+    let bytes = |kind: usize| pieces.iter().map(|piece| blocks(piece)[kind]).sum::<usize>();
+    let sizes = [1 << 10, 32 << 10, 256 << 10].into_iter().enumerate();
+    sizes.flat_map(|(kind, size)| std::iter::repeat_n(vec![1; size], bytes(kind) / size)).collect()
 }
 
 fn huge<T>(capacity: usize) -> Vec<T> {
@@ -130,7 +136,7 @@ impl Shard {
         let now_us = true_monotonic_us();
         let boots = Wheel::new(now_us);
         let (down, faults) = (Downlinks::new(now_us, thread as u64, count), Faults::default());
-        let (waking, reserve) = (Vec::new(), reserve(count, !scenario.faults.is_empty()));
+        let (waking, reserve) = (Vec::new(), reserve(scenario, pieces));
         Ok(Self {
             plan,
             name,
