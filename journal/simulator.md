@@ -106,6 +106,7 @@ The lag came at edges, and part of it was not the edge's own work. The changes w
 |---|---|
 | Each tick of a wheel had its own vector, and a fleet's first edge grew hundreds. The first touches of those pages took 340 ms of processor time within 30 ms | One store for all ticks, touched beforehand (ee7f73d) |
 | Edges and outages stalled on new pages elsewhere too | A reserve of touched memory, which the allocator is told to keep (987ff69). It needs blocks of every size, since small and large ones are kept apart (347b2dd) |
+| The heatwave's edge at 14.11 s took 53 to 67 ms on Zen 3, where the others took 53. `perf` showed up to 3 cores clearing pages, as the backlogs of 25 ms devices outgrew the reserve | A reserve by each feeder's worst rate. In four alternating pairs, late slices of 200 ms went from 11 to 1, but that edge only from 53.6–62.5 to 54.0–60.6 ms. **So the stalls were not its main cause**, which I did not find. It comes just after 120 feeders have moved. Zen 5 doesn't show it |
 | A shard's small tables had left the cache by its next turn | They are prefetched, and acks' waits are recorded in batches (987ff69) |
 | Threads that sleep half of the time look light. The scheduler stacked them on two thirds of the cores, and spread them only after the edge | A core for each, where the simulator needs them all (45e7750) |
 | A slow commit releases dozens of acks for a device at once, and each cost a visit | The mailbox holds a burst (3e497bc) |
