@@ -144,3 +144,61 @@ On separate 8-core VMs at b9eb3e0, seeds 34 and 100 of direct devices missed `tr
 were not kept. Seed 100 passed here, and seed 34 was not tried.
 
 `nordlicht enrol` waited 120 s for a paused aggregator before it succeeded. The clients now pause the other one.
+
+## After 0.2.0
+
+### Allowances that were too wide
+
+| It allowed | Now | Effect |
+|---|---|---|
+| Any leap of cluster time, once servers and devices were all off and any wall clock stepped | The step of the coordinators' median clock, in its direction only | 0.2.0 fails `all-dark.toml` with its 538 s. It also found the leap in `dark-long-waiters.toml` |
+| 2 s to publish a window, or 4 s near an aggregator's halt | 1 s | None: without an excuse, the slowest took under 950 ms |
+| Up to 500 ms more for a false activation, if a *gateway* was paused or delayed | Only for a controller or relay. Late readings must stay out | None |
+| An edge that ended within 100 ms of its allowance went unscored | It is scored | None |
+| A fallen revision, if stale and after a lost disk | Two gateways must be bad too | None |
+| No drain without coordinators | Untouched gateways must drain | None |
+| From the clients: an old number of enrolled devices if stale, and 2.1 s to revert | Never, and 2.05 s | None |
+
+Three checks are new: `counts_only_saved`, `no_unseen_reversion` and `owed_as_written`. The last two exist because the
+simulator decides who is owed, and both judges had believed it.
+
+### Faults
+
+About 50 written scenarios and 80 random ones were aimed at what had changed. Again the written ones found everything.
+
+| Fault | Evidence | Outcome |
+|---|---|---|
+| Devices that wait for their turn to greet miss commands when the other relay fails | `turns-direct.toml`: 1,106 ms, against 61 on 0.2.0. Three more scenarios | 02a86ec |
+| A controller that starts after a relay's death can't name its clock | `large/turns-new-controllers.toml`: 69,704 needless reversions, against 131 on 0.2.0 | fd7aec4, unless all controllers restart |
+| After an outage of over 10 minutes and one emptied gateway, earlier windows keep half of their readings | `dark-all-forward.toml`: 1,000 after 2,020. Also in 0.2.0 | a10b2ca |
+| Cluster time leaps although every wall clock is right | `dark-long-waiters.toml`: 8.7 s ahead. Only the audit sees it | e4ab637, unless the clocks were set back too |
+| A large region with few meters left is late | `limits/panel-few-left.toml`: up to 198 ms, against 581 on 0.2.0 | A stated limit |
+| The judge excused a controller that was cut from one coordinator of three | `minority-cuts.toml`: 7 of 10 edges unscored | da0e388 |
+| From 1.0 to 1.3 s after one relay's death, every command misses 1 to 5% of a large fleet | `large/one-relay-dies.toml`: 369 ms, against 81 on 0.2.0. Not with 100,000 devices | Open at 0da1101 |
+
+The last was found by chance, in the quiet first seconds of a scenario about something else. Most scenarios put a step
+100 ms after a fault, and the next over a second later. A step every 400 ms finds such holes. And since 02a86ec a fleet of
+under 25,000 takes no turns, so only the large scenarios test them.
+
+### Where the audit was wrong
+
+| It demanded | But |
+|---|---|
+| One reading for each identity, and so reported losses in `dark-late-half.toml` | The second reading was refused, and the first was stored. An unacked reading is now matched by its values too |
+| Commands 2 s after an emptied coordinator's restart, in `drills/field/empty-voter.toml` | The only one that knew the newest epoch was still away |
+| The last, unsaved window before an outage of an hour | The cluster was off when it ended, and no device can send it later |
+| An activation from a controller in a void drill | The simulator had stalled for long enough to blind it |
+
+### Changes to the judge and the simulator, checked by behaviour
+
+| Commit | Test | Result |
+|---|---|---|
+| f51d2b7 | Relays cut from one coordinator | Stricter: the edges are scored. It had left the same gap for other roles |
+| b416ca4 | Windows removed before, in and after the silence of an hour's leap | The judge failed all seven copies |
+| e7e10b7 | `falls.toml`: 1,200 falls, against the times of the last commands | All 900 whose side is certain were counted on it. Looking 200 ms later would have misplaced 332 |
+| 604eaf9 | A million devices on one core | Void after 37 s, and never a pass |
+| 45e7750 | Affinities during `fleet.toml` | Only the simulator's threads are pinned |
+| ac26d49 | Samples of `fleet.toml` from -1 s to 1.2 s | 4,000,000 in every window |
+
+Over 135 records the judge never stated a better p99 than the audit found. It scored 861 edges, and the audit 891. The 30 more
+were all on time. Most are behind relays without coordinators, or outlast a shortage.
