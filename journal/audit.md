@@ -187,6 +187,7 @@ under 25,000 takes no turns, so only the large scenarios test them.
 | One reading for each identity, and so reported losses in `dark-late-half.toml` | The second reading was refused, and the first was stored. An unacked reading is now matched by its values too |
 | Commands 2 s after an emptied coordinator's restart, in `drills/field/empty-voter.toml` | The only one that knew the newest epoch was still away |
 | The last, unsaved window before an outage of an hour | The cluster was off when it ended, and no device can send it later |
+| A window within 1 s in `catching-up-beats.toml`, which once took 1.08 s | One aggregator was paused, and the other had started after the window's end, as a gateway died. It then answers 503, as documented. That case has 2 s |
 | An activation from a controller in a void drill | The simulator had stalled for long enough to blind it |
 
 ### Changes to the judge and the simulator, checked by behaviour
