@@ -82,3 +82,16 @@ A relay borrows listeners only at its start, and not when it gains a feeder.
 The count of turns took a byte of the welcome's nonce, since its plaintext had no room. A relay of 0.2.0 has a random number there, and a
 controller of 0.2.0 forgets a dead relay after a second. With new firmware on such servers, and relays restarted 1.5 s apart, one edge took 373 ms.
 So servers are upgraded first.
+
+## One clock after a mass boot
+
+The last audit killed a relay 1 s after 800,000 devices had attached. A second later, when commands dropped its name, 1 to 5% of the devices refused them for 300 ms, and an
+edge took 369 ms (`audit/scenarios/large/one-relay-dies.toml`). 0.2.0, which sheds fewer hellos, passed. A kill at 3 s passed too.
+
+My guess was that devices rested for 5 s after three shed hellos. Seven quick tries while attaching took the late edges from 6 of 12 to 1. Then I printed the state of the devices that refused, and
+nearly all had **the same relay's clock in both places**. Their provision listed the two relays in the other order:
+
+- A welcome from one overwrote the clock of the other. The two are now swapped instead.
+- The sixth try goes to the provision's relays, and its answer counted for the relay in that place. The round then looked complete, for up to 30 s. It no longer counts.
+
+With all three changes, three runs of twelve edges were all under 59 ms. I did not try the last two without the first.

@@ -104,6 +104,11 @@ impl Orders {
             let tighter = known.asked <= asked && known.latest_us(asked) < clock_us;
             bound = if tighter { *known } else { Bound { first_us: known.first_us, ..bound } };
         }
+        // The provision and a welcome may list the same two relays in either order.
+        let is_this = self.bounds.map(|known| known.map(|known| known.relay_boot == relay_boot));
+        if (is_this[relay], is_this[1 - relay]) == (Some(false), Some(true)) {
+            self.bounds.swap(0, 1);
+        }
         self.bounds[relay] = Some(bound);
         bound.asked == asked
     }

@@ -15,6 +15,7 @@ const LONGEST_ROUND_TRIP_MS: u64 = 1000;
 /// A round trip is slow if it takes this much longer than the link's jitter explains, or [`SLOW_MS`] in all.
 const DELAYED_MS: u64 = 40;
 const SLOW_MS: u64 = 120;
+const ATTACHING_TRIES: u8 = 7;
 const BOTH: u8 = 0b11;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,7 +112,7 @@ impl Session {
     ) -> (Attempt, DeviceTime) {
         if self.answered == BOTH {
             self.restart();
-        } else if self.answered != 0 && self.attempts >= 3 {
+        } else if self.answered != 0 && self.attempts >= 3 && !self.is_attaching() {
             self.poor_rounds = self.poor_rounds.saturating_add(1);
             self.restart();
         }
@@ -138,6 +139,7 @@ impl Session {
         self.introduced = self.round_trip_ms > 0;
         self.attempts = self.attempts.checked_add(1).unwrap_or(32);
         let wait_ms = match self.attempts {
+            2.. if self.is_attaching() => SOON_MS + WINDOW_MS,
             3.. if self.answered != 0 && follows => self.backed_off_ms(WITH_ONE_RELAY_MS),
             3.. if self.answered != 0 => WITH_ONE_RELAY_MS,
             // A fleet that has begun to ask must stop once its trouble is over, or the relays stay buried.
@@ -153,6 +155,15 @@ impl Session {
             _ => 0,
         };
         (self.sent[0], now.plus_ms(wait_ms.max(least_ms)))
+    }
+
+    /// It has had a welcome, but may know only one clock. A fleet that boots at once has some hellos shed, and
+    /// must not rest while the death of one relay would leave it without commands.
+    fn is_attaching(&self) -> bool {
+        self.round_trip_ms > 0
+            && !self.ever_complete
+            && self.poor_rounds == 0
+            && self.attempts < ATTACHING_TRIES
     }
 
     /// The relay and attempt that a welcome answers, unless it is a repeat or too old to be of use.

@@ -68,6 +68,8 @@ struct Bench {
     seq: u64,
     sentinel_every: u16,
     turns: Turns,
+    /// The ports of relays that shed every hello.
+    shedding: Vec<u16>,
 }
 
 impl Bench {
@@ -89,6 +91,7 @@ impl Bench {
             seq,
             sentinel_every,
             turns,
+            shedding: Vec::new(),
         }
     }
 
@@ -121,7 +124,9 @@ impl Bench {
     fn answer(&mut self, until: DeviceTime) {
         while let Some((at, to, hello)) = self.under_way.pop_front_if(|(at, ..)| *at <= until) {
             self.now = self.now.max(at);
-            self.receive(&self.welcome(to, &hello));
+            if !self.shedding.contains(&to.port()) {
+                self.receive(&self.welcome(to, &hello));
+            }
         }
     }
 
@@ -470,6 +475,27 @@ fn a_concentrator_whose_scouts_are_off_is_soon_subscribed_again() {
         let waits: Vec<_> = (5..70).map(windows_until_greeting).collect();
         let prompt = waits.iter().filter(|&&windows| windows <= 5).count();
         assert!((1..20).contains(&prompt), "{waits:?}");
+    }
+}
+
+#[test]
+fn a_booting_device_soon_has_both_clocks_whichever_hellos_are_shed() {
+    // Its own relays are those of its provision, in the other order.
+    for (first, later, ends) in
+        [(vec![], vec![2], false), (vec![2], vec![1, 2], true), (vec![2], vec![2], true)]
+    {
+        let mut bench = Bench { relays: [2, 1], shedding: first, ..Bench::boot(1, DeviceTime(0), false) };
+        bench.run_ms(1);
+        bench.shedding = later.clone();
+        bench.hellos(5, [true; 2]);
+        if ends {
+            bench.shedding = vec![2];
+            bench.hellos(3, [true; 2]);
+            bench.shedding.clear();
+            bench.hellos(5, [true; 2]);
+        }
+        bench.relays = [2, 2];
+        assert!(bench.obeys(&bench.command(1, 1000, &signing())), "{later:?}");
     }
 }
 

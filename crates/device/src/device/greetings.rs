@@ -130,7 +130,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let blamed = self.contacts_mut().session.blames_concentrator(welcome.counter, attempt.bundled);
         let failing = blamed && now.ms_since(self.last_ack) >= ACK_SILENCE_MS;
         self.bundled = attempt.bundled || (self.bundled && !failing);
-        self.settle(now, welcome.counter, place);
+        let is_own =
+            !attempt.stranded || self.contacts().first_relays[relay] == self.contacts().relays[relay];
+        self.settle(now, is_own.then_some(welcome.counter), place);
     }
 
     #[cold]
@@ -151,15 +153,16 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         Ok(())
     }
 
-    /// Takes the addresses of a welcome, and plans the next greeting.
-    fn settle(&mut self, now: DeviceTime, counter: u32, place: &Place) {
+    /// Takes the addresses of a welcome, and plans the next greeting. A stranger's has no `counter`, since it
+    /// can't stand for the relay in whose place it was asked.
+    fn settle(&mut self, now: DeviceTime, counter: Option<u32>, place: &Place) {
         if place.version >= self.contacts().route_version
             && (self.contacts().relays != place.relays || !self.contacts().session.introduced)
         {
             self.contacts_mut().relays = place.relays;
             self.contacts_mut().session.restart();
             self.greet_at = now;
-        } else if self.contacts_mut().session.complete(counter) {
+        } else if counter.is_some_and(|counter| self.contacts_mut().session.complete(counter)) {
             let (turn_ms, contacts) = (self.wait_ms(), self.contacts_mut());
             let loose_ms = contacts.session.loose_retry_ms().map(|ms| ms + turn_ms);
             let retry_ms = contacts.session.concentrator_retry_ms(contacts.has_concentrator).or(loose_ms);
