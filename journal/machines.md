@@ -1,8 +1,8 @@
 # Drills on separate machines
 
 **The question.** Do the promises hold with real links, real power cuts and separate clocks, and does the cost of a
-reading stay flat from 1 to 20 million devices? Current figures are in `docs/scale.md`. This page has every run: first those of 0.1.0,
-then [the later ones](#after-010).
+reading stay flat from 1 to 20 million devices? Current figures are in `docs/scale.md`. This page has the runs of 0.1.0,
+then [those of 0.2.0](#after-010). [machines-at-full-size.md](machines-at-full-size.md) has the later ones.
 
 ## Method
 
