@@ -174,7 +174,7 @@ About 50 written scenarios and 80 random ones were aimed at what had changed. Ag
 | Cluster time leaps although every wall clock is right | `dark-long-waiters.toml`: 8.7 s ahead. Only the audit sees it | e4ab637, unless the clocks were set back too |
 | A large region with few meters left is late | `limits/panel-few-left.toml`: up to 198 ms, against 581 on 0.2.0 | A stated limit |
 | The judge excused a controller that was cut from one coordinator of three | `minority-cuts.toml`: 7 of 10 edges unscored | da0e388 |
-| A relay dies a second after a large fleet has attached. From 1.0 to 1.3 s later, every command misses 1 to 5% of the devices | `large/one-relay-dies.toml`: 369 ms, against 81 on 0.2.0. Not with 300,000 devices, nor if the relay dies 2 s later | Open at 0da1101 |
+| A relay dies a second after a large fleet has attached. From 1.0 to 1.3 s later, every command misses 1 to 5% of the devices | `large/one-relay-dies.toml`: 369 ms, against 81 on 0.2.0. Not with 300,000 devices, nor if the relay dies 2 s later | fc2cb29, where it takes 62 ms |
 
 The last was found by chance, in the quiet first seconds of a scenario about something else. Most scenarios put a step
 100 ms after a fault, and the next over a second later. A step every 400 ms finds such holes. And since 02a86ec a fleet of
