@@ -187,7 +187,6 @@ under 25,000 takes no turns, so only the large scenarios test them.
 | One reading for each identity, and so reported losses in `dark-late-half.toml` | The second reading was refused, and the first was stored. An unacked reading is now matched by its values too |
 | Commands 2 s after an emptied coordinator's restart, in `drills/field/empty-voter.toml` | The only one that knew the newest epoch was still away |
 | The last, unsaved window before an outage of an hour | The cluster was off when it ended, and no device can send it later |
-| A window within 1 s in `catching-up-beats.toml`, which once took 1.08 s | One aggregator was paused, and the other had started after the window's end, as a gateway died. It then answers 503, as documented. That case has 2 s |
 | An activation from a controller in a void drill | The simulator had stalled for long enough to blind it |
 
 ### Changes to the judge and the simulator, checked by behaviour
@@ -203,3 +202,25 @@ under 25,000 takes no turns, so only the large scenarios test them.
 
 Over 135 records the judge never stated a better p99 than the audit found. It scored 861 edges, and the audit 891. The 30 more
 were all on time. Most are behind relays without coordinators, or outlast a shortage.
+
+### The last runs, and what they leave open
+
+`catching-up-beats.toml` once published a window after 1.08 s, against the audit's 1 s. The only running aggregator had just started. That case was given 2 s (d9c17d5), and then
+the limit was put back: it had been loosened after a failure, and was no longer as strict. So the drill can fail.
+
+| Run | Commit, machine | Result |
+|---|---|---|
+| Deterministic seeds 1 to 100,000 | de4190e | All pass. The longest takeover took 472 ms |
+| Seeds 100,001 to 128,000 | fc2cb29 | **122105 is a false activation**, on de4190e too |
+| Random scenarios 1 to 200 | 0da1101, beside seeds at idle priority | All pass |
+| Random scenarios 201 to 400 | fc2cb29, beside the audit, seeds and a build: a load of 45 on 32 cores | 233, 287 and 333 were late, at 101 to 121 ms. The judge calls 328 unsafe |
+| `audit/run` | The same | `giant-offline` was late (386 ms for 6 of 500 devices), and `readdress-one-relay` (107 ms). All else passes |
+
+Each of those six drills was then run once on the idle machine, and passed, the worst at 77 ms. None had been void, though. The simulator's lag doesn't show a starved server, so
+starvation is likely and not proved.
+
+**328** is the judge's mistake. A `stop` of all nodes has one end, that of the slowest, and gateways took a second longer than relays and controllers. The judge took the controller for blind in that second,
+while it had sentinels. `audit/check` passes the record. The record needs an end for each node, which is not built.
+
+**122105** is not fixed. After a blackout, two of a region's three feeders were unheard, and the third, 16 of its 60 meters, spoke for it. Then all 16 froze at a false frequency, and 228 ms later the
+region activated. Frozen meters are known by others that scatter, and there were none. Following nobody unless a majority is heard would end it, and would also make every region with a large outage revert.

@@ -100,14 +100,6 @@ def window_ends(record: Record) -> Iterator[tuple[int, int]]:
             yield window - back, start_us + (1 - back) * WINDOW
 
 
-def awaits_gateways(case: Case, end_us: int, due_us: int) -> bool:
-    """The only aggregators left at some time have started since the window ended. They answer 503 for it at first."""
-    starts = (f for f in case.record.faults if f.do in ("kill", "stop") and end_us <= f.until_us <= due_us)
-    started = {node for f in starts for node in f.nodes}
-    moments = (moment for start, end, moment in case.health.periods if start <= due_us and end_us < end)
-    return bool(started) and any(started >= set(moment.aggregators()) for moment in moments)
-
-
 def every_window_published(case: Case) -> Iterator[str]:
     record, found = case.record, case.series
     excused = list(case.health.without_aggregator)
@@ -123,7 +115,6 @@ def every_window_published(case: Case) -> Iterator[str]:
         for region in case.regions:
             times = [p.at_us for p in found.get((region, None, window), []) if not p.afterwards]
             due = end + PUBLISHED_WITHIN + case.stall_us * case.void
-            due += PUBLISHED_WITHIN * awaits_gateways(case, end, due)
             if min(times, default=NEVER) > due and not overlaps(excused, end, due):
                 when = f"at {seconds(min(times))}" if times else "not during the run"
                 yield f"region {region}, window {window}: ended at {seconds(end)}, and was published {when}"
