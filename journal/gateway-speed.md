@@ -115,7 +115,10 @@ shape left from the stall on the cipher's output. Once everything that a reading
 back (7c3b9d2). A train of datagrams from one concentrator became one run, acks were laid end to end, a division left the ledger (1240e63), and bulk streams are read in large pieces (4908330).
 The steps were not timed apart. Together they took a gateway in `fleet.toml` from 166 ns a reading to 131, on the same Zen 5 machine.
 
-That machine is much faster than the last ones: 0.2.0 itself did 4.6 million readings a CPU-second on it, against 3.0 to 3.1. So the goal of 4 million was met more by the hardware
+Those two runs were hours apart, and that VM later did 4.0 to 4.3 million with every role dearer, the unchanged coordinators by 40%. The only alternating runs were on Zen 3: gateways at 233 to 249 ns
+against 237 to 276, and relays at 50 against 35, for the panel. **All servers together gained nothing there**: 3.05 million against 3.06.
+
+The Zen 5 is much faster than the last ones: 0.2.0 itself did 4.6 million readings a CPU-second on it, against 3.0 to 3.1. So the goal of 4 million was met more by the hardware
 than by this work.
 
 All 14 gateways for 10 s of the full fleet, at ba841f0, by `perf record -e cpu-clock`. The other roles are from the drill's `usage.csv`.
