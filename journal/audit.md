@@ -215,8 +215,9 @@ the limit was put back: it had been loosened after a failure, and was no longer 
 | Random scenarios 1 to 200 | 0da1101, beside seeds at idle priority | All pass |
 | Random scenarios 201 to 400 | fc2cb29, beside the audit, seeds and a build: a load of 45 on 32 cores | 233, 287 and 333 were late, at 101 to 121 ms. The judge calls 328 unsafe |
 | `audit/run` | The same | `giant-offline` was late (386 ms for 6 of 500 devices), and `readdress-one-relay` (107 ms). All else passes |
+| `audit/scenarios/large`, and the shipped drills | fc2cb29, idle | `turns-few-scouts` was late at 101.1 ms, with one meter in 8 and one relay. All else passes |
 
-Each of those six drills was then run once on the idle machine, and passed, the worst at 77 ms. None had been void, though. The simulator's lag doesn't show a starved server, so
+Each of the six that failed under that load was then run once on the idle machine, and passed, the worst at 77 ms. None had been void, though. The simulator's lag doesn't show a starved server, so
 starvation is likely and not proved.
 
 **328** is the judge's mistake. A `stop` of all nodes has one end, that of the slowest, and gateways took a second longer than relays and controllers. The judge took the controller for blind in that second,
