@@ -1,11 +1,11 @@
-//! The fleet's layout. Devices are numbered from 0 in the order of feeders.
+//! The fleet's layout. Devices are numbered from 0 in the order of feeders. [`Fleet::id`] gives their ids.
 
 use std::ops::Range;
 
 use nordlicht_wire::{Class, DeviceId, FeederId, RegionId, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::Draws;
+use crate::{Draws, Ids, Meter, MeterKind};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fleet {
@@ -16,6 +16,9 @@ pub struct Fleet {
     pub feeders: Vec<Feeder>,
     /// Shares in the order of [`Class::ALL`], adding up to 1.
     pub mix: [f64; 4],
+    /// Kinds of meter with their shares, which add up to 1.
+    pub meters: Vec<(f64, MeterKind)>,
+    pub ids: Ids,
     pub access: Access,
     /// The share of frames sent twice.
     pub duplicate: f64,
@@ -118,8 +121,22 @@ impl Fleet {
         self.feeders[usize::from(seat.feeder)].first_device + seat.index
     }
 
+    /// The id by which the servers know device number `device`.
+    pub fn id(&self, device: u32) -> DeviceId {
+        self.ids.id(self.seed, device)
+    }
+
+    /// The number of the device with this id, if it is one of the fleet's.
+    pub fn number(&self, id: DeviceId) -> Option<u32> {
+        Some(self.ids.number(self.seed, id)).filter(|&number| number < self.devices)
+    }
+
+    pub fn meter(&self, device: DeviceId) -> Meter {
+        Meter::drawn(&self.meters, self.seed, device.into())
+    }
+
     pub fn class(&self, device: DeviceId) -> Class {
-        Class::ALL[by_share(&self.mix, Draws::new(self.seed, "class").unit(device.into()))]
+        Class::ALL[Draws::new(self.seed, "class").by_share(device.into(), self.mix)]
     }
 
     pub fn link(&self, device: DeviceId) -> Link {
@@ -127,8 +144,8 @@ impl Fleet {
             Links::Ideal => Link::Ideal,
             Links::Fibre => Link::Fibre,
             Links::Home => {
-                let draw = Draws::new(self.seed, "link").unit(device.into());
-                [Link::Fibre, Link::Cable, Link::Mobile][by_share(&[0.55, 0.35, 0.10], draw)]
+                let draw = Draws::new(self.seed, "link").by_share(device.into(), [0.55, 0.35, 0.10]);
+                [Link::Fibre, Link::Cable, Link::Mobile][draw]
             }
         }
     }
@@ -147,14 +164,6 @@ impl Fleet {
         };
         self.feeder_ids().flat_map(split).collect()
     }
-}
-
-fn by_share(shares: &[f64], mut draw: f64) -> usize {
-    let found = shares.iter().position(|share| {
-        draw -= share;
-        draw < 0.0
-    });
-    found.or_else(|| shares.iter().rposition(|&share| share > 0.0)).unwrap_or(0)
 }
 
 /// Shares `devices` among `feeders` with weights `1/sqrt(rank + 20)`. None is left empty.

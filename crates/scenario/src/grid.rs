@@ -1,19 +1,26 @@
-//! The true frequency of each region over time.
+//! The true frequency of each region, and of islands inside them, over time.
 
 use std::collections::BTreeSet;
 use std::f64::consts::TAU;
 
-use nordlicht_wire::RegionId;
+use nordlicht_wire::{FeederId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::Trace;
 
 pub const NOMINAL_HZ: f64 = 50.0;
 
-/// In each region the entry that started last decides. Its `until` leads back to 50 Hz.
+/// Feeders that always have the same frequency. The regions come first, under their own numbers, then
+/// [`Grid::parts`].
+pub type Zone = u16;
+
+/// In each zone the entry that started last decides. Its `until` leads a region back to 50 Hz, and a part
+/// back to its region.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grid {
     pub regions: RegionId,
+    /// The feeders that are ever an island inside their region.
+    pub parts: Vec<(RegionId, BTreeSet<FeederId>)>,
     /// By start time, then in file order.
     pub entries: Vec<GridEntry>,
 }
@@ -22,7 +29,7 @@ pub struct Grid {
 pub struct GridEntry {
     pub at: f64,
     pub until: Option<f64>,
-    pub regions: BTreeSet<RegionId>,
+    pub zones: BTreeSet<Zone>,
     pub shape: Shape,
 }
 
@@ -79,21 +86,37 @@ impl Law {
 }
 
 impl Grid {
-    pub fn hz(&self, region: RegionId, t: f64) -> f64 {
-        self.deciding(region, t).map_or(NOMINAL_HZ, |entry| self.shaped(entry, region, t))
+    pub fn zones(&self) -> usize {
+        usize::from(self.regions) + self.parts.len()
     }
 
-    /// The index of the entry that decides the region's frequency at `t`.
-    pub fn deciding(&self, region: RegionId, t: f64) -> Option<usize> {
-        let latest = self.latest(region, self.entries.partition_point(|entry| entry.at <= t))?;
-        self.entries[latest].until.is_none_or(|until| t < until).then_some(latest)
+    pub fn zone(&self, feeder: FeederId) -> Zone {
+        let part = self.parts.iter().position(|part| part.1.contains(&feeder));
+        part.map_or(feeder % self.regions, |part| self.regions + part as Zone)
+    }
+
+    pub fn region(&self, zone: Zone) -> RegionId {
+        zone.checked_sub(self.regions).map_or(zone, |part| self.parts[usize::from(part)].0)
+    }
+
+    /// Whether the zone is a part that is cut off from its region at `t`.
+    pub fn is_apart(&self, zone: Zone, t: f64) -> bool {
+        self.deciding(zone, t) != self.deciding(self.region(zone), t)
+    }
+
+    pub fn hz(&self, zone: Zone, t: f64) -> f64 {
+        self.deciding(zone, t).map_or(NOMINAL_HZ, |entry| self.shaped(entry, zone, t))
+    }
+
+    /// The index of the entry that decides the zone's frequency at `t`.
+    pub fn deciding(&self, zone: Zone, t: f64) -> Option<usize> {
+        self.running(zone, self.entries.partition_point(|entry| entry.at <= t), |until| t < until)
     }
 
     /// A region that is ever part of an island keeps the island's law for the whole drill.
     pub fn law(&self, region: RegionId) -> Law {
-        let island = |entry: &GridEntry| {
-            matches!(entry.shape, Shape::Island { .. }) && entry.regions.contains(&region)
-        };
+        let island =
+            |entry: &GridEntry| matches!(entry.shape, Shape::Island { .. }) && entry.zones.contains(&region);
         if self.entries.iter().any(island) { Law::ISLAND } else { Law::DEFAULT }
     }
 
@@ -126,7 +149,7 @@ impl Grid {
         };
         probe(from);
         probe(to);
-        for entry in self.entries.iter().filter(|entry| entry.regions.contains(&region)) {
+        for entry in self.entries.iter().filter(|entry| entry.zones.contains(&region)) {
             probe(entry.at);
             entry.until.into_iter().for_each(&mut probe);
             match &entry.shape {
@@ -160,29 +183,32 @@ impl Grid {
         times
     }
 
-    /// The last of the first `started` entries that applies to the region.
-    fn latest(&self, region: RegionId, started: usize) -> Option<usize> {
-        self.entries[..started].iter().rposition(|entry| entry.regions.contains(&region))
+    /// Which of the first `started` entries decides in the zone, given whether an `until` is still to come.
+    fn running(&self, zone: Zone, started: usize, to_come: impl Fn(f64) -> bool) -> Option<usize> {
+        [zone, self.region(zone)].into_iter().find_map(|zone| {
+            let latest = self.entries[..started].iter().rposition(|entry| entry.zones.contains(&zone))?;
+            self.entries[latest].until.is_none_or(&to_come).then_some(latest)
+        })
     }
 
     /// The frequency just before `t`.
-    fn hz_before(&self, region: RegionId, t: f64) -> f64 {
-        let latest = self.latest(region, self.entries.partition_point(|entry| entry.at < t));
-        let running = latest.filter(|&entry| self.entries[entry].until.is_none_or(|until| t <= until));
-        running.map_or(NOMINAL_HZ, |entry| self.shaped(entry, region, t))
+    fn hz_before(&self, zone: Zone, t: f64) -> f64 {
+        let running =
+            self.running(zone, self.entries.partition_point(|entry| entry.at < t), |until| t <= until);
+        running.map_or(NOMINAL_HZ, |entry| self.shaped(entry, zone, t))
     }
 
-    fn shaped(&self, index: usize, region: RegionId, t: f64) -> f64 {
+    fn shaped(&self, index: usize, zone: Zone, t: f64) -> f64 {
         let entry = &self.entries[index];
         let elapsed = t - entry.at;
         match &entry.shape {
             Shape::Step { hz } => *hz,
             Shape::Ramp { hz, ramp_s } if elapsed >= *ramp_s => *hz,
             Shape::Ramp { hz, ramp_s } => {
-                let previous = self.latest(region, index);
-                let running =
-                    previous.filter(|&i| self.entries[i].until.is_none_or(|until| entry.at < until));
-                let start = running.map_or(NOMINAL_HZ, |previous| self.shaped(previous, region, entry.at));
+                // A region's ramp starts from the region's frequency, also for a part that rejoins it.
+                let zone = if entry.zones.contains(&zone) { zone } else { self.region(zone) };
+                let running = self.running(zone, index, |until| entry.at < until);
+                let start = running.map_or(NOMINAL_HZ, |previous| self.shaped(previous, zone, entry.at));
                 start + (hz - start) * elapsed / ramp_s
             }
             Shape::Swing { hz, period_s } => NOMINAL_HZ + hz * (TAU * elapsed / period_s).sin(),

@@ -7,7 +7,10 @@ mod devices;
 mod fault;
 mod fleet;
 mod grid;
+mod ids;
 mod island;
+mod meter;
+mod noise;
 mod parse;
 mod random;
 mod recording;
@@ -23,8 +26,11 @@ use serde::{Deserialize, Serialize};
 pub use devices::{DeviceChoice, DeviceSet};
 pub use fault::{Action, DeviceEffect, Direction, DiskAtRestart, Fault, NodeEffect, Occurrence, Peer};
 pub use fleet::{Access, Concentrator, Feeder, Fleet, Link, Links};
-pub use grid::{Grid, GridEntry, Law, NOMINAL_HZ, Shape, Step};
+pub use grid::{Grid, GridEntry, Law, NOMINAL_HZ, Shape, Step, Zone};
+pub use ids::Ids;
 pub use island::Island;
+pub use meter::{Meter, MeterKind};
+pub use noise::Gaussian;
 pub use parse::Error;
 pub use random::random_scenario;
 pub use seeded::Draws;
@@ -40,6 +46,9 @@ pub struct Scenario {
     pub duration_s: f64,
     /// Gateways delete readings older than this.
     pub retention_s: Option<u64>,
+    /// How long a gateway may be away before its sealed data is copied again. `None` is the product's default.
+    pub repair_after_s: Option<f64>,
+    pub history: Option<History>,
     pub cluster: Cluster,
     pub fleet: Fleet,
     pub grid: Grid,
@@ -71,14 +80,25 @@ impl Scenario {
     }
 }
 
-/// Process counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The fleet's past, which the cluster starts with.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    pub hours: f64,
+    /// One window in each such span. `None` is every window.
+    pub every_s: Option<f64>,
+}
+
+/// Process counts, and the sites that they are dealt out to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cluster {
     pub gateways: u16,
     pub aggregators: u16,
     pub controllers: u16,
     pub relays: u16,
     pub coordinators: u16,
+    pub sites: u16,
+    /// The round trip between servers of different sites.
+    pub site_rtt_ms: f64,
 }
 
 impl Cluster {
@@ -94,6 +114,14 @@ impl Cluster {
 
     pub fn with_role(&self, role: Role) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.count(role)).map(move |index| role.node(index))
+    }
+
+    pub fn site(&self, node: NodeId) -> u16 {
+        node.index % self.sites
+    }
+
+    pub fn in_site(&self, site: u16) -> impl Iterator<Item = NodeId> {
+        self.nodes().filter(move |&node| self.site(node) == site)
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {

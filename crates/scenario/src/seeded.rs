@@ -35,4 +35,16 @@ impl Draws {
     pub fn below(self, index: u64, bound: u64) -> u64 {
         ((u128::from(self.bits(index)) * u128::from(bound)) >> 64) as u64
     }
+
+    /// The place of one of `shares`, which add up to 1.
+    pub fn by_share(self, index: u64, shares: impl IntoIterator<Item = f64>) -> usize {
+        let (mut draw, mut found) = (self.unit(index), 0);
+        for (place, share) in shares.into_iter().enumerate().filter(|share| share.1 > 0.0) {
+            (draw, found) = (draw - share, place);
+            if draw < 0.0 {
+                break;
+            }
+        }
+        found
+    }
 }

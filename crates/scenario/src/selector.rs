@@ -13,6 +13,8 @@ pub enum Selector {
     /// Every server. Concentrators are not servers.
     All,
     Every(Role),
+    /// Every server of a site. In `devices`, only its gateways count.
+    Site(u16),
     Node(NodeId),
     BusiestGateway,
     /// The feeder's owner.
@@ -45,6 +47,9 @@ impl FromStr for Selector {
         let parse = || {
             let (name, which) = text.split_once(':')?;
             let number = |prefix: &str| which.strip_prefix(prefix)?.parse().ok();
+            if name == "site" {
+                return number("").map(Self::Site);
+            }
             if name == "concentrator" {
                 let numbered = || which.parse().ok().map(Self::Concentrator);
                 let all = (which == "all").then_some(Self::EveryConcentrator);
@@ -66,9 +71,9 @@ impl FromStr for Selector {
         };
         (text == "all").then_some(Self::All).or_else(parse).ok_or_else(|| {
             format!(
-                "{text:?} names no node; write all, ROLE:all, ROLE:N, gateway:busiest, gateway:feeder=N, \
-                 aggregator:region=N, controller:region=N, relay:feeder=N, concentrator:feeder=N, \
-                 coordinator:leader or coordinator:follower"
+                "{text:?} names no node; write all, site:N, ROLE:all, ROLE:N, gateway:busiest, \
+                 gateway:feeder=N, aggregator:region=N, controller:region=N, relay:feeder=N, \
+                 concentrator:feeder=N, coordinator:leader or coordinator:follower"
             )
         })
     }
@@ -79,6 +84,7 @@ impl fmt::Display for Selector {
         match self {
             Self::All => write!(f, "all"),
             Self::Every(role) => write!(f, "{}:all", role.name()),
+            Self::Site(site) => write!(f, "site:{site}"),
             Self::Node(node) => write!(f, "{node}"),
             Self::BusiestGateway => write!(f, "gateway:busiest"),
             Self::GatewayOf(feeder) => write!(f, "gateway:feeder={feeder}"),

@@ -50,6 +50,14 @@ fn errors_name_line_and_cause() {
         ("[[fault]]\nat = 1\ndo = 'hold'\ndevices = { count = 50_001 }", 16, "only 50000"),
         ("[[fault]]\nat = 1\ndo = 'hold'\ndevices = {}\nevery_s = 1", 17, "needs `for_s`"),
         ("[[fault]]\nat = 1\ndo = 'rate'\ndevices = {}\ninterval_ms = 30", 17, "100, 50 or 25"),
+        ("meters = []", 13, "1 to 100 kinds"),
+        ("meters = [{ share = 0.5 }, { share = 0.4 }]", 13, "add up to 0.900"),
+        ("meters = [{ share = 1, step_hz = 1 }]", 13, "unknown key `step_hz`"),
+        ("meters = [{ share = 1, step_mhz = 0 }]", 13, "must be from"),
+        ("ids = 'random'", 13, "unknown variant `random`"),
+        ("[[grid]]\nat = 1\nhz = 49\nfeeders = [30]", 16, "numbered 0 to 29"),
+        ("[[grid]]\nat = 1\nhz = 49\nfeeders = [3]\nregions = [1]", 16, "none of these"),
+        ("[[fault]]\nat = 1\ndo = 'kill'\nnode = 'site:1'", 16, "needs `sites`"),
         ("[[fault]\n", 13, ""),
     ];
     for (rest, line, cause) in cases {
@@ -92,6 +100,52 @@ fn frequency_steps_ramps_and_swings() {
     let steps: Vec<_> = grid.steps(20.0).iter().map(|step| (step.at, step.region)).collect();
     assert_eq!(steps, [(1.0, 0), (1.0, 1), (1.0, 2), (4.0, 0), (4.0, 2), (6.0, 1)]);
     assert_eq!(grid.extremes(20.0), (49.6, 50.3));
+}
+
+#[test]
+fn a_feeder_island_has_its_own_frequency_until_it_rejoins() {
+    let grid = parse(
+        "[[grid]]\nat = 1\nuntil = 8\nhz = 49.6\nramp_s = 4\n\
+         [[grid]]\nat = 2\nuntil = 4\nhz = 50.3\nramp_s = 1\nfeeders = [3, 4, 6]\n\
+         [[grid]]\nat = 7\nhz = 50.1\nfeeders = [6]",
+    )
+    .grid;
+    let expected = [
+        (3, 1.5, 49.95),
+        (3, 2.5, 50.1),
+        (4, 3.5, 50.3),
+        (0, 3.5, 49.75),
+        (3, 4.0, 49.7),
+        (3, 9.0, 50.0),
+        (6, 9.0, 50.1),
+    ];
+    for (feeder, t, hz) in expected {
+        assert!((grid.hz(grid.zone(feeder), t) - hz).abs() < 1e-9, "{feeder} at {t}");
+    }
+    assert_eq!([1.9, 2.0, 4.0].map(|t| grid.is_apart(grid.zone(3), t)), [false, true, false]);
+    assert!(grid.steps(20.0).iter().all(|step| step.at == 8.0));
+}
+
+#[test]
+fn scattered_ids_are_distinct_and_in_no_order() {
+    let fleet = parse("ids = 'scattered'").fleet;
+    assert!((0..50_000).all(|device| fleet.number(fleet.id(device)) == Some(device)));
+    assert_eq!(fleet.number(fleet.id(50_000)), None);
+    let rising = (1..50_000).filter(|&device| fleet.id(device) > fleet.id(device - 1)).count();
+    let high = (0..50_000).filter(|&device| fleet.id(device) >> 31 == 1).count();
+    assert!([rising, high].iter().all(|count| (24_000..26_000).contains(count)));
+}
+
+#[test]
+fn nodes_are_dealt_out_to_sites() {
+    let text = BASE.replace("[cluster]", "history = { hours = 2 }\n[cluster]\nsites = 3\nsite_rtt_ms = 6");
+    let kill = |site| {
+        let fault = format!("[[fault]]\nat = 1\ndo = 'kill'\nnode = 'site:{site}'");
+        Scenario::parse(&format!("{text}{fault}"), Path::new("x.toml"))
+    };
+    let nodes: Vec<_> = kill(2).unwrap().cluster.in_site(2).map(|node| node.to_string()).collect();
+    assert!(nodes.len() == 2 && nodes.iter().all(|node| node.ends_with(":2")));
+    assert!(kill(3).unwrap_err().cause.contains("sites are numbered 0 to 2"));
 }
 
 #[test]

@@ -241,7 +241,7 @@ impl Process<'_> {
             let (mut response_w, mut batteries) = (0.0, 0);
             for shard in &self.shards {
                 let status = shard.status.lock().expect("no shard panics");
-                let regions = self.plan.scenario.grid.entries[entry].regions.iter();
+                let regions = self.plan.scenario.grid.entries[entry].zones.iter();
                 for region in regions.filter_map(|&region| status.batteries.get(usize::from(region))) {
                     (response_w, batteries) = (response_w - region.response_w, batteries + region.count);
                 }

@@ -36,7 +36,7 @@ impl Islands {
     pub fn advance(&mut self, t: Micros, grid: &Grid, simulator: &Simulator) -> Result<()> {
         for (index, entry) in grid.entries.iter().enumerate() {
             let Shape::Island { loss_mw, .. } = entry.shape else { continue };
-            if !entry.regions.iter().any(|&region| grid.deciding(region, t as f64 / 1e6) == Some(index)) {
+            if !entry.zones.iter().any(|&region| grid.deciding(region, t as f64 / 1e6) == Some(index)) {
                 self.0.remove(&index);
                 continue;
             }

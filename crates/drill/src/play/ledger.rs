@@ -31,7 +31,7 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(setup: &Setup) -> Result<Self> {
         let scenario = &setup.script.scenario;
-        let nordlicht_scenario::Cluster { gateways, aggregators, controllers, relays, coordinators } =
+        let nordlicht_scenario::Cluster { gateways, aggregators, controllers, relays, coordinators, .. } =
             scenario.cluster;
         let law = |region| {
             let nordlicht_scenario::Law { deadband_mhz, full_mhz } = scenario.grid.law(region);

@@ -17,7 +17,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 /// The cluster that a scenario asks for, on free loopback ports.
 pub fn loopback_spec(scenario: &Scenario) -> Result<ClusterSpec> {
-    let nordlicht_scenario::Cluster { gateways, aggregators, controllers, relays, coordinators } =
+    let nordlicht_scenario::Cluster { gateways, aggregators, controllers, relays, coordinators, .. } =
         scenario.cluster;
     let counts = Counts { gateways, aggregators, controllers, relays, coordinators };
     Ok(spec(scenario, ClusterSpec::loopback(counts, fleet(scenario))?.nodes))

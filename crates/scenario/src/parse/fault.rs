@@ -129,7 +129,7 @@ fn clock(table: &Table) -> Result<(f64, f64)> {
         "do",
         "a `clock` fault needs `step_s` or `drift_ppm`",
     )?;
-    let step_s = table.within("step_s", -1e9..=1e9)?;
+    let step_s = table.within("step_s", -4e9..=4e9)?;
     let drift_ppm = table.within("drift_ppm", -500_000.0..=500_000.0)?;
     Ok((step_s.unwrap_or(0.0), drift_ppm.unwrap_or(0.0)))
 }
@@ -180,6 +180,10 @@ fn selector(table: &Table, key: &str, text: &str, scenario: &Scenario) -> Result
     table.ensure(!alone, key, "a single coordinator has no follower")?;
     let (what, index, count) = match selector {
         Selector::Node(node) => (node.role.name(), node.index.into(), cluster.count(node.role).into()),
+        Selector::Site(site) => {
+            table.ensure(cluster.sites > 1, key, format!("{text:?} needs `sites` in [cluster]"))?;
+            ("site", site.into(), cluster.sites.into())
+        }
         Selector::Concentrator(index) => ("concentrator", index as usize, fleet.concentrators().len()),
         Selector::GatewayOf(feeder) | Selector::RelayOf(feeder) | Selector::ConcentratorOf(feeder) => {
             ("feeder", feeder.into(), fleet.feeders.len())

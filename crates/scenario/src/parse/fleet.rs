@@ -2,7 +2,7 @@
 
 use super::table::{Result, Table};
 use crate::fleet::share_out;
-use crate::{Feeder, Fleet, Links};
+use crate::{Feeder, Fleet, Links, MeterKind};
 
 const MAX_DEVICES: u32 = 100_000_000;
 /// A seat's number has 24 bits.
@@ -15,6 +15,8 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         "regions",
         "sizes",
         "mix",
+        "meters",
+        "ids",
         "access",
         "links",
         "duplicate",
@@ -31,6 +33,8 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
         regions,
         feeders: feeders(table, devices, feeder_count)?,
         mix: table.table("mix")?.map_or(Ok(Fleet::DEFAULT_MIX), |table| mix(&table))?,
+        meters: meters(table)?,
+        ids: table.get("ids")?.unwrap_or_default(),
         access: table.get("access")?.unwrap_or_default(),
         duplicate: table.within("duplicate", 0.0..=1.0)?.unwrap_or(0.0),
         reorder: table.within("reorder", 0.0..=1.0)?.unwrap_or(0.0),
@@ -85,12 +89,43 @@ fn mix(table: &Table) -> Result<[f64; 4]> {
     for (share, key) in shares.iter_mut().zip(keys) {
         *share = table.within(key, 0.0..=1.0)?.unwrap_or(0.0);
     }
-    // Thirds written as 0.33 are close enough.
-    let sum: f64 = shares.iter().sum();
+    let sum = whole(table, "mix", shares.iter().sum())?;
+    Ok(shares.map(|share| share / sum))
+}
+
+fn meters(fleet: &Table) -> Result<Vec<(f64, MeterKind)>> {
+    if !fleet.has("meters") {
+        return Ok(vec![(1.0, MeterKind::DEFAULT)]);
+    }
+    let tables = fleet.tables("meters")?;
+    fleet.ensure((1..=100).contains(&tables.len()), "meters", "`meters` takes 1 to 100 kinds")?;
+    let kind = |table: &Table| {
+        table.allow(&["share", "step_mhz", "noise_mhz", "bias_mhz", "average_ms", "update_ms"])?;
+        let alone = tables.len() == 1 && !table.has("share");
+        let share = if alone { 1.0 } else { table.need_within("share", 0.0..=1.0)? };
+        let ms =
+            |key| Ok(table.within(key, 0.0..=f64::from(MeterKind::MAX_MS))?.unwrap_or(0.0).round() as u16);
+        let usual = MeterKind::DEFAULT;
+        let kind = MeterKind {
+            step_mhz: table.within("step_mhz", 0.01..=1000.0)?.unwrap_or(usual.step_mhz),
+            noise_mhz: table.within("noise_mhz", 0.0..=1000.0)?.unwrap_or(usual.noise_mhz),
+            bias_mhz: table.within("bias_mhz", 0.0..=1000.0)?.unwrap_or(usual.bias_mhz),
+            average_ms: ms("average_ms")?,
+            update_ms: ms("update_ms")?,
+        };
+        Ok((share, kind))
+    };
+    let kinds = tables.iter().map(kind).collect::<Result<Vec<_>>>()?;
+    let sum = whole(fleet, "meters", kinds.iter().map(|kind| kind.0).sum())?;
+    Ok(kinds.into_iter().map(|(share, kind)| (share / sum, kind)).collect())
+}
+
+/// Checks that shares add up to 1. Thirds written as 0.33 are close enough.
+fn whole(table: &Table, key: &str, sum: f64) -> Result<f64> {
     table.ensure(
         (sum - 1.0).abs() < 0.015,
-        "mix",
-        format!("the shares of `mix` add up to {sum:.3}, not 1"),
+        key,
+        format!("the shares of `{key}` add up to {sum:.3}, not 1"),
     )?;
-    Ok(shares.map(|share| share / sum))
+    Ok(sum)
 }

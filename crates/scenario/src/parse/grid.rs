@@ -1,22 +1,43 @@
 //! The `[[grid]]` entries.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use nordlicht_wire::FeederId;
+
 use super::table::{Result, Table};
 use super::{MAX_SECONDS, times};
-use crate::{Fleet, Grid, GridEntry, Shape, Trace, recording};
+use crate::{Fleet, Grid, GridEntry, Shape, Trace, Zone, recording};
 
 /// Each kind of entry, and the keys that go with it.
 const KINDS: [&[&str]; 4] =
     [&["hz", "ramp_s"], &["swing"], &["file", "column", "from_s", "speed"], &["island", "extra_delay_ms"]];
-const COMMON: [&str; 3] = ["at", "until", "regions"];
+const COMMON: [&str; 4] = ["at", "until", "regions", "feeders"];
 
 pub(super) fn grid(tables: &[Table], fleet: &Fleet, duration_s: f64) -> Result<Grid> {
     let mut entries =
         tables.iter().map(|table| entry(table, fleet, duration_s)).collect::<Result<Vec<_>>>()?;
-    entries.sort_by(|a, b| a.at.total_cmp(&b.at));
-    Ok(Grid { regions: fleet.regions, entries })
+    entries.sort_by(|a, b| a.0.at.total_cmp(&b.0.at));
+    // Feeders of one region that the same entries name are one zone.
+    let mut zones = BTreeMap::<_, BTreeSet<FeederId>>::new();
+    for &feeder in entries.iter().flat_map(|entry| &entry.1) {
+        let named_by: Vec<_> =
+            (0..entries.len()).filter(|&entry| entries[entry].1.contains(&feeder)).collect();
+        zones.entry((fleet.region(feeder), named_by)).or_default().insert(feeder);
+    }
+    let mut grid = Grid { regions: fleet.regions, parts: Vec::new(), entries: Vec::new() };
+    for ((region, named_by), feeders) in zones {
+        let zone = Zone::try_from(grid.zones()).ok().filter(|&zone| zone < Zone::MAX);
+        let zone =
+            zone.ok_or_else(|| tables[0].error("feeders", "there are too many regions and islands"))?;
+        named_by.into_iter().for_each(|entry| _ = entries[entry].0.zones.insert(zone));
+        grid.parts.push((region, feeders));
+    }
+    grid.entries = entries.into_iter().map(|entry| entry.0).collect();
+    Ok(grid)
 }
 
-fn entry(table: &Table, fleet: &Fleet, duration_s: f64) -> Result<GridEntry> {
+/// With the feeders that it names. Their zones are left to fill in.
+fn entry(table: &Table, fleet: &Fleet, duration_s: f64) -> Result<(GridEntry, BTreeSet<FeederId>)> {
     table.allow(&[&COMMON[..], &KINDS.concat()].concat())?;
     let present: Vec<_> = KINDS.into_iter().filter(|keys| table.has(keys[0])).collect();
     let [keys] = present[..] else {
@@ -36,7 +57,12 @@ fn entry(table: &Table, fleet: &Fleet, duration_s: f64) -> Result<GridEntry> {
         "file" => file(table, at, until.unwrap_or(duration_s))?,
         _ => island(table)?,
     };
-    Ok(GridEntry { at, until, regions, shape })
+    let Some(mut feeders) = table.ids("feeders", fleet.feeder_ids().end)? else {
+        return Ok((GridEntry { at, until, zones: regions, shape }, BTreeSet::new()));
+    };
+    feeders.retain(|&feeder| regions.contains(&fleet.region(feeder)));
+    table.ensure(!feeders.is_empty(), "feeders", "none of these `feeders` is in these `regions`")?;
+    Ok((GridEntry { at, until, zones: BTreeSet::new(), shape }, feeders))
 }
 
 fn step_or_ramp(table: &Table) -> Result<Shape> {

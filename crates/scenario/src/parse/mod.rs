@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use toml::de::DeTable;
 
-use crate::{Cluster, Scenario};
+use crate::{Cluster, History, Scenario};
 use table::{Result, Source, Table};
 
 /// One day.
@@ -28,30 +28,75 @@ pub(crate) fn scenario(text: &str, path: &Path) -> Result<Scenario> {
     let document = DeTable::parse(text)
         .map_err(|error| source.error(error.span().map_or(0, |span| span.start), error.message()))?;
     let top = Table { source, name: "a scenario".into(), offset: 0, entries: document.get_ref() };
-    top.allow(&["seed", "duration_s", "retention_s", "cluster", "fleet", "grid", "fault"])?;
+    top.allow(&[
+        "seed",
+        "duration_s",
+        "retention_s",
+        "repair_after_s",
+        "history",
+        "cluster",
+        "fleet",
+        "grid",
+        "fault",
+    ])?;
     let seed = top.need("seed", Table::get)?;
     let duration_s = top.need_within("duration_s", 0.2..=MAX_SECONDS)?;
     // Nothing may be deleted while a late reading can still change its window.
     let retention_s = top.within("retention_s", 600..=MAX_SECONDS as u64)?;
+    let repair_after_s = top.within("repair_after_s", 0.0..=30.0 * MAX_SECONDS)?;
+    let history = top.table("history")?.as_ref().map(history).transpose()?;
     let cluster = cluster(&top.need("cluster", Table::table)?)?;
     let fleet = fleet::fleet(&top.need("fleet", Table::table)?, seed)?;
     let grid = grid::grid(&top.tables("grid")?, &fleet, duration_s)?;
-    let mut scenario = Scenario { seed, duration_s, retention_s, cluster, fleet, grid, faults: Vec::new() };
+    let mut scenario = Scenario {
+        seed,
+        duration_s,
+        retention_s,
+        repair_after_s,
+        history,
+        cluster,
+        fleet,
+        grid,
+        faults: Vec::new(),
+    };
     for table in top.tables("fault")? {
         scenario.faults.push(fault::fault(table, &scenario)?);
     }
     Ok(scenario)
 }
 
+fn history(table: &Table) -> Result<History> {
+    table.allow(&["hours", "every_s"])?;
+    let hours = table.need_within("hours", 0.0001..=24.0 * 366.0)?;
+    Ok(History { hours, every_s: table.within("every_s", 0.2..=MAX_SECONDS)? })
+}
+
 fn cluster(table: &Table) -> Result<Cluster> {
-    table.allow(&["gateways", "aggregators", "controllers", "relays", "coordinators"])?;
+    table.allow(&[
+        "gateways",
+        "aggregators",
+        "controllers",
+        "relays",
+        "coordinators",
+        "sites",
+        "site_rtt_ms",
+    ])?;
     let cluster = Cluster {
         gateways: table.need_within("gateways", 1..=1000)?,
         aggregators: table.need_within("aggregators", 1..=100)?,
         controllers: table.need_within("controllers", 1..=100)?,
         relays: table.need_within("relays", 1..=100)?,
         coordinators: table.need_within("coordinators", 1..=9)?,
+        sites: table.within("sites", 1..=100)?.unwrap_or(1),
+        site_rtt_ms: table.within("site_rtt_ms", 0.0..=10_000.0)?.unwrap_or(0.0),
     };
+    let apart = cluster.sites > 1 || cluster.site_rtt_ms == 0.0;
+    table.ensure(apart, "site_rtt_ms", "`site_rtt_ms` needs `sites` of 2 or more")?;
+    table.ensure(
+        cluster.in_site(cluster.sites - 1).next().is_some(),
+        "sites",
+        format!("`sites` is {}, but no role has that many nodes, so a site would be empty", cluster.sites),
+    )?;
     table.ensure(
         cluster.gateways >= 2,
         "gateways",

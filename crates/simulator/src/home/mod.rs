@@ -4,7 +4,6 @@ mod appliance;
 mod backlog;
 mod clock;
 mod misbehave;
-mod noise;
 mod visit;
 
 use std::collections::VecDeque;
@@ -17,12 +16,12 @@ use std::sync::Arc;
 use fastrand::Rng;
 use nordlicht_device::{Contacts, Device, DeviceTime, Provision};
 use nordlicht_record::{Outcome, Recorder};
+pub use nordlicht_scenario::Gaussian;
 use nordlicht_wire::{Class, DeviceId, Key, MasterKey, Reading, RegionId};
 
 pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::ShortBacklog;
 use self::clock::Clock;
-pub use self::noise::Gaussian;
 pub use self::visit::Obeyed;
 use crate::grid::TrueGrid;
 use crate::network::{Line, Mailbox, NO_CONCENTRATOR, Network, Verifier, fault};

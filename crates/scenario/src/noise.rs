@@ -11,7 +11,8 @@ const PARTS: f32 = 8192.0;
 pub struct Gaussian([i16; QUANTILES / 2]);
 
 impl Gaussian {
-    /// All shards share one table, so that it stays in the cache.
+    /// All threads share one table, so that it stays in the cache.
+    #[inline]
     pub fn shared() -> &'static Self {
         static TABLE: LazyLock<Gaussian> = LazyLock::new(Gaussian::new);
         &TABLE
