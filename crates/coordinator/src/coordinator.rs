@@ -377,7 +377,9 @@ impl Coordinator {
     /// Puts this boot in the log. If the log then shows no cluster, the leader founds it.
     fn start(&mut self, now: Mono, at: ClusterTime, caught_up: bool, out: &mut Outbox) {
         let command = match &self.founding {
-            _ if !caught_up => Command::Boot { coordinator: self.me.index, boot: self.boot, at },
+            _ if !caught_up => {
+                Command::Boot { coordinator: self.me.index, boot: self.boot, at, upgraded: true }
+            }
             Some(founding) if self.leader == Some(self.me.index) => {
                 Command::Found { founding: founding.clone(), at }
             }

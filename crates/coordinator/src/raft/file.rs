@@ -10,11 +10,11 @@ use nordlicht_core::disk::{Disk, is_bad_sector};
 use openraft::entry::RaftEntry;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, LogId, SnapshotMeta, Vote};
+use super::{Entry, LogId, SnapshotMeta, Vote, v1};
 use crate::timekeeper::Mark;
 
 pub const NAME: &str = "raft.log";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// The body's length, that length's CRC-32C, and the body's.
 const HEAD: usize = 12;
 
@@ -113,12 +113,18 @@ impl Contents {
 
     /// Fails only for a file of another format, which must not be overwritten.
     pub fn decode(mut bytes: &[u8]) -> io::Result<(Self, Ending)> {
-        let mut contents = Self::default();
+        let (mut contents, mut is_v1) = (Self::default(), false);
         let ending = loop {
-            match split_record(&mut bytes) {
+            let record = match split_record(&mut bytes) {
+                Ok(body) if is_v1 => v1::read(body).transpose()?.ok_or(Ending::Damaged),
+                Ok(body) => postcard::from_bytes(body).map_err(|_| Ending::Damaged),
+                Err(ending) => Err(ending),
+            };
+            match record {
+                Ok(Record::Format(1)) => is_v1 = true,
                 Ok(Record::Format(format)) if format != FORMAT => {
                     return Err(io::Error::other(format!(
-                        "{NAME} has format {format}, and this release reads {FORMAT}"
+                        "{NAME} has format {format}, and this release reads 1 to {FORMAT}"
                     )));
                 }
                 Ok(Record::Entry(entry))
@@ -154,7 +160,7 @@ impl Contents {
     }
 }
 
-fn split_record(bytes: &mut &[u8]) -> Result<Record, Ending> {
+fn split_record<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Ending> {
     if bytes.is_empty() {
         return Err(Ending::Clean);
     }
@@ -169,5 +175,5 @@ fn split_record(bytes: &mut &[u8]) -> Result<Record, Ending> {
         return Err(Ending::Damaged);
     }
     *bytes = rest;
-    postcard::from_bytes(body).map_err(|_| Ending::Damaged)
+    Ok(body)
 }

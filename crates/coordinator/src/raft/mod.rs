@@ -10,6 +10,7 @@ mod store;
 mod task;
 #[cfg(test)]
 mod tests;
+mod v1;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -3,6 +3,7 @@
 mod enrolment;
 mod epochs;
 mod orders;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -36,6 +37,9 @@ pub enum Command {
         coordinator: u16,
         boot: u64,
         at: ClusterTime,
+        /// False in entries of format 1.
+        #[serde(default)]
+        upgraded: bool,
     },
     /// Reserves more epochs, beyond one that is in use.
     Reserve {
@@ -96,6 +100,9 @@ pub struct State {
     pub audit: Arc<VecDeque<Arc<AuditEntry>>>,
     outcomes: Arc<VecDeque<(u64, Arc<Outcome>)>>,
     uploads: enrolment::Uploads,
+    /// False while the entries of format 1 are replayed, which must have the effect that they had then.
+    #[serde(default)]
+    pub upgraded: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,7 +129,12 @@ impl State {
                 self.cluster = Some(cluster);
             }
             Command::Found { .. } => {}
-            Command::Boot { coordinator, boot, at } => self.epochs.boot(coordinator, boot, at),
+            Command::Boot { coordinator, boot, at, upgraded } => {
+                self.epochs.boot(coordinator, boot, at);
+                if upgraded && !std::mem::replace(&mut self.upgraded, true) {
+                    self.cluster.iter_mut().for_each(|cluster| upgrade::upgrade(cluster, index));
+                }
+            }
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
             Command::SettleVoters { version } => self.epochs.settle_voters(version),
