@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
+
+use nordlicht_core::lock;
 
 use crate::counters::Counter;
 
@@ -15,52 +15,77 @@ const ENTRY_OVERHEAD: usize = 128;
 const MAX_DELAY: Duration = Duration::from_secs(86_400);
 
 struct Held {
-    due: Instant,
     bytes: usize,
     deliver: Box<dyn FnOnce() + Send>,
 }
 
+#[derive(Default)]
+struct Queue {
+    /// By the time due, then in the order of arrival.
+    waiting: BTreeMap<(Instant, u64), Held>,
+    arrivals: u64,
+    /// With what is being delivered.
+    bytes: usize,
+    closed: bool,
+}
+
 pub struct DelayLine {
-    arrivals: Sender<Held>,
-    held_bytes: Arc<AtomicUsize>,
+    shared: Arc<(Mutex<Queue>, Condvar)>,
     pub overflows: Counter,
 }
 
 impl DelayLine {
     pub fn start() -> io::Result<Self> {
-        let (arrivals, receiver) = channel();
-        let held_bytes = Arc::new(AtomicUsize::new(0));
-        let shared = held_bytes.clone();
-        std::thread::Builder::new().name("delay".into()).spawn(move || run(&receiver, &shared))?;
-        Ok(Self { arrivals, held_bytes, overflows: Counter::default() })
+        let shared = Arc::<(Mutex<Queue>, Condvar)>::default();
+        let theirs = shared.clone();
+        std::thread::Builder::new().name("delay".into()).spawn(move || run(&theirs.0, &theirs.1))?;
+        Ok(Self { shared, overflows: Counter::default() })
     }
 
     /// Calls `deliver` after `delay`. Calls with equal delays keep their order.
     pub fn hold(&self, delay: Duration, bytes: usize, deliver: impl FnOnce() + Send + 'static) {
-        if self.held_bytes.load(Ordering::Relaxed) >= MAX_HELD_BYTES {
+        let mut queue = lock(&self.shared.0);
+        if queue.bytes >= MAX_HELD_BYTES {
             return self.overflows.add(1);
         }
-        let (due, bytes) = (Instant::now() + delay.min(MAX_DELAY), bytes + ENTRY_OVERHEAD);
-        self.held_bytes.fetch_add(bytes, Ordering::Relaxed);
-        self.arrivals
-            .send(Held { due, bytes, deliver: Box::new(deliver) })
-            .expect("the thread outlives the line");
+        let (key, bytes) = ((Instant::now() + delay.min(MAX_DELAY), queue.arrivals), bytes + ENTRY_OVERHEAD);
+        queue.arrivals += 1;
+        queue.bytes += bytes;
+        queue.waiting.insert(key, Held { bytes, deliver: Box::new(deliver) });
+        let is_next = queue.waiting.keys().next() == Some(&key);
+        drop(queue);
+        if is_next {
+            self.shared.1.notify_one();
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        lock(&self.shared.0).bytes == 0
     }
 }
 
-fn run(arrivals: &Receiver<Held>, held_bytes: &AtomicUsize) {
-    let mut waiting: BTreeMap<(Instant, u64), Held> = BTreeMap::new();
-    for order in 0.. {
-        while let Some(first) = waiting.first_entry().filter(|first| first.key().0 <= Instant::now()) {
+impl Drop for DelayLine {
+    fn drop(&mut self) {
+        lock(&self.shared.0).closed = true;
+        self.shared.1.notify_one();
+    }
+}
+
+fn run(shared: &Mutex<Queue>, changed: &Condvar) {
+    // The kernel's usual slack would add up to 50 µs to each trip.
+    let _ = nix::sys::prctl::set_timerslack(1);
+    let mut queue = lock(shared);
+    while !queue.closed {
+        let now = Instant::now();
+        if let Some(first) = queue.waiting.first_entry().filter(|first| first.key().0 <= now) {
             let held = first.remove();
-            held_bytes.fetch_sub(held.bytes, Ordering::Relaxed);
+            drop(queue);
             (held.deliver)();
-        }
-        let next = waiting.keys().next().map(|(due, _)| due.saturating_duration_since(Instant::now()));
-        match arrivals.recv_timeout(next.unwrap_or(MAX_DELAY)) {
-            Ok(held) => drop(waiting.insert((held.due, order), held)),
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return,
+            queue = lock(shared);
+            queue.bytes -= held.bytes;
+        } else {
+            let wait = queue.waiting.keys().next().map_or(MAX_DELAY, |(due, _)| *due - now);
+            queue = changed.wait_timeout(queue, wait).unwrap_or_else(PoisonError::into_inner).0;
         }
     }
 }

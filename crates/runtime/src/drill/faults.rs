@@ -22,6 +22,9 @@ pub struct Faults {
     pub disk_full: bool,
     pub wall_step_us: i64,
     pub drift_ppm: i32,
+    /// The nodes in other sites. What this one sends them is on its way for `trip_us`, besides any cut's delay.
+    pub far: Vec<Party>,
+    pub trip_us: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,15 +67,13 @@ impl Faults {
         let applies = |cut: &&Cut| {
             [Direction::Both, direction].contains(&cut.direction) && cut.with.iter().any(includes)
         };
-        match self
-            .cuts
-            .iter()
-            .filter(applies)
-            .try_fold(0u64, |sum, cut| Some(sum.saturating_add(cut.delay_ms?)))
-        {
+        let leaves_site = direction == Direction::Out && self.far.iter().any(includes);
+        let trip = Duration::from_micros(if leaves_site { self.trip_us } else { 0 });
+        let add = |sum: Duration, cut: &Cut| Some(sum.saturating_add(Duration::from_millis(cut.delay_ms?)));
+        match self.cuts.iter().filter(applies).try_fold(trip, add) {
             None => Fate::Lose,
-            Some(0) => Fate::Pass,
-            Some(delay_ms) => Fate::Delay(Duration::from_millis(delay_ms)),
+            Some(Duration::ZERO) => Fate::Pass,
+            Some(delay) => Fate::Delay(delay),
         }
     }
 }

@@ -28,7 +28,7 @@ use crate::{random, true_monotonic_us};
 pub struct Drill {
     id: NodeId,
     faults: Mutex<Arc<Faults>>,
-    /// Spares traffic the lock while nothing is cut.
+    /// Spares the devices' traffic the lock while nothing is cut.
     any_cut: AtomicBool,
     clock: Mutex<BentClock>,
     pub delayed: DelayLine,
@@ -81,7 +81,8 @@ impl Drill {
 
     /// `peer` is `None` for devices. `direction` is `In` or `Out`.
     pub fn fate(&self, peer: Option<NodeId>, direction: Direction) -> Fate {
-        if self.any_cut.load(Ordering::Relaxed) { self.faults().fate(peer, direction) } else { Fate::Pass }
+        let may_matter = peer.is_some() || self.any_cut.load(Ordering::Relaxed);
+        if may_matter { lock(&self.faults).fate(peer, direction) } else { Fate::Pass }
     }
 
     /// One `write` to the page cache, which outlives SIGKILL.

@@ -17,6 +17,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nordlicht_core::message::member::{MemberMessage, Report};
@@ -154,35 +155,48 @@ impl Links {
     }
 
     pub fn send<'a>(self: &Arc<Self>, messages: impl IntoIterator<Item = (NodeId, &'a Message)>) {
-        let (mut datagrams, mut bulk) = (SendBatch::default(), Vec::new());
+        let (mut datagrams, mut bulk, mut delayed) = (SendBatch::default(), Vec::new(), Vec::new());
         for (to, message) in messages {
             match (self.fate(to, Direction::Out), message.lane()) {
                 (Fate::Lose, _) => {}
                 (Fate::Pass, Lane::Bulk) => bulk.push((to, message)),
                 (Fate::Pass, Lane::Urgent) => self.seal(to, &encode(message), &mut datagrams),
-                (Fate::Delay(delay), lane) => self.send_later(delay, to, lane, encode(message)),
+                (Fate::Delay(delay), _) => delayed.push((delay, to, message)),
             }
         }
         // Urgent messages don't wait while large ones are encoded.
         if !datagrams.is_empty() {
             self.socket.send(&mut datagrams);
         }
+        self.send_later(Lane::Urgent, &delayed);
         // Encoding comes first, so that the link thread wakes once for all of them.
         let encoded: Vec<_> = bulk.into_iter().map(|(to, message)| (to, encode(message))).collect();
         for (to, bytes) in encoded {
             self.enqueue(to, bytes);
         }
+        self.send_later(Lane::Bulk, &delayed);
     }
 
-    fn send_later(self: &Arc<Self>, delay: std::time::Duration, to: NodeId, lane: Lane, encoded: Vec<u8>) {
-        self.later(delay, encoded.len(), move |links| match lane {
-            Lane::Bulk => links.enqueue(to, encoded),
-            Lane::Urgent => {
-                let mut datagrams = SendBatch::default();
-                links.seal(to, &encoded, &mut datagrams);
-                links.socket.send(&mut datagrams);
-            }
-        });
+    /// Messages with the same delay stay one batch, so a drill's delay costs one wake-up for all of them.
+    fn send_later(self: &Arc<Self>, lane: Lane, delayed: &[(Duration, NodeId, &Message)]) {
+        let mut batches: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for &(delay, to, message) in delayed.iter().filter(|(_, _, message)| message.lane() == lane) {
+            batches.entry(delay).or_default().push((to, encode(message)));
+        }
+        for (delay, batch) in batches {
+            self.later(
+                delay,
+                batch.iter().map(|(_, encoded)| encoded.len()).sum(),
+                move |links| match lane {
+                    Lane::Bulk => batch.into_iter().for_each(|(to, encoded)| links.enqueue(to, encoded)),
+                    Lane::Urgent => {
+                        let mut datagrams = SendBatch::default();
+                        batch.iter().for_each(|(to, encoded)| links.seal(*to, encoded, &mut datagrams));
+                        links.socket.send(&mut datagrams);
+                    }
+                },
+            );
+        }
     }
 
     fn seal(&self, to: NodeId, encoded: &[u8], datagrams: &mut SendBatch) {
@@ -278,12 +292,7 @@ impl Links {
         fate
     }
 
-    fn later(
-        self: &Arc<Self>,
-        delay: std::time::Duration,
-        bytes: usize,
-        then: impl FnOnce(Arc<Self>) + Send + 'static,
-    ) {
+    fn later(self: &Arc<Self>, delay: Duration, bytes: usize, then: impl FnOnce(Arc<Self>) + Send + 'static) {
         let links = Arc::downgrade(self);
         if let Some(drill) = &self.drill {
             drill.delayed.hold(delay, bytes, move || links.upgrade().map_or((), then));

@@ -37,7 +37,11 @@ impl LinkThread {
                 let _ = ended.await;
                 let since = Instant::now();
                 let settled = || {
-                    lock(&links.peers).values().flat_map(|peer| &peer.queue).all(|queue| queue.is_settled())
+                    links.drill.as_ref().is_none_or(|drill| drill.delayed.is_empty())
+                        && lock(&links.peers)
+                            .values()
+                            .flat_map(|peer| &peer.queue)
+                            .all(|queue| queue.is_settled())
                 };
                 while !settled() && since.elapsed() < LINGER {
                     tokio::time::sleep(Duration::from_millis(1)).await;

@@ -55,6 +55,23 @@ fn delayed_messages_come_late_and_in_order() {
 }
 
 #[test]
+fn the_trip_to_another_site_delays_both_lanes_and_outlasts_an_orderly_stop() {
+    let cluster = Cluster::new();
+    let (mut coordinator, gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
+    let trip_us = DELAY.as_micros() as u64;
+    cluster.order(&gateway, Faults { far: vec![Party::Node(COORDINATOR)], trip_us, ..Faults::default() });
+    for message in [urgent(1), bulk(1, 10)] {
+        let start = Instant::now();
+        gateway.send(COORDINATOR, &message);
+        assert_eq!(next(&mut coordinator), (GATEWAY, 1));
+        assert!(start.elapsed() >= DELAY);
+    }
+    gateway.send(COORDINATOR, &urgent(2));
+    drop(gateway);
+    assert_eq!(next(&mut coordinator), (GATEWAY, 2));
+}
+
+#[test]
 fn devices_are_cut_off_and_delayed() {
     let cluster = Cluster::new();
     let gateway = cluster.start(GATEWAY);
