@@ -182,6 +182,15 @@ unsafe fn arrival(header: &libc::mmsghdr) -> Arrival {
 }
 
 pub fn drops(socket: BorrowedFd) -> u64 {
+    memory_info(socket)[libc::SK_MEMINFO_DROPS as usize].into()
+}
+
+/// What counts against the send buffer.
+pub fn bytes_unsent(socket: BorrowedFd) -> u32 {
+    memory_info(socket)[libc::SK_MEMINFO_WMEM_ALLOC as usize]
+}
+
+fn memory_info(socket: BorrowedFd) -> [u32; 9] {
     let mut values = [0u32; 9];
     let mut len = size_of_val(&values) as libc::socklen_t;
     // SAFETY: the kernel writes at most `len` bytes. If it fails, the zeroes stand.
@@ -194,7 +203,7 @@ pub fn drops(socket: BorrowedFd) -> u64 {
             &mut len,
         );
     }
-    values[libc::SK_MEMINFO_DROPS as usize].into()
+    values
 }
 
 /// Linux lets an IPv6 socket send to an IPv4 address as it is.

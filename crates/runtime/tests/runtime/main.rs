@@ -4,6 +4,7 @@ mod config;
 mod disk;
 mod faults;
 mod links;
+mod neighbours;
 mod udp;
 
 use std::time::{Duration, Instant};

@@ -1,0 +1,77 @@
+//! Neighbours that don't answer ARP, on a veth pair in a network namespace of the test's own.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::process::Command;
+
+use nordlicht_runtime::{DeviceSocket, RecvBatch};
+
+use crate::*;
+
+/// Runs the calling test again in a new namespace, and is true only there.
+fn in_own_network() -> bool {
+    if std::env::var_os("OWN_NETWORK").is_some() {
+        return true;
+    }
+    // ARP gives up after 1,000 tries here, so whoever waits for that fails.
+    let lan = "ip link set lo up && ip link add lan type veth peer far && ip link set far up \
+        && ip address add 10.9.0.1/16 dev lan && ip link set lan up \
+        && echo 1000 > /proc/sys/net/ipv4/neigh/lan/mcast_solicit \
+        && echo 99000000 > /proc/sys/net/ipv4/neigh/lan/unres_qlen_bytes && exec \"$@\"";
+    let mut again = Command::new("unshare");
+    again.args(["--map-root-user", "--net", "sh", "-c", lan, "sh"]).arg(std::env::current_exe().unwrap());
+    again.args(["--exact", std::thread::current().name().unwrap()]).env("OWN_NETWORK", "1");
+    let output = again.output().expect("this test needs unshare and ip");
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success() && said.contains("1 passed"), "{said}");
+    false
+}
+
+fn dead(number: u8) -> SocketAddr {
+    (Ipv4Addr::new(10, 9, 1, number), 4000).into()
+}
+
+#[test]
+fn the_living_get_every_datagram_and_are_still_heard() {
+    if !in_own_network() {
+        return;
+    }
+    let bind = || DeviceSocket::bind("0.0.0.0:0".parse().unwrap()).unwrap();
+    let on_loopback = |it: &DeviceSocket| SocketAddr::from((Ipv4Addr::LOCALHOST, it.local_addr().port()));
+    let (relay, gateway, mut batch) = (bind(), bind().divided(8).unwrap(), RecvBatch::new(64));
+    // The large buffers take up to 64 MiB.
+    for (server, rounds) in [(relay.sender().unwrap(), 50), (relay, 1000), (gateway, 1000)] {
+        for _ in 0..rounds {
+            let device = bind();
+            let all = (1..=40).map(dead).chain([on_loopback(&device)]);
+            assert_eq!(server.send_to_many(&[0; 1200], all), 41);
+            until(|| (device.recv(&mut batch) == 1).then_some(()));
+            assert_eq!(batch.iter().next().unwrap().0, on_loopback(&server));
+            device.send_to(on_loopback(&server), b"heard");
+            until(|| (server.recv(&mut batch) == 1).then_some(()));
+        }
+        let mut report = Report::default();
+        server.add_counters(&mut report);
+        assert!(report.counters["device_send_buffers_replaced"] > 0);
+    }
+}
+
+#[test]
+fn dead_servers_cost_the_living_no_lease_message() {
+    if !in_own_network() {
+        return;
+    }
+    let counts = Counts { gateways: 2, aggregators: 1, controllers: 1, relays: 1, coordinators: 1 };
+    let cluster = Cluster::of(&ClusterSpec::loopback(counts, Fleet::numbered(vec![5], 1)).unwrap());
+    let mut config = cluster.config(CONTROLLER);
+    config.peer.set_ip(Ipv4Addr::new(10, 9, 0, 1).into());
+    let (controller, mut coordinator) = (Node::start(&config).unwrap(), cluster.start(COORDINATOR));
+    let mut map = cluster.map();
+    map.nodes.get_mut(&GATEWAY).unwrap().peer = dead(1);
+    controller.set_peers(&map);
+    for round in 0..100 {
+        (0..1000).for_each(|number| controller.send(GATEWAY, &urgent(number)));
+        controller.send(COORDINATOR, &urgent(round));
+        assert_eq!(next(&mut coordinator), (CONTROLLER, round));
+    }
+    assert!(counter(&controller, "send_buffers_replaced") > 0);
+}
