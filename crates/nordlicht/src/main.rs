@@ -1,8 +1,11 @@
 //! The `nordlicht` command line. Each crate brings its own subcommands.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::panic::PanicHookInfo;
 use std::process::ExitCode;
 
 use clap::Parser;
+use nordlicht_runtime::finish_logging;
 
 /// It backs the heap with huge pages, and tables indexed by device are far larger than the TLB.
 #[global_allocator]
@@ -32,6 +35,7 @@ enum Cli {
 }
 
 fn main() -> ExitCode {
+    std::panic::set_hook(Box::new(report_panic));
     let outcome = match Cli::parse() {
         Cli::Drill(command) => command.run(),
         Cli::Judge(command) => command.run(),
@@ -43,8 +47,13 @@ fn main() -> ExitCode {
         Cli::Coordinator(command) => command.run(),
         Cli::Simulator(command) => command.run(),
     };
-    outcome.unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::from(2)
-    })
+    finish_logging(&outcome.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default());
+    outcome.unwrap_or(ExitCode::from(2))
+}
+
+/// The standard report would wait for a stalled log, and leave the process half alive.
+fn report_panic(panic: &PanicHookInfo) {
+    let (thread, trace) = (std::thread::current(), Backtrace::capture());
+    let trace = if trace.status() == BacktraceStatus::Captured { trace.to_string() } else { String::new() };
+    finish_logging(&format!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or_default()));
 }

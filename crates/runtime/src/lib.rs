@@ -11,13 +11,14 @@ mod disk;
 mod drill;
 mod files;
 mod link;
+mod logging;
 mod memory;
 mod node;
 mod provision;
 mod udp;
 mod wake;
 
-pub use clock::true_monotonic_us;
+pub use clock::{steady_us, true_monotonic_us};
 pub use config::{
     ApiTls, ClusterSpec, ConcentratorConfig, Counts, DrillConfig, Fleet, Initial, NodeConfig, NodeSpec,
     Retention, Secrets, free_port,
@@ -25,8 +26,9 @@ pub use config::{
 pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};
 pub use link::MAX_MESSAGE_BYTES;
+pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
-pub use node::{Handle, Node, start_logging};
+pub use node::{Handle, Node};
 pub use provision::{ClusterDir, FORM_CLUSTER, RotationStep, provision};
 pub use udp::{DeviceSocket, RecvBatch, SendBatch};
 pub use wake::{Waker, wait_readable};

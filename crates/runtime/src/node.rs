@@ -11,10 +11,10 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox};
 use serde::Serialize;
 
-use crate::clock::{boot_time_us, wall_us};
+use crate::clock::{steady_us, wall_us};
 use crate::drill::{Drill, VolatileDisk};
 use crate::link::{LinkThread, Links, Receiver};
-use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, random};
+use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, random, start_logging};
 
 /// The receiving side belongs to one thread. Everything else is on [`Handle`], to which it derefs.
 ///
@@ -80,7 +80,7 @@ impl Deref for Node {
 
 impl Handle {
     pub fn now(&self) -> Mono {
-        Mono(self.drill.as_ref().map_or_else(boot_time_us, |drill| drill.monotonic_us()))
+        Mono(self.drill.as_ref().map_or_else(steady_us, |drill| drill.monotonic_us()))
     }
 
     /// Microseconds since 1970 by this machine's clock, which may step.
@@ -149,24 +149,7 @@ impl Handle {
     /// Adds the links' counters, the process id and the state of its keys.
     pub fn add_counters(&self, report: &mut Report) {
         self.links.add_counters(report);
+        crate::counters::add_to(report, "log", "lines_dropped", crate::logging::lines_dropped());
         report.gauges.insert("pid".to_owned(), std::process::id().into());
-    }
-}
-
-/// To stderr, at the level in `NORDLICHT_LOG` (`info`, or such as `debug,openraft=warn`).
-pub fn start_logging() {
-    use tracing_subscriber::filter::Targets;
-    use tracing_subscriber::prelude::*;
-
-    let wanted = std::env::var("NORDLICHT_LOG").unwrap_or_else(|_| "info,openraft=error".to_owned());
-    let parsed = wanted.parse::<Targets>();
-    let targets =
-        parsed.as_ref().map_or_else(|_| Targets::new().with_default(tracing::Level::INFO), Clone::clone);
-    // A full disk under stderr must not end the node, as reporting the failed write to stderr would.
-    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
-    // It fails when the process has a subscriber already.
-    let _ = tracing_subscriber::registry().with(lines.with_filter(targets)).try_init();
-    if let Err(error) = parsed {
-        tracing::warn!("NORDLICHT_LOG is ignored: {error}");
     }
 }
