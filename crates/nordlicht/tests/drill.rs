@@ -55,6 +55,13 @@ fn scenario(faults: &str) -> tempfile::TempDir {
     folder
 }
 
+fn in_three_sites(faults: &str) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = CLUSTER.replace("[fleet]", "sites = 3\nsite_rtt_ms = 6\n[fleet]");
+    fs::write(folder.path().join("s.toml"), cluster + faults).unwrap();
+    folder
+}
+
 fn fault(at: f64, until: f64, keys: &str) -> String {
     format!("[[fault]]\nat = {at}\nuntil = {until}\n{}\n", keys.replace("; ", "\n"))
 }
@@ -77,7 +84,11 @@ fn assert_safe_and_live(folder: &Path, output: &Output) -> Vec<Value> {
 }
 
 fn play(faults: &[String]) -> Vec<Value> {
-    let (_turn, folder) = (turn(), scenario(&faults.concat()));
+    play_in(scenario(&faults.concat()))
+}
+
+fn play_in(folder: tempfile::TempDir) -> Vec<Value> {
+    let _turn = turn();
     let output = nordlicht(folder.path(), "drill s.toml --out out").output().unwrap();
     assert!(!folder.path().join("out/cluster").exists());
     assert_safe_and_live(folder.path(), &output)
@@ -105,6 +116,22 @@ fn a_gateway_loses_its_disk_while_a_controller_is_paused() {
     ]);
     assert!(faults[0]["devices"].as_u64() > Some(0));
     assert!(faults[1]["nodes"][0].as_str().unwrap().starts_with("gateway:"));
+}
+
+#[test]
+fn a_site_is_cut_off_and_then_loses_power() {
+    let faults = play_in(in_three_sites(
+        &[
+            fault(0.5, 1.5, "do = 'drop_acks'; devices = { node = 'site:1' }"),
+            fault(1.0, 2.0, "do = 'cut'; node = 'site:1'; from = ['site:2']"),
+            fault(3.0, 4.0, "do = 'kill'; node = 'site:2'"),
+        ]
+        .concat(),
+    ));
+    assert!((1..600).contains(&faults[0]["devices"].as_u64().unwrap()));
+    assert_eq!(faults[1]["nodes"].as_array().unwrap().len(), 5);
+    assert_eq!(faults[1]["from"], faults[2]["nodes"]);
+    assert_eq!(faults[2]["nodes"].as_array().unwrap().len(), 2);
 }
 
 #[test]

@@ -35,7 +35,7 @@ struct Host {
     name: String,
     /// A DNS name or an IPv4 address. Without it, `name` is.
     address: Option<String>,
-    /// Its failure domain. Without it, the host is one.
+    /// Its failure domain, unless the scenario has sites. Without it, the host is one.
     site: Option<String>,
     #[serde(default)]
     nodes: Vec<Selector>,
@@ -95,12 +95,13 @@ impl Hosts {
         let (mut names, mut placed) = (BTreeSet::new(), BTreeSet::new());
         for host in &self.hosts {
             ensure!(names.insert(&host.name), "two hosts are named {:?}", host.name);
-            if let Some(other) = host
-                .nodes
-                .iter()
-                .find(|node| !matches!(node, Selector::All | Selector::Every(_) | Selector::Node(_)))
-            {
-                bail!("host {} has {other}; write ROLE:N, ROLE:all or all", host.name);
+            if let Some(other) = host.nodes.iter().find(|node| {
+                !matches!(node, Selector::All | Selector::Site(_) | Selector::Every(_) | Selector::Node(_))
+            }) {
+                bail!("host {} has {other}; write ROLE:N, ROLE:all, site:N or all", host.name);
+            }
+            if let Some(empty) = host.nodes.iter().find(|&&node| expand(node, scenario).is_empty()) {
+                bail!("the scenario has no {empty}");
             }
             for node in host.nodes(scenario) {
                 ensure!(node.index < scenario.cluster.count(node.role), "the scenario has no {node}");
@@ -148,6 +149,7 @@ fn expand(selector: Selector, scenario: &Scenario) -> Vec<NodeId> {
     match selector {
         Selector::All => scenario.cluster.nodes().collect(),
         Selector::Every(role) => scenario.cluster.with_role(role).collect(),
+        Selector::Site(site) => scenario.cluster.in_site(site).collect(),
         Selector::Node(node) => vec![node],
         _ => Vec::new(),
     }

@@ -199,6 +199,7 @@ pub fn may_get_old_disk(scenario: &Scenario, node: NodeId) -> bool {
         Action::Node { node: selector, effect: NodeEffect::Kill { disk: DiskAtRestart::Old } } => {
             match selector {
                 Selector::All => true,
+                Selector::Site(site) => scenario.cluster.site(node) == site,
                 Selector::Node(one) => one == node,
                 other => other.to_string().starts_with(node.role.name()),
             }

@@ -69,6 +69,9 @@ impl Resolver<'_> {
             Action::Devices { devices: DeviceChoice { node: Some(node), .. }, .. } => {
                 let mut group = Group::default();
                 self.add(*node, &mut group)?;
+                if matches!(node, Selector::Site(_)) {
+                    group.servers.retain(|node| node.role == Role::Gateway);
+                }
                 target.attached = Some(self.attached(&group));
             }
             Action::Devices { .. } => {}
@@ -87,6 +90,7 @@ impl Resolver<'_> {
         match selector {
             Selector::All => group.servers.extend(cluster.nodes()),
             Selector::Every(role) => group.servers.extend(cluster.with_role(role)),
+            Selector::Site(site) => group.servers.extend(cluster.in_site(site)),
             Selector::EveryConcentrator => group.concentrators.extend(concentrators(&|_, _| true)),
             Selector::Concentrator(wanted) => group.concentrators.push(wanted as usize),
             Selector::ConcentratorOf(wanted) => {

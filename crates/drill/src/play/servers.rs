@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use nix::sys::signal::Signal;
 use nordlicht_core::NodeId;
-use nordlicht_runtime::{ClusterDir, Faults};
+use nordlicht_runtime::{ClusterDir, Faults, Party};
 use nordlicht_scenario::{DiskAtRestart, Draws};
 
-use super::damage;
+use super::{Setup, damage};
 use crate::rig::process::{Crowded, Process};
 
 /// How long an orderly stop may take.
@@ -58,6 +58,8 @@ pub struct Servers<'a> {
 struct Server {
     node: NodeId,
     crowded: Crowded,
+    /// What its wrappers do under no fault.
+    healthy: Faults,
     running: Option<Running>,
     strikes: BTreeMap<usize, Strike>,
     /// What is still to be done to its disk before it may start.
@@ -82,12 +84,14 @@ enum Ending {
 }
 
 impl<'a> Servers<'a> {
-    pub fn start(cluster: &'a ClusterDir, nodes: &[NodeId], logs: &Path, crowded: Crowded) -> Result<Self> {
+    pub fn start(setup: &'a Setup) -> Result<Self> {
+        let (cluster, logs) = (&setup.cluster, &setup.folders.logs);
         let mut servers = BTreeMap::new();
-        for &node in nodes {
+        for &node in &setup.parts[setup.me].nodes {
             let mut server = Server {
                 node,
-                crowded,
+                crowded: setup.crowded(),
+                healthy: distances(setup, node),
                 running: None,
                 strikes: BTreeMap::new(),
                 damage: Vec::new(),
@@ -222,7 +226,7 @@ impl Server {
     }
 
     fn tell_wrappers(&self, cluster: &ClusterDir) -> Result<()> {
-        let mut all = Faults::default();
+        let mut all = self.healthy.clone();
         for strike in self.strikes.values() {
             if let Strike::Wrapped(faults) = strike {
                 all.cuts.extend(faults.cuts.iter().cloned());
@@ -303,6 +307,14 @@ impl Server {
             |strike: &Strike| matches!(strike, Strike::Kill(..) | Strike::Stop | Strike::Outside);
         self.restart.is_some() && !self.strikes.values().any(holds_it_down)
     }
+}
+
+/// Each sender adds half of the round trip between sites. Several hosts have a real network between them.
+fn distances(setup: &Setup, node: NodeId) -> Faults {
+    let cluster = &setup.script.scenario.cluster;
+    let far = cluster.nodes().filter(|&other| cluster.site(other) != cluster.site(node));
+    let trip_us = if setup.parts.len() == 1 { (cluster.site_rtt_ms * 500.0).round() as u64 } else { 0 };
+    Faults { far: far.filter(|_| trip_us > 0).map(Party::Node).collect(), trip_us, ..Faults::default() }
 }
 
 /// A node that fails on its way down has crashed all the same.

@@ -23,7 +23,11 @@ pub fn loopback_spec(scenario: &Scenario) -> Result<ClusterSpec> {
     Ok(spec(scenario, ClusterSpec::loopback(counts, fleet(scenario))?.nodes))
 }
 
-pub fn spec(scenario: &Scenario, nodes: Vec<NodeSpec>) -> ClusterSpec {
+/// If the scenario has sites, they replace those of `nodes`.
+pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
+    for node in nodes.iter_mut().filter(|_| scenario.cluster.sites > 1) {
+        node.site = Some(format!("site-{}", scenario.cluster.site(node.id)));
+    }
     let Law { deadband_mhz, full_mhz } = scenario.grid.law(0);
     ClusterSpec {
         data_root: None,

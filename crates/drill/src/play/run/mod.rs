@@ -64,7 +64,7 @@ pub fn run(setup: &Setup) -> Result<()> {
         witnesses: Witnesses::follow(&setup.cluster, &part.nodes, &part.host),
         faults: Faults::new(setup),
         ledger: Ledger::new(setup)?,
-        servers: Servers::start(&setup.cluster, &part.nodes, &setup.folders.logs, setup.crowded())?,
+        servers: Servers::start(setup)?,
         simulator: None,
         starving: Starving::default(),
         watch: crew.is_first().then(|| Watch::start(setup)).transpose()?,
