@@ -232,3 +232,12 @@ fn noise_does_not_move_it_and_a_swing_is_followed() {
         assert!(is_recent, "{estimate:?} at {ms}");
     }
 }
+
+#[test]
+fn meters_that_report_in_coarse_steps_are_not_taken_for_frozen() {
+    for (seed, step_mhz) in [(1, 5.0), (2, 10.0), (3, 10.0)] {
+        let world = World { step_mhz, ..World::new(seed, 25_000) };
+        assert!(world.run(2500, |_| 0.0)[900..].iter().all(Option::is_some), "{world:?}");
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 20), "{world:?}");
+    }
+}

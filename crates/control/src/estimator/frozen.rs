@@ -85,6 +85,11 @@ impl Frozen {
 
 /// Whether two fifths of these votes are spread around the estimate, beside the commonest value there.
 fn scatter(sorted: &[i16], estimate: i16) -> bool {
+    // Meters that report in steps of 5 or 10 mHz repeat their values, and leave the neighbours empty.
+    let is_fine = |vote: &&i16| vote.abs_diff(estimate) < STEP_MHZ && **vote % 5 != 0;
+    if 4 * sorted.iter().filter(is_fine).count() < sorted.len() {
+        return false;
+    }
     let (mut sides, mut near, mut commonest) = ([0; 2], 0, 0);
     for run in sorted.chunk_by(|a, b| a == b).filter(|run| run[0].abs_diff(estimate) < STEP_MHZ) {
         sides[usize::from(run[0] > estimate)] += if run[0] == estimate { 0 } else { run.len() };

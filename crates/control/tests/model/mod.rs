@@ -70,6 +70,8 @@ pub struct World {
     pub drift_ms: f64,
     /// This share of frames is held 15 ms longer.
     pub reorder: f64,
+    /// Honest meters round to this.
+    pub step_mhz: f64,
 }
 
 impl World {
@@ -89,6 +91,7 @@ impl World {
             clock_error_ms: 0.0,
             drift_ms: 0.0,
             reorder: 0.0,
+            step_mhz: 1.0,
         }
     }
 
@@ -150,7 +153,7 @@ impl World {
         let mhz = match self.bad.filter(|bad| meter.is_bad && stamp_ms >= bad.from_ms) {
             Some(bad) if bad.is_frozen => bad.deviation_mhz,
             Some(bad) => bad.deviation_mhz + noise(rng).round() as i16,
-            None => (truth(at) + noise(rng)).round() as i16,
+            None => (((truth(at) + noise(rng)) / self.step_mhz).round() * self.step_mhz) as i16,
         };
         let is_alarm = meter.alarm.on_vote(50_000_u16.wrapping_add_signed(mhz), activation) && may_alarm;
         if meter.goes_off && stamp_ms >= self.off.0 {
