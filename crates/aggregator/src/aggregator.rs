@@ -109,7 +109,7 @@ impl Aggregator {
             }
             (Role::Controller, Message::Control(ControlMessage::Issued(issued))) => {
                 let command = Logged::new(from, &issued);
-                self.cluster.on_command(now, command);
+                self.cluster.on_command(now, command.clone());
                 let logged = self.reach(now).is_some() && self.recent.log(command);
                 self.counters.commands_logged += u64::from(logged);
                 self.counters.commands_out_of_range += u64::from(!logged);

@@ -9,7 +9,8 @@ use nordlicht_core::{NodeId, Totals};
 use nordlicht_wire::{FeederId, Fence, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::reply::{Basis, Command, Step, activation};
+use crate::balance::Balance;
+use crate::reply::{Basis, Command, FeederOrder, Step, activation};
 
 /// How far a row can be trusted. Merging two copies keeps the higher grade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,7 +32,7 @@ impl Grade {
 }
 
 /// An entry of the command log. The order of the fields is the order of the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Logged {
     pub time_ms: u64,
     pub region: RegionId,
@@ -44,10 +45,18 @@ pub struct Logged {
     pub frequency_mhz: u16,
     pub feeders: (FeederId, FeederId),
     pub limited_feeders: u32,
+    /// What each of them was told. Format 1 has only their number.
+    pub limits: Arc<[(FeederId, i16)]>,
+    /// The part of `activation` that serves a dispatch.
+    pub dispatch: i16,
+    /// What that dispatch asked.
+    pub dispatch_w: i64,
 }
 
 impl Logged {
     pub fn new(controller: NodeId, issued: &Issued) -> Self {
+        let wanted = issued.activation.saturating_add(issued.boost);
+        let told = issued.limits.iter().map(|limit| (limit.feeder, wanted.max(limit.low).min(limit.high)));
         Self {
             time_ms: issued.time.ms(),
             region: issued.region,
@@ -65,10 +74,14 @@ impl Logged {
             frequency_mhz: issued.frequency_mhz,
             feeders: (issued.first_feeder, issued.last_feeder),
             limited_feeders: issued.limits.len() as u32,
+            limits: told.collect(),
+            dispatch: 0,
+            dispatch_w: 0,
         }
     }
 
-    pub fn to_reply(self) -> Command {
+    pub fn to_reply(&self) -> Command {
+        let order = |&(feeder, told): &(FeederId, i16)| FeederOrder { feeder, activation: activation(told) };
         Command {
             time: self.time_ms,
             region: self.region,
@@ -82,6 +95,8 @@ impl Logged {
             first_feeder: self.feeders.0,
             last_feeder: self.feeders.1,
             limited_feeders: self.limited_feeders,
+            limits: self.limits.iter().map(order).collect(),
+            dispatch: activation(self.dispatch),
         }
     }
 }
@@ -93,6 +108,8 @@ pub struct Row {
     pub cells: Vec<Totals>,
     /// Sorted. Only rows of 200 ms have any.
     pub commands: Vec<Logged>,
+    /// Indexed by region. Like commands, they are known only to aggregators that were running.
+    pub balances: Vec<Balance>,
 }
 
 impl Row {
@@ -122,12 +139,21 @@ impl Row {
         }
     }
 
-    /// Adds the totals of a shorter window that lies inside this one.
-    pub fn add(&mut self, part: &Self) {
-        self.widen(part.cells.len());
-        for (sum, part) in self.cells.iter_mut().zip(&part.cells) {
-            *sum += *part;
+    pub fn revise_balances(&mut self, balances: &[Balance]) {
+        self.balances.resize(self.balances.len().max(balances.len()), Balance::default());
+        self.balances.iter_mut().zip(balances).for_each(|(mine, theirs)| *mine = *theirs.max(mine));
+    }
+
+    /// The window that these shorter ones make up.
+    pub fn sum(parts: &[Arc<Self>]) -> Self {
+        let feeders = parts.iter().map(|part| part.cells.len()).max().unwrap_or(0);
+        let cells = (0..feeders).map(|feeder| Totals::sum(parts.iter().map(|part| part.cell(feeder))));
+        let mut balances = Vec::new();
+        for part in parts {
+            balances.resize(balances.len().max(part.balances.len()), Balance::default());
+            balances.iter_mut().zip(&part.balances).for_each(|(sum, part)| *sum += *part);
         }
+        Self { cells: cells.collect(), commands: Vec::new(), balances }
     }
 
     /// Takes whatever another copy of the same window knows better.
@@ -138,7 +164,8 @@ impl Row {
                 *mine = *theirs;
             }
         }
-        other.commands.iter().for_each(|command| self.log(*command));
+        other.commands.iter().for_each(|command| self.log(command.clone()));
+        self.revise_balances(&other.balances);
     }
 }
 
@@ -230,6 +257,7 @@ impl Chunk {
         for (grade, row) in &self.rows {
             summary.readings += row.cells.iter().map(|cell| u64::from(cell.readings)).sum::<u64>();
             summary.commands += row.commands.len() as u64;
+            summary.commands += row.balances.iter().map(|balance| u64::from(balance.windows)).sum::<u64>();
             summary.grades += *grade as u64;
         }
         summary

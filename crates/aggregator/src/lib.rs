@@ -5,6 +5,7 @@
 
 mod access;
 mod aggregator;
+pub mod balance;
 mod census;
 pub mod chunk;
 pub mod cli;

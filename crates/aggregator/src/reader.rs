@@ -113,7 +113,10 @@ impl<'a> Reader<'a> {
                     add_gap(&mut page.gaps, window.start_ms().max(range.start), window.end_ms().min(end));
                 }
             }
-            held.iter().chain(&stored).flat_map(|row| &row.commands).for_each(|command| all.log(*command));
+            held.iter()
+                .chain(&stored)
+                .flat_map(|row| &row.commands)
+                .for_each(|command| all.log(command.clone()));
             all.commands.retain(|c| range.contains(&c.time_ms) && region.is_none_or(|only| only == c.region));
             page.commands.extend(all.commands.iter().map(|command| command.to_reply()));
             from = window.plus(1);
@@ -148,6 +151,14 @@ impl<'a> Reader<'a> {
 
     fn row(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
         let found = match self.view.and_then(|view| view.found(start)).filter(|_| step == Step::Window) {
+            // The gateways publish totals again after a restart, but what an earlier life knew of reserves is on disk.
+            Some(mut in_memory) if self.view.is_some_and(|view| start <= view.started) => {
+                if let Some(chunk) = self.chunk(step, start)? {
+                    let (_, stored) = &chunk.rows[chunk.key.row_of(start)];
+                    Arc::make_mut(&mut in_memory.row).revise_balances(&stored.balances);
+                }
+                Some(in_memory)
+            }
             Some(in_memory) => Some(in_memory),
             None => self.stored(step, start)?,
         };
@@ -174,16 +185,15 @@ impl<'a> Reader<'a> {
             self.missed = true;
             return Ok(None);
         };
-        let (mut row, mut stored, mut live, mut any) = (Row::default(), Grade::Final, None, false);
+        let (mut parts, mut stored, mut live) = (Vec::new(), Grade::Final, None);
         for offset in (0..step.windows()).step_by(finer.windows() as usize) {
             let part = self.row(finer, start.plus(offset))?;
             stored = stored.and(part.as_ref().map_or(Grade::Missing, |part| part.stored));
             let Some(part) = part else { continue };
-            row.add(&part.row);
+            parts.push(part.row);
             live = live.or(part.live).map(|(first, last)| (first, part.live.map_or(last, |part| part.1)));
-            any = true;
         }
-        Ok(any.then(|| Found { row: Arc::new(row), stored, live }))
+        Ok((!parts.is_empty()).then(|| Found { row: Arc::new(Row::sum(&parts)), stored, live }))
     }
 }
 

@@ -132,7 +132,8 @@ impl Recent {
         let grown =
             std::mem::take(&mut self.grown_logs).into_iter().filter_map(|number| self.held.get(&number));
         let bare = |(_, row): &(Grade, Arc<Row>)| {
-            (Grade::Missing, Arc::new(Row { cells: Vec::new(), commands: row.commands.clone() }))
+            let (commands, balances) = (row.commands.clone(), row.balances.clone());
+            (Grade::Missing, Arc::new(Row { cells: Vec::new(), commands, balances }))
         };
         grown.map(|held| Chunk { rows: held.chunk.rows.iter().map(bare).collect(), ..*held.chunk }).collect()
     }

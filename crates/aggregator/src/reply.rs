@@ -20,7 +20,7 @@ pub fn activation(thousandths: i16) -> f64 {
 }
 
 /// One window of one feeder or region.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Aggregate {
     /// The feeder or region.
     pub id: u16,
@@ -38,7 +38,7 @@ pub struct Aggregate {
     pub is_final: bool,
     /// The number of readings counted. Of two revisions of a window, the higher one stands.
     pub revision: u64,
-    /// The mean of the readings; null if there are none.
+    /// The exact mean of the readings, which one bad meter moves; null if there are none.
     pub frequency_hz: Option<f64>,
     /// The sum over the devices that reported, positive when drawn from the grid.
     pub power_w: f64,
@@ -50,6 +50,59 @@ pub struct Aggregate {
     pub watt_eighths: i64,
     /// The exact sum of the readings' frequencies.
     pub frequency_sum_mhz: u64,
+    /// Their median, which a minority of meters can't move; null if there are none. This and the next five are
+    /// null where readings were stored in format 1.
+    pub median_hz: Option<f64>,
+    /// `following_devices` over `enrolled`, rounded down to millionths.
+    pub following: Option<f64>,
+    /// Devices that follow a command. Each reading counts for the part of a 200 ms window that it covers.
+    pub following_devices: Option<f64>,
+    /// Devices that hold a command, and drop its answer to the frequency because their own meter contradicts it.
+    pub overruling_devices: Option<f64>,
+    pub faulty_devices: Option<f64>,
+    pub class_power_w: Option<ByClass<f64>>,
+    /// Devices that were heard in time and whose headroom was known, over `enrolled`. This and the next five
+    /// describe only those devices. They are null for a feeder, and where no aggregator was running.
+    pub headroom_coverage: Option<f64>,
+    /// What the following devices would deliver at an activation of 1, within their feeders' limits.
+    pub reserve_up_w: Option<f64>,
+    /// What they would take at an activation of -1. Not negative.
+    pub reserve_down_w: Option<f64>,
+    /// The activation times the headroom of all devices, following or not, plus any dispatch. Positive raises the
+    /// frequency. Null if no command was in force.
+    pub asked_w: Option<f64>,
+    /// Baseline less power, over the devices that hold a command.
+    pub delivered_w: Option<f64>,
+    pub class_balance: Option<ByClass<ClassBalance>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ByClass<T> {
+    pub battery: T,
+    pub heat_pump: T,
+    pub charger: T,
+    pub solar: T,
+}
+
+impl<T> From<[T; 4]> for ByClass<T> {
+    fn from([battery, heat_pump, charger, solar]: [T; 4]) -> Self {
+        Self { battery, heat_pump, charger, solar }
+    }
+}
+
+impl<T> ByClass<T> {
+    pub fn to_array(self) -> [T; 4] {
+        [self.battery, self.heat_pump, self.charger, self.solar]
+    }
+}
+
+/// One class's part of its region's figures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClassBalance {
+    pub reserve_up_w: f64,
+    pub reserve_down_w: f64,
+    pub asked_w: Option<f64>,
+    pub delivered_w: f64,
 }
 
 impl Aggregate {
@@ -281,6 +334,17 @@ pub struct Command {
     pub last_feeder: u16,
     /// How many feeders it held within their load limits.
     pub limited_feeders: u32,
+    /// What each of them was told instead. Empty where the log was stored in format 1.
+    pub limits: Vec<FeederOrder>,
+    /// The part of `activation` that serves a dispatch.
+    pub dispatch: f64,
+}
+
+/// The activation that a limited feeder's devices were given.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FeederOrder {
+    pub feeder: u16,
+    pub activation: f64,
 }
 
 /// Commands in the order of time.
@@ -309,6 +373,8 @@ pub struct Reading {
     pub class: String,
     /// Whether the device was following a command.
     pub following: bool,
+    /// It held a command, and dropped the part that its own meter contradicted.
+    pub overruling: bool,
     /// In fifteenths.
     pub charge: u8,
     pub fault: bool,

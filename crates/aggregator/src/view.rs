@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId};
-use nordlicht_wire::{RegionId, Window};
+use nordlicht_core::frequency::Spread;
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Totals};
+use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 
+use crate::balance::Balance;
 use crate::census::Census;
 use crate::chunk::{Chunk, ChunkKey, Grade, Row};
 use crate::client::Scope;
@@ -45,6 +47,7 @@ pub struct Selection(Vec<Group>);
 
 struct Group {
     id: u16,
+    scope: Scope,
     feeders: Vec<usize>,
     touch: Touch,
 }
@@ -78,8 +81,9 @@ impl View {
     pub fn select(&self, scope: Scope, ids: &[u16]) -> Result<Selection, u16> {
         let rolls = self.census.roster.feeders();
         let count = if scope == Scope::Regions { self.region_count().into() } else { rolls.len() };
-        let mut groups: Vec<_> =
-            (0..count).map(|id| Group { id: id as u16, feeders: Vec::new(), touch: Touch::ALL }).collect();
+        let mut groups: Vec<_> = (0..count)
+            .map(|id| Group { id: id as u16, scope, feeders: Vec::new(), touch: Touch::ALL })
+            .collect();
         for (feeder, (roll, placement)) in rolls.iter().zip(&self.map.placements).enumerate() {
             let id = if scope == Scope::Regions { roll.region.into() } else { feeder };
             if let Some(group) = groups.get_mut(id) {
@@ -173,12 +177,11 @@ impl View {
             });
             let grade = live.into_iter().fold(found.stored, Grade::and);
             // More devices than are enrolled means that the gateway has a newer roster than this node.
-            let millionths = (devices.min(enrolled) * 1_000_000).checked_div(enrolled).unwrap_or(0);
-            Aggregate {
+            let mut aggregate = Aggregate {
                 id: group.id,
                 window_start: windows.start.start_ms(),
                 window_end: windows.end.start_ms(),
-                coverage: millionths as f64 / 1e6,
+                coverage: share(devices, enrolled),
                 partial,
                 stale: grade <= Grade::Stale || devices > enrolled,
                 is_final: grade == Grade::Final,
@@ -189,7 +192,52 @@ impl View {
                 enrolled,
                 watt_eighths,
                 frequency_sum_mhz,
+                ..Aggregate::default()
+            };
+            aggregate.break_down(group.feeders.iter().filter_map(|&feeder| found.row.cells.get(feeder)));
+            if group.scope == Scope::Regions {
+                found
+                    .row
+                    .balances
+                    .get(usize::from(group.id))
+                    .inspect(|balance| aggregate.add_balance(balance));
             }
+            aggregate
         })
     }
+}
+
+impl Aggregate {
+    fn break_down<'a>(&mut self, cells: impl Iterator<Item = &'a Totals> + Clone) {
+        let (mut watt_eighths, mut mode_eighths) = ([0; 4], [0; 3]);
+        for cell in cells.clone() {
+            if !cell.has_breakdown() {
+                return;
+            }
+            watt_eighths.iter_mut().zip(cell.class_watt_eighths()).for_each(|(sum, part)| *sum += part);
+            let parts = cell.breakdown.mode_eighths.map(u64::from);
+            mode_eighths.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part);
+        }
+        let median_mhz = Spread::merged(cells.map(|cell| cell.breakdown.spread)).median_mhz();
+        self.median_hz = median_mhz.map(|mhz| f64::from(mhz) / 1000.0);
+        self.following = Some(share(mode_eighths[0], 8 * self.enrolled));
+        [self.following_devices, self.faulty_devices, self.overruling_devices] =
+            mode_eighths.map(|eighths| Some(eighths as f64 / 8.0));
+        let eighths = 8 * (self.window_end - self.window_start) / WINDOW_MS;
+        self.class_power_w = Some(watt_eighths.map(|sum| sum as f64 / eighths as f64).into());
+    }
+
+    fn add_balance(&mut self, balance: &Balance) {
+        let Some(all) = balance.mean(balance.total()) else { return };
+        self.headroom_coverage = Some(share(balance.eighths, 8 * self.enrolled));
+        (self.reserve_up_w, self.reserve_down_w) = (Some(all.reserve_up_w), Some(all.reserve_down_w));
+        (self.asked_w, self.delivered_w) = (all.asked_w, Some(all.delivered_w));
+        self.class_balance =
+            Some(balance.classes.map(|class| balance.mean(class).unwrap_or_default()).into());
+    }
+}
+
+/// Rounded down to millionths. 0 of nothing.
+fn share(part: u64, whole: u64) -> f64 {
+    (part.min(whole) * 1_000_000).checked_div(whole).unwrap_or(0) as f64 / 1e6
 }

@@ -1,6 +1,7 @@
 //! Types and messages that the server roles share.
 
 pub mod disk;
+pub mod frequency;
 pub mod map;
 pub mod member;
 pub mod message;

@@ -3,6 +3,8 @@
 use nordlicht_wire::{Interval, Values};
 use serde::{Deserialize, Serialize};
 
+use crate::frequency::Spread;
+
 /// Absolute integer totals over a set of saved readings.
 ///
 /// A window's set only grows, so of two totals for one window the one with more `readings` is the later
@@ -15,23 +17,93 @@ pub struct Totals {
     /// The sum of power times the eighths of a window that each reading covers. Divide by 8 for watts.
     pub watt_eighths: i64,
     pub frequency_sum_mhz: u64,
+    /// It leaves out readings that were stored in format 1: see [`Self::has_breakdown`].
+    pub breakdown: Breakdown,
+}
+
+/// Readings by class, by mode and by frequency. The first class and the first mode are what the totals leave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Breakdown {
+    /// Of heat pumps, chargers and solar inverters.
+    pub watt_eighths: [i64; 3],
+    /// The eighths of a window covered by readings that say following, fault and overruling.
+    pub mode_eighths: [u32; 3],
+    pub spread: Spread,
 }
 
 impl Totals {
-    /// Adds one reading. `devices` is left to the caller, who knows the device's other readings.
-    #[inline]
-    pub fn count(&mut self, interval: Interval, values: &Values) {
-        self.readings += 1;
-        self.watt_eighths += i64::from(values.power_w) * i64::from(interval.eighths());
-        self.frequency_sum_mhz += u64::from(values.frequency_mhz);
+    /// Whether the breakdown covers every reading.
+    pub fn has_breakdown(&self) -> bool {
+        self.breakdown.spread.readings() == u64::from(self.readings)
+    }
+
+    /// In the order of [`nordlicht_wire::Class::ALL`].
+    pub fn class_watt_eighths(&self) -> [i64; 4] {
+        let [heat_pump, charger, solar] = self.breakdown.watt_eighths;
+        [self.watt_eighths - heat_pump - charger - solar, heat_pump, charger, solar]
+    }
+
+    /// The totals of disjoint sets. Their medians count alike, where in a chain of `+=` the first would prevail.
+    pub fn sum(parts: impl Iterator<Item = Self> + Clone) -> Self {
+        let mut sum = Self::default();
+        parts.clone().for_each(|part| sum.add_sums(&part));
+        sum.breakdown.spread = Spread::merged(parts.map(|part| part.breakdown.spread));
+        sum
+    }
+
+    fn add_sums(&mut self, other: &Self) {
+        self.readings += other.readings;
+        self.devices += other.devices;
+        self.watt_eighths += other.watt_eighths;
+        self.frequency_sum_mhz += other.frequency_sum_mhz;
+        let (mine, theirs) = (&mut self.breakdown, &other.breakdown);
+        for index in 0..3 {
+            mine.watt_eighths[index] += theirs.watt_eighths[index];
+            mine.mode_eighths[index] = mine.mode_eighths[index].saturating_add(theirs.mode_eighths[index]);
+        }
     }
 }
 
 impl std::ops::AddAssign for Totals {
     fn add_assign(&mut self, other: Self) {
-        self.readings += other.readings;
-        self.devices += other.devices;
-        self.watt_eighths += other.watt_eighths;
-        self.frequency_sum_mhz += other.frequency_sum_mhz;
+        self.add_sums(&other);
+        let (mine, theirs) = (self.breakdown.spread, other.breakdown.spread);
+        self.breakdown.spread = if mine.readings() == 0 { theirs } else { Spread::merged([mine, theirs]) };
+    }
+}
+
+/// Adds up readings one by one.
+#[derive(Default)]
+pub struct Counter {
+    class_watt_eighths: [i64; 4],
+    mode_eighths: [u32; 4],
+}
+
+impl Counter {
+    #[inline(always)]
+    pub fn count(&mut self, interval: Interval, values: &Values) {
+        let eighths = interval.eighths();
+        self.class_watt_eighths[values.state.class() as usize] +=
+            i64::from(values.power_w) * i64::from(eighths);
+        self.mode_eighths[values.state.mode() as usize] += u32::from(eighths);
+    }
+
+    /// `mhz` has the frequency of each reading counted. Each is taken to be from a device of its own.
+    pub fn totals(&self, mhz: &[u16]) -> Totals {
+        let ([_, watt_eighths @ ..], [_, mode_eighths @ ..]) = (self.class_watt_eighths, self.mode_eighths);
+        Totals {
+            readings: mhz.len() as u32,
+            devices: mhz.len() as u32,
+            watt_eighths: self.class_watt_eighths.iter().sum(),
+            frequency_sum_mhz: mhz.iter().copied().map(u64::from).sum(),
+            breakdown: Breakdown { watt_eighths, mode_eighths, spread: Spread::of(mhz) },
+        }
+    }
+
+    /// The totals of one reading.
+    pub fn one(interval: Interval, values: &Values) -> Totals {
+        let mut counter = Self::default();
+        counter.count(interval, values);
+        counter.totals(&[values.frequency_mhz])
     }
 }

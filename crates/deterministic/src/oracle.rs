@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_aggregator::reply::Aggregate;
+use nordlicht_core::totals::Counter;
 use nordlicht_core::{NodeId, Totals};
 use nordlicht_device::{DeviceTime, Event, Order};
 use nordlicht_lease::Grant;
@@ -247,7 +248,7 @@ impl Oracle {
             }
             if holders != 0 {
                 let totals = totals.entry((feeder, window)).or_default();
-                totals.count(sampled.row.interval, &sampled.row.values);
+                *totals += Totals { devices: 0, ..Counter::one(sampled.row.interval, &sampled.row.values) };
                 totals.devices +=
                     u32::from(last_device.replace((feeder, window, seat)) != Some((feeder, window, seat)));
             }

@@ -2,7 +2,7 @@
 
 use nordlicht_aggregator::reply::{Aggregate, Command};
 use nordlicht_store::Row;
-use nordlicht_wire::{DeviceId, FeederId, RegionId};
+use nordlicht_wire::{DeviceId, FeederId, Mode, RegionId};
 
 /// A column's type, and how to get it from a record.
 pub enum Getter<T> {
@@ -36,15 +36,11 @@ pub const READINGS: Table<Reading> = &[
     ("interval_ms", Int(|reading| reading.row.interval.ms().into())),
     ("power_w", Int(|reading| reading.row.values.power_w)),
     ("frequency_mhz", Int(|reading| reading.row.values.frequency_mhz.into())),
-    (
-        "class",
-        Word(|reading| {
-            ["battery", "heat_pump", "charger", "solar"][reading.row.values.state.class() as usize]
-        }),
-    ),
+    ("class", Word(|reading| reading.row.values.state.class().name())),
     ("following", Flag(|reading| reading.row.values.state.following())),
     ("charge", Int(|reading| reading.row.values.state.charge().into())),
-    ("fault", Flag(|reading| reading.row.values.state.0 & 0x80 != 0)),
+    ("fault", Flag(|reading| reading.row.values.state.mode() == Mode::Fault)),
+    ("overruling", Flag(|reading| reading.row.values.state.mode() == Mode::Overruling)),
 ];
 
 pub struct Window {

@@ -25,6 +25,7 @@ pub fn kept(step: Step, range: Range<Window>, kept_from: [u64; 3]) -> Vec<Aggreg
         enrolled: length,
         watt_eighths: 0,
         frequency_sum_mhz: 50_000 * length,
+        ..Aggregate::default()
     };
     starts.filter(|start| start.0 >= kept_from[step as usize]).map(aggregate).collect()
 }

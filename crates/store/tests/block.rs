@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use nordlicht_core::Totals;
+use nordlicht_core::frequency::Spread;
+use nordlicht_core::totals::Counter;
 use nordlicht_store::{Block, Damage, Encoder, Row, Span, fingerprint};
 use nordlicht_wire::{Interval, Seat, State, Values, Window, phase_ms};
 use proptest::prelude::*;
@@ -76,11 +78,14 @@ proptest! {
         for (plane, rows) in block.planes().zip(groups) {
             let (mut totals, mut sum, mut words) = (Totals::default(), 0u64, BTreeMap::new());
             for row in rows {
-                totals.count(row.interval, &row.values);
-                totals.devices += 1;
+                totals += Counter::one(row.interval, &row.values);
                 sum = sum.wrapping_add(fingerprint(row.window, row.slot(), row.seat));
                 *words.entry(row.seat as usize / 64).or_default() |= 1u64 << (row.seat % 64);
             }
+            let mut mhz: Vec<_> = rows.iter().map(|row| row.values.frequency_mhz).collect();
+            mhz.sort_unstable();
+            totals.breakdown.spread = Spread::of(&mhz);
+            prop_assert_eq!(plane.totals.breakdown.spread.median_mhz(), Some(mhz[(mhz.len() - 1) / 2]));
             prop_assert_eq!((plane.window, plane.slot), (rows[0].window, rows[0].slot()));
             prop_assert_eq!((plane.totals, plane.fingerprint), (totals, sum));
             prop_assert!(plane.words().eq(words));
@@ -125,8 +130,8 @@ proptest! {
 #[test]
 fn a_later_format_is_named() {
     let mut bytes = Encoder::default().encode(FEEDER, &[Row::default()]).bytes().to_vec();
-    bytes[3] = 2;
-    assert_eq!(Block::parse(bytes.into()), Err(Damage::Version(2)));
+    bytes[3] = 3;
+    assert_eq!(Block::parse(bytes.into()), Err(Damage::Version(3)));
 }
 
 #[test]

@@ -21,7 +21,7 @@ pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use frame::{Frames, HEADER, Kind, Rejected, TAG, frames};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey};
-pub use reading::{Ack, Class, Reading, ReadingHead, Refusal, Sentinel, State, Values, Verdict};
+pub use reading::{Ack, Class, Mode, Reading, ReadingHead, Refusal, Sentinel, State, Values, Verdict};
 pub use route::{Join, Route};
 pub use session::{Hello, Place, Turns, Welcome};
 pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};

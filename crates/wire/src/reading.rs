@@ -20,9 +20,26 @@ impl Class {
     pub const fn bit(self) -> u8 {
         1 << self as u8
     }
+
+    pub const fn name(self) -> &'static str {
+        ["battery", "heat_pump", "charger", "solar"][self as usize]
+    }
 }
 
-/// Bits 0 and 1: the class. Bit 2: following a command. Bits 3 to 6: charge, in fifteenths. Bit 7: a fault.
+/// What decides a device's power.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Mode {
+    /// Its own schedule, or its safe default.
+    #[default]
+    Scheduled = 0,
+    Following = 1,
+    Fault = 2,
+    /// It holds a command, but its own meter contradicts the part that answers the frequency.
+    Overruling = 3,
+}
+
+/// Bits 0 and 1: the class. Bits 3 to 6: charge, in fifteenths. Bits 2 and 7: the [`Mode`]'s low and high bit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct State(pub u8);
@@ -39,7 +56,28 @@ impl State {
     }
 
     #[inline(always)]
+    pub const fn with_mode(self, mode: Mode) -> Self {
+        Self(self.0 & 0x7B | (mode as u8 & 1) << 2 | (mode as u8 & 2) << 6)
+    }
+
+    #[inline(always)]
+    pub const fn mode(self) -> Mode {
+        match self.0 >> 2 & 1 | self.0 >> 6 & 2 {
+            0 => Mode::Scheduled,
+            1 => Mode::Following,
+            2 => Mode::Fault,
+            _ => Mode::Overruling,
+        }
+    }
+
+    #[inline(always)]
     pub const fn following(self) -> bool {
+        matches!(self.mode(), Mode::Following)
+    }
+
+    /// Following or overruling.
+    #[inline(always)]
+    pub const fn holds_command(self) -> bool {
         self.0 & 4 != 0
     }
 

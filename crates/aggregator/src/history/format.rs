@@ -2,18 +2,22 @@
 //!
 //! A fixed header (magic, version, key, summary, the body's CRC-32C, its own CRC-32C), then the rows in
 //! postcard, then the `logged` bits. Each cell is stored as its difference from the row before, which makes
-//! its varints short.
+//! its varints short. Version 1 has no breakdowns, no balances, and a shorter form of commands.
 
 use std::sync::Arc;
 
 use nordlicht_core::Totals;
+use nordlicht_core::frequency::Spread;
 use nordlicht_core::message::history::ChunkSummary;
+use nordlicht_core::totals::Breakdown;
+use nordlicht_wire::{FeederId, Fence, RegionId};
 
+use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::reply::Step;
+use crate::reply::{Basis, Step};
 
 const MAGIC: &[u8; 6] = b"NLHIST";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 pub const HEADER: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,13 +25,95 @@ pub enum FormatError {
     #[error("it is torn or corrupt")]
     Damaged,
     /// Such a file is left alone: a newer release may be able to read it.
-    #[error("it has format version {0}, and this release reads version {VERSION}")]
+    #[error("it has format version {0}, and this release reads versions 1 to {VERSION}")]
     Version(u8),
 }
 
 /// Readings, devices, power and frequency, each less what the row before and the readings predict.
 type Difference = (i32, i32, i64, i64);
-type StoredRow = (Grade, Vec<Difference>, Vec<Logged>);
+/// The differences of a breakdown's [`words`]. The last seven seldom change, and are left out if none has.
+type BreakdownDifference = ([i64; 5], Option<[i64; 7]>);
+type StoredRow = (Grade, Vec<(Difference, BreakdownDifference)>, Vec<Logged>, Vec<Balance>);
+
+type RowV1 = (Grade, Vec<Difference>, Vec<LoggedV1>);
+type LoggedV1 = (u64, RegionId, Fence, u16, i16, i16, u8, Basis, u16, (FeederId, FeederId), u32);
+
+fn upgrade(old: LoggedV1) -> Logged {
+    let (
+        time_ms,
+        region,
+        fence,
+        controller,
+        activation,
+        boost,
+        classes,
+        basis,
+        frequency_mhz,
+        feeders,
+        limited,
+    ) = old;
+    Logged {
+        time_ms,
+        region,
+        fence,
+        controller,
+        activation,
+        boost,
+        classes,
+        basis,
+        frequency_mhz,
+        feeders,
+        limited_feeders: limited,
+        limits: Arc::default(),
+        dispatch: 0,
+        dispatch_w: 0,
+    }
+}
+
+/// Counts that go with the number of readings are given less that.
+fn words(cell: Totals) -> [i64; 12] {
+    let (Breakdown { watt_eighths: [heat_pump, charger, solar], mode_eighths, spread }, all) =
+        (cell.breakdown, i64::from(cell.readings));
+    let [following, fault, overruling] = mode_eighths.map(i64::from);
+    let ([below, near, above], [low, median, high]) =
+        (spread.counts.map(i64::from), spread.mhz.map(i64::from));
+    [
+        heat_pump,
+        charger,
+        solar,
+        following - 8 * all,
+        median,
+        fault,
+        overruling,
+        below,
+        near - all,
+        above,
+        low,
+        high,
+    ]
+}
+
+fn breakdown_difference(before: Totals, cell: Totals) -> BreakdownDifference {
+    let (before, cell) = (words(before), words(cell));
+    let at = |index: usize| cell[index].wrapping_sub(before[index]);
+    (std::array::from_fn(at), Some(std::array::from_fn(|index| at(5 + index))).filter(|rest| *rest != [0; 7]))
+}
+
+fn restore_breakdown(before: Totals, readings: u32, (first, rest): BreakdownDifference) -> Breakdown {
+    let (mut words, all) = (words(before), i64::from(readings));
+    let differences = first.into_iter().chain(rest.unwrap_or_default());
+    words.iter_mut().zip(differences).for_each(|(word, difference)| *word = word.wrapping_add(difference));
+    let [heat_pump, charger, solar, following, median, fault, overruling, below, near, above, low, high] =
+        words;
+    Breakdown {
+        watt_eighths: [heat_pump, charger, solar],
+        mode_eighths: [following.wrapping_add(8 * all), fault, overruling].map(|eighths| eighths as u32),
+        spread: Spread {
+            counts: [below, near.wrapping_add(all), above].map(|count| count as u32),
+            mhz: [low, median, high].map(|mhz| mhz as u16),
+        },
+    }
+}
 
 /// The sum of frequencies that `readings` would have at the mean of `before`.
 fn predicted_frequency(before: Totals, readings: u32) -> u64 {
@@ -52,15 +138,34 @@ fn restore(before: Totals, (more, devices, power, frequency): Difference) -> Tot
         devices: before.devices.wrapping_add_signed(devices.wrapping_add(more)),
         watt_eighths: before.watt_eighths.wrapping_add(power),
         frequency_sum_mhz: predicted_frequency(before, readings).wrapping_add_signed(frequency),
+        breakdown: Breakdown::default(),
     }
+}
+
+/// A row, and the bytes after it.
+fn take_row<'a>(version: u8, before: &Row, bytes: &'a [u8]) -> postcard::Result<(Grade, Row, &'a [u8])> {
+    if version == 1 {
+        let ((grade, cells, commands), rest): (RowV1, _) = postcard::take_from_bytes(bytes)?;
+        let cells = cells.into_iter().enumerate().map(|(feeder, cell)| restore(before.cell(feeder), cell));
+        let commands = commands.into_iter().map(upgrade).collect();
+        return Ok((grade, Row { cells: cells.collect(), commands, balances: Vec::new() }, rest));
+    }
+    let ((grade, cells, commands, balances), rest): (StoredRow, _) = postcard::take_from_bytes(bytes)?;
+    let cells = cells.into_iter().enumerate().map(|(feeder, (sums, breakdown))| {
+        let (before, cell) = (before.cell(feeder), restore(before.cell(feeder), sums));
+        Totals { breakdown: restore_breakdown(before, cell.readings, breakdown), ..cell }
+    });
+    Ok((grade, Row { cells: cells.collect(), commands, balances }, rest))
 }
 
 pub fn encode(chunk: &Chunk) -> Vec<u8> {
     let mut bytes = vec![0; HEADER];
     let mut before = &Row::default();
     for (grade, row) in &chunk.rows {
-        let cells = row.cells.iter().enumerate().map(|(feeder, cell)| difference(before.cell(feeder), *cell));
-        let stored: StoredRow = (*grade, cells.collect(), row.commands.clone());
+        let cells = row.cells.iter().enumerate().map(|(feeder, cell)| {
+            (difference(before.cell(feeder), *cell), breakdown_difference(before.cell(feeder), *cell))
+        });
+        let stored: StoredRow = (*grade, cells.collect(), row.commands.clone(), row.balances.clone());
         bytes = postcard::to_extend(&stored, bytes).expect("a row always encodes");
         before = row;
     }
@@ -80,7 +185,7 @@ pub fn decode_header(header: &[u8; HEADER]) -> Result<(ChunkKey, ChunkSummary), 
     if !fields.starts_with(MAGIC) || crc32c::crc32c(fields).to_le_bytes() != checksum {
         return Err(FormatError::Damaged);
     }
-    if fields[6] != VERSION {
+    if !(1..=VERSION).contains(&fields[6]) {
         return Err(FormatError::Version(fields[6]));
     }
     let step = *Step::ALL.get(usize::from(fields[7])).ok_or(FormatError::Damaged)?;
@@ -98,10 +203,8 @@ pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
     let mut chunk = Chunk::empty(key);
     let mut before = Arc::<Row>::default();
     for place in &mut chunk.rows {
-        let ((grade, cells, commands), rest): (StoredRow, _) =
-            postcard::take_from_bytes(body).map_err(|_| FormatError::Damaged)?;
-        let cells = cells.into_iter().enumerate().map(|(feeder, cell)| restore(before.cell(feeder), cell));
-        before = Arc::new(Row { cells: cells.collect(), commands });
+        let (grade, row, rest) = take_row(header[6], &before, body).map_err(|_| FormatError::Damaged)?;
+        before = Arc::new(row);
         (*place, body) = ((grade, before.clone()), rest);
     }
     chunk.logged = u64::from_le_bytes(body.try_into().map_err(|_| FormatError::Damaged)?);
@@ -116,14 +219,25 @@ mod tests {
     use super::*;
 
     fn chunks() -> impl Strategy<Value = Chunk> {
-        let cell = any::<(u32, u32, i64, u64)>().prop_map(|(readings, devices, watt_eighths, sum)| Totals {
-            readings,
-            devices,
-            watt_eighths,
-            frequency_sum_mhz: sum,
+        let breakdown = any::<([i64; 3], [u32; 3], [u32; 3], [u16; 3])>().prop_map(
+            |(watt_eighths, mode_eighths, counts, mhz)| Breakdown {
+                watt_eighths,
+                mode_eighths,
+                spread: Spread { counts, mhz },
+            },
+        );
+        let cell = (any::<(u32, u32, i64, u64)>(), prop_oneof![Just(Breakdown::default()), breakdown])
+            .prop_map(|((readings, devices, watt_eighths, frequency_sum_mhz), breakdown)| Totals {
+                readings,
+                devices,
+                watt_eighths,
+                frequency_sum_mhz,
+                breakdown,
+            });
+        let row = vec(cell, 0..4).prop_map(|cells| {
+            let balances = vec![Balance { windows: 1, eighths: 9, ..Balance::default() }; cells.len()];
+            (Grade::Open, Arc::new(Row { cells, commands: Vec::new(), balances }))
         });
-        let row =
-            vec(cell, 0..4).prop_map(|cells| (Grade::Open, Arc::new(Row { cells, commands: Vec::new() })));
         (any::<u64>(), vec(row, 50)).prop_map(|(number, rows)| Chunk {
             key: ChunkKey { step: Step::Window, number },
             rows,

@@ -11,7 +11,7 @@ use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::roster::Run;
 use nordlicht_core::{Message, Role, Roster};
 use nordlicht_store::{Block, Row};
-use nordlicht_wire::{DeviceId, FeederId, SeatId, Window};
+use nordlicht_wire::{DeviceId, FeederId, Mode, SeatId, Window};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -228,9 +228,10 @@ fn reading(feeder: FeederId, row: &Row) -> Reading {
         interval_ms: row.interval.ms(),
         power_w: row.values.power_w,
         frequency_hz: f64::from(row.values.frequency_mhz) / 1000.0,
-        class: ["battery", "heat_pump", "charger", "solar"][state.class() as usize].to_owned(),
+        class: state.class().name().to_owned(),
         following: state.following(),
+        overruling: state.mode() == Mode::Overruling,
         charge: state.charge(),
-        fault: state.0 & 0x80 != 0,
+        fault: state.mode() == Mode::Fault,
     }
 }

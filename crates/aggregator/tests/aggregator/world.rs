@@ -203,6 +203,7 @@ impl World {
             devices,
             watt_eighths: i64::from(devices) * 8 * ((window.0 % 997) as i64 - 300),
             frequency_sum_mhz: u64::from(devices) * (49_900 + window.0 % 211),
+            ..Totals::default()
         };
         let saved = self.saved.entry((window, feeder)).or_default();
         *saved = if devices > saved.readings { totals } else { *saved };

@@ -1,7 +1,7 @@
 //! From rows in arrival order to a block.
 
 use bytes::Bytes;
-use nordlicht_core::Totals;
+use nordlicht_core::totals::Counter;
 use nordlicht_wire::{FeederId, Interval, Seat, SeatId, phase_ms};
 
 use super::grid::{Cell, Grid, place};
@@ -62,6 +62,8 @@ struct Draft {
     /// How many readings have gone into `columns`, and how many of them were a seat's first.
     filled: (usize, usize),
     words: Vec<(usize, u64)>,
+    /// The frequencies of one plane.
+    mhz: Vec<u16>,
     planes_start: usize,
     out: Vec<u8>,
 }
@@ -94,7 +96,7 @@ impl Draft {
             (self.feeder, self.span.windows().start.plus(place as u64 / 8), place as u8 % 8);
         self.words.clear();
         self.words.extend(words);
-        let (mut totals, mut sum) = (Totals::default(), 0u64);
+        let (mut counter, mut sum) = (Counter::default(), 0u64);
         let (mut all, mut first) = self.filled;
         let Columns { timing, frequency, power, state, power_change, state_change } = &mut self.columns;
         // One length for all six lets the compiler drop most bounds checks.
@@ -105,7 +107,7 @@ impl Draft {
         for &(word, bits) in &self.words {
             for seat in plane::seats_of(word, bits) {
                 let Cell { values, offset_ms, interval } = cell(seat);
-                totals.count(interval, &values);
+                counter.count(interval, &values);
                 sum = sum.wrapping_add(fingerprint(window, slot, seat));
                 let phase = phase_ms(Seat { feeder, index: seat });
                 timing[all] = if interval == Interval::Ms200 && offset_ms == phase {
@@ -125,8 +127,10 @@ impl Draft {
                 all += 1;
             }
         }
+        self.mhz.clear();
+        self.mhz.extend(frequency[self.filled.0..all].iter().map(|&mhz| mhz as u16));
         self.filled = (all, first);
-        plane::write(place, &totals, sum, &self.words, &mut self.out);
+        plane::write(place, &counter.totals(&self.mhz), sum, &self.words, &mut self.out);
     }
 
     fn finish(&mut self) -> Block {

@@ -21,7 +21,8 @@ use crate::Span;
 
 /// Starts every block, so that the next one can be found after damage.
 const MAGIC: [u8; 3] = [0xD7, b'N', b'B'];
-const VERSION: u8 = 1;
+/// The planes of version 1 have no breakdown.
+const VERSION: u8 = 2;
 const CHECKSUM: Range<usize> = 4..8;
 const LENGTH: Range<usize> = 8..12;
 
@@ -30,7 +31,7 @@ const LENGTH: Range<usize> = 8..12;
 pub enum Damage {
     #[error("not a block of readings")]
     NotABlock,
-    #[error("a block of format {0}, and this release reads only format {VERSION}")]
+    #[error("a block of format {0}, and this release reads formats 1 to {VERSION}")]
     Version(u8),
     #[error("a block's length is not the one in its header")]
     Length,
@@ -62,8 +63,8 @@ impl Block {
             return Err(Damage::NotABlock);
         }
         match (input.byte()?, input.array::<4>()?, u32::from_le_bytes(input.array()?) as usize) {
-            (VERSION, _, len) if len > Self::PREFIX => Ok(len),
-            (VERSION, ..) => Err(Damage::Length),
+            (1..=VERSION, _, len) if len > Self::PREFIX => Ok(len),
+            (1..=VERSION, ..) => Err(Damage::Length),
             (version, ..) => Err(Damage::Version(version)),
         }
     }
@@ -81,7 +82,7 @@ impl Block {
         let start = bytes.len() - input.0.len();
         let (mut readings, mut previous) = (0u32, None);
         for _ in 0..count {
-            let plane = Plane::read(&mut input, span)?;
+            let plane = Plane::read(&mut input, span, bytes[MAGIC.len()])?;
             let place = Some((plane.window, plane.slot));
             if place <= previous || !span.windows().contains(&plane.window) || !plane.is_sound() {
                 return Err(Damage::Malformed);
@@ -112,7 +113,7 @@ impl Block {
     /// In the order of (window, slot).
     pub fn planes(&self) -> impl Iterator<Item = Plane<'_>> {
         let mut input = Input(&self.bytes[self.planes.clone()]);
-        std::iter::from_fn(move || Plane::read(&mut input, self.span).ok())
+        std::iter::from_fn(move || Plane::read(&mut input, self.span, self.bytes[MAGIC.len()]).ok())
     }
 
     /// From its first window to its last.

@@ -1,6 +1,8 @@
 //! The readings of one slot of one window: which seats they are from, and their totals.
 
 use nordlicht_core::Totals;
+use nordlicht_core::frequency::Spread;
+use nordlicht_core::totals::Breakdown;
 use nordlicht_wire::{SeatId, Window};
 
 use super::Damage;
@@ -32,10 +34,11 @@ impl<'a> Plane<'a> {
         self.seats.flat_map(|(word, bits)| seats_of(word, bits))
     }
 
-    pub(super) fn read(input: &mut Input<'a>, span: Span) -> Result<Self, Damage> {
+    pub(super) fn read(input: &mut Input<'a>, span: Span, version: u8) -> Result<Self, Damage> {
         let place: u16 = input.varint()?;
         let readings = input.varint()?;
         let (watt_eighths, frequency_sum_mhz) = (input.signed()?, input.varint()?);
+        let breakdown = if version == 1 { Breakdown::default() } else { read_breakdown(input, readings)? };
         let fingerprint = u64::from_le_bytes(input.array()?);
         let form: u32 = input.varint()?;
         let seats = if form & 1 == 0 {
@@ -47,7 +50,7 @@ impl<'a> Plane<'a> {
         Ok(Self {
             window: span.windows().start.plus(u64::from(place / 8)),
             slot: (place % 8) as u8,
-            totals: Totals { readings, devices: readings, watt_eighths, frequency_sum_mhz },
+            totals: Totals { readings, devices: readings, watt_eighths, frequency_sum_mhz, breakdown },
             fingerprint,
             seats,
         })
@@ -62,6 +65,34 @@ impl<'a> Plane<'a> {
             && last < SEATS as usize / 64
             && self.totals.watt_eighths.unsigned_abs() <= count << 34
             && self.totals.frequency_sum_mhz <= count << 16
+            && self.totals.breakdown.watt_eighths.iter().all(|sum| sum.unsigned_abs() <= count << 34)
+            && self.totals.breakdown.mode_eighths.iter().copied().map(u64::from).sum::<u64>() <= count * 8
+    }
+}
+
+fn read_breakdown(input: &mut Input<'_>, readings: u32) -> Result<Breakdown, Damage> {
+    let watt_eighths = [input.signed()?, input.signed()?, input.signed()?];
+    let mode_eighths = [input.varint()?, input.varint()?, input.varint()?];
+    let mut spread = Spread { counts: [0, readings, 0], mhz: [0, u16::from_le_bytes(input.array()?), 0] };
+    for side in [0, 2] {
+        spread.counts[side] = input.varint()?;
+        spread.counts[1] = spread.counts[1].checked_sub(spread.counts[side]).ok_or(Damage::Malformed)?;
+        if spread.counts[side] > 0 {
+            spread.mhz[side] = u16::from_le_bytes(input.array()?);
+        }
+    }
+    Ok(Breakdown { watt_eighths, mode_eighths, spread })
+}
+
+fn write_breakdown(Breakdown { watt_eighths, mode_eighths, spread }: &Breakdown, out: &mut Vec<u8>) {
+    watt_eighths.iter().for_each(|sum| varint::put_signed(out, *sum));
+    mode_eighths.iter().for_each(|sum| varint::put(out, (*sum).into()));
+    out.extend(spread.mhz[1].to_le_bytes());
+    for side in [0, 2] {
+        varint::put(out, spread.counts[side].into());
+        if spread.counts[side] > 0 {
+            out.extend(spread.mhz[side].to_le_bytes());
+        }
     }
 }
 
@@ -71,6 +102,7 @@ pub fn write(place: usize, totals: &Totals, fingerprint: u64, words: &[(usize, u
     varint::put(out, totals.readings.into());
     varint::put_signed(out, totals.watt_eighths);
     varint::put(out, totals.frequency_sum_mhz);
+    write_breakdown(&totals.breakdown, out);
     out.extend_from_slice(&fingerprint.to_le_bytes());
 
     let (first, (last, last_bits)) = (words[0].0, words[words.len() - 1]);

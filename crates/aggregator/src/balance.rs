@@ -1,0 +1,63 @@
+//! A region's megawatts in one window: what it could give, was asked for, and gave.
+
+use serde::{Deserialize, Serialize};
+
+use crate::reply::ClassBalance;
+
+/// Sums over 200 ms windows. Unlike totals it can't be counted again from saved readings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Balance {
+    /// The windows added up. Of two balances of the same time, the greater in the order of the fields stands.
+    pub windows: u32,
+    /// The eighths of a window covered by readings of devices whose headroom was known.
+    pub eighths: u64,
+    /// The windows in which a command was in force.
+    pub commanded: u32,
+    /// In the order of [`nordlicht_wire::Class::ALL`].
+    pub classes: [Watts; 4],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Watts {
+    pub reserve_up: i64,
+    pub reserve_down: i64,
+    pub asked: i64,
+    pub delivered: i64,
+}
+
+impl std::ops::AddAssign for Watts {
+    fn add_assign(&mut self, other: Self) {
+        self.reserve_up += other.reserve_up;
+        self.reserve_down += other.reserve_down;
+        self.asked += other.asked;
+        self.delivered += other.delivered;
+    }
+}
+
+impl std::ops::AddAssign for Balance {
+    fn add_assign(&mut self, other: Self) {
+        self.windows += other.windows;
+        self.eighths += other.eighths;
+        self.commanded += other.commanded;
+        self.classes.iter_mut().zip(other.classes).for_each(|(mine, theirs)| *mine += theirs);
+    }
+}
+
+impl Balance {
+    pub fn total(&self) -> Watts {
+        let mut total = Watts::default();
+        self.classes.iter().for_each(|class| total += *class);
+        total
+    }
+
+    /// The means of `watts`, which is a class or the total. `None` if no window is known.
+    pub fn mean(&self, watts: Watts) -> Option<ClassBalance> {
+        let mean = |sum: i64, windows: u32| (windows > 0).then(|| (sum as f64 / f64::from(windows)).round());
+        Some(ClassBalance {
+            reserve_up_w: mean(watts.reserve_up, self.windows)?,
+            reserve_down_w: mean(watts.reserve_down, self.windows)?,
+            asked_w: mean(watts.asked, self.commanded),
+            delivered_w: mean(watts.delivered, self.windows)?,
+        })
+    }
+}
