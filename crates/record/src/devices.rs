@@ -4,7 +4,7 @@ use nordlicht_wire::{FeederId, Refusal, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
 
 use crate::file::table;
-use crate::{Micros, Tally};
+use crate::{MILLISECOND, Micros, Tally};
 
 /// `part.json`. It is written last, so a part that has it is whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub struct Summary {
     pub devices: u64,
     pub trace_one_in: u32,
     pub ended_us: Micros,
+    /// How long after a step half of the fleet's meters show half of it, noise aside.
+    pub meter_delay_us: Micros,
     /// These three count the readings scheduled from time 0 on.
     pub sampled: u64,
     pub acked: u64,
@@ -179,7 +181,7 @@ pub struct Step {
     pub at_us: Micros,
     pub before_hz: f64,
     pub after_hz: f64,
-    /// The scheduled time of the first honest sample after it.
+    /// The scheduled time of the first honest sample, from `meter_delay_us` after it.
     pub first_sample_us: Option<Micros>,
     /// The earliest time at which such a sample had crossed its device's link.
     pub first_arrival_us: Option<Micros>,
@@ -265,6 +267,57 @@ pub struct Frequency {
     pub hz: f64,
 }
 table!(Frequency, "frequency", at_us);
+
+/// The true frequency of some feeders while they are an island inside their region, until its next row.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IslandFrequency {
+    pub at_us: Micros,
+    pub island: u16,
+    pub region: RegionId,
+    /// `None` once it has rejoined.
+    pub hz: Option<f64>,
+}
+table!(IslandFrequency, "islands", at_us);
+
+/// A stretch in which a ramp, swing or recording decided a region's frequency.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Glide {
+    pub region: RegionId,
+    pub from_us: Micros,
+    pub until_us: Micros,
+}
+table!(Glide, "glides", from_us, until_us);
+
+/// A region's valid samples of 50 ms that crossed their links. Each counts its interval, in eighths of a window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meters {
+    pub region: RegionId,
+    pub from_us: Micros,
+    pub eighths: u64,
+    /// Those of meters that were stuck, or on an island inside the region.
+    pub misleading_eighths: u64,
+}
+table!(Meters, "meters", from_us);
+
+impl Meters {
+    pub const STEP: Micros = 50 * MILLISECOND;
+}
+
+/// Stretches of one length in which devices with honest meters acted on a frequency order outside
+/// [`crate::Law::right_way`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrongWay {
+    /// Their meters' `average_ms` and `update_ms` together.
+    pub settling_ms: u32,
+    /// Rounded up to a millisecond.
+    pub lasted_us: Micros,
+    pub times: u64,
+    /// These three name one of them.
+    pub from_us: Micros,
+    pub feeder: FeederId,
+    pub seat: SeatId,
+}
+table!(WrongWay, "wrong_ways", from_us);
 
 /// What was really sent to the gateways' sockets in 100 ms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

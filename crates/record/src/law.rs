@@ -1,5 +1,7 @@
 //! The control law, written apart from the controller's so that the judge shares no fault with it.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 /// Droop: nothing within the deadband around 50 Hz, then a straight line to full activation.
@@ -33,6 +35,11 @@ impl Law {
         self.activation(before_hz) != self.activation(after_hz)
     }
 
+    /// The orders that are not stronger than, or opposite to, what it asks at every frequency within 100 mHz.
+    pub fn right_way(self, hz: f64) -> RangeInclusive<i16> {
+        (self.activation(hz + 0.1).floor() as i16).min(0)..=(self.activation(hz - 0.1).ceil() as i16).max(0)
+    }
+
     /// Whether a frequency lies 10 mHz or more inside the deadband.
     pub fn is_quiet(self, hz: f64) -> bool {
         deviation_mhz(hz).abs() + 10.0 <= f64::from(self.deadband_mhz)
@@ -56,6 +63,12 @@ mod tests {
         assert_eq!(asked, [1000.0, 1000.0, 500.0, 0.0, 0.0, 0.0, -500.0, -1000.0]);
         assert!(!law.is_edge(50.0, 49.98) && !law.is_edge(49.7, 49.6) && law.is_edge(50.0, 49.97));
         assert!(law.is_quiet(49.99) && law.is_quiet(50.01) && !law.is_quiet(50.011));
+    }
+
+    #[test]
+    fn a_weaker_order_is_never_the_wrong_way() {
+        let right = [49.7, 49.99, 50.0, 50.08, 50.3].map(|hz| Law::default().right_way(hz));
+        assert_eq!(right, [0..=1000, -389..=500, -445..=445, -889..=0, -1000..=0]);
     }
 
     #[test]

@@ -16,7 +16,7 @@ pub use devices::Outcome;
 pub use file::{Error, Table, TableWriter, read_table, write_table};
 pub use law::Law;
 pub use load::{Part, Record};
-pub use recorder::{Applied, Recorder, Sample, Setup};
+pub use recorder::{Applied, Recorder, Sample, Setup, Truth, Watched};
 pub use run::{Cluster, Crash, Direction, Fault, Feeder, Host, Process, Run, VERSION};
 pub use tally::{Entry, Tally, is_traced, trace_one_in};
 

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use crate::devices::{
-    Command, Delay, Event, FeederWindow, Frequency, Heard, Listed, Offered, Overdue, Response, Reversion,
-    Shift, Step, Summary, Trip,
+    Command, Delay, Event, FeederWindow, Frequency, Glide, Heard, IslandFrequency, Listed, Meters, Offered,
+    Overdue, Response, Reversion, Shift, Step, Summary, Trip, WrongWay,
 };
 use crate::file::{read_json, write_json};
 use crate::servers::{Copy, Disk, Grant, Published, Stored};
@@ -56,6 +56,10 @@ part! {
     heard: Heard,
     overdue: Overdue,
     frequency: Frequency,
+    islands: IslandFrequency,
+    glides: Glide,
+    meters: Meters,
+    wrong_ways: WrongWay,
     offered: Offered,
     delays: Delay,
 }

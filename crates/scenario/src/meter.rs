@@ -36,6 +36,19 @@ impl MeterKind {
     pub fn settling_ms(&self) -> u32 {
         u32::from(self.average_ms) + u32::from(self.update_ms)
     }
+
+    /// How long after a step half of a fleet with these `kinds` show half of it, noise aside.
+    pub fn median_delay_ms(kinds: &[(f64, Self)]) -> u32 {
+        let moved =
+            |kind: &Self, ms: u32| match (ms.checked_sub((kind.average_ms / 2).into()), kind.update_ms) {
+                (None, _) => 0.0,
+                (Some(_), 0) => 1.0,
+                (Some(since), every) => (f64::from(since) / f64::from(every)).min(1.0),
+            };
+        let half =
+            |&ms: &u32| kinds.iter().map(|(share, kind)| share * moved(kind, ms)).sum::<f64>() > 0.5 - 1e-9;
+        (0..2 * u32::from(Self::MAX_MS)).find(half).unwrap_or(0)
+    }
 }
 
 /// One meter. It has no state: its bias, its noise and the moments of its updates follow from its draws.
@@ -122,6 +135,19 @@ mod tests {
         }
         let moved = meters(kind).filter(|meter| meter.read(250, drop_at_zero) < 49_900).count();
         assert!((430..570).contains(&moved), "{moved}");
+    }
+
+    #[test]
+    fn the_median_meter_is_late_only_if_most_average_or_hold() {
+        let (averaging, holding) =
+            (MeterKind { average_ms: 200, ..EXACT }, MeterKind { update_ms: 1000, ..EXACT });
+        let mixes = [
+            &MeterKind::FIELD[..],
+            &[(0.4, EXACT), (0.6, averaging)],
+            &[(1.0, holding)],
+            &[(0.25, EXACT), (0.75, holding)],
+        ];
+        assert_eq!(mixes.map(MeterKind::median_delay_ms), [0, 100, 500, 334]);
     }
 
     #[test]

@@ -1,11 +1,28 @@
 //! The scenario's clock and true frequency, as one shard sees them.
 
-use nordlicht_record::Law;
-use nordlicht_scenario::{Grid, NOMINAL_HZ, Scenario, Shape, Step};
+use nordlicht_record::{Law, Truth};
+use nordlicht_scenario::{Grid, Meter, NOMINAL_HZ, Scenario, Shape, Step, Zone};
 use nordlicht_wire::RegionId;
 
-/// The samples of one tick lie within this many milliseconds.
-const CACHED_MS: usize = 4;
+/// A device that is late still takes the samples of this many milliseconds back.
+const CATCH_UP_MS: usize = 2000;
+
+/// A zone's latest milliseconds: for each, the sum since time 0 of the frequency above 50 Hz, in microhertz.
+/// Any mean is then one subtraction.
+#[derive(Clone)]
+struct Past {
+    /// A ring, whose length is a power of two.
+    sums: Vec<i64>,
+    /// The first millisecond that it does not hold yet.
+    next_ms: i64,
+}
+
+impl Past {
+    #[inline(always)]
+    fn sum(&self, ms: i64) -> i64 {
+        if ms < 0 { 0 } else { self.sums[ms as usize & (self.sums.len() - 1)] }
+    }
+}
 
 pub fn law(scenario: &Scenario, region: RegionId) -> Law {
     let nordlicht_scenario::Law { deadband_mhz, full_mhz } = scenario.grid.law(region);
@@ -25,15 +42,17 @@ pub struct TrueGrid {
     ms_taken: u64,
     /// By grid entry.
     islands: Vec<Option<f64>>,
-    /// By region: frequencies, each with the millisecond of the scenario that it is for.
-    cache: Vec<[(u64, f32); CACHED_MS]>,
-    /// By region: how long after accepting a command a device acts on it.
+    /// By zone.
+    past: Vec<Past>,
+    /// By zone: how long after accepting a command a device acts on it.
     extra_delay_us: Vec<u64>,
 }
 
 impl TrueGrid {
     pub fn new(scenario: &Scenario, endless: bool) -> Self {
-        let regions = usize::from(scenario.fleet.regions);
+        let zones = scenario.grid.zones();
+        let settling_ms = scenario.fleet.meters.iter().map(|kind| kind.1.settling_ms() as usize).max();
+        let kept_ms = (settling_ms.unwrap_or(0) + CATCH_UP_MS).next_power_of_two();
         Self {
             grid: scenario.grid.clone(),
             duration_us: ((scenario.duration_s * 1e6).round() as u64).max(1),
@@ -44,8 +63,8 @@ impl TrueGrid {
             steps_taken: 0,
             ms_taken: 0,
             islands: vec![None; scenario.grid.entries.len()],
-            cache: vec![[(u64::MAX, 0.0); CACHED_MS]; regions],
-            extra_delay_us: vec![0; regions],
+            past: vec![Past { sums: vec![0; kept_ms], next_ms: 0 }; zones],
+            extra_delay_us: vec![0; zones],
         }
     }
 
@@ -60,20 +79,46 @@ impl TrueGrid {
         }
     }
 
-    /// The frequency holds still within each millisecond.
+    /// The true frequency, which holds still within each millisecond, and what the meter shows in mHz.
     #[inline(always)]
-    pub fn hz(&mut self, region: RegionId, at_us: u64) -> f32 {
-        let Some(ms) = at_us.checked_sub(self.zero_us).map(|us| us / 1000) else { return NOMINAL_HZ as f32 };
-        let place = (usize::from(region), ms as usize % CACHED_MS);
-        if self.cache[place.0][place.1].0 != ms {
-            self.cache[place.0][place.1] = (ms, self.hz_at(region, ms) as f32);
+    pub fn measure(&mut self, zone: Zone, at_us: u64, meter: &Meter) -> (f32, u16) {
+        // Until time 0 is known, it lies far ahead.
+        let ms = (at_us as i64 - self.zero_us.min(1 << 60) as i64).div_euclid(1000);
+        let (span, hz) = (meter.span(ms), self.mean_hz(zone, ms, ms));
+        let mean_hz = if *span.start() == ms { hz } else { self.mean_hz(zone, *span.start(), *span.end()) };
+        (hz as f32, meter.show(*span.end(), mean_hz))
+    }
+
+    #[inline(always)]
+    fn mean_hz(&mut self, zone: Zone, first_ms: i64, last_ms: i64) -> f64 {
+        if last_ms >= self.past[usize::from(zone)].next_ms {
+            self.extend(zone, last_ms);
         }
-        self.cache[place.0][place.1].1
+        let past = &self.past[usize::from(zone)];
+        NOMINAL_HZ
+            + (past.sum(last_ms) - past.sum(first_ms - 1)) as f64 / (1e6 * (last_ms - first_ms + 1) as f64)
+    }
+
+    #[inline(never)]
+    fn extend(&mut self, zone: Zone, last_ms: i64) {
+        let Past { ref sums, next_ms } = self.past[usize::from(zone)];
+        let kept = sums.len();
+        for ms in next_ms.max(last_ms - kept as i64)..=last_ms {
+            let t = self.seconds(ms as u64);
+            let island = self.grid.deciding(zone, t).and_then(|entry| self.islands[entry]);
+            let above = (island.unwrap_or_else(|| self.grid.hz(zone, t)) - NOMINAL_HZ) * 1e6;
+            let past = &mut self.past[usize::from(zone)];
+            (past.sums[ms as usize % kept], past.next_ms) = (past.sum(ms - 1) + above.round() as i64, ms + 1);
+        }
+    }
+
+    pub fn region(&self, zone: Zone) -> RegionId {
+        self.grid.region(zone)
     }
 
     #[inline]
-    pub fn extra_delay_us(&self, region: RegionId) -> u64 {
-        self.extra_delay_us[usize::from(region)]
+    pub fn extra_delay_us(&self, zone: Zone) -> u64 {
+        self.extra_delay_us[usize::from(zone)]
     }
 
     /// The next step that is due, with its time.
@@ -87,30 +132,31 @@ impl TrueGrid {
         })
     }
 
-    /// Moves on by one millisecond of the scenario, if that is due. Returns its time, and fills in `hz`.
-    pub fn take_ms(&mut self, now_us: u64, hz: &mut Vec<f64>) -> Option<u64> {
+    /// Moves on by one millisecond of the scenario, if that is due. Returns its time, and fills in `zones`.
+    pub fn take_ms(&mut self, now_us: u64, zones: &mut Vec<Truth>) -> Option<u64> {
         let (ms, at_us) = (self.ms_taken, self.zero_us.saturating_add(self.ms_taken * 1000));
         if at_us > now_us.min(self.end_us()) {
             return None;
         }
         self.ms_taken += 1;
-        hz.clear();
-        for region in 0..self.grid.regions {
-            hz.push(self.hz_at(region, ms));
-            let entry = self.grid.deciding(region, self.seconds(ms));
-            self.extra_delay_us[usize::from(region)] =
-                match entry.map(|entry| &self.grid.entries[entry].shape) {
-                    Some(Shape::Island { extra_delay_ms, .. }) => (extra_delay_ms * 1000.0) as u64,
-                    _ => 0,
-                };
+        zones.clear();
+        for zone in 0..self.past.len() as Zone {
+            let (t, hz) = (self.seconds(ms), self.mean_hz(zone, ms as i64, ms as i64));
+            let shape = self.grid.deciding(zone, t).map(|entry| &self.grid.entries[entry].shape);
+            let glides =
+                matches!(shape, Some(Shape::Ramp { .. } | Shape::Swing { .. } | Shape::Recording(_)));
+            zones.push(Truth {
+                region: self.grid.region(zone),
+                hz,
+                glides,
+                apart: self.grid.is_apart(zone, t),
+            });
+            self.extra_delay_us[usize::from(zone)] = match shape {
+                Some(Shape::Island { extra_delay_ms, .. }) => (extra_delay_ms * 1000.0) as u64,
+                _ => 0,
+            };
         }
         Some(at_us)
-    }
-
-    #[inline(never)]
-    fn hz_at(&self, region: RegionId, ms: u64) -> f64 {
-        let island = self.grid.deciding(region, self.seconds(ms)).and_then(|entry| self.islands[entry]);
-        island.unwrap_or_else(|| self.grid.hz(region, self.seconds(ms)))
     }
 
     fn seconds(&self, ms: u64) -> f64 {

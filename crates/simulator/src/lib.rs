@@ -8,6 +8,7 @@ mod flash;
 mod grid;
 mod home;
 mod layout;
+mod meters;
 mod network;
 pub mod plan;
 mod pool;

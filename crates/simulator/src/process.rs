@@ -241,9 +241,11 @@ impl Process<'_> {
             let (mut response_w, mut batteries) = (0.0, 0);
             for shard in &self.shards {
                 let status = shard.status.lock().expect("no shard panics");
-                let regions = self.plan.scenario.grid.entries[entry].zones.iter();
-                for region in regions.filter_map(|&region| status.batteries.get(usize::from(region))) {
-                    (response_w, batteries) = (response_w - region.response_w, batteries + region.count);
+                let grid = &self.plan.scenario.grid;
+                let inside =
+                    |zone| [zone, grid.region(zone)].iter().any(|it| grid.entries[entry].zones.contains(it));
+                for (_, zone) in (0..).zip(&status.batteries).filter(|&(zone, _)| inside(zone)) {
+                    (response_w, batteries) = (response_w - zone.response_w, batteries + zone.count);
                 }
             }
             emit(&Event::Power { entry, at_us, response_w, batteries })?;

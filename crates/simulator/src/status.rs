@@ -136,7 +136,7 @@ impl Edge {
     }
 }
 
-/// The batteries of one region.
+/// The batteries of one zone.
 #[derive(Clone, Copy, Default)]
 pub struct Batteries {
     pub count: u64,
@@ -155,7 +155,7 @@ pub struct Status {
     /// Since the process last took it.
     pub lag: Lag,
     pub edge: Option<Edge>,
-    /// By region.
+    /// By zone.
     pub batteries: Vec<Batteries>,
 }
 

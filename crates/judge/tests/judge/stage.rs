@@ -145,15 +145,21 @@ impl Stage {
             regions: 2,
             trace_one_in: self.trace_one_in,
             keeps_frequency: host == 0,
-            devices: seats.iter().map(|seat| (*seat, 10_000)).collect(),
+            zones: 2,
+            meter_delay_us: 0,
+            devices: seats
+                .iter()
+                .map(|&seat| Watched { seat, zone: seat.feeder % 2, trip_us: 10_000, settling_ms: 0 })
+                .collect(),
         });
-        recorder.begin(on_host(host, 0) as u64);
+        recorder.begin(on_host(host, 0) as u64, on_host(host, DURATION_MS) as u64);
         let mut holds_until = vec![i64::MIN; seats.len()];
         let mut unacked: Vec<(usize, Reading)> = Vec::new();
         for ms in -600..DURATION_MS + 500 {
             let now_us = on_host(host, ms) as u64;
             recorder.tick(now_us, |device| ms < holds_until[device]);
-            recorder.frequency(now_us, &[hz(ms); 2]);
+            recorder
+                .frequency(now_us, &[0, 1].map(|region| Truth { region, hz: hz(ms), ..Truth::default() }));
             if hz(ms) != hz(ms - 1) {
                 (0..2).for_each(|region| recorder.step(now_us, region, hz(ms - 1), hz(ms)));
             }

@@ -71,7 +71,7 @@ impl Commands {
         let before = self.activation(watch);
         (watch.obedience.last, watch.obedience.following) = (last, following);
         let change = (watch.region, before, self.activation(watch));
-        if watch.owed() && change.1 != change.2 {
+        if watch.timed() && change.1 != change.2 {
             if self.run.0 != change {
                 self.end_run();
             }

@@ -7,7 +7,9 @@ mod commands;
 mod histogram;
 mod readings;
 mod steps;
+mod truth;
 mod windows;
+mod wrong_way;
 
 use std::collections::VecDeque;
 use std::path::Path;
@@ -18,7 +20,10 @@ use self::commands::{Commands, Obedience};
 use self::histogram::Histogram;
 use self::readings::{Clock, Readings};
 use self::steps::Steps;
-use crate::devices::{Event, Frequency, Happening, Heard, Offered, Wait};
+use self::truth::Census;
+pub use self::truth::Truth;
+use self::wrong_way::WrongWays;
+use crate::devices::{Event, Happening, Heard, Offered, Wait};
 use crate::{Error, Law, MILLISECOND, Micros, Outcome, Part, SECOND, is_traced};
 
 /// How long after a disturbance a device is owed commands again.
@@ -40,8 +45,21 @@ pub struct Setup {
     pub trace_one_in: u32,
     /// True for exactly one recorder of a drill: it writes down the true frequency.
     pub keeps_frequency: bool,
-    /// Each device's seat, and one draw of its link's downward delay in microseconds.
-    pub devices: Vec<(Seat, u32)>,
+    /// How many regions there are, and islands inside them. See [`Truth`].
+    pub zones: usize,
+    /// How long after a step half of the fleet's meters show half of it.
+    pub meter_delay_us: Micros,
+    pub devices: Vec<Watched>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Watched {
+    pub seat: Seat,
+    pub zone: u16,
+    /// One draw of its link's downward delay.
+    pub trip_us: u32,
+    /// Its meter's `average_ms` and `update_ms` together.
+    pub settling_ms: u32,
 }
 
 pub struct Sample {
@@ -74,6 +92,8 @@ struct Watch {
     region: RegionId,
     trip_us: u32,
     traced: bool,
+    /// Whether its feeder is an island inside its region.
+    apart: bool,
     /// The disturbances that are on, or ended within [`GRACE`].
     disturbances: u16,
     /// The bits of the open steps that it has yet to answer, as of the first `edges_seen` edges.
@@ -91,10 +111,24 @@ impl Watch {
         self.disturbances == 0
     }
 
+    /// Whether it is owed its region's edges too.
+    #[inline(always)]
+    fn timed(&self) -> bool {
+        self.owed() && !self.apart
+    }
+
     /// All that decides how a command that it applies is counted.
     #[inline(always)]
     fn standing(&self) -> impl PartialEq + use<> {
-        (self.obedience, self.pending, self.edges_seen, self.disturbances, self.feeder, self.traced)
+        (
+            self.obedience,
+            self.pending,
+            self.edges_seen,
+            self.disturbances,
+            self.feeder,
+            self.traced,
+            self.apart,
+        )
     }
 }
 
@@ -106,25 +140,29 @@ pub struct Recorder {
     readings: Readings,
     commands: Commands,
     steps: Steps,
+    wrong_ways: WrongWays,
     lag: Histogram<LAG_STEP>,
     /// When a device's disturbance stops counting, in order. It holds one entry for each that has ended.
     graces: VecDeque<(Micros, u32)>,
     /// By region.
     heard: Vec<Option<Heard>>,
-    last_hz: Vec<f64>,
+    census: Census,
+    /// By zone.
+    truths: Vec<Truth>,
 }
 
 impl Recorder {
     pub fn new(setup: Setup) -> Self {
-        let mut feeders: Vec<_> = setup.devices.iter().map(|(seat, _)| seat.feeder).collect();
+        let mut feeders: Vec<_> = setup.devices.iter().map(|device| device.seat.feeder).collect();
         feeders.sort_unstable();
         feeders.dedup();
-        let watch = |&(seat, trip_us): &(Seat, u32)| Watch {
+        let watch = |&Watched { seat, trip_us, .. }: &Watched| Watch {
             seat,
             feeder: feeders.partition_point(|&feeder| feeder < seat.feeder) as u16,
             region: seat.feeder % setup.regions,
             trip_us,
             traced: is_traced(setup.seed, setup.trace_one_in, seat),
+            apart: false,
             disturbances: 0,
             pending: 0,
             edges_seen: 0,
@@ -136,18 +174,21 @@ impl Recorder {
         part.summary.host = setup.host;
         part.summary.devices = watches.len() as u64;
         part.summary.trace_one_in = setup.trace_one_in;
+        part.summary.meter_delay_us = setup.meter_delay_us;
         Self {
             part,
             keeps_frequency: setup.keeps_frequency,
             zero: Micros::MAX,
             readings: Readings::new(feeders.len()),
             commands: Commands::new(setup.regions, &watches),
-            steps: Steps::new(setup.regions, &watches),
+            steps: Steps::new(setup.regions, &watches, setup.meter_delay_us),
+            wrong_ways: WrongWays::new(&setup.devices, setup.zones),
             watches,
             lag: Histogram::default(),
             graces: VecDeque::new(),
             heard: vec![None; setup.regions.into()],
-            last_hz: vec![f64::NAN; setup.regions.into()],
+            census: Census::new(setup.regions),
+            truths: vec![Truth { hz: f64::NAN, ..Truth::default() }; setup.zones],
         }
     }
 
@@ -168,12 +209,9 @@ impl Recorder {
         self.readings.windows.prefetch(prefetch);
     }
 
-    pub fn keeps_frequency(&self) -> bool {
-        self.keeps_frequency
-    }
-
-    /// Names the scenario's time 0, before it comes. Record from the first sample on all the same.
-    pub fn begin(&mut self, zero_us: u64) {
+    /// Names the scenario's time 0 and its end, before they come. Record from the first sample on all the same.
+    pub fn begin(&mut self, zero_us: u64, end_us: u64) {
+        self.wrong_ways.end = end_us.min(Micros::MAX as u64) as Micros;
         self.zero = zero_us as Micros;
         self.lag = Histogram::default();
     }
@@ -185,27 +223,33 @@ impl Recorder {
         while let Some((_, device)) = self.graces.pop_front_if(|(due, _)| *due <= now) {
             // A fall that was seen only at its next sample would count against the time in which it is owed.
             self.observe(device as usize, now, follows(device as usize));
-            let watch = &mut self.watches[device as usize];
-            self.steps.catch_up(watch);
-            watch.disturbances -= 1;
-            if watch.owed() {
-                self.steps.count(watch, 1);
-                self.commands.count(watch, 1);
-                self.trace(device as usize, now, Happening::Owed);
-            }
+            self.change_standing(device as usize, now, |watch| watch.disturbances -= 1);
         }
         self.steps.tick(now);
     }
 
-    /// The true frequency of every region. Call it for each millisecond of the scenario, its end included.
-    pub fn frequency(&mut self, at_us: u64, hz_by_region: &[f64]) {
-        if !self.keeps_frequency {
-            return;
-        }
-        for ((region, last), hz) in (0..).zip(&mut self.last_hz).zip(hz_by_region) {
-            let hz = (hz * 1e6).round() / 1e6;
-            if std::mem::replace(last, hz) != hz {
-                self.part.frequency.push(Frequency { at_us: at_us as Micros, region, hz });
+    /// The true frequency of every zone. Call it for each millisecond of the scenario, its end included.
+    pub fn frequency(&mut self, at_us: u64, zones: &[Truth]) {
+        let at = at_us as Micros;
+        for (zone, truth) in zones.iter().enumerate() {
+            let truth = Truth { hz: (truth.hz * 1e6).round() / 1e6, ..*truth };
+            let last = std::mem::replace(&mut self.truths[zone], truth);
+            if self.keeps_frequency {
+                truth.write(zone as u16, at, last, &mut self.part);
+            }
+            if truth.hz != last.hz {
+                self.wrong_ways.allow(
+                    zone,
+                    at,
+                    self.steps.laws[usize::from(truth.region)].right_way(truth.hz),
+                );
+            }
+            if truth.apart != last.apart {
+                for device in 0..self.watches.len() {
+                    if self.wrong_ways.zone(device) == zone {
+                        self.change_standing(device, at, |watch| watch.apart = truth.apart);
+                    }
+                }
             }
         }
     }
@@ -227,10 +271,15 @@ impl Recorder {
             self.lag.add(now - scheduled, 1);
         }
         let region = watch.region;
-        if sample.honest {
+        let sound = sample.honest && !watch.apart;
+        if sound {
             self.steps.sampled(region, scheduled, sample.arrives_us.map(|at| at as Micros));
         }
         if sample.arrives_us.is_some() {
+            if counted && reading.values.is_valid() {
+                let eighths = reading.head.interval.eighths();
+                self.census.heard(region, (self.zero, scheduled), sound, eighths, &mut self.part);
+            }
             match &mut self.heard[usize::from(region)] {
                 Some(heard) if scheduled - heard.until_us <= SILENCE => {
                     heard.until_us = heard.until_us.max(scheduled);
@@ -275,9 +324,22 @@ impl Recorder {
         }
     }
 
+    /// From `at_us` on, the device acts on this frequency order: the droop's response in its command, or 0 if it
+    /// has dropped that. A command that lapses, and a loss of power, need no call.
+    #[inline]
+    pub fn acts(&mut self, device: usize, at_us: u64, response: i16) {
+        self.wrong_ways.acts(device, at_us as Micros, response);
+    }
+
+    /// Whether the device's meter is neither stuck nor garbled, from now on.
+    pub fn set_honest(&mut self, device: usize, now_us: u64, honest: bool) {
+        self.wrong_ways.set_honest(device, now_us as Micros, honest);
+    }
+
     /// The device lost power, and with it its command. This does not replace [`Recorder::disturb`].
     pub fn powered_off(&mut self, device: usize, now_us: u64) {
         self.commands.release(&mut self.watches[device]);
+        self.acts(device, now_us, 0);
         self.trace(device, now_us as Micros, Happening::Off);
     }
 
@@ -285,17 +347,7 @@ impl Recorder {
     /// disables its concentrator. Disturbances nest.
     pub fn disturb(&mut self, device: usize, now_us: u64, following: bool) {
         self.observe(device, now_us as Micros, following);
-        let watch = &mut self.watches[device];
-        let was_owed = watch.owed();
-        if was_owed {
-            self.commands.count(watch, -1);
-            self.steps.count(watch, -1);
-            self.steps.excuse(watch, now_us as Micros);
-        }
-        watch.disturbances += 1;
-        if was_owed {
-            self.trace(device, now_us as Micros, Happening::Excused);
-        }
+        self.change_standing(device, now_us as Micros, |watch| watch.disturbances += 1);
     }
 
     /// One disturbance ends. The device is owed commands again 2 s after its last.
@@ -339,13 +391,33 @@ impl Recorder {
         self.readings.finish(&mut part);
         self.commands.finish(&mut part);
         self.steps.finish(&mut part);
+        self.census.finish(&mut part);
+        self.wrong_ways.finish(&mut part, &self.watches);
         part
+    }
+
+    /// Changes what a device is owed.
+    fn change_standing(&mut self, device: usize, now: Micros, change: impl FnOnce(&mut Watch)) {
+        let watch = &mut self.watches[device];
+        self.steps.catch_up(watch);
+        let (was_owed, was_timed) = (watch.owed(), watch.timed());
+        change(watch);
+        if watch.timed() != was_timed {
+            let change = if was_timed { -1 } else { 1 };
+            self.commands.count(watch, change);
+            self.steps.count(watch, change);
+            self.steps.excuse(watch, now);
+        }
+        if watch.owed() != was_owed {
+            self.trace(device, now, if was_owed { Happening::Excused } else { Happening::Owed });
+        }
     }
 
     #[inline(always)]
     fn observe(&mut self, device: usize, now: Micros, following: bool) {
         if self.commands.observe(&mut self.watches[device], now, following) {
             self.part.summary.reverted += 1;
+            self.wrong_ways.acts(device, now, 0);
             self.trace(device, now, Happening::Reverted);
         }
     }

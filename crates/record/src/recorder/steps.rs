@@ -61,19 +61,21 @@ pub struct Steps {
     open: Vec<Vec<Open>>,
     owed: Vec<Owed>,
     pub laws: Vec<Law>,
+    meter_delay: Micros,
     edges: u32,
     /// No sample from then on can be an edge's first, or the first to arrive.
     timed_until: Micros,
 }
 
 impl Steps {
-    pub fn new(regions: RegionId, watches: &[Watch]) -> Self {
+    pub fn new(regions: RegionId, watches: &[Watch], meter_delay: Micros) -> Self {
         let mut steps = Self {
             rows: Vec::new(),
             answers: Vec::new(),
             open: (0..regions).map(|_| Vec::new()).collect(),
             owed: vec![Owed::default(); regions.into()],
             laws: vec![Law::default(); regions.into()],
+            meter_delay,
             edges: 0,
             timed_until: Micros::MIN,
         };
@@ -102,7 +104,7 @@ impl Steps {
         }
         let open = &mut self.open[usize::from(region)];
         if let Some(previous) = open.last_mut() {
-            previous.closes = Some(at.max(previous.at + LEAST_WATCH));
+            previous.closes = Some(at.max(previous.at + LEAST_WATCH) + self.meter_delay);
         }
         if open.len() == u32::BITS as usize {
             open.remove(0);
@@ -119,8 +121,7 @@ impl Steps {
     pub fn catch_up(&self, watch: &mut Watch) {
         for edge in self.open[usize::from(watch.region)].iter().filter(|edge| edge.number >= watch.edges_seen)
         {
-            watch.pending =
-                if watch.disturbances == 0 { watch.pending | edge.bit } else { watch.pending & !edge.bit };
+            watch.pending = if watch.timed() { watch.pending | edge.bit } else { watch.pending & !edge.bit };
         }
         watch.edges_seen = self.edges;
     }
@@ -141,7 +142,9 @@ impl Steps {
             return;
         }
         let earliest = |known: Option<Micros>, new: Micros| Some(known.map_or(new, |known| known.min(new)));
-        for edge in self.open[usize::from(region)].iter().filter(|edge| scheduled >= edge.at) {
+        for edge in
+            self.open[usize::from(region)].iter().filter(|edge| scheduled >= edge.at + self.meter_delay)
+        {
             let row = &mut self.rows[edge.step];
             row.first_sample_us = earliest(row.first_sample_us, scheduled);
             if let Some(arrives) = arrives {

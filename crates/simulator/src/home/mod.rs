@@ -16,14 +16,15 @@ use std::sync::Arc;
 use fastrand::Rng;
 use nordlicht_device::{Contacts, Device, DeviceTime, Provision};
 use nordlicht_record::{Outcome, Recorder};
-pub use nordlicht_scenario::Gaussian;
-use nordlicht_wire::{Class, DeviceId, Key, MasterKey, Reading, RegionId};
+use nordlicht_scenario::{Gaussian, Zone};
+use nordlicht_wire::{Class, DeviceId, Key, MasterKey, Reading};
 
 pub use self::appliance::{Appliance, LAG_US};
 use self::backlog::ShortBacklog;
 use self::clock::Clock;
 pub use self::visit::Obeyed;
 use crate::grid::TrueGrid;
+use crate::meters::Meters;
 use crate::network::{Line, Mailbox, NO_CONCENTRATOR, Network, Verifier, fault};
 use crate::status::{Status, Work};
 use crate::wheel::{Wheel, tick_after};
@@ -63,6 +64,7 @@ impl Factory {
 pub struct World {
     pub network: Network,
     pub grid: TrueGrid,
+    pub meters: Meters,
     pub recorder: Option<Recorder>,
     pub status: Status,
     pub factory: Factory,
@@ -127,7 +129,7 @@ pub struct Household {
     alarm: u32,
     /// In the shard's own numbering.
     pub feeder: u16,
-    pub region: RegionId,
+    pub zone: Zone,
     /// An activation that the appliance has yet to be told of, and when it came: so many [`TOLD_STEP_US`] after
     /// the appliance was last looked at, less one. See [`Self::activate`].
     untold: (i16, Option<NonZeroU16>),
@@ -157,7 +159,7 @@ impl Household {
     #[inline(never)]
     fn activate_now(&mut self, world: &mut World, index: u32, now_us: u64, activation: i16) {
         self.tell_appliance(world);
-        match world.grid.extra_delay_us(self.region) {
+        match world.grid.extra_delay_us(self.zone) {
             0 => self.steer(world, |appliance| appliance.follow(now_us, activation)),
             _ if world.deferred.len() >= MAX_DEFERRED => world.status.overflows += 1,
             delay_us => world.deferred.push_back((now_us + delay_us, index, activation)),
@@ -173,7 +175,7 @@ impl Household {
         }
     }
 
-    /// Changes the appliance's target, and the sum of its region's batteries with it.
+    /// Changes the appliance's target, and the sum of its zone's batteries with it.
     #[inline(always)]
     fn steer(&mut self, world: &mut World, change: impl FnOnce(&mut Appliance)) {
         let before_w = self.appliance.target_w;
@@ -181,7 +183,7 @@ impl Household {
         // The class is a toss-up, so it is not branched on.
         let counts = f64::from(self.appliance.class == Class::Battery);
         let change_w = f64::from(self.appliance.target_w) - f64::from(before_w);
-        world.status.batteries[usize::from(self.region)].target_w += counts * change_w;
+        world.status.batteries[usize::from(self.zone)].target_w += counts * change_w;
     }
 
     #[inline(always)]
@@ -235,7 +237,7 @@ impl Home {
     pub fn new(
         id: DeviceId,
         feeder: (u16, u16),
-        region: RegionId,
+        zone: Zone,
         appliance: Appliance,
         factory: &Factory,
     ) -> (Self, Papers) {
@@ -245,7 +247,7 @@ impl Home {
             clock: Clock::new(0, DeviceTime(0), 0),
             alarm: 0,
             feeder: feeder.1,
-            region,
+            zone,
             untold: (0, None),
             powered: false,
             seated: false,

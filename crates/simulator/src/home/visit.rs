@@ -8,7 +8,6 @@ use super::{Home, Household, WINDOW_US, World, misbehave};
 use crate::network::{Parsed, fault};
 use crate::status::Work;
 
-const FREQUENCY_NOISE_MHZ: f32 = 5.0;
 const POWER_NOISE_W: f32 = 21.0;
 /// A device that is later than this skips the windows that it has missed, or a stall would never end.
 /// So does one whose cluster time has leapt.
@@ -34,13 +33,13 @@ impl Host for Sampling<'_> {
         if *due_us >= world.sample_until_us {
             return None;
         }
-        let (hz, random) = (world.grid.hz(household.region, *due_us), world.rng.u64(..));
+        let (hz, mut mhz) = world.grid.measure(household.zone, *due_us, &world.meters.of(self.index));
+        let random = world.rng.u64(..);
         household.tell_appliance(world);
         if !household.following {
             household.steer(world, |appliance| appliance.fall_back(*due_us, hz));
         }
         let mut power_w = household.appliance.power_w(*due_us, world.gaussian.draw(random));
-        let mut mhz = (hz * 1000.0 + FREQUENCY_NOISE_MHZ * world.gaussian.draw(random >> 12) + 0.5) as u16;
         let line = &world.network.lines[self.index as usize];
         if line.faults != 0 {
             if line.faults & fault::OVERLOAD != 0 {
@@ -188,6 +187,14 @@ impl World {
         }
     }
 
+    /// Notes the frequency order that a home acts on from now on.
+    #[inline]
+    fn acts(&mut self, home: u32, at_us: u64, response: i16) {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.acts(home as usize, at_us, response);
+        }
+    }
+
     #[inline(always)]
     fn sampled(&mut self, home: u32, reading: &Reading, sample: Sample) {
         self.status.live.sampled += 1;
@@ -325,6 +332,9 @@ impl Home {
             let activation =
                 order.activation * i16::from(order.classes & household.appliance.class.bit() != 0);
             household.activate(world, index, now_us, activation);
+        }
+        if before.is_none_or(|before| before.2 != order.region_activation) {
+            world.acts(index, now_us, order.region_activation);
         }
         Some(Obeyed { order: order.activation, asked_before: before.map(|before| before.2) })
     }

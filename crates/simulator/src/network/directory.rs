@@ -3,27 +3,31 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_wire::{DeviceId, FeederId, Kind, Seat};
+use nordlicht_scenario::{Fleet, Ids};
+use nordlicht_wire::{FeederId, Kind, Seat};
 use rustc_hash::FxHashMap;
 
-/// Some devices of one feeder. Each starts on the seat that its id gives, but an operator may move it.
+/// Some devices of one feeder. Each starts on the seat that its number gives, but an operator may move it.
 #[derive(Clone)]
 #[repr(C)]
 pub struct Directory {
     /// Their indices in the shard.
     pub homes: Range<u32>,
     pub feeder: FeederId,
-    first_id: DeviceId,
+    first_number: u32,
     /// For each seat of the whole feeder, the index of its first holder.
     by_seat: Arc<[u32]>,
     /// The other seats that they have named. It starts again if there are more than two for each device.
     moved: FxHashMap<Seat, u32>,
+    /// With the fleet's seed.
+    ids: (Ids, u64),
 }
 
 impl Directory {
     /// All of a feeder's devices that a shard has.
-    pub fn new(homes: Range<u32>, feeder: FeederId, first_id: DeviceId, by_seat: Arc<[u32]>) -> Self {
-        Self { homes, feeder, first_id, by_seat, moved: FxHashMap::default() }
+    pub fn new(homes: Range<u32>, fleet: &Fleet, feeder: FeederId, by_seat: Arc<[u32]>) -> Self {
+        let (first_number, ids) = (fleet.devices_on(feeder).start, (fleet.ids, fleet.seed));
+        Self { homes, feeder, first_number, by_seat, moved: FxHashMap::default(), ids }
     }
 
     pub fn part(&self, homes: Range<u32>) -> Self {
@@ -58,13 +62,14 @@ impl Directory {
         match kind.seat(frame) {
             Some(seat) if self.is_original(seat) => self.first_holder(seat.index),
             Some(seat) => self.moved.get(&seat).copied(),
-            None => self.home(kind.device(frame)?),
+            None => self.home(self.ids.0.number(self.ids.1, kind.device(frame)?)),
         }
     }
 
+    /// By a device's number in the fleet, not its id.
     #[inline]
-    pub fn home(&self, device: DeviceId) -> Option<u32> {
-        self.first_holder(device.wrapping_sub(self.first_id))
+    pub fn home(&self, device: u32) -> Option<u32> {
+        self.first_holder(device.wrapping_sub(self.first_number))
     }
 
     #[inline]

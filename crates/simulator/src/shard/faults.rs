@@ -208,6 +208,15 @@ impl Shard {
                         recorder.undisturb(home as usize, now_us);
                     }
                 }
+                Some(DeviceEffect::Stuck { .. } | DeviceEffect::Garble) => {
+                    if let Some(recorder) = &mut world.recorder {
+                        recorder.set_honest(
+                            home as usize,
+                            now_us,
+                            faults & (fault::STUCK | fault::GARBLE) == 0,
+                        );
+                    }
+                }
                 _ => {}
             }
             world.set_faults(home, faults);
@@ -257,7 +266,10 @@ impl Shard {
         let (mut done, mut theirs) = (0, (None, Vec::new()));
         while let Some(home) = homes.pop_if(|_| done < REPLAY_TURN) {
             let household = &self.homes[home as usize].household;
-            let group = (household.region, self.feeders[usize::from(household.feeder)].directory.feeder);
+            let group = (
+                self.world.grid.region(household.zone),
+                self.feeders[usize::from(household.feeder)].directory.feeder,
+            );
             if theirs.0 != Some(group) {
                 let addressed = |&id: &_| {
                     self.down.known.get(id).is_some_and(|known| known.command.addresses(group.0, group.1))

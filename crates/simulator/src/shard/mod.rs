@@ -8,7 +8,7 @@ mod work;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_record::Recorder;
+use nordlicht_record::Truth;
 use nordlicht_wire::{Class, DeviceId};
 
 use self::faults::Faults;
@@ -60,7 +60,7 @@ impl Shard {
             Order::Start { zero_us } => {
                 world.grid.zero_us = zero_us;
                 world.sample_until_us = world.sample_until_us.min(world.grid.end_us());
-                world.recorder.iter_mut().for_each(|recorder| recorder.begin(zero_us));
+                world.recorder.iter_mut().for_each(|recorder| recorder.begin(zero_us, world.sample_until_us));
             }
             Order::Begin { id, ref fault } => {
                 return Some(Report::Begun { id, devices: self.begin(now_us, id, fault) });
@@ -77,12 +77,11 @@ impl Shard {
     }
 
     /// What is done once a tick.
-    fn tick(&mut self, now_us: u64, elapsed_us: u64, hz: &mut Vec<f64>) {
+    fn tick(&mut self, now_us: u64, elapsed_us: u64, zones: &mut Vec<Truth>) {
         let Self { homes, world, .. } = self;
-        let follows_grid =
-            world.grid.has_island || world.recorder.as_ref().is_some_and(Recorder::keeps_frequency);
-        while follows_grid && let Some(at_us) = world.grid.take_ms(now_us, hz) {
-            world.recorder.iter_mut().for_each(|recorder| recorder.frequency(at_us, hz));
+        let follows_grid = world.grid.has_island || world.recorder.is_some();
+        while follows_grid && let Some(at_us) = world.grid.take_ms(now_us, zones) {
+            world.recorder.iter_mut().for_each(|recorder| recorder.frequency(at_us, zones));
         }
         while let Some((due_us, home, activation)) = world.deferred.pop_front_if(|next| next.0 <= now_us) {
             homes[home as usize].act(world, due_us, activation);

@@ -3,6 +3,7 @@
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::sync::{Arc, Mutex};
 
+use nordlicht_record::Truth;
 use nordlicht_runtime::true_monotonic_us;
 
 use super::{PUBLISH_US, Shard};
@@ -44,7 +45,7 @@ pub struct Running {
     counted_us: u64,
     overflows: u64,
     island: bool,
-    hz: Vec<f64>,
+    zones: Vec<Truth>,
 }
 
 impl Running {
@@ -54,7 +55,7 @@ impl Running {
         report: Box<dyn Fn(Report) + Send>,
         published: Arc<Mutex<Status>>,
     ) -> Self {
-        let (ticked_us, published_us, counted_us, overflows, island, hz) = Default::default();
+        let (ticked_us, published_us, counted_us, overflows, island, zones) = Default::default();
         Self {
             shard: Some(shard),
             instructions,
@@ -65,7 +66,7 @@ impl Running {
             counted_us,
             overflows,
             island,
-            hz,
+            zones,
         }
     }
 
@@ -76,7 +77,7 @@ impl Running {
         }
         let new_tick = now_us / TICK_US != self.ticked_us / TICK_US;
         if new_tick {
-            shard.tick(now_us, now_us - std::mem::replace(&mut self.ticked_us, now_us), &mut self.hz);
+            shard.tick(now_us, now_us - std::mem::replace(&mut self.ticked_us, now_us), &mut self.zones);
         }
         let busy = shard.work(new_tick);
         if now_us >= self.counted_us + COUNT_OVERFLOWS_US && !busy {

@@ -6,16 +6,17 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use nordlicht_core::Settings;
-use nordlicht_record::{Recorder, Setup, trace_one_in};
+use nordlicht_record::{Recorder, Setup, Watched, trace_one_in};
 use nordlicht_runtime::{advise_huge_pages, true_monotonic_us};
-use nordlicht_scenario::{Draws, Fleet, Scenario};
+use nordlicht_scenario::{Draws, Fleet, Gaussian, MeterKind, Scenario};
 use nordlicht_wire::{Class, DeviceId, MasterKey, Seat, phase_ms};
 
 use super::faults::Faults;
 use super::{Feeder, Shard};
 use crate::grid::{TrueGrid, law};
-use crate::home::{Appliance, Factory, Gaussian, Home, Papers, World};
+use crate::home::{Appliance, Factory, Home, Papers, World};
 use crate::layout::{Piece, worst_rate_and_flood};
+use crate::meters::Meters;
 use crate::network::{Directory, Downlinks, Line, NO_CONCENTRATOR, Network, Trips, Verifier};
 use crate::plan::Plan;
 use crate::status::{Batteries, Status};
@@ -74,7 +75,7 @@ impl Shard {
             let (indices, runs): (Vec<usize>, Vec<_>) =
                 own.map(|(index, it)| (index, it.devices.clone())).unzip();
             let devices = by_phase(fleet, piece, &runs);
-            let feeder = build(fleet, (piece, local), &devices, &factory, (&mut homes, &mut papers));
+            let feeder = build(scenario, (piece, local), &devices, &factory, (&mut homes, &mut papers));
             lines.extend(
                 devices.iter().map(|&device| Line::new(fleet.link(device), NO_CONCENTRATOR, built_us)),
             );
@@ -89,17 +90,23 @@ impl Shard {
             concentrators.extend(indices);
             feeders.push(feeder);
         }
-        let mut batteries = vec![Batteries::default(); fleet.regions.into()];
+        let mut batteries = vec![Batteries::default(); scenario.grid.zones()];
         for home in homes.iter().filter(|home| home.household.appliance.class == Class::Battery) {
-            batteries[usize::from(home.household.region)].count += 1;
+            batteries[usize::from(home.household.zone)].count += 1;
         }
 
+        let meters = Meters::new(fleet, seats.iter().map(|&seat| fleet.device(seat)));
         let mut trips = Trips::new(rng.fork(), fleet.duplicate, fleet.reorder);
         let name = format!("{}-{number}", plan.index);
         let recorder = plan.record.is_some().then(|| {
             let mut trip_us =
                 |line: &Line| std::iter::repeat_with(|| trips.delay_us(line.link)).flatten().next();
-            let watched = |(seat, line)| (seat, trip_us(line).unwrap_or(0) as u32);
+            let watched = |(home, (seat, line)): (u32, _)| Watched {
+                seat,
+                zone: homes[home as usize].household.zone,
+                trip_us: trip_us(line).unwrap_or(0) as u32,
+                settling_ms: meters.of(home).kind.settling_ms(),
+            };
             let mut recorder = Recorder::new(Setup {
                 name: name.clone(),
                 host: plan.host.clone(),
@@ -107,7 +114,9 @@ impl Shard {
                 regions: fleet.regions,
                 trace_one_in: trace_one_in(fleet.devices.into(), scenario.duration_s),
                 keeps_frequency: plan.feeders.contains(&0) && number == 0,
-                devices: seats.into_iter().zip(&lines).map(watched).collect(),
+                zones: scenario.grid.zones(),
+                meter_delay_us: 1000 * i64::from(MeterKind::median_delay_ms(&fleet.meters)),
+                devices: (0..).zip(seats.into_iter().zip(&lines)).map(watched).collect(),
             });
             (0..fleet.regions).for_each(|region| recorder.set_law(region, law(scenario, region)));
             advise_huge_pages(recorder.states());
@@ -119,6 +128,7 @@ impl Shard {
         let world = World {
             network,
             grid: TrueGrid::new(scenario, plan.endless),
+            meters,
             recorder,
             status: Status { batteries, ..Status::default() },
             factory,
@@ -185,7 +195,7 @@ fn by_phase(
 
 /// Adds the homes of a piece, which has the number `local` in the shard.
 fn build(
-    fleet: &Fleet,
+    Scenario { fleet, grid, .. }: &Scenario,
     (piece, local): (&Piece, u16),
     devices: &[DeviceId],
     factory: &Factory,
@@ -198,14 +208,14 @@ fn build(
     let limit_w = Settings::DEFAULT_LIMIT_W_PER_DEVICE as f32 * all.len() as f32;
     let load_w = all.clone().map(|id| f64::from(appliance(id).schedule_w)).sum::<f64>() as f32;
     let (share, mut by_seat) = ((NORMAL_LOAD * limit_w / load_w.abs()).min(1.0), vec![u32::MAX; all.len()]);
+    let zone = grid.zone(piece.feeder);
     for &id in devices {
         by_seat[(id - all.start) as usize] = homes.len() as u32;
-        let (mut home, own) =
-            Home::new(id, (piece.feeder, local), fleet.region(piece.feeder), appliance(id), factory);
+        let (mut home, own) = Home::new(fleet.id(id), (piece.feeder, local), zone, appliance(id), factory);
         home.household.appliance.scale(share);
         homes.push(home);
         papers.push(own);
     }
-    let directory = Directory::new(first as u32..homes.len() as u32, piece.feeder, all.start, by_seat.into());
+    let directory = Directory::new(first as u32..homes.len() as u32, fleet, piece.feeder, by_seat.into());
     Feeder { devices: piece.devices.clone(), directory, limit_w, normal_w: load_w * share }
 }
