@@ -1,5 +1,6 @@
 //! Types and messages that the server roles share.
 
+pub mod catalogue;
 pub mod disk;
 pub mod frequency;
 pub mod map;

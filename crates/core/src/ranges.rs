@@ -1,5 +1,11 @@
 //! Sets of half-open ranges.
 
+use std::ops::Range;
+
+pub fn overlap<T: Ord + Copy>(a: &Range<T>, b: &Range<T>) -> bool {
+    a.start.max(b.start) < a.end.min(b.end)
+}
+
 /// The same points as `ranges`, sorted, and with none that is empty or touches the next.
 pub fn merged<T: Copy + Ord>(ranges: impl IntoIterator<Item = (T, T)>) -> Vec<(T, T)> {
     let mut ranges: Vec<_> = ranges.into_iter().filter(|(start, end)| start < end).collect();

@@ -33,6 +33,7 @@ pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
         data_root: None,
         api_names: Vec::new(),
         drill: false,
+        repair_after_s: scenario.repair_after_s.map(|seconds| seconds.ceil() as u64),
         fleet: fleet(scenario),
         droop: Droop { deadband_mhz, full_mhz },
         retention: Retention { readings_age_s: scenario.retention_s, ..Retention::default() },

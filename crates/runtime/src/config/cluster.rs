@@ -23,6 +23,8 @@ pub struct ClusterSpec {
     /// Gives every node a `[drill]` table.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drill: bool,
+    /// How long a gateway may be away before its sealed readings are copied again.
+    pub repair_after_s: Option<u64>,
     pub fleet: Fleet,
     #[serde(default)]
     pub droop: Droop,

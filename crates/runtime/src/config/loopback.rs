@@ -48,6 +48,7 @@ impl ClusterSpec {
             drill: false,
             fleet,
             droop: Default::default(),
+            repair_after_s: None,
             retention: Default::default(),
             nodes,
             concentrators: Vec::new(),

@@ -26,6 +26,8 @@ pub struct NodeConfig {
     /// What it binds in place of `public`.
     pub listen: Option<SocketAddr>,
     pub site: String,
+    /// For a coordinator: how long a gateway may be away before its sealed readings are copied again.
+    pub repair_after_s: Option<u64>,
     #[serde(default)]
     pub retention: Retention,
     pub drill: Option<DrillConfig>,

@@ -228,6 +228,7 @@ impl ClusterDir {
             public: node.public,
             listen: node.listen,
             site: node.site(),
+            repair_after_s: self.spec.repair_after_s.filter(|_| node.id.role == Role::Coordinator),
             retention: self.spec.retention,
             drill: self.spec.drill.then(|| DrillConfig { dir: "drill".into() }),
             coordinators: coordinators.map(|node| Coordinator { id: node.id, peer: node.peer }).collect(),

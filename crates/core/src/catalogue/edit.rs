@@ -1,0 +1,300 @@
+//! Every way in which the catalogue changes.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalogue, DiskStamp, File, FileId, Loss, Period, SPAN_WINDOWS, Tenure, settled_before};
+use crate::ranges::overlap;
+use crate::{ClusterTime, Placement};
+
+const ABANDONED_KEPT: usize = 256;
+/// Beyond this the two oldest become one.
+const LOSSES_KEPT: usize = 16;
+/// For how long after a move the former holders may still take new readings.
+const PARTING_WINDOWS: u64 = SPAN_WINDOWS;
+
+/// The leader's changes. It is void unless the catalogue is still the one that it was made for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edit {
+    pub basis: u64,
+    pub at: ClusterTime,
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// A gateway has exactly these sealed files, in rising order. Unless `log_is_whole`, its log has lost readings.
+    Checked {
+        gateway: u16,
+        stamp: DiskStamp,
+        log_is_whole: bool,
+        log_saved: u64,
+        files: Arc<Vec<FileId>>,
+    },
+    /// From window `from` on, the owner and the copy of each feeder both have all that these gateways have of it.
+    Gathered {
+        from: Window,
+        gateways: Vec<u16>,
+        feeders: Vec<FeederId>,
+    },
+    /// An attempt at sealing begins, and ends any other.
+    Begin {
+        attempt: u64,
+    },
+    /// These files have every reading from `sealed_until` up to `until`. The logs have been this long.
+    Sealed {
+        until: Window,
+        files: Vec<File>,
+        logs_saved: Vec<(u16, u64)>,
+    },
+    Copied {
+        gateway: u16,
+        files: Vec<FileId>,
+    },
+    /// The gateway is to delete these, since enough others have them.
+    Surplus {
+        gateway: u16,
+        files: Vec<FileId>,
+    },
+    Deleted {
+        gateway: u16,
+        files: Vec<FileId>,
+    },
+    /// Retention gives up the periods that end by this window.
+    Expire {
+        before: Window,
+    },
+}
+
+impl Catalogue {
+    /// `version` is that of the log's entry.
+    pub fn apply(&mut self, version: u64, edit: &Edit) {
+        if edit.basis == self.version {
+            self.version = version;
+            edit.changes.iter().for_each(|change| self.change(edit.at, change));
+        }
+    }
+
+    fn change(&mut self, at: ClusterTime, change: &Change) {
+        match *change {
+            Change::Checked { gateway, stamp, log_is_whole, log_saved, ref files } => {
+                let disk = self.disks.entry(gateway).or_default();
+                if disk.stamp.boot != stamp.boot {
+                    // Nobody compares what is older than the ledgers, until it is sealed.
+                    self.seal_due = settled_before(at.window());
+                }
+                (disk.stamp, disk.log_saved) = (stamp, log_saved);
+                let surplus = disk.surplus.clone();
+                self.take_stock(at, gateway, |id| files.binary_search(&id).is_ok() && !surplus.contains(&id));
+                if !log_is_whole {
+                    self.lose_log(at, gateway);
+                }
+            }
+            Change::Gathered { from, ref gateways, ref feeders } => {
+                let tenures = Arc::make_mut(&mut self.tenures);
+                feeders.iter().for_each(|&feeder| gather(&mut tenures[usize::from(feeder)], from, gateways));
+            }
+            Change::Begin { attempt } => {
+                self.abandon();
+                self.attempt = Some(attempt);
+            }
+            Change::Sealed { until, ref files, ref logs_saved } => {
+                self.attempt.take_if(|attempt| files.iter().any(|file| file.id.attempt() == *attempt));
+                self.abandon();
+                self.seal(until, files.clone());
+                for (gateway, saved) in logs_saved {
+                    self.disks.entry(*gateway).and_modify(|disk| disk.log_saved = *saved);
+                }
+            }
+            Change::Copied { gateway, ref files } => {
+                files.iter().for_each(|id| self.set_holder(*id, gateway, true));
+            }
+            Change::Surplus { gateway, ref files } => {
+                files.iter().for_each(|id| self.set_holder(*id, gateway, false));
+                let is_held = |id: &FileId| self.file(*id).is_none_or(|file| !file.holders.is_empty());
+                assert!(files.iter().all(is_held), "the last copy of a file is never surplus");
+                self.disks.entry(gateway).or_default().surplus.extend(files);
+            }
+            Change::Deleted { gateway, ref files } => {
+                self.disks.entry(gateway).or_default().surplus.retain(|id| !files.contains(id));
+            }
+            Change::Expire { before } => {
+                self.kept_from = self.kept_from.max(before.min(self.sealed_until));
+                self.forget_expired();
+            }
+        }
+    }
+
+    /// Adds the files of the period that ends at `until`.
+    pub fn seal(&mut self, until: Window, mut files: Vec<File>) {
+        let follows = |file: &File| self.sealed_until <= file.id.from && file.id.until == until;
+        assert!(self.sealed_until <= until && files.iter().all(follows), "periods are sealed in order");
+        self.sealed_until = until;
+        files.sort_by_key(|file| file.id);
+        if let Some(from) = files.first().map(|file| file.id.from) {
+            Arc::make_mut(&mut self.periods).insert(from, Arc::new(Period { version: self.version, files }));
+        }
+        for tenures in Arc::make_mut(&mut self.tenures) {
+            tenures.iter_mut().for_each(|it| it.windows.start = it.windows.start.max(until));
+            tenures.retain(|it| !it.windows.is_empty());
+        }
+    }
+
+    /// Gives a tenure to each pair that has none. `at` is when the map got these placements.
+    pub fn follow(&mut self, version: u64, at: ClusterTime, placements: &[Placement]) {
+        if placements.iter().any(|placement| placement.epoch > self.version) {
+            self.version = version;
+        }
+        for (feeder, placement) in placements.iter().enumerate() {
+            let holders = Vec::from_iter(BTreeSet::from([placement.owner, placement.copy]));
+            if self.tenures.get(feeder).and_then(|it| it.last()).is_some_and(|it| it.holders == holders) {
+                continue;
+            }
+            self.version = version;
+            let all = Arc::make_mut(&mut self.tenures);
+            all.resize(all.len().max(feeder + 1), Vec::new());
+            let tenures = &mut all[feeder];
+            let earliest = tenures.iter().map(|it| it.windows.start).min();
+            let earliest = earliest.unwrap_or(at.window().minus(SPAN_WINDOWS).max(self.sealed_until));
+            let from = earliest.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
+            end_last(tenures, at);
+            add(tenures, Tenure { windows: from..Window::NEVER, holders });
+        }
+    }
+
+    /// The gateway has left the cluster, with its disk.
+    pub fn remove(&mut self, version: u64, at: ClusterTime, gateway: u16) {
+        self.version = version;
+        self.take_stock(at, gateway, |_| false);
+        self.lose_log(at, gateway);
+        self.disks.remove(&gateway);
+    }
+
+    pub(super) fn forget_expired(&mut self) {
+        let kept_from = self.kept_from;
+        let is_kept = |period: &Arc<Period>| period.files[0].id.until > kept_from;
+        if self.periods.values().next().is_some_and(|oldest| !is_kept(oldest)) {
+            Arc::make_mut(&mut self.periods).retain(|_, period| is_kept(period));
+        }
+    }
+
+    fn abandon(&mut self) {
+        self.abandoned.extend(self.attempt.take());
+        self.abandoned.drain(..self.abandoned.len().saturating_sub(ABANDONED_KEPT));
+    }
+
+    fn set_holder(&mut self, id: FileId, gateway: u16, holds: bool) {
+        let Some(period) = Arc::make_mut(&mut self.periods).get_mut(&id.from).map(Arc::make_mut) else {
+            return;
+        };
+        let Ok(index) = period.files.binary_search_by_key(&id, |file| file.id) else { return };
+        period.version = self.version;
+        let holders = &mut period.files[index].holders;
+        holders.retain(|holder| *holder != gateway);
+        holders.extend(holds.then_some(gateway));
+        holders.sort_unstable();
+    }
+
+    /// Makes the gateway a holder of exactly the files that it `has`.
+    fn take_stock(&mut self, at: ClusterTime, gateway: u16, has: impl Fn(FileId) -> bool) {
+        let changed = self.files().filter(|file| has(file.id) != file.holders.contains(&gateway));
+        let changed: Vec<File> = changed.cloned().collect();
+        changed.iter().for_each(|file| self.set_holder(file.id, gateway, has(file.id)));
+        let mut losses = std::mem::take(&mut self.losses);
+        losses.retain(|loss| {
+            let is_expired = loss.windows.start < self.kept_from;
+            !loss.sealed || is_expired || self.files_in(&loss.windows).any(|file| file.holders.is_empty())
+        });
+        self.losses = losses;
+        let lost = changed.iter().filter(|file| file.holders == [gateway]);
+        let lost = lost.flat_map(|file| file.feeders.iter().map(|feeder| (*feeder, file.id.windows())));
+        self.record_loss(at, true, lost);
+    }
+
+    fn lose_log(&mut self, at: ClusterTime, gateway: u16) {
+        let mut lost = Vec::new();
+        for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {
+            // It stays in office, and has whatever is acked from now on.
+            let in_office = tenures.last().filter(|last| last.holders.contains(&gateway)).cloned();
+            if in_office.is_some() {
+                end_last(tenures, at);
+            }
+            for mut tenure in std::mem::take(tenures) {
+                tenure.holders.retain(|holder| *holder != gateway);
+                match tenure.holders.is_empty() {
+                    true => lost.push((feeder, tenure.windows)),
+                    false => add(tenures, tenure),
+                }
+            }
+            if let Some(Tenure { windows, holders }) = in_office {
+                let from = windows.start.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
+                add(tenures, Tenure { windows: from..Window::NEVER, holders });
+            }
+        }
+        self.record_loss(at, false, lost.into_iter());
+    }
+
+    fn record_loss(
+        &mut self,
+        at: ClusterTime,
+        sealed: bool,
+        lost: impl Iterator<Item = (FeederId, Range<Window>)>,
+    ) {
+        let (mut feeders, mut all) = (BTreeSet::new(), None::<Range<Window>>);
+        for (feeder, windows) in lost {
+            feeders.insert(feeder);
+            all = Some(all.map_or(windows.clone(), |all| hull(&all, &windows)));
+        }
+        let Some(windows) = all else { return };
+        self.losses.push(Loss { at, feeders: Vec::from_iter(feeders), windows, sealed });
+        if self.losses.len() > LOSSES_KEPT {
+            let (oldest, next) = (self.losses.remove(0), &mut self.losses[0]);
+            next.feeders = Vec::from_iter(BTreeSet::from_iter(next.feeders.drain(..).chain(oldest.feeders)));
+            (next.windows, next.sealed) =
+                (hull(&next.windows, &oldest.windows), next.sealed && oldest.sealed);
+        }
+    }
+}
+
+fn hull(a: &Range<Window>, b: &Range<Window>) -> Range<Window> {
+    a.start.min(b.start)..a.end.max(b.end)
+}
+
+fn end_last(tenures: &mut Vec<Tenure>, at: ClusterTime) {
+    if let Some(last) = tenures.last_mut() {
+        last.windows.end = last.windows.end.min(at.window().plus(PARTING_WINDOWS));
+    }
+    tenures.retain(|it| !it.windows.is_empty());
+}
+
+/// It becomes one with any that has the same holders and overlaps it, so a feeder that goes to and fro has few.
+fn add(tenures: &mut Vec<Tenure>, mut new: Tenure) {
+    tenures.retain(|old| {
+        let is_same = old.holders == new.holders && overlap(&old.windows, &new.windows);
+        if is_same {
+            new.windows = hull(&old.windows, &new.windows);
+        }
+        !is_same
+    });
+    tenures.push(new);
+}
+
+fn gather(tenures: &mut Vec<Tenure>, from: Window, gateways: &[u16]) {
+    let Some((current, former)) = tenures.split_last_mut() else { return };
+    for tenure in former.iter_mut().filter(|it| it.is_gathered(from, gateways)) {
+        current.windows.start = current.windows.start.min(tenure.windows.start.max(from));
+        tenure.windows.end = from;
+    }
+    tenures.retain(|it| !it.windows.is_empty());
+}
+
+impl Tenure {
+    /// Whether [`Change::Gathered`] would shorten this former tenure.
+    pub fn is_gathered(&self, from: Window, gateways: &[u16]) -> bool {
+        self.windows.end > from && self.holders.iter().any(|holder| gateways.contains(holder))
+    }
+}

@@ -1,0 +1,63 @@
+//! A sealed file: all readings of some feeders in one period.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_wire::{FeederId, Window};
+use serde::{Deserialize, Serialize};
+
+/// Names a sealed file on every gateway. No two contents ever have the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    /// Both are the start of a span.
+    pub from: Window,
+    pub until: Window,
+    /// The attempt that sealed it, and in the lowest 16 bits its number among that attempt's files.
+    pub tag: u64,
+}
+
+impl FileId {
+    pub fn new(windows: Range<Window>, attempt: u64, number: u16) -> Self {
+        Self { from: windows.start, until: windows.end, tag: attempt << 16 | u64::from(number) }
+    }
+
+    pub fn windows(&self) -> Range<Window> {
+        self.from..self.until
+    }
+
+    pub fn attempt(&self) -> u64 {
+        self.tag >> 16
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{:016x}", self.from.0, self.until.0, self.tag)
+    }
+}
+
+/// What a sealed file must hold. Files with equal seals hold the same readings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    pub readings: u64,
+    pub fingerprint: u64,
+    pub bytes: u64,
+}
+
+/// An entry of the catalogue.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct File {
+    pub id: FileId,
+    /// In rising order.
+    pub feeders: Arc<Vec<FeederId>>,
+    pub seal: Seal,
+    /// The gateways that had it when they last said, in rising order.
+    pub holders: Vec<u16>,
+}
+
+impl File {
+    pub fn has_feeder(&self, feeder: FeederId) -> bool {
+        self.feeders.binary_search(&feeder).is_ok()
+    }
+}

@@ -1,0 +1,155 @@
+//! The catalogue: which readings must exist, and which gateways hold them. `docs/replication.md` has the rules.
+//!
+//! Time before `sealed_until` is in sealed [`File`]s. Later time is in the gateways' logs, and each feeder's
+//! [`Tenure`]s say in whose. The coordinators agree on it through Raft, and aggregators keep a [`Replica`].
+
+mod edit;
+mod file;
+mod holdings;
+mod replica;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use edit::{Change, Edit};
+pub use file::{File, FileId, Seal};
+pub use holdings::Holdings;
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+pub use replica::{Cursor, Replica, Update};
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterTime;
+use crate::ranges::overlap;
+
+/// Periods and gateways' ledgers begin at multiples of this: 10 s.
+pub const SPAN_WINDOWS: u64 = 50;
+
+/// No reading before this is accepted at `now`, or still on its way to a disk. Gateways keep the windows from here on
+/// in memory and compare them, and earlier ones can be sealed.
+pub fn settled_before(now: Window) -> Window {
+    let window = now.minus(HORIZON_WINDOWS + 4 * SPAN_WINDOWS);
+    window.minus(window.0 % SPAN_WINDOWS)
+}
+
+/// Cheap to clone: the large parts are shared.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalogue {
+    /// Rises with every change, and is at least the epoch of each placement that it has followed.
+    pub version: u64,
+    /// Retention has given up every period that ends by this window.
+    pub kept_from: Window,
+    pub sealed_until: Window,
+    /// Sealing doesn't wait for the end of a period before it has come this far.
+    pub seal_due: Window,
+    /// The attempt at sealing that is under way.
+    pub attempt: Option<u64>,
+    /// The last attempts that came to nothing. Their files are rubbish.
+    pub abandoned: VecDeque<u64>,
+    /// By their first window. Those without readings are left out.
+    pub periods: Arc<BTreeMap<Window, Arc<Period>>>,
+    /// Indexed by feeder. The last of each is that of its owner and copy.
+    pub tenures: Arc<Vec<Vec<Tenure>>>,
+    pub disks: BTreeMap<u16, CheckedDisk>,
+    /// Oldest first.
+    pub losses: Vec<Loss>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Period {
+    /// The catalogue's version when it last changed.
+    pub version: u64,
+    /// In the order of their ids, and never none. No feeder is in two.
+    pub files: Vec<File>,
+}
+
+/// Some acked readings of a feeder's `windows` may be nowhere but with these gateways, each of which has them all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    pub windows: Range<Window>,
+    /// One or two, in rising order.
+    pub holders: Vec<u16>,
+}
+
+/// Changes whenever a gateway may have lost something: at each boot, and when it finds a sealed file damaged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStamp {
+    pub boot: u64,
+    pub damaged: u64,
+}
+
+/// A gateway's disk, as it was last held against the catalogue. Its copies count only while it has this stamp.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedDisk {
+    pub stamp: DiskStamp,
+    /// Its log has been this long.
+    pub log_saved: u64,
+    /// Files that it is no longer a holder of, and has yet to delete.
+    pub surplus: BTreeSet<FileId>,
+}
+
+/// At `at`, the last copy of some acked readings of these feeders and windows was found to be gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub at: ClusterTime,
+    /// In rising order.
+    pub feeders: Vec<FeederId>,
+    #[serde(default = "all_time")]
+    pub windows: Range<Window>,
+    /// They were in sealed files. If those all turn up again, the loss is withdrawn.
+    #[serde(default)]
+    pub sealed: bool,
+}
+
+fn all_time() -> Range<Window> {
+    Window(0)..Window::NEVER
+}
+
+impl Loss {
+    pub fn touches(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        overlap(&self.windows, windows) && self.feeders.binary_search(&feeder).is_ok()
+    }
+}
+
+impl Catalogue {
+    pub fn files(&self) -> impl Iterator<Item = &File> {
+        self.periods.values().flat_map(|period| &period.files)
+    }
+
+    /// The files that overlap `windows`, oldest first.
+    pub fn files_in(&self, windows: &Range<Window>) -> impl Iterator<Item = &File> {
+        let first = self.periods.range(..=windows.start).next_back().map_or(windows.start, |(from, _)| *from);
+        let periods = self.periods.range(first..windows.end.max(first)).map(|(_, period)| period);
+        periods.flat_map(|period| &period.files).filter(move |file| overlap(&file.id.windows(), windows))
+    }
+
+    pub fn file(&self, id: FileId) -> Option<&File> {
+        let files = &self.periods.get(&id.from)?.files;
+        Some(&files[files.binary_search_by_key(&id, |file| file.id).ok()?])
+    }
+
+    /// The size of one copy of all sealed files.
+    pub fn bytes(&self) -> u64 {
+        self.files().map(|file| file.seal.bytes).sum()
+    }
+
+    pub fn tenures(&self, feeder: FeederId) -> &[Tenure] {
+        self.tenures.get(usize::from(feeder)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Sets of holders. Whoever reads from one of each has every acked reading of the feeder's `windows`.
+    pub fn holders(&self, feeder: FeederId, windows: &Range<Window>) -> impl Iterator<Item = &[u16]> {
+        let sealed = self.files_in(windows).filter(move |file| file.has_feeder(feeder));
+        let open = self.tenures(feeder).iter().filter(move |tenure| overlap(&tenure.windows, windows));
+        sealed.map(|file| &file.holders[..]).chain(open.map(|tenure| &tenure.holders[..]))
+    }
+
+    pub fn has_lost(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        self.losses.iter().any(|loss| loss.touches(feeder, windows))
+    }
+
+    /// Whether the catalogue has held that very state of the gateway's disk against itself.
+    pub fn has_checked(&self, gateway: u16, stamp: DiskStamp) -> bool {
+        self.disks.get(&gateway).is_some_and(|disk| disk.stamp == stamp)
+    }
+}
