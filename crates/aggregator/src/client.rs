@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nordlicht_core::Roster;
 use nordlicht_core::token::{Token, TokenRole};
@@ -230,27 +230,39 @@ impl Client {
         self.get_fresh(path, SLOW, |_| false)
     }
 
-    /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice.
+    /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice, and once this has returned,
+    /// no copy of the request that is still on its way can undo a later order.
     pub fn post<T: DeserializeOwned + Send + 'static>(
         &self,
         path: &str,
         media_type: &str,
         body: &[u8],
     ) -> Result<T, Error> {
-        let (key, path, media_type) =
-            (rand::random::<u64>().to_string(), path.to_owned(), media_type.to_owned());
-        let body = body.to_vec();
-        self.ask(
-            Self::pulse_for_orders,
-            |_| false,
-            move |client, url| {
-                let request =
-                    client.agent.post(format!("{url}{path}")).header("authorization", &client.order_bearer);
-                let request = request.header("idempotency-key", &key).content_type(&media_type);
-                let patience = if media_type == "text/csv" { 4 * SLOW } else { SLOW / 2 };
-                decode(checked(request.config().timeout_global(Some(patience)).build().send(&body))?)
-            },
-        )
+        let (key, body, is_file) = (rand::random::<u64>(), Arc::<[u8]>::from(body), media_type == "text/csv");
+        let patience = if is_file { 4 * SLOW } else { SLOW / 2 };
+        // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
+        let mut seen = if is_file { self.placement()?.map_version } else { 0 };
+        let deadline = Instant::now() + patience;
+        while Instant::now() < deadline {
+            let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
+            let send = move |client: &Self, url: &str| {
+                let request = client.agent.post(format!("{url}{path}")).content_type(&media_type);
+                let request = request
+                    .header("authorization", &client.order_bearer)
+                    .header("idempotency-key", key)
+                    .header("if-match", format!("\"{seen}\""));
+                let response = request.config().timeout_global(Some(patience)).build().send(&body[..]);
+                match response.as_ref().ok().and_then(newer_version) {
+                    Some(version) => Ok(Err(version)),
+                    None => decode(checked(response)?).map(Ok),
+                }
+            };
+            match self.ask(Self::pulse_for_orders, |_| false, send)? {
+                Ok(reply) => return Ok(reply),
+                Err(version) => seen = version,
+            }
+        }
+        Err(unavailable("other orders on the same subject kept coming first"))
     }
 
     fn get_fresh<T: DeserializeOwned + Send + 'static>(
@@ -328,6 +340,12 @@ fn list(ids: &[u16]) -> String {
 
 fn unavailable(cause: impl ToString) -> Error {
     Error::Unavailable(cause.to_string())
+}
+
+/// The map version that a 412 names.
+fn newer_version(response: &Response<Body>) -> Option<u64> {
+    let tag = response.headers().get("etag").filter(|_| response.status() == 412)?;
+    tag.to_str().ok()?.trim_matches('"').parse().ok()
 }
 
 fn checked(outcome: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>, Error> {

@@ -1,11 +1,7 @@
 //! Reading an enrolment from CSV, as people and spreadsheets save it.
 
-use std::collections::BTreeSet;
-
 use csv::{ByteRecord, ReaderBuilder};
-use nordlicht_core::Roster;
 use nordlicht_core::message::admin::{MAX_ROWS_PER_ENROLMENT, Row};
-use nordlicht_wire::Window;
 
 /// How many bad lines are named. The rest are counted.
 pub const MAX_NAMED_LINES: usize = 1000;
@@ -99,20 +95,6 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
     }
 }
 
-/// Leaves out the revocations of devices that were once enrolled, and no longer are.
-pub fn without_repeated_revocations(mut rows: Vec<Row>, roster: &Roster) -> Vec<Row> {
-    let revoked = |row: &Row| if let Row::Revoke { device } = *row { Some(device) } else { None };
-    let absent: BTreeSet<_> =
-        rows.iter().filter_map(revoked).filter(|it| roster.seat(*it).is_none()).collect();
-    let ended =
-        roster.feeders().iter().flat_map(|roll| roll.runs.iter()).filter(|run| run.until != Window::NEVER);
-    let gone: BTreeSet<_> = ended
-        .flat_map(|run| absent.range(run.first_device..).take_while(|it| **it - run.first_device < run.count))
-        .collect();
-    rows.retain(|row| revoked(row).is_none_or(|device| !gone.contains(&device)));
-    rows
-}
-
 /// Counts lines as an editor does. The CSV reader's own count is off after blank lines and carriage returns.
 struct Lines<'a> {
     text: &'a [u8],
@@ -172,10 +154,12 @@ impl Header {
             return Err("a quotation mark is left open, and takes in the rows below".to_owned());
         }
         let is_action = |field: &[u8]| {
-            [&b"move"[..], b"revoke"].iter().any(|it| field.trim_ascii().eq_ignore_ascii_case(it))
+            [&b"move"[..], b"revoke", b"reinstate"]
+                .iter()
+                .any(|it| field.trim_ascii().eq_ignore_ascii_case(it))
         };
         if self.places[3].is_none() && record.iter().any(is_action) {
-            return Err("it says `move` or `revoke`, but no column is named `action`".to_owned());
+            return Err("it says `move`, `revoke` or `reinstate`, but no column is named `action`".to_owned());
         }
         let [device, feeder, region, action] = self.places.map(|place| {
             String::from_utf8_lossy(place.and_then(|place| record.get(place)).unwrap_or_default())
@@ -190,8 +174,10 @@ impl Header {
             Ok(Row::Move { device, feeder: feeder?, region })
         } else if is("revoke") {
             Ok(Row::Revoke { device })
+        } else if is("reinstate") {
+            Ok(Row::Reinstate { device, feeder: feeder?, region })
         } else {
-            Err(format!("the action {:?} is not enrol, move or revoke", clipped(&action)))
+            Err(format!("the action {:?} is not enrol, move, revoke or reinstate", clipped(&action)))
         }
     }
 }

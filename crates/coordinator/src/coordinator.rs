@@ -12,9 +12,9 @@ use nordlicht_core::{ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role
 use nordlicht_lease::{Grant, Grantor, Terms};
 use nordlicht_wire::{RegionId, VerifyingKey};
 
-use crate::desk::{Context, Desk};
 use crate::duties::{Pace, Succession, agreed_changes};
 use crate::peers::{Gossip, PeerMessage, Peers};
+use crate::requests::{Context, Requests};
 use crate::state::{Cluster, Command, Founding, State};
 use crate::timekeeper::{Mark, Timekeeper};
 use crate::watch::Watch;
@@ -60,7 +60,7 @@ pub struct Coordinator {
     timekeeper: Timekeeper,
     watch: Watch,
     peers: Peers,
-    desk: Desk,
+    requests: Requests,
     succession: Succession,
     start_pace: Pace,
     reserve_pace: Pace,
@@ -93,7 +93,7 @@ impl Coordinator {
             timekeeper: Timekeeper::new(me.index, now, setup.wall_us, setup.mark),
             watch: Watch::default(),
             peers: Peers::default(),
-            desk: Desk::new(setup.token_key),
+            requests: Requests::new(setup.token_key),
             succession: Succession::default(),
             start_pace: Pace::default(),
             reserve_pace: Pace::default(),
@@ -110,7 +110,7 @@ impl Coordinator {
         self.floor = state.epochs.floor(self.me.index, self.boot);
         self.ceiling = self.ceiling.max(state.epochs.ceiling);
         self.state = state;
-        self.desk.on_state(&self.state, out);
+        self.answer_requests(now, out);
         if let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.floor.is_some()) {
             self.founding = None;
             self.watch.on_cluster(now, cluster);
@@ -139,9 +139,10 @@ impl Coordinator {
                     lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
                     parting_relays: self.watch.parting_relays(now),
                 });
-                if let Some(command) = self.desk.on_message(now, from, message, context, out) {
+                if let Some(command) = self.requests.on_message(now, from, message, context, out) {
                     self.propose(command, out);
                 }
+                self.answer_requests(now, out);
             }
             _ => {}
         }
@@ -152,6 +153,7 @@ impl Coordinator {
         let voters = self.voters().clone();
         self.keep_time(now, &voters);
         self.gossip(now, out);
+        self.answer_requests(now, out);
         let Some(time) = self.time(now) else { return };
         let state = self.state.clone();
         let caught_up = self.floor.is_some();
@@ -229,12 +231,19 @@ impl Coordinator {
             regions: cluster.map.settings.regions.len() as RegionId,
             floor: floor.max(self.late_floor),
             ceiling: self.ceiling.min(self.state.epochs.age_ms(time)),
+            settings: cluster.map.settings.version,
         };
         if cluster.map.nodes.contains_key(&from)
             && let Some(reply) = self.grantor.on_request(now, from, request, &terms, &mut self.grants)
         {
             out.send(from, Message::Lease(LeaseMessage::Reply(reply)));
         }
+    }
+
+    fn answer_requests(&mut self, now: Mono, out: &mut Outbox) {
+        let in_force = |voter| self.peers.recent(now, voter).map(|gossip| gossip.settings_in_force);
+        let in_force = self.voters().majority(in_force).unwrap_or(0);
+        self.requests.answer(&self.state, in_force, out);
     }
 
     fn on_member(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
@@ -331,6 +340,7 @@ impl Coordinator {
 
         self.echo(now, from, gossip.boot, gossip.sent, out);
         self.peers.hear(now, from.index, gossip);
+        self.answer_requests(now, out);
     }
 
     /// Catching up needs the time. After a blackout, relays need the roster first, to get that from the devices.
@@ -347,11 +357,16 @@ impl Coordinator {
 
     /// Ten times a second, and at once when there is news.
     fn gossip(&mut self, now: Mono, out: &mut Outbox) {
+        let applied = self.cluster().map(|cluster| cluster.map.settings.version);
+        let settings_in_force = applied.map_or(0, |applied| self.grantor.settings_in_force(now, applied));
         let cluster = self.cluster();
         let opinion = cluster
             .map(|cluster| self.watch.liveness.opinion(now, self.me, &cluster.map))
             .unwrap_or_default();
-        let unchanged = self.peers.recent(now, self.me.index).is_some_and(|last| last.opinion == opinion);
+        let unchanged = self
+            .peers
+            .recent(now, self.me.index)
+            .is_some_and(|last| last.opinion == opinion && last.settings_in_force == settings_in_force);
         if now < self.next_gossip && unchanged && self.time(now).is_some() {
             return;
         }
@@ -362,6 +377,7 @@ impl Coordinator {
             caught_up: cluster.is_some(),
             ceiling: self.ceiling,
             voters_version: self.state.epochs.voters.version,
+            settings_in_force,
             opinion,
         };
         let message = PeerMessage::Gossip(gossip.clone()).encode();

@@ -5,13 +5,13 @@
 
 pub mod cli;
 mod coordinator;
-mod desk;
 pub mod driver;
 mod duties;
 mod peers;
 pub mod placement;
 pub mod raft;
 mod reboots;
+mod requests;
 pub mod state;
 pub mod timekeeper;
 mod watch;

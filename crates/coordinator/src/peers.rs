@@ -30,7 +30,8 @@ pub struct Gossip {
     /// A committed ceiling. It lets a coordinator with a stalled disk grant epochs that it has not yet applied.
     pub ceiling: u64,
     pub voters_version: u64,
-
+    /// None of its promises lets a controller command on older settings.
+    pub settings_in_force: u64,
     pub opinion: Opinion,
 }
 

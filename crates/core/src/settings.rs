@@ -9,6 +9,9 @@ use crate::ClusterTime;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
+    /// The map version of the last order that set any of these. Leases are tied to it.
+    #[serde(default)]
+    pub version: u64,
     /// While set, every region behaves as disarmed.
     pub emergency_stop: bool,
     /// Indexed by region.
@@ -25,6 +28,7 @@ impl Settings {
 
     pub fn new(regions: RegionId, droop: Droop) -> Self {
         Self {
+            version: 0,
             emergency_stop: false,
             regions: vec![RegionSettings { armed: true, droop, manual: None }; regions.into()],
             limit_w_per_device: Self::DEFAULT_LIMIT_W_PER_DEVICE,

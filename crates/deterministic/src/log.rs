@@ -44,7 +44,17 @@ impl Log {
         if self.leader == Some(by) {
             for order in std::mem::take(&mut self.orders) {
                 let id = self.states.len() as u64;
-                self.propose(by, &Command::Order { id, at, token: 0, who: String::new(), order });
+                self.propose(
+                    by,
+                    &Command::Order {
+                        id,
+                        at,
+                        token: 0,
+                        who: String::new(),
+                        order,
+                        proviso: Default::default(),
+                    },
+                );
             }
         }
     }

@@ -8,7 +8,7 @@ use nordlicht_core::message::lease::{Answer, Ask, Reply, Request, Stamp, Voters}
 use nordlicht_core::{Mono, NodeId, Role};
 use nordlicht_wire::RegionId;
 
-use crate::{PROMISE, SIT_OUT, STAMP_LIFE, drift};
+use crate::{PROMISE, SETTINGS_GRACE, SIT_OUT, STAMP_LIFE, drift};
 
 /// What Raft has agreed, and this coordinator has learnt since it started.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -19,6 +19,8 @@ pub struct Terms {
     pub floor: u64,
     /// Epochs up to this are reserved, so that a later boot's floor covers them.
     pub ceiling: u64,
+    /// The version of the operators' settings.
+    pub settings: u64,
 }
 
 /// This coordinator's first promise for an epoch.
@@ -41,6 +43,20 @@ struct Promise {
     /// The holder has said that it relies on it no longer. A new claim may then cut it short, but the renewal
     /// of an older lease may not.
     released: bool,
+    /// The newest settings that the holder has shown.
+    settings: u64,
+    /// Settings that it was found to lack, and when.
+    owes: Option<(u64, Mono)>,
+}
+
+/// A request, as it concerns one region.
+#[derive(Clone, Copy)]
+struct Petition {
+    /// The controller's index and boot.
+    from: (u16, u64),
+    sent: Mono,
+    settings: u64,
+    ask: Ask,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -67,11 +83,14 @@ pub struct Grantor {
     silent_until: Mono,
     regions: BTreeMap<RegionId, Region>,
     quickest: BTreeMap<u16, Quickest>,
+    /// The newest that it has been told of. No promise begins on older ones.
+    settings: u64,
 }
 
 impl Grantor {
     pub fn new(now: Mono, boot: u64) -> Self {
-        Self { boot, silent_until: now + SIT_OUT, regions: BTreeMap::new(), quickest: BTreeMap::new() }
+        let (regions, quickest) = Default::default();
+        Self { boot, silent_until: now + SIT_OUT, regions, quickest, settings: 0 }
     }
 
     pub fn is_serving(&self, now: Mono) -> bool {
@@ -90,6 +109,8 @@ impl Grantor {
         if from.role != Role::Controller || !self.is_serving(now) {
             return None;
         }
+        self.settings = self.settings.max(terms.settings);
+        let terms = &Terms { settings: self.settings, ..terms.clone() };
         let stamp = request.stamp.filter(|stamp| stamp.boot == self.boot).map(|stamp| stamp.clock);
         let fresh = stamp.is_some_and(|stamp| now.since(stamp) < STAMP_LIFE);
         let until = self.sent_by(now, from.index, request, stamp) + PROMISE;
@@ -97,8 +118,9 @@ impl Grantor {
         let answer = |&(id, ask): &(RegionId, Ask)| {
             let region = self.regions.entry(id).or_default();
             let (to, before) = ((from.index, request.boot), region.promise);
-            region.release(to, request.sent, ask);
-            let granted = if fresh { region.promise(now..until, to, request.sent, ask, terms) } else { None };
+            let petition = Petition { from: to, sent: request.sent, settings: request.settings, ask };
+            region.release(petition);
+            let granted = if fresh { region.promise(now..until, petition, terms) } else { None };
             if let Some(epoch) = granted
                 && before.is_none_or(|before| (before.to, before.epoch) != (to, epoch))
             {
@@ -133,6 +155,18 @@ impl Grantor {
         now
     }
 
+    /// Given the version of the `settings` that it has applied: the version below which none of its promises, standing
+    /// or to come, lets a controller command. Once a majority has reached an order's, that order binds.
+    pub fn settings_in_force(&mut self, now: Mono, settings: u64) -> u64 {
+        self.settings = self.settings.max(settings);
+        if !self.is_serving(now) {
+            return 0;
+        }
+        let promises = self.regions.values().filter_map(|region| region.promise);
+        let standing = promises.filter(|promise| !promise.released && now < promise.until);
+        standing.map(|promise| promise.settings).fold(self.settings, u64::min)
+    }
+
     /// The highest epoch promised for any region.
     pub fn highest(&self) -> u64 {
         self.regions.values().map(|region| region.highest).max().unwrap_or(0)
@@ -149,7 +183,7 @@ impl Grantor {
 }
 
 impl Region {
-    fn release(&mut self, by: (u16, u64), sent: Mono, ask: Ask) {
+    fn release(&mut self, Petition { from: by, sent, ask, .. }: Petition) {
         if let Some(promise) = self.promise.as_mut().filter(|promise| promise.to == by && sent > promise.sent)
         {
             promise.released |= match ask {
@@ -161,14 +195,8 @@ impl Region {
     }
 
     /// Returns the epoch, if it is granted.
-    fn promise(
-        &mut self,
-        span: Range<Mono>,
-        to: (u16, u64),
-        sent: Mono,
-        ask: Ask,
-        terms: &Terms,
-    ) -> Option<u64> {
+    fn promise(&mut self, span: Range<Mono>, petition: Petition, terms: &Terms) -> Option<u64> {
+        let Petition { from: to, sent, ask, .. } = petition;
         let (Ask::Claim(epoch) | Ask::Renew(epoch)) = ask else { return None };
         let same = self.promise.filter(|promise| (promise.to, promise.epoch) == (to, epoch));
         let standing = self.promise.filter(|promise| span.start < promise.until);
@@ -185,12 +213,23 @@ impl Region {
                     && self.held.is_none_or(|(held, _)| epoch >= held)
             }
         };
-        if !allowed {
+        // Only a promise that stands is extended on old settings, since only that one holds `settings_in_force` back.
+        let extended = same.and(standing);
+        let settings = same.map_or(0, |same| same.settings).max(petition.settings);
+        let owed = extended.and_then(|promise| promise.owes).filter(|(version, _)| settings < *version);
+        let owes = owed.or((settings < terms.settings).then_some((terms.settings, span.start)));
+        let in_grace = |(_, since)| extended.is_some() && span.start.since(since) < SETTINGS_GRACE;
+        if !allowed || !owes.is_none_or(in_grace) {
             return None;
         }
+        assert!(
+            standing.is_none_or(|promise| promise.released || (promise.to, promise.epoch) == (to, epoch)),
+            "two promises for one region would stand"
+        );
+        assert!(span.end <= span.start + PROMISE, "a promise would outlast the sit-out of the next boot");
         let (sent, until) =
             same.map_or((sent, span.end), |same| (same.sent.max(sent), same.until.max(span.end)));
-        self.promise = Some(Promise { to, epoch, until, sent, released: false });
+        self.promise = Some(Promise { to, epoch, until, sent, released: false, settings, owes });
         self.highest = self.highest.max(epoch);
         if let Ask::Renew(_) = ask {
             self.held = Some((epoch, to.0));

@@ -48,6 +48,8 @@ pub struct Holder {
     /// Indexed by region.
     tenures: Vec<Tenure>,
     last_sent: Option<Mono>,
+    /// The version that it has shown the coordinators.
+    settings: u64,
     /// A draining controller's current attempt: when it began, and from when it lets its leases run out.
     handing_over: Option<(Mono, Mono)>,
 }
@@ -62,6 +64,7 @@ impl Holder {
             round_trips: RoundTrips::new(RENEW, PROMPT_ROUND_TRIP),
             tenures: Vec::new(),
             last_sent: None,
+            settings: 0,
             handing_over: None,
         }
     }
@@ -95,7 +98,9 @@ impl Holder {
         if let Some(asked) = self.voters.majority(|voter| self.stamps.get(&voter).map(|(sent, _)| *sent)) {
             self.round_trips.on_answer(now, asked);
         }
-        for answer in reply.answers {
+        for mut answer in reply.answers {
+            // New voters may not have heard of an order that the old ones have confirmed.
+            answer.granted &= self.settings >= self.voters.settings;
             if let Some(tenure) = self.tenures.get_mut(usize::from(answer.region)) {
                 tenure.on_answer(now, from.index, reply.sent, answer, &self.voters);
             }
@@ -105,7 +110,7 @@ impl Holder {
     /// Call it at least every 10 ms: its lateness adds to a takeover.
     ///
     /// Where `able` is false, nothing is claimed or renewed. A draining controller lets its leases run out,
-    /// and should command until they do.
+    /// and should command until they do. From this call on, no command may rest on older settings than `map` has.
     pub fn tick(&mut self, now: Mono, map: &ClusterMap, able: impl Fn(RegionId) -> bool, out: &mut Outbox) {
         // Coordinators order one holder's requests by `sent`, so no two may share it.
         if self.last_sent.is_some_and(|sent| now <= sent) {
@@ -116,7 +121,10 @@ impl Holder {
         }
         let handing_over = self.is_handing_over(now, map);
         let able = |region| !handing_over && able(region);
-        let mut interval = RENEW;
+        assert!(map.settings.version >= self.settings, "the settings went back");
+        // An order succeeds only when the coordinators have seen that the holder has it.
+        let has_news = std::mem::replace(&mut self.settings, map.settings.version) < self.settings;
+        let mut interval = if has_news { Duration::ZERO } else { RENEW };
         for (region, tenure) in (0..=RegionId::MAX).zip(&mut self.tenures) {
             let wait = |last_holder| wait_in_line(self.me, map, region, last_holder);
             if tenure.expire(now) || tenure.claim(now, able(region), &self.voters, wait) {
@@ -158,7 +166,8 @@ impl Holder {
             let stamp = self.stamps.get(&coordinator.index).map(|(_, stamp)| *stamp);
             // With nothing to ask, it still has to learn when the coordinators answer promptly again.
             for asks in asks.chunks(Request::MAX_ASKS).chain(asks.is_empty().then_some(&asks[..])) {
-                let request = Request { boot: self.boot, sent: now, stamp, asks: asks.to_vec() };
+                let (boot, settings) = (self.boot, self.settings);
+                let request = Request { boot, sent: now, stamp, settings, asks: asks.to_vec() };
                 out.send(coordinator, Message::Lease(LeaseMessage::Request(request)));
             }
         }

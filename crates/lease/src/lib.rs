@@ -26,6 +26,8 @@ pub const SIT_OUT: Duration = PROMISE.saturating_add(drift(PROMISE));
 pub const RENEW: Duration = Duration::from_millis(50);
 /// A coordinator grants nothing to a request whose stamp is older.
 pub const STAMP_LIFE: Duration = Duration::from_millis(300);
+/// How long a holder may take to fetch new settings, before its renewals are refused.
+pub const SETTINGS_GRACE: Duration = Duration::from_secs(1);
 
 /// How far two clocks can part in `span`, rounded up generously.
 const fn drift(span: Duration) -> Duration {

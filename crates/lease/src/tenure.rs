@@ -78,6 +78,8 @@ impl Tenure {
             if let Some(start) = voters.majority(|voter| self.grants.get(&voter).copied())
                 && start + TERM > until
             {
+                assert!(start <= now, "a lease would count from a request that has not been sent");
+                assert_eq!(epoch, self.last_claimed, "a lease would have an epoch that was not claimed last");
                 self.phase = Phase::Holding(Lease { epoch, until: start + TERM });
             }
         }

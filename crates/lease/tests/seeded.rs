@@ -114,12 +114,13 @@ impl World {
         let (mut out, mut grants) = (Outbox::default(), Vec::new());
         if let LeaseMessage::Request(request) = &message {
             let (clock, grantor, floor) = &mut self.grantors[usize::from(to.index)];
-            let voters = Voters { version: 1, current: vec![0, 1, 2], next: None, floor: 0 };
+            let voters = Voters { version: 1, current: vec![0, 1, 2], ..Voters::default() };
             let terms = Terms {
                 voters,
                 regions: self.map.settings.regions.len() as u16,
                 floor: *floor,
                 ceiling: u64::MAX,
+                settings: 0,
             };
             if let Some(reply) = grantor.on_request(clock.read(self.now), from, request, &terms, &mut grants)
             {

@@ -48,6 +48,7 @@ fn main() -> Result<()> {
         boot: 1,
         sent: Mono(0),
         stamp: None,
+        settings: 0,
         asks: Vec::new(),
     }));
     round_trips("urgent", &urgent, 2000, &mut near, &mut far);

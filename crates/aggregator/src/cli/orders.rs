@@ -1,5 +1,6 @@
 //! The subcommands that give orders.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -40,6 +41,8 @@ pub enum Command {
         region: Region,
         #[command(flatten)]
         droop: Droop,
+        #[command(flatten)]
+        force: Force,
     },
     /// Set one feeder's load limit.
     FeederLimit {
@@ -52,6 +55,8 @@ pub enum Command {
         /// Return it to the default limit.
         #[arg(long, conflicts_with = "watts")]
         default: bool,
+        #[command(flatten)]
+        force: Force,
     },
     /// Set the load limit of feeders that have none of their own.
     DefaultLimit {
@@ -59,6 +64,8 @@ pub enum Command {
         cluster: Target,
         #[command(flatten)]
         limit: DefaultLimit,
+        #[command(flatten)]
+        force: Force,
     },
     /// Show every order, with who gave it and when.
     Audit {
@@ -78,8 +85,10 @@ pub enum Command {
     Enrol {
         #[command(flatten)]
         cluster: Target,
-        /// Its columns: device, feeder, and optionally region and action (enrol, move or revoke).
+        /// Its columns: device, feeder, and optionally region and action (enrol, move, revoke or reinstate).
         file: PathBuf,
+        #[command(flatten)]
+        force: Force,
     },
     /// Add, drain or remove a node of a running cluster.
     #[command(subcommand)]
@@ -95,9 +104,23 @@ pub struct Region {
     region: String,
 }
 
+#[derive(Clone, Copy, clap::Args)]
+pub struct Force {
+    /// Carry it out even if it looks like a mistake.
+    #[arg(long)]
+    force: bool,
+}
+
+/// As the end of a path.
+impl std::fmt::Display for Force {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(if self.force { "?force=true" } else { "" })
+    }
+}
+
 #[derive(clap::Subcommand)]
 pub enum Node {
-    /// Add a node that `nordlicht init` has made a config for, or end its drain.
+    /// Add a node that `nordlicht init` has made a config for, take up its new address, or end its drain.
     Add {
         /// The cluster's folder.
         #[arg(long, default_value = super::DEFAULT_DIR)]
@@ -110,6 +133,8 @@ pub enum Node {
         #[command(flatten)]
         cluster: Target,
         node: NodeId,
+        #[command(flatten)]
+        force: Force,
     },
     /// Drain a node, wait until it has no work, and remove it.
     Remove {
@@ -119,6 +144,8 @@ pub enum Node {
         /// How long to wait for the drain.
         #[arg(long, default_value_t = 120)]
         wait_s: u32,
+        #[command(flatten)]
+        force: Force,
     },
 }
 
@@ -150,23 +177,27 @@ impl Command {
             Self::Disarm(region) => region.give("disarm", &())?,
             Self::Setpoint { region, setpoint } => region.give("setpoint", &setpoint)?,
             Self::ClearSetpoint(region) => region.give("setpoint/clear", &())?,
-            Self::Droop { region, droop } => region.give("droop", &droop)?,
+            Self::Droop { region, droop, force } => region.give(&format!("droop{force}"), &droop)?,
             Self::EmergencyStop(cluster) => give(&cluster.client()?, "emergency-stop", &())?,
             Self::Resume(cluster) => give(&cluster.client()?, "resume", &())?,
-            Self::FeederLimit { cluster, feeder, watts, .. } => {
-                give(&cluster.client()?, &format!("feeders/{feeder}/limit"), &FeederLimit { limit_w: watts })?
+            Self::FeederLimit { cluster, feeder, watts, force, .. } => give(
+                &cluster.client()?,
+                &format!("feeders/{feeder}/limit{force}"),
+                &FeederLimit { limit_w: watts },
+            )?,
+            Self::DefaultLimit { cluster, limit, force } => {
+                give(&cluster.client()?, &format!("default-limit{force}"), &limit)?
             }
-            Self::DefaultLimit { cluster, limit } => give(&cluster.client()?, "default-limit", &limit)?,
             Self::Audit { cluster, json } => audit(&cluster.client()?, json)?,
             Self::RevokeToken { cluster, token } => give(
                 &cluster.client()?,
                 &format!("tokens/{}/revoke", token_id(&cluster, token.trim())?),
                 &(),
             )?,
-            Self::Enrol { cluster, file } => {
+            Self::Enrol { cluster, file, force } => {
                 let bytes =
                     std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
-                let sent = cluster.client()?.post("/v1/enrolment", "text/csv", &bytes);
+                let sent = cluster.client()?.post(&format!("/v1/enrolment{force}"), "text/csv", &bytes);
                 let Enrolled { from, enrolled, moved, revoked, unchanged } =
                     sent.with_context(|| file.display().to_string())?;
                 let counts =
@@ -192,16 +223,24 @@ impl Node {
                 let body = NewNode { peer: info.peer, public: info.public, site: info.site };
                 Ok(give(&Client::open(&dir)?, &format!("nodes/{node}/add"), &body)?)
             }
-            Self::Drain { cluster, node } => {
-                Ok(give(&cluster.client()?, &format!("nodes/{node}/drain"), &())?)
+            Self::Drain { cluster, node, force } => {
+                Ok(give(&cluster.client()?, &format!("nodes/{node}/drain{force}"), &())?)
             }
-            Self::Remove { cluster, node, wait_s } => {
+            Self::Remove { cluster, node, wait_s, force } => {
                 let (client, deadline) =
                     (cluster.client()?, Instant::now() + Duration::from_secs(wait_s.into()));
-                give(&client, &format!("nodes/{node}/drain"), &())?;
+                give(&client, &format!("nodes/{node}/drain{force}"), &())?;
+                let mut shown = String::new();
                 loop {
-                    match give(&client, &format!("nodes/{node}/remove"), &()) {
-                        Err(Error::Refused { status: 409, .. }) if Instant::now() < deadline => {
+                    match give(&client, &format!("nodes/{node}/remove{force}"), &()) {
+                        Err(Error::Refused { status: 409, problem })
+                            if Instant::now() < deadline && !problem.error.contains("--force") =>
+                        {
+                            let cause = problem.error.split(';').next().unwrap_or_default();
+                            if cause != shown {
+                                _ = writeln!(std::io::stderr(), "Waiting: {cause}.");
+                                cause.clone_into(&mut shown);
+                            }
                             std::thread::sleep(Duration::from_millis(500));
                         }
                         outcome => return outcome.with_context(|| format!("{node} is left draining")),

@@ -5,9 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use nordlicht_core::token::{Token, TokenError, TokenRole};
 
+use super::connection::Connection;
 use super::{Api, Failure};
 use crate::View;
 
@@ -23,6 +24,11 @@ pub struct Caller<const ROLE: usize> {
     pub bearer: String,
     /// Requests with the same key, token and content take effect once.
     pub key: Option<Vec<u8>>,
+    /// An order is void if another on its subject has been given since this map version.
+    pub seen: Option<u64>,
+    /// An order is carried out even if it looks like a mistake.
+    pub force: bool,
+    pub connection: Connection,
 }
 
 impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
@@ -42,8 +48,18 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         api.honours(&view, token.id)?;
         token.require(TokenRole::ALL[ROLE])?;
         let key = request.headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
-        Ok(Self { api: api.clone(), view, token, bearer: bearer.trim().to_owned(), key })
+        let seen = request.headers.get(header::IF_MATCH).map(map_version).transpose()?;
+        let force =
+            request.uri.query().is_some_and(|query| query.split('&').any(|pair| pair == "force=true"));
+        let connection = request.extensions.get::<Connection>().expect("the server adds it").clone();
+        let bearer = bearer.trim().to_owned();
+        Ok(Self { api: api.clone(), view, token, bearer, key, seen, force, connection })
     }
+}
+
+fn map_version(tag: &HeaderValue) -> Result<u64, Failure> {
+    let version = tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok());
+    version.ok_or_else(|| Failure::invalid("`If-Match` takes a `map_version`, such as \"41\""))
 }
 
 impl Api {

@@ -1,13 +1,13 @@
 //! Requests from the HTTP threads to gateways and coordinators.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::Thread;
 use std::time::Duration;
 
-use nordlicht_core::message::admin::{AdminMessage, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{AdminMessage, Proviso, Refusal, Reply, Request};
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::{Message, NodeId, Role, lock};
+use nordlicht_core::{ClusterTime, Message, NodeId, Role, lock};
 use nordlicht_runtime::Handle;
 use tokio::sync::broadcast;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +18,8 @@ use crate::View;
 
 /// How long one coordinator may stay silent before the next is asked.
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
+/// For how long a request may be on its way to a coordinator.
+const ORDER_LIFE: Duration = Duration::from_secs(5);
 const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 const ELECTION_PAUSE: Duration = Duration::from_millis(100);
 
@@ -108,24 +110,47 @@ impl<const ROLE: usize> Caller<ROLE> {
         request: Request,
         patience: Duration,
     ) -> Result<Result<Reply, Refusal>, Failure> {
-        let id = self.id_for(&postcard::to_stdvec(&request).expect("requests encode"));
-        let message = Message::Admin(AdminMessage::Request { id, token: self.bearer.clone(), request });
+        let id = self.id_for(&postcard::to_stdvec(&(&request, self.force)).expect("requests encode"));
         let (mut call, deadline) = (self.api.calls.open(id), Instant::now() + patience);
-        for coordinator in self.api.view()?.coordinators().into_iter().cycle() {
-            match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await {
-                Some(Message::Admin(AdminMessage::Reply { reply, .. }))
-                    if reply != Err(Refusal::Unavailable) =>
-                {
-                    return Ok(reply);
+        let mut coordinators = self.api.view()?.coordinators().into_iter().cycle().peekable();
+        let (mut heard_of, mut strangers) = (0, BTreeSet::new());
+        while let Some(&coordinator) = coordinators.peek() {
+            // The version is read first. If the client waits after that, any order that it gives next is newer.
+            let view = self.api.view()?;
+            let seen = self.seen.unwrap_or(view.map.version.max(heard_of));
+            if !self.connection.is_open() {
+                return Err(Failure::unavailable("the client has stopped waiting"));
+            }
+            let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
+            let (token, proviso) = (self.bearer.clone(), Proviso { seen, until, force: self.force });
+            let message =
+                Message::Admin(AdminMessage::Request { id, token, request: request.clone(), proviso });
+            let reply = match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await {
+                Some(Message::Admin(AdminMessage::Reply { reply, .. })) => Some(reply),
+                _ => None,
+            };
+            match reply {
+                Some(Err(Refusal::Superseded { map_version })) if self.seen.is_none() => {
+                    heard_of = heard_of.max(map_version);
                 }
-                _ if Instant::now() >= deadline => break,
-                Some(_) => sleep(ELECTION_PAUSE).await,
-                None => {}
+                // While the token key is being replaced, some coordinators have another than this aggregator.
+                Some(Err(Refusal::Unauthenticated(_))) if strangers.insert(coordinator) => {
+                    coordinators.next();
+                }
+                Some(Err(Refusal::Unavailable)) => {
+                    sleep(ELECTION_PAUSE).await;
+                    coordinators.next();
+                }
+                Some(reply) => return Ok(reply),
+                None => _ = coordinators.next(),
+            }
+            if Instant::now() >= deadline {
+                break;
             }
         }
         Err(Failure::unavailable(format!(
             "no majority of coordinators answered within {} s; an order may still take effect, and then \
-             appears in the audit log",
+             appears in the audit log, but never after a later one on its subject",
             patience.as_secs()
         )))
     }

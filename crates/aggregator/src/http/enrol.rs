@@ -25,7 +25,7 @@ pub fn routes() -> Routes {
 /// Enrols, moves and revokes devices, all or nothing. Admin.
 ///
 /// The columns are `device`, `feeder`, and optionally `region` (for a new feeder) and `action` (`enrol`,
-/// `move` or `revoke`). At most 20 million rows and 512 MiB.
+/// `move`, `revoke` or `reinstate`). A new region needs `?force=true`. At most 20 million rows and 512 MiB.
 #[utoipa::path(post, path = "/v1/enrolment", request_body(content = String, content_type = "text/csv"),
     responses((status = OK, body = Enrolled)))]
 async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
@@ -39,31 +39,12 @@ async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
     let (upload, enrolment) = (caller.id_for(hash.as_bytes()), enrolment?);
 
     let known = caller.api.view()?.census.roster.version;
-    let (mut outcome, mut repeated) = (send(&caller, upload, &enrolment.rows).await?, 0);
-    // The coordinators refuse to revoke a device twice. If that is all that they object to, the rest is sent alone.
-    if let Err(Refusal::BadRows { count, .. }) = outcome {
-        let (roster, rows) = (caller.api.view()?.census.roster.clone(), enrolment.rows);
-        let (all, rest) =
-            aside(move || (rows.len(), enrolment::without_repeated_revocations(rows, &roster))).await;
-        if all - rest.len() == count as usize {
-            (outcome, repeated) = (send(&caller, !upload, &rest).await?, count);
-        }
-    }
-    match outcome {
+    match send(&caller, upload, &enrolment.rows).await? {
         Ok(Reply::Enrolled { from, enrolled, moved, revoked, unchanged }) => {
             if enrolled + moved + revoked > 0 {
                 caller.see(|view| view.census.roster.version > known).await;
             }
-            Ok(Json(Enrolled {
-                from: from.start_ms(),
-                enrolled,
-                moved,
-                revoked,
-                unchanged: unchanged + repeated,
-            }))
-        }
-        Err(Refusal::BadRows { .. }) if repeated > 0 => {
-            Err(Failure::new(StatusCode::CONFLICT, "another enrolment came in between; send this one again"))
+            Ok(Json(Enrolled { from: from.start_ms(), enrolled, moved, revoked, unchanged }))
         }
         Ok(other) => Err(unexpected(&other)),
         Err(Refusal::BadRows { count, first }) => {

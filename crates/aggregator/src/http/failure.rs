@@ -15,11 +15,13 @@ use crate::reply::Problem;
 pub struct Failure {
     status: StatusCode,
     problem: Problem,
+    /// The version with which a superseded order can be given again.
+    map_version: Option<u64>,
 }
 
 impl Failure {
     pub fn new(status: StatusCode, cause: impl ToString) -> Self {
-        Self { status, problem: Problem { error: cause.to_string(), lines: Vec::new() } }
+        Self { status, problem: Problem { error: cause.to_string(), lines: Vec::new() }, map_version: None }
     }
 
     pub fn invalid(cause: impl ToString) -> Self {
@@ -55,16 +57,21 @@ impl From<Refusal> for Failure {
             Refusal::Forbidden(_) => StatusCode::FORBIDDEN,
             Refusal::NotFound(_) => StatusCode::NOT_FOUND,
             Refusal::Invalid(_) | Refusal::BadRows { .. } => StatusCode::BAD_REQUEST,
-            Refusal::Conflict(_) => StatusCode::CONFLICT,
+            Refusal::Conflict(_) | Refusal::NeedsForce(_) => StatusCode::CONFLICT,
+            Refusal::Superseded { .. } => StatusCode::PRECONDITION_FAILED,
             Refusal::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Self::new(status, refusal)
+        let map_version =
+            if let Refusal::Superseded { map_version } = refusal { Some(map_version) } else { None };
+        Self { map_version, ..Self::new(status, refusal) }
     }
 }
 
 impl From<BadFile> for Failure {
     fn from(bad: BadFile) -> Self {
-        Self { status: StatusCode::BAD_REQUEST, problem: Problem { error: bad.cause, lines: bad.lines } }
+        let mut failure = Self::invalid(bad.cause);
+        failure.problem.lines = bad.lines;
+        failure
     }
 }
 
@@ -75,7 +82,8 @@ impl IntoResponse for Failure {
             StatusCode::SERVICE_UNAVAILABLE => Some([(header::RETRY_AFTER, "1")]),
             _ => None,
         };
-        (self.status, advice, Json(self.problem)).into_response()
+        let tag = self.map_version.map(|version| [(header::ETAG, format!("\"{version}\""))]);
+        (self.status, advice, tag, Json(self.problem)).into_response()
     }
 }
 
@@ -97,7 +105,8 @@ pub fn describe(document: &mut OpenApi) {
     let problem = Content::new(Some(Ref::from_schema_name(Problem::name())));
     let failure = ResponseBuilder::new().content("application/json", problem).description(
         "400: bad input. 401: no valid token. 403: too small a role. 404: no such thing. \
-         409: it doesn't fit the cluster's state. 503: try again, or ask another aggregator.",
+         409: it doesn't fit the cluster's state, or needs `?force=true`. 412: `If-Match` is out of date. \
+         503: try again, or ask another aggregator.",
     );
     let failure = failure.build();
     for operation in

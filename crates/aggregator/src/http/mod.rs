@@ -2,6 +2,7 @@
 
 mod auth;
 mod calls;
+mod connection;
 mod console;
 mod enrol;
 mod failure;
@@ -9,6 +10,7 @@ mod metrics;
 mod nodes;
 mod orders;
 mod params;
+mod plausible;
 mod readings;
 mod server;
 mod windows;

@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 
 use super::auth::{Admin, Caller, Operator, Viewer};
 use super::calls::unexpected;
-use super::{Failure, Routes, params};
+use super::{Failure, Routes, params, plausible};
 use crate::access::{Spread, TRUST};
 use crate::reply::{AuditEntry, AuditPage, Done, activation};
 use crate::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
@@ -44,6 +44,9 @@ pub fn routes() -> Routes {
 }
 
 async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
+    if !caller.force {
+        plausible::check(&caller.view, &order)?;
+    }
     match caller.ask_coordinators(Request::Order(order), PATIENCE).await?? {
         Reply::Done { map_version } => {
             caller.see(|view| view.map.version >= map_version).await;
@@ -201,7 +204,10 @@ async fn audit(caller: Viewer, query: Query<AuditQuery>) -> Result<Json<AuditPag
                 time: entry.at.ms(),
                 who: entry.who,
                 token: format!("{:016x}", entry.token),
-                order: in_words(&entry.order),
+                order: match &entry.note[..] {
+                    "" => in_words(&entry.order),
+                    note => format!("{} ({note})", in_words(&entry.order)),
+                },
             });
             Ok(Json(AuditPage { entries: entries.collect(), next }))
         }

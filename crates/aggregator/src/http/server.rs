@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::Router;
+use axum::middleware::AddExtension;
+use axum::{Extension, Router};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nordlicht_runtime::{ApiTls, NodeConfig};
@@ -16,8 +17,10 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tower_layer::Layer;
 
 use super::Api;
+use super::connection::Connection;
 
 const MAX_CONNECTIONS: usize = 512;
 /// A connection is closed when it takes this long over a handshake or a request's head, or idles this long.
@@ -84,7 +87,8 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, api: Arc<Api>) 
         if socket.set_tcp_nodelay(true).and(socket.set_tcp_user_timeout(Some(WRITE_PATIENCE))).is_err() {
             continue;
         }
-        let (router, tls) = (router.clone(), tls.clone());
+        let Ok(connection) = Connection::of(&stream) else { continue };
+        let (router, tls) = (Extension(connection).layer(router.clone()), tls.clone());
         tokio::spawn(async move {
             let _place = place;
             let Some(tls) = tls else { return serve(stream, router).await };
@@ -95,7 +99,7 @@ async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, api: Arc<Api>) 
     }
 }
 
-async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) {
+async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, router: AddExtension<Router, Connection>) {
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE);
     if let Err(error) = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await {

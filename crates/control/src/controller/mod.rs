@@ -35,8 +35,8 @@ pub struct Controller {
     member: Member,
     holder: Holder,
     key: SigningKey,
-    /// The versions of the map and the roster that `regions` go by.
-    configured: Option<(u64, u64)>,
+    /// The versions of the map, the settings and the roster that `regions` go by.
+    configured: Option<[u64; 3]>,
     regions: Vec<Region>,
     fitness: Fitness,
     relays: Relays,
@@ -201,7 +201,8 @@ impl Controller {
 
     fn configure(&mut self) {
         let (Some(map), Some(roster)) = (self.member.map(), self.member.roster()) else { return };
-        if self.configured.replace((map.version, roster.version)) == Some((map.version, roster.version)) {
+        let versions = [map.version, map.settings.version, roster.version];
+        if self.configured.replace(versions) == Some(versions) {
             return;
         }
         self.relays.configure(roster.turns());

@@ -10,6 +10,7 @@ use nordlicht_wire::{DeviceId, FeederId, RegionId, SeatId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
 use super::Cluster;
+use super::summary::{self, Devices};
 use crate::placement;
 
 const MAX_UPLOADS: usize = 4;
@@ -97,14 +98,21 @@ impl Faults {
 
 fn parts_of(row: &Row) -> (DeviceId, Option<(FeederId, Option<RegionId>)>) {
     match *row {
-        Row::Enrol { device, feeder, region } | Row::Move { device, feeder, region } => {
-            (device, Some((feeder, region)))
-        }
+        Row::Enrol { device, feeder, region }
+        | Row::Move { device, feeder, region }
+        | Row::Reinstate { device, feeder, region } => (device, Some((feeder, region))),
         Row::Revoke { device } => (device, None),
     }
 }
 
-pub fn enrol(cluster: &mut Cluster, at: ClusterTime, parts: &[Part]) -> Result<Reply, Refusal> {
+/// Returns the reply, and what changed in words. Format 1 knew nothing of reinstating, so it was not `upgraded`.
+pub fn enrol(
+    cluster: &mut Cluster,
+    at: ClusterTime,
+    parts: &[Part],
+    force: bool,
+    upgraded: bool,
+) -> Result<(Reply, String), Refusal> {
     let old = cluster.roster.clone();
     let mut rows: Vec<(u32, Row)> = (0..).zip(parts.iter().flat_map(|part| part.iter().copied())).collect();
     let (regions, region_count) = regions_of_feeders(&old, cluster.map.settings.regions.len(), &rows);
@@ -112,7 +120,8 @@ pub fn enrol(cluster: &mut Cluster, at: ClusterTime, parts: &[Part]) -> Result<R
 
     let mut changes: Vec<Change> = regions.iter().map(|_| Change::default()).collect();
     let mut faults = Faults::default();
-    let (mut enrolled, mut moved, mut revoked, mut unchanged) = (0, 0, 0, 0);
+    let [mut enrolled, mut moved, mut revoked, mut reinstated] = [Devices::default(); 4];
+    let (mut unchanged, ever_revoked) = (0, EverRevoked::of(&old));
     let mut previous = None;
     for &(number, row) in &rows {
         let (device, target) = parts_of(&row);
@@ -131,18 +140,30 @@ pub fn enrol(cluster: &mut Cluster, at: ClusterTime, parts: &[Part]) -> Result<R
             }
         }
         let (seat, feeder) = (old.seat(device), target.map(|(feeder, _)| feeder));
-        let counter = match (row, seat) {
+        let is_revoked = upgraded && seat.is_none() && ever_revoked.contains(device);
+        let devices = match (row, seat) {
             (_, Some(seat)) if Some(seat.feeder) == feeder => {
                 unchanged += 1;
                 continue;
             }
-            (Row::Enrol { .. }, Some(seat)) => {
+            (Row::Revoke { .. }, _) if is_revoked => {
+                unchanged += 1;
+                continue;
+            }
+            (Row::Reinstate { .. }, _) if is_revoked => &mut reinstated,
+            _ if is_revoked => {
+                faults.add(number, || {
+                    format!("device {device} was revoked; leave it out, or trust its keys again with the action `reinstate`")
+                });
+                continue;
+            }
+            (Row::Enrol { .. } | Row::Reinstate { .. }, Some(seat)) => {
                 faults.add(number, || {
                     format!("device {device} is enrolled on feeder {}; move it", seat.feeder)
                 });
                 continue;
             }
-            (Row::Move { .. } | Row::Revoke { .. }, None) => {
+            (Row::Move { .. } | Row::Revoke { .. } | Row::Reinstate { .. }, None) => {
                 faults.add(number, || format!("device {device} is not enrolled"));
                 continue;
             }
@@ -150,7 +171,7 @@ pub fn enrol(cluster: &mut Cluster, at: ClusterTime, parts: &[Part]) -> Result<R
             (Row::Move { .. }, Some(_)) => &mut moved,
             (Row::Revoke { .. }, Some(_)) => &mut revoked,
         };
-        *counter += 1;
+        devices.add(device);
         if let Some(seat) = seat {
             changes[usize::from(seat.feeder)].leaving.push((seat.index, feeder.is_some()));
         }
@@ -166,6 +187,18 @@ pub fn enrol(cluster: &mut Cluster, at: ClusterTime, parts: &[Part]) -> Result<R
         return Err(Refusal::BadRows { count: faults.count, first: faults.first.into_iter().collect() });
     }
 
+    let new_regions = cluster.map.settings.regions.len()..region_count;
+    if !new_regions.is_empty() && !force {
+        let region = new_regions.start;
+        return Err(Refusal::NeedsForce(format!(
+            "this would make region {region}, and a region stays for good"
+        )));
+    }
+
+    let kinds = [("enrolled", enrolled), ("moved", moved), ("revoked", revoked), ("reinstated", reinstated)];
+    let made = [("feeder", old.feeders().len()..regions.len()), ("region", new_regions)];
+    let note = summary::in_words(kinds, made);
+    let (enrolled, moved, revoked) = (enrolled.count + reinstated.count, moved.count, revoked.count);
     let from = first_window(&old, at, rows.len());
     if enrolled + moved + revoked > 0 {
         let rolls = regions.into_iter().zip(changes).enumerate().map(|(feeder, (region, change))| {
@@ -183,7 +216,31 @@ pub fn enrol(cluster: &mut Cluster, at: ClusterTime, parts: &[Part]) -> Result<R
         }
         placement::place_new_feeders(map, &cluster.roster);
     }
-    Ok(Reply::Enrolled { from, enrolled, moved, revoked, unchanged })
+    Ok((Reply::Enrolled { from, enrolled, moved, revoked, unchanged }, note))
+}
+
+/// Ranges of device ids, by their first, each with the furthest end so far.
+struct EverRevoked(Vec<(DeviceId, u64)>);
+
+impl EverRevoked {
+    fn of(roster: &Roster) -> Self {
+        let runs = roster.feeders().iter().flat_map(|roll| roll.runs.iter());
+        let ended = runs.filter(|run| run.until != Window::NEVER && !run.moved);
+        let mut ranges: Vec<_> =
+            ended.map(|run| (run.first_device, u64::from(run.first_device) + u64::from(run.count))).collect();
+        ranges.sort_unstable();
+        let mut furthest = 0;
+        for (_, end) in &mut ranges {
+            furthest = furthest.max(*end);
+            *end = furthest;
+        }
+        Self(ranges)
+    }
+
+    fn contains(&self, device: DeviceId) -> bool {
+        let before = &self.0[..self.0.partition_point(|(first, _)| *first <= device)];
+        before.last().is_some_and(|(_, end)| u64::from(device) < *end)
+    }
 }
 
 /// The region of every feeder that exists or that the rows add, and the number of regions.

@@ -27,7 +27,7 @@ pub struct Epochs {
 impl Epochs {
     pub fn found(&mut self, at: ClusterTime, voters: Vec<u16>) {
         self.founded = Some(at);
-        self.voters = Voters { version: 1, current: voters, next: None, floor: 0 };
+        self.voters = Voters { version: 1, current: voters, ..Voters::default() };
         self.ceiling = BLOCK;
     }
 
@@ -68,9 +68,9 @@ impl Epochs {
     }
 
     /// Right only one lease length after a majority of the old voters learnt of the change.
-    pub fn settle_voters(&mut self, version: u64) {
+    pub fn settle_voters(&mut self, version: u64, settings: u64) {
         if let Some(current) = self.voters.next.take_if(|_| self.voters.version == version) {
-            self.voters = Voters { version: version + 1, current, next: None, floor: self.ceiling };
+            self.voters = Voters { version: version + 1, current, next: None, floor: self.ceiling, settings };
             self.reserve(self.ceiling);
         }
     }

@@ -3,13 +3,14 @@
 mod enrolment;
 mod epochs;
 mod orders;
+mod summary;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use epochs::Epochs;
-use nordlicht_core::message::admin::{AuditEntry, Loss, Order, Refusal, Reply, Row};
+use nordlicht_core::message::admin::{AuditEntry, Loss, Order, Proviso, Refusal, Reply, Row};
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Placement, Role, Roster, Settings,
 };
@@ -66,6 +67,8 @@ pub enum Command {
         token: u64,
         who: String,
         order: Order,
+        #[serde(default)]
+        proviso: Proviso,
     },
 }
 
@@ -132,12 +135,12 @@ impl State {
             Command::Boot { coordinator, boot, at, upgraded } => {
                 self.epochs.boot(coordinator, boot, at);
                 if upgraded && !std::mem::replace(&mut self.upgraded, true) {
-                    self.cluster.iter_mut().for_each(|cluster| upgrade::upgrade(cluster, index));
+                    upgrade::upgrade(self, index);
                 }
             }
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
-            Command::SettleVoters { version } => self.epochs.settle_voters(version),
+            Command::SettleVoters { version } => self.epochs.settle_voters(version, self.settings_version()),
             Command::Plan(ref plan) => {
                 self.cluster.iter_mut().for_each(|cluster| cluster.follow(index, plan))
             }
@@ -146,14 +149,17 @@ impl State {
                 let outcome = self.uploads.stage(at, upload, part, rows);
                 self.remember(id, outcome);
             }
-            Command::Order { id, at, token, ref who, ref order } => {
-                let outcome = orders::obey(self, index, at, token, order);
-                if outcome.is_ok() {
-                    let number = self.audit.back().map_or(1, |last| last.number + 1);
-                    let entry = AuditEntry { number, at, token, who: who.clone(), order: order.clone() };
-                    push_bounded(&mut self.audit, Arc::new(entry), AUDIT_KEPT);
+            // It is not remembered, since its sender may try again.
+            Command::Order { ref order, proviso, .. } if self.supersedes(order, proviso.seen) => {}
+            Command::Order { id, at, token, ref who, ref order, proviso } => {
+                let outcome = orders::obey(self, index, at, token, order, proviso.force || !self.upgraded);
+                if let Ok((_, note)) = &outcome {
+                    let note = [note.as_str(), if proviso.force { "forced" } else { "" }].join("; ");
+                    let note = note.trim_matches([';', ' ']).to_owned();
+                    let (who, order) = (who.clone(), order.clone());
+                    self.enter(AuditEntry { number: 0, at, token, who, order, version: index, note });
                 }
-                self.remember(id, outcome);
+                self.remember(id, outcome.map(|(reply, _)| reply));
             }
         }
     }
@@ -163,6 +169,17 @@ impl State {
         self.outcomes.iter().rev().find(|(known, _)| *known == id).map(|(_, outcome)| &**outcome)
     }
 
+    /// Whether an order that `order` overlaps may have been carried out after map version `seen`.
+    pub fn supersedes(&self, order: &Order, seen: u64) -> bool {
+        let forgotten = self.audit.front().is_some_and(|oldest| oldest.number > 1 && oldest.version > seen);
+        let mut since = self.audit.iter().rev().take_while(|entry| entry.version > seen);
+        forgotten || since.any(|entry| entry.order.overlaps(order))
+    }
+
+    pub fn settings_version(&self) -> u64 {
+        self.cluster.as_ref().map_or(0, |cluster| cluster.map.settings.version)
+    }
+
     /// Builds the roster's index now, after a snapshot was decoded, so that no lease waits for it later.
     pub fn index_roster(&self) {
         self.cluster.iter().for_each(|cluster| cluster.roster.index());
@@ -170,6 +187,12 @@ impl State {
 
     pub fn map_version(&self) -> u64 {
         self.cluster.as_ref().map_or(0, |cluster| cluster.map.version)
+    }
+
+    /// Gives the entry its number.
+    fn enter(&mut self, entry: AuditEntry) {
+        let number = self.audit.back().map_or(1, |last| last.number + 1);
+        push_bounded(&mut self.audit, Arc::new(AuditEntry { number, ..entry }), AUDIT_KEPT);
     }
 
     fn remember(&mut self, id: u64, outcome: Outcome) {

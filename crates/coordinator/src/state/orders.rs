@@ -14,26 +14,29 @@ const MAX_SITE_BYTES: usize = 64;
 const MAX_NODES: usize = 4096;
 const MAX_REVOKED_TOKENS: usize = 10_000;
 
+/// Returns the reply, and a note for the audit log. `force` lets through what looks like a mistake.
 pub fn obey(
     state: &mut State,
     version: u64,
     at: ClusterTime,
     token: u64,
     order: &Order,
-) -> Result<Reply, Refusal> {
+    force: bool,
+) -> Result<(Reply, String), Refusal> {
     let mut cluster = state.cluster.clone().ok_or(Refusal::Unavailable)?;
     // The coordinator that checked the token may have been behind.
     if cluster.map.settings.revoked_tokens.contains(&token) {
         return Err(Refusal::Unauthenticated("the token has been revoked".into()));
     }
     Arc::make_mut(&mut cluster.map).version = version;
-    let mut reply = Reply::Done { map_version: version };
+    let mut done = (Reply::Done { map_version: version }, String::new());
     match *order {
         Order::Enrol { upload, parts } => {
-            reply = enrolment::enrol(&mut cluster, at, &state.uploads.take(upload, parts)?)?;
+            let parts = state.uploads.take(upload, parts)?;
+            done = enrolment::enrol(&mut cluster, at, &parts, force, state.upgraded)?;
         }
-        Order::AddNode { node, ref info } => add_node(&mut cluster, node, info)?,
-        Order::DrainNode { node } => drain_node(&mut cluster, node)?,
+        Order::AddNode { node, ref info } => add_node(&mut cluster, node, info, state.upgraded)?,
+        Order::DrainNode { node } => drain_node(&mut cluster, node, force)?,
         Order::RemoveNode { node } => {
             let votes = state.epochs.voters.members().chain(state.raft_voters.iter().copied());
             remove_node(&mut cluster, node, votes.collect())?;
@@ -41,11 +44,12 @@ pub fn obey(
         _ => change_settings(Arc::make_mut(&mut cluster.map), at, order)?,
     }
     state.cluster = Some(cluster);
-    Ok(reply)
+    Ok(done)
 }
 
 fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Result<(), Refusal> {
     let settings = &mut map.settings;
+    settings.version = map.version;
     match *order {
         Order::Arm { region, armed } => regions(settings, region)?.for_each(|region| region.armed = armed),
         Order::EmergencyStop { stop } => settings.emergency_stop = stop,
@@ -110,7 +114,7 @@ fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), Refusal> {
     if holds { Ok(()) } else { Err(Refusal::Invalid(cause())) }
 }
 
-fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo) -> Result<(), Refusal> {
+fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo, upgraded: bool) -> Result<(), Refusal> {
     let has_clients = matches!(node.role, Role::Gateway | Role::Relay | Role::Aggregator);
     require(info.public.is_some() || !has_clients, || format!("{node} needs a public address"))?;
     require(info.site.len() <= MAX_SITE_BYTES, || {
@@ -126,9 +130,12 @@ fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo) -> Result<(), 
     // Down until it is heard from, so that it is given no work before it runs.
     let known = map.nodes.entry(node).or_insert(NodeInfo { state: NodeState::Down, ..info.clone() });
     if (known.peer, known.public, &known.site) != (info.peer, info.public, &info.site) {
-        return Err(Refusal::Conflict(format!(
-            "{node} exists with another address or site; remove it first"
-        )));
+        if known.state != NodeState::Down || !upgraded {
+            return Err(Refusal::Conflict(format!(
+                "{node} runs with another address or site; restart it with its new config first"
+            )));
+        }
+        *known = NodeInfo { state: NodeState::Down, ..info.clone() };
     }
     if cluster.draining.remove(&node) && known.state == NodeState::Draining {
         known.state = NodeState::Up;
@@ -139,7 +146,7 @@ fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo) -> Result<(), 
     })
 }
 
-fn drain_node(cluster: &mut Cluster, node: NodeId) -> Result<(), Refusal> {
+fn drain_node(cluster: &mut Cluster, node: NodeId, force: bool) -> Result<(), Refusal> {
     let map = Arc::make_mut(&mut cluster.map);
     let others = map
         .with_role(node.role)
@@ -151,6 +158,13 @@ fn drain_node(cluster: &mut Cluster, node: NodeId) -> Result<(), Refusal> {
         let role = node.role.name();
         return Err(Refusal::Conflict(format!(
             "{node}'s work needs {needed} other {role}(s) up, and there are {others}"
+        )));
+    }
+    // A node that is down or draining already adds nothing.
+    if node.role == Role::Coordinator && others < 3 && info.state == NodeState::Up && !force {
+        return Err(Refusal::NeedsForce(format!(
+            "without {node}, {others} coordinator(s) would be up, and control survives the loss of one only with \
+             3; add another first"
         )));
     }
     if info.state == NodeState::Up {

@@ -5,10 +5,15 @@
 
 use std::sync::Arc;
 
-use super::Cluster;
+use super::State;
 
 /// Sets each field that format 1 lacked from fields that it had, whatever the replay has left there.
-pub fn upgrade(cluster: &mut Cluster, version: u64) {
+pub fn upgrade(state: &mut State, version: u64) {
+    let Some(cluster) = &mut state.cluster else { return };
+    state.epochs.voters.settings = 0;
     let map = Arc::make_mut(&mut cluster.map);
-    map.version = version;
+    (map.version, map.settings.version) = (version, version);
+    for entry in Arc::make_mut(&mut state.audit).iter_mut().map(Arc::make_mut) {
+        (entry.version, entry.note) = (0, String::new());
+    }
 }

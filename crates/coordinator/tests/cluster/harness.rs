@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use nordlicht_coordinator::driver::Driver;
 use nordlicht_core::member::Member;
-use nordlicht_core::message::admin::{AdminMessage, Order, Overview, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{AdminMessage, Order, Overview, Proviso, Refusal, Reply, Request};
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role, Roster};
 use nordlicht_lease::Holder;
@@ -171,7 +171,12 @@ impl Cluster {
 
     /// Asks the running coordinators in turn, as an aggregator does.
     pub fn ask(&self, id: u64, token: &str, request: Request) -> Result<Reply, Refusal> {
-        let message = Message::Admin(AdminMessage::Request { id, token: token.into(), request });
+        let message = Message::Admin(AdminMessage::Request {
+            id,
+            token: token.into(),
+            request,
+            proviso: Proviso { force: true, ..Proviso::default() },
+        });
         let mut coordinators = self.running.keys().filter(|node| node.role == Role::Coordinator).cycle();
         let mut due = Instant::now();
         until("a coordinator answers", || {
@@ -198,7 +203,12 @@ impl Cluster {
     /// The orders that one coordinator has applied, if it answers at once.
     pub fn audit_at(&self, index: u16) -> Option<Vec<Order>> {
         let (id, token) = (u64::from_le_bytes(random()), self.token(1, TokenRole::Viewer));
-        let request = AdminMessage::Request { id, token, request: Request::Audit { after: 0, limit: 1000 } };
+        let request = AdminMessage::Request {
+            id,
+            token,
+            request: Request::Audit { after: 0, limit: 1000 },
+            proviso: Proviso::default(),
+        };
         self.running[&Role::Aggregator.node(0)]
             .0
             .send(Role::Coordinator.node(index), &Message::Admin(request));

@@ -1,6 +1,6 @@
 //! Enrolment, against a plain map from device to feeder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_coordinator::state::Command;
@@ -37,6 +37,7 @@ fn random_changes_keep_seats_and_coverage_true() {
     let first = world.roster().clone();
     let mut model: BTreeMap<u32, u16> =
         (0..20_000).filter_map(|device| Some((device, first.seat(device)?.feeder))).collect();
+    let mut revoked = BTreeSet::new();
     for _ in 0..30 {
         let (old, start) = (world.roster().clone(), rng.random_range(12_000..14_000));
         let count =
@@ -46,8 +47,12 @@ fn random_changes_keep_seats_and_coverage_true() {
             .map(|device| {
                 let feeder = (device / 7 + start) as u16 % 3;
                 match (model.insert(device, feeder), rng.random_range(0..4)) {
+                    (None, _) if revoked.contains(&device) => Row::Reinstate { device, feeder, region: None },
                     (None, _) => Row::Enrol { device, feeder, region: None },
-                    (Some(_), 0) => Row::Revoke { device: model.remove_entry(&device).unwrap().0 },
+                    (Some(_), 0) => {
+                        revoked.insert(device);
+                        Row::Revoke { device: model.remove_entry(&device).unwrap().0 }
+                    }
                     (Some(_), _) => Row::Move { device, feeder, region: None },
                 }
             })

@@ -177,7 +177,8 @@ fn no_lease_rests_on_a_tentative_time() {
     let (controller, mut world) = (Role::Controller.node(0), World::start(founding(2, 2, 4, 1)));
     world.order(Order::AddNode { node: controller, info: info(99, 0) }).unwrap();
     let floor = |world: &mut World| {
-        let request = Request { boot: 1, sent: Mono(world.now), stamp: None, asks: vec![(0, Ask::Watch)] };
+        let request =
+            Request { boot: 1, sent: Mono(world.now), asks: vec![(0, Ask::Watch)], ..Request::default() };
         let (message, mut out) = (Message::Lease(LeaseMessage::Request(request)), Outbox::default());
         world.coordinators.get_mut(&0).unwrap().on_message(Mono(world.now), controller, message, &mut out);
         let (_, Message::Lease(LeaseMessage::Reply(reply))) = out.0.pop()? else { return None };

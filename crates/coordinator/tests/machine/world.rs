@@ -8,7 +8,7 @@ use nordlicht_coordinator::state::{Command, Founding, State};
 use nordlicht_coordinator::timekeeper::Mark;
 use nordlicht_coordinator::{Coordinator, Setup};
 use nordlicht_core::member::{Member, Word};
-use nordlicht_core::message::admin::{Order, Refusal, Reply};
+use nordlicht_core::message::admin::{Order, Proviso, Refusal, Reply};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report, Waiting};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
@@ -165,6 +165,10 @@ impl World {
     }
 
     pub fn order(&mut self, order: Order) -> Result<Reply, Refusal> {
+        self.order_with(order, Proviso { force: true, ..Proviso::default() })
+    }
+
+    pub fn order_with(&mut self, order: Order, proviso: Proviso) -> Result<Reply, Refusal> {
         let id = self.index;
         self.commit(&Command::Order {
             id,
@@ -172,6 +176,7 @@ impl World {
             token: 1,
             who: String::new(),
             order,
+            proviso,
         });
         self.state.outcome(id).unwrap().clone()
     }

@@ -107,10 +107,16 @@ impl Fetcher {
     }
 
     fn publish(&mut self) {
-        if let (Some(map), Some(roster)) = (&self.newest_map, &self.newest_roster)
-            && map.placements.len() == roster.feeders().len()
-        {
+        let (Some(map), Some(roster)) = (&self.newest_map, &self.newest_roster) else { return };
+        if map.placements.len() == roster.feeders().len() {
             self.current = Some((map.clone(), roster.clone()));
+        } else if let Some((old, _)) = &mut self.current
+            && old.settings.version < map.settings.version
+        {
+            // A roster can take seconds to fetch, and an order must not wait for it.
+            let mut settings = map.settings.clone();
+            settings.regions.truncate(old.settings.regions.len());
+            Arc::make_mut(old).settings = settings;
         }
     }
 

@@ -15,6 +15,7 @@ pub enum AdminMessage {
         id: u64,
         token: String,
         request: Request,
+        proviso: Proviso,
     },
     Reply {
         id: u64,
@@ -50,6 +51,24 @@ impl Request {
             ) => TokenRole::Admin,
             Self::Order(_) => TokenRole::Operator,
         }
+    }
+}
+
+/// What keeps an order that its sender has given up on from undoing a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proviso {
+    /// A map version that existed while the sender was still waiting. The order is void if one that it
+    /// [overlaps](Order::overlaps) has been carried out since.
+    pub seen: u64,
+    /// No coordinator proposes it after this.
+    pub until: ClusterTime,
+    /// Carry it out even if it looks like a mistake.
+    pub force: bool,
+}
+
+impl Default for Proviso {
+    fn default() -> Self {
+        Self { seen: u64::MAX, until: ClusterTime(u64::MAX), force: false }
     }
 }
 
@@ -112,17 +131,70 @@ pub enum Order {
     },
 }
 
+/// What an order sets.
+#[derive(PartialEq)]
+enum Subject {
+    Stop,
+    /// None for all regions, or the whole fleet.
+    Region(Option<RegionId>),
+    Feeder(FeederId),
+    Token(u64),
+    Roster,
+    Nodes,
+}
+
+impl Order {
+    /// Whether it can matter which of the two comes first.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        match (self.subject(), other.subject()) {
+            (Subject::Region(None), Subject::Region(_)) | (Subject::Region(_), Subject::Region(None)) => true,
+            (one, other) => one == other,
+        }
+    }
+
+    fn subject(&self) -> Subject {
+        match *self {
+            Self::EmergencyStop { .. } => Subject::Stop,
+            Self::Arm { region, .. }
+            | Self::Manual { region, .. }
+            | Self::ClearManual { region }
+            | Self::Droop { region, .. } => Subject::Region(region),
+            Self::DefaultLimit { .. } => Subject::Region(None),
+            Self::FeederLimit { feeder, .. } => Subject::Feeder(feeder),
+            Self::RevokeToken { id } => Subject::Token(id),
+            Self::Enrol { .. } => Subject::Roster,
+            Self::AddNode { .. } | Self::DrainNode { .. } | Self::RemoveNode { .. } => Subject::Nodes,
+        }
+    }
+}
+
 /// One device's change. `region` is needed only by the first row that names a new feeder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Row {
-    Enrol { device: DeviceId, feeder: FeederId, region: Option<RegionId> },
-    Move { device: DeviceId, feeder: FeederId, region: Option<RegionId> },
-    Revoke { device: DeviceId },
+    Enrol {
+        device: DeviceId,
+        feeder: FeederId,
+        region: Option<RegionId>,
+    },
+    Move {
+        device: DeviceId,
+        feeder: FeederId,
+        region: Option<RegionId>,
+    },
+    Revoke {
+        device: DeviceId,
+    },
+    /// The only way back for a revoked device, whose keys are then valid again.
+    Reinstate {
+        device: DeviceId,
+        feeder: FeederId,
+        region: Option<RegionId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// The order is in every map from this version on.
+    /// The order is in every map from this version on, and no controller commands on an older one.
     Done {
         map_version: u64,
     },
@@ -159,6 +231,12 @@ pub enum Refusal {
     BadRows { count: u32, first: Vec<(u32, String)> },
     #[error("this coordinator can't reach a majority of the others yet")]
     Unavailable,
+    /// Its [`Proviso`] has failed. A sender that still wants it may try again, having seen this version.
+    #[error("an order on the same subject has been given since, so nothing was changed")]
+    Superseded { map_version: u64 },
+    /// It looks like a mistake.
+    #[error("{0}; if you mean it, repeat the order with --force, or with ?force=true in the API")]
+    NeedsForce(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +247,12 @@ pub struct AuditEntry {
     pub token: u64,
     pub who: String,
     pub order: Order,
+    /// The map version that it made.
+    #[serde(default)]
+    pub version: u64,
+    /// What the order itself doesn't say, such as what an enrolment changed.
+    #[serde(default)]
+    pub note: String,
 }
 
 /// What one coordinator knows. Of several, believe the highest `term`, and each region's highest `epoch`.

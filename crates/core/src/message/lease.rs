@@ -12,13 +12,15 @@ pub enum LeaseMessage {
     Reply(Reply),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Request {
     pub boot: u64,
     /// The controller's clock before it sent this. A lease counts from here.
     pub sent: Mono,
     /// From this coordinator's latest reply. It lets the coordinator refuse a request that was delayed.
     pub stamp: Option<Stamp>,
+    /// The controller issues no more commands on settings older than this version.
+    pub settings: u64,
     /// At most [`Request::MAX_ASKS`].
     pub asks: Vec<(RegionId, Ask)>,
 }
@@ -78,6 +80,9 @@ pub struct Voters {
     pub next: Option<Vec<u16>>,
     /// No epoch granted by earlier sets of voters alone exceeds this.
     pub floor: u64,
+    /// The version of the settings when this set took over. Its grants count only for a controller that has them.
+    #[serde(default)]
+    pub settings: u64,
 }
 
 impl Voters {

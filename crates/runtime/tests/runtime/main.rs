@@ -82,6 +82,7 @@ fn urgent(number: u64) -> Message {
         boot: number,
         sent: Mono(0),
         stamp: None,
+        settings: 0,
         asks: Vec::new(),
     }))
 }

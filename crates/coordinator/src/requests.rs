@@ -1,11 +1,11 @@
-//! Takes operators' requests from aggregators, puts them in the log, and answers once they are applied.
+//! Takes operators' requests from aggregators, puts them in the log, and answers once they bind.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::admin::{
-    AdminMessage, MAX_AUDIT_PAGE, MAX_ROWS_PER_PART, Order, Refusal, Reply, Request,
+    AdminMessage, MAX_AUDIT_PAGE, MAX_ROWS_PER_PART, Order, Proviso, Refusal, Reply, Request,
 };
 use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
@@ -13,7 +13,7 @@ use nordlicht_wire::VerifyingKey;
 
 use crate::state::{Command, State};
 
-/// More are refused as unavailable.
+/// More are refused as unavailable, except for as many emergency stops again.
 const MAX_WAITING: usize = 1024;
 /// By then the aggregator has asked again or given up.
 const WAIT: Duration = Duration::from_secs(30);
@@ -31,17 +31,26 @@ pub struct Context<'a> {
 }
 
 #[derive(Debug)]
-pub struct Desk {
+pub struct Requests {
     token_key: VerifyingKey,
-    waiting: BTreeMap<(u64, NodeId), Mono>,
+    waiting: BTreeMap<(u64, NodeId), Waiting>,
+}
+
+#[derive(Debug)]
+struct Waiting {
+    since: Mono,
+    /// The order, and the map version that its sender has seen.
+    order: Option<(Order, u64)>,
 }
 
 enum Step {
     Answer(Reply),
     Propose(Command),
+    /// It is in the log already, or can no longer get there.
+    Wait,
 }
 
-impl Desk {
+impl Requests {
     pub fn new(token_key: VerifyingKey) -> Self {
         Self { token_key, waiting: BTreeMap::new() }
     }
@@ -55,35 +64,56 @@ impl Desk {
         context: Option<Context>,
         out: &mut Outbox,
     ) -> Option<Command> {
-        let AdminMessage::Request { id, token, request } = message else { return None };
+        let AdminMessage::Request { id, token, request, proviso } = message else { return None };
         if from.role != Role::Aggregator {
             return None;
         }
-        self.waiting.retain(|_, since| now.since(*since) < WAIT);
-        let reply = match context
+        self.waiting.retain(|_, waiting| now.since(waiting.since) < WAIT);
+        let order =
+            if let Request::Order(order) = &request { Some((order.clone(), proviso.seen)) } else { None };
+        let step = context
             .ok_or(Refusal::Unavailable)
-            .and_then(|context| self.judge(id, &token, request, context))
-        {
-            Ok(Step::Propose(command)) => {
-                self.waiting.insert((id, from), now);
-                return Some(command);
-            }
+            .and_then(|context| self.judge(id, &token, request, proviso, context));
+        let reply = match step {
             Ok(Step::Answer(reply)) => Ok(reply),
             Err(refusal) => Err(refusal),
+            Ok(step) => {
+                self.waiting.insert((id, from), Waiting { since: now, order });
+                return if let Step::Propose(command) = step { Some(command) } else { None };
+            }
         };
         out.send(from, Message::Admin(AdminMessage::Reply { id, reply }));
         None
     }
 
-    pub fn on_state(&mut self, state: &State, out: &mut Outbox) {
-        self.waiting.retain(|&(id, aggregator), _| {
-            let Some(reply) = state.outcome(id).cloned() else { return true };
+    /// Answers those whose fate is known. No controller commands on settings older than `in_force`.
+    pub fn answer(&mut self, state: &State, in_force: u64, out: &mut Outbox) {
+        self.waiting.retain(|&(id, aggregator), waiting| {
+            let reply = match (state.outcome(id), &waiting.order) {
+                (Some(Ok(Reply::Done { map_version })), _)
+                    if in_force < state.settings_version().min(*map_version) =>
+                {
+                    return true;
+                }
+                (Some(outcome), _) => outcome.clone(),
+                (None, Some((order, seen))) if state.supersedes(order, *seen) => {
+                    Err(Refusal::Superseded { map_version: state.map_version() })
+                }
+                (None, _) => return true,
+            };
             out.send(aggregator, Message::Admin(AdminMessage::Reply { id, reply }));
             false
         });
     }
 
-    fn judge(&self, id: u64, token: &str, request: Request, context: Context) -> Result<Step, Refusal> {
+    fn judge(
+        &self,
+        id: u64,
+        token: &str,
+        request: Request,
+        proviso: Proviso,
+        context: Context,
+    ) -> Result<Step, Refusal> {
         let Context { state, time: at, .. } = context;
         let settings = &state.cluster.as_ref().ok_or(Refusal::Unavailable)?.map.settings;
         // A token that revokes itself still hears the answer to that.
@@ -91,9 +121,7 @@ impl Desk {
         let token = Token::verify(token, &self.token_key, revoked)
             .map_err(|error| Refusal::Unauthenticated(error.to_string()))?;
         token.require(request.needs()).map_err(|error| Refusal::Forbidden(error.to_string()))?;
-        if let Some(outcome) = state.outcome(id) {
-            return outcome.clone().map(Step::Answer);
-        }
+        let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));
         match request {
             Request::Audit { after, limit } => {
                 let rest = state.audit.range(state.audit.partition_point(|entry| entry.number <= after)..);
@@ -104,7 +132,10 @@ impl Desk {
                     more,
                 }))
             }
-            _ if !context.has_leader || self.waiting.len() >= MAX_WAITING => Err(Refusal::Unavailable),
+            _ if self.waiting.len() >= MAX_WAITING * if is_stop { 2 } else { 1 } => Err(Refusal::Unavailable),
+            _ if state.outcome(id).is_some() => Ok(Step::Wait),
+            Request::Order(order) if state.supersedes(&order, proviso.seen) => Ok(Step::Wait),
+            _ if !context.has_leader || at > proviso.until => Err(Refusal::Unavailable),
             Request::Stage { rows, .. } if rows.len() > MAX_ROWS_PER_PART => {
                 Err(Refusal::Invalid(format!("a part of an enrolment has at most {MAX_ROWS_PER_PART} rows")))
             }
@@ -126,7 +157,7 @@ impl Desk {
                 Err(Refusal::Conflict(format!("devices still use {node}; try again in half a minute")))
             }
             Request::Order(order) => {
-                Ok(Step::Propose(Command::Order { id, at, token: token.id, who: token.name, order }))
+                Ok(Step::Propose(Command::Order { id, at, token: token.id, who: token.name, order, proviso }))
             }
         }
     }

@@ -1,0 +1,55 @@
+//! Orders that are valid, and yet most likely a slip of the unit. They need force.
+
+use nordlicht_core::message::admin::{Order, Refusal};
+
+use crate::View;
+use crate::client::Scope;
+
+/// A limit is far below a load that is this many times as high.
+const FAR: f64 = 10.0;
+/// A feeder's load may be near zero for the moment, since homes draw and feed in.
+const LEAST_W_PER_DEVICE: u64 = 40;
+const MOST_W_PER_DEVICE: u32 = 1_000_000;
+/// With a steeper droop, the meters' noise alone swings the fleet from end to end.
+const LEAST_SPAN_MHZ: u16 = 10;
+/// No grid runs this far from 50 Hz.
+const MOST_MHZ: u16 = 5000;
+
+pub fn check(view: &View, order: &Order) -> Result<(), Refusal> {
+    let doubt = match *order {
+        Order::FeederLimit { feeder, limit_w: Some(watts @ 1..) } => {
+            too_low(view, |other| other == feeder, |_| watts)
+        }
+        Order::DefaultLimit { w_per_device: MOST_W_PER_DEVICE.. } => {
+            Some("no home draws a megawatt, so this would be no limit at all".to_owned())
+        }
+        Order::DefaultLimit { w_per_device: watts @ 1.. } => {
+            let has_default = |feeder| !view.map.settings.feeder_limits_w.contains_key(&feeder);
+            too_low(view, has_default, |devices| devices * u64::from(watts))
+        }
+        Order::Droop { droop, .. } if droop.full_mhz > droop.deadband_mhz => {
+            let span = droop.full_mhz - droop.deadband_mhz;
+            if span < LEAST_SPAN_MHZ {
+                Some(format!("{span} mHz from no activation to full is within the meters' noise"))
+            } else {
+                (droop.full_mhz > MOST_MHZ).then(|| format!("no grid runs {} mHz off", droop.full_mhz))
+            }
+        }
+        _ => None,
+    };
+    doubt.map_or(Ok(()), |doubt| Err(Refusal::NeedsForce(doubt)))
+}
+
+/// `limit_w` gives the limit of the feeders together, from their devices.
+fn too_low(view: &View, concerns: impl Fn(u16) -> bool, limit_w: impl Fn(u64) -> u64) -> Option<String> {
+    let rolls = (0..=u16::MAX).zip(view.census.roster.feeders()).filter(|(feeder, _)| concerns(*feeder));
+    let devices: u64 = rolls.map(|(_, roll)| u64::from(roll.runs.open())).sum();
+    let windows = view.select(Scope::Feeders, &[]).ok().and_then(|all| view.window(&all, view.current).ok());
+    let loads = windows.iter().flatten().filter(|window| concerns(window.id));
+    let (load_w, limit_w) = (loads.map(|window| window.power_w.abs()).sum::<f64>(), limit_w(devices));
+    (limit_w as f64 * FAR < load_w || limit_w < devices * LEAST_W_PER_DEVICE).then(|| {
+        format!(
+            "that is {limit_w} W for {devices} devices, whose load is {load_w:.0} W, and limits are in watts"
+        )
+    })
+}
