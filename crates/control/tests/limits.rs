@@ -11,9 +11,11 @@ const DEVICES: u32 = 1000;
 const BATTERIES: u32 = 250;
 const LIMIT_W: f64 = 4e6;
 
-fn limiter(feeders: usize) -> Limiter {
+fn limiter(feeders: usize, limit_w: f64) -> Limiter {
     let mut limiter = Limiter::default();
-    limiter.configure(0, &Roster::numbered(&vec![DEVICES; feeders], 1), &Settings::new(1, Droop::default()));
+    let settings =
+        Settings { limit_w_per_device: limit_w as u32 / DEVICES, ..Settings::new(1, Droop::default()) };
+    limiter.configure(0, &Roster::numbered(&vec![DEVICES; feeders], 1), &settings);
     limiter
 }
 
@@ -23,14 +25,18 @@ fn load(feeder: u16, power_w: f64) -> Load {
 
 /// One feeder's load over its limit, and its order, at every 10 ms.
 fn run(battery_w: f64, activation: i16, demand: impl Fn(f64) -> f64) -> Vec<(f64, i16)> {
-    let (mut limiter, mut given_w, mut trace) = (limiter(1), 0.0, Vec::<(f64, i16)>::new());
+    run_within(LIMIT_W, battery_w, activation, demand)
+}
+
+fn run_within(limit_w: f64, battery_w: f64, activation: i16, demand: impl Fn(f64) -> f64) -> Vec<(f64, i16)> {
+    let (mut limiter, mut given_w, mut trace) = (limiter(1, limit_w), 0.0, Vec::<(f64, i16)>::new());
     let mut orders = VecDeque::from([0; 5]);
-    for step in 0..1000usize {
+    for step in 0..2000usize {
         let now = Mono(step as u64 * 10_000);
         limiter.follow(now);
         if step % 10 == 0 && step >= 26 {
             let mean = trace[step - 26..step - 6].iter().map(|(load, _)| load).sum::<f64>() / 20.0;
-            limiter.on_load(now, &load(0, mean * LIMIT_W));
+            limiter.on_load(now, &load(0, mean * limit_w));
         }
         let mut order = orders[orders.len() - 1];
         if step % 15 == 0 {
@@ -42,7 +48,7 @@ fn run(battery_w: f64, activation: i16, demand: impl Fn(f64) -> f64) -> Vec<(f64
         orders.push_back(order);
         let acting = orders.pop_front().unwrap();
         given_w += 0.1 * (f64::from(acting) / 1000.0 * battery_w * f64::from(BATTERIES) - given_w);
-        trace.push((demand(step as f64 / 100.0) - given_w / LIMIT_W, acting));
+        trace.push((demand(step as f64 / 100.0) - given_w / limit_w, acting));
     }
     trace
 }
@@ -63,6 +69,36 @@ fn a_feeder_settles_under_its_limit_in_both_directions_whatever_its_batteries_gi
             assert!(trace[600..].iter().all(|(load, _)| (0.96..0.98).contains(&load.abs())), "{battery_w} W");
         }
     }
+}
+
+#[test]
+fn a_steady_demand_gets_a_steady_order_under_any_limit() {
+    let mut unsteady = Vec::new();
+    for limit_w in [4e3, 2e4, 1e5, 2e5, 4e5, 6e5, 8e5, 1.2e6, 2e6, 4e6] {
+        for battery_w in [0.0, 1000.0, 3000.0, 5000.0, 8000.0] {
+            for (excess_w, activation) in
+                [5e4, 2e5, 5e5, 3e6].into_iter().flat_map(|w| [(w, 0), (w, -700), (w, 700)])
+            {
+                for sign in [1.0, -1.0] {
+                    let noise_w = |s: f64| 3000.0 * ((2.1 * s).sin() + (7.3 * s).sin());
+                    let demand = |s| (sign * (limit_w + excess_w) + noise_w(s)) / limit_w;
+                    let trace = run_within(limit_w, battery_w, activation, demand);
+                    // An order may creep one way for long, but what it takes back must be little.
+                    let orders: Vec<_> = trace[1000..].iter().map(|(_, order)| *order).collect();
+                    let most = |sign: i16| {
+                        let moves = (0..orders.len())
+                            .step_by(5)
+                            .flat_map(|at| orders[at..].iter().map(move |later| (at, later)));
+                        moves.map(|(at, later)| sign * (later - orders[at])).max().unwrap()
+                    };
+                    if most(1).min(most(-1)) > 30 {
+                        unsteady.push((limit_w, battery_w, sign * excess_w, activation, most(1), most(-1)));
+                    }
+                }
+            }
+        }
+    }
+    assert!(unsteady.is_empty(), "{} cases: {unsteady:?}", unsteady.len());
 }
 
 #[test]
@@ -88,7 +124,7 @@ fn the_order_follows_a_moving_load_and_lets_go_after_it() {
 
 #[test]
 fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
-    let mut limiter = limiter(4);
+    let mut limiter = limiter(4, LIMIT_W);
     for (feeder, share) in (0..).zip([1.5, 0.1, 0.1, 0.1]) {
         limiter.on_load(Mono(0), &load(feeder, share * LIMIT_W));
     }

@@ -15,7 +15,7 @@ const OTHER_DEVICE_W: f32 = 300.0;
 /// From a command to its effect in a reported load: links, the batteries' lag, and a window of readings.
 /// It is taken as two lags of this length in a row, since much of it is dead time.
 const LAG: Duration = Duration::from_millis(160);
-/// A feeder that has been over its limit this long gets the full order, whatever the guess says.
+/// A feeder that has been over its limit this long gets the full order: its batteries give less than was guessed.
 const PATIENCE: Duration = Duration::from_millis(900);
 /// A feeder that has gone unreported keeps its bounds this long, which outlasts a gateway's failover.
 const MEMORY: Duration = Duration::from_secs(10);
@@ -35,7 +35,8 @@ struct Feeder {
     acting: f32,
     shown: f32,
     reported: Option<(Mono, u32)>,
-    over_since: Option<Mono>,
+    /// Since when it has been over its limit, and the order that would relieve it most.
+    over: Option<(Mono, f32)>,
 }
 
 impl Feeder {
@@ -71,7 +72,7 @@ impl Limiter {
                 acting: 0.0,
                 shown: 0.0,
                 reported: None,
-                over_since: None,
+                over: None,
             });
             self.feeders.push(Feeder {
                 enrolled,
@@ -107,13 +108,16 @@ impl Limiter {
         let order_for =
             |target_w: f32| (feeder.shown + FULL * (load_w - target_w) / feeder.swing_w).clamp(-FULL, FULL);
         (feeder.low, feeder.high) = (order_for(TARGET * feeder.limit_w), order_for(-TARGET * feeder.limit_w));
+        let relief = FULL.copysign(load_w);
+        let since = feeder.over.filter(|(_, earlier)| *earlier == relief).map_or(now, |(since, _)| since);
+        let is_out_of_patience = now.since(since) >= PATIENCE;
         // Once it has the full order, a feeder keeps it until it is back at the target: a noisy load dips.
-        let is_out_of_patience =
-            |since: Option<Mono>| since.is_some_and(|since| now.since(since) >= PATIENCE);
-        let bar = if is_out_of_patience(feeder.over_since) { TARGET } else { 1.005 };
-        feeder.over_since = (load_w.abs() > bar * feeder.limit_w).then(|| feeder.over_since.unwrap_or(now));
-        if is_out_of_patience(feeder.over_since) {
-            (feeder.low, feeder.high) = (FULL.copysign(load_w), FULL.copysign(load_w));
+        let is_over = load_w.abs() > feeder.limit_w * if is_out_of_patience { TARGET } else { 1.005 };
+        // Under a narrow limit the full order could carry the load past zero, and on to the opposite full order.
+        let could_overshoot = feeder.swing_w * (1.0 - feeder.shown / relief) > load_w.abs();
+        feeder.over = is_over.then_some((since, relief));
+        if is_over && is_out_of_patience && !could_overshoot {
+            (feeder.low, feeder.high) = (relief, relief);
         }
     }
 
@@ -125,7 +129,7 @@ impl Limiter {
             feeder.shown += gain * (feeder.acting - feeder.shown);
             feeder.acting += gain * (feeder.order - feeder.acting);
             if feeder.reported.take_if(|(at, _)| now.since(*at) > MEMORY).is_some() {
-                (feeder.low, feeder.high, feeder.over_since) = (-FULL, FULL, None);
+                (feeder.low, feeder.high, feeder.over) = (-FULL, FULL, None);
             }
         }
     }
