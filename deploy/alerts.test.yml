@@ -185,3 +185,66 @@ tests:
         eval_time: 19m
         exp_samples:
           - { labels: 'ALERTS{alertname="ClusterTimeTentative",alertstate="firing",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_not_following{region="3"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="RegionNotFollowing"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="RegionNotFollowing"}'
+        eval_time: 10m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="RegionNotFollowing",alertstate="firing",region="3",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_following_ratio{region="3"}', values: 0.79x119 0.6x120 }
+      - { series: 'nordlicht_region_coverage_ratio{region="3"}', values: 0.8x240 }
+      - { series: 'nordlicht_region_armed{region="3"}', values: 1x240 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FewFollowing"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="FewFollowing"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="FewFollowing",alertstate="firing",region="3",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_armed{region="3"}', values: 0x240 }
+      - { series: 'nordlicht_emergency_stop', values: 1x119 0x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="RegionDisarmed"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="RegionDisarmed"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="RegionDisarmed",alertstate="firing",region="3",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_manual{region="3"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="RegionManual"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="RegionManual"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="RegionManual",alertstate="firing",region="3",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_limited_feeders{region="3"}', values: 0x119 4x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FeedersLimited"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="FeedersLimited"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="FeedersLimited",alertstate="firing",region="3",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_region_disagreeing_feeders{region="3"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FeedersDisagree"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="FeedersDisagree"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="FeedersDisagree",alertstate="firing",region="3",severity="warning"}', value: 1 }

@@ -1,6 +1,16 @@
 # Prometheus alert rules. docs/runbook.md has an entry for each, and alerts.test.yml a test.
 # Every aggregator reports the whole cluster, so the rules merge their answers.
 groups:
+  - name: nordlicht-urgent
+    interval: 1s
+    rules:
+      - alert: RegionNotFollowing
+        expr: max by (region) (nordlicht_region_not_following) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Most devices of region {{ $labels.region }} don't follow its commands"
+          runbook: docs/runbook.md#regionnotfollowing
+
   - name: nordlicht
     interval: 5s
     rules:
@@ -153,3 +163,43 @@ groups:
         annotations:
           summary: "The emergency stop is set"
           runbook: docs/runbook.md#emergencystop
+
+      - alert: FewFollowing
+        expr: >-
+          min by (region) ((nordlicht_region_following_ratio < bool 0.9 * nordlicht_region_coverage_ratio) *
+          nordlicht_region_armed) == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over a tenth of the devices heard in region {{ $labels.region }} don't follow"
+          runbook: docs/runbook.md#fewfollowing
+
+      - alert: RegionDisarmed
+        expr: max by (region) (nordlicht_region_armed) == 0 unless on () max(nordlicht_emergency_stop) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "Region {{ $labels.region }} is disarmed"
+          runbook: docs/runbook.md#regiondisarmed
+
+      - alert: RegionManual
+        expr: max by (region) (nordlicht_region_manual) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "A setpoint replaces the droop law in region {{ $labels.region }}"
+          runbook: docs/runbook.md#regionmanual
+
+      - alert: FeedersLimited
+        expr: max by (region) (nordlicht_region_limited_feeders) > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Load limits hold back feeders of region {{ $labels.region }}"
+          runbook: docs/runbook.md#feederslimited
+
+      - alert: FeedersDisagree
+        expr: max by (region) (nordlicht_region_disagreeing_feeders) > 0
+        for: 5s
+        labels: { severity: warning }
+        annotations:
+          summary: "Feeders of region {{ $labels.region }} have a frequency of their own"
+          runbook: docs/runbook.md#feedersdisagree

@@ -106,16 +106,23 @@ impl View {
 
     pub fn region(&self, window: Aggregate) -> Region {
         let (lease, newest) = (self.lease(window.id), self.cluster.commands.get(&window.id));
-        let command = newest.filter(|(at, _)| self.now.since(*at) < FRESH).map(|(_, new)| new.to_reply());
+        let command = newest.filter(|(at, _)| self.now.since(*at) < FRESH).map(|(_, new)| new);
+        let limited_feeders = command.map(|command| self.limited_feeders(command)).unwrap_or_default();
+        let command = command.map(Logged::to_reply);
         let settings = &self.map.settings;
-        let armed = settings.regions.get(usize::from(window.id)).is_some_and(|region| region.armed);
+        let armed = settings.regions.get(usize::from(window.id)).is_some_and(|region| region.armed)
+            && !settings.emergency_stop;
         Region {
             window,
             epoch: lease.map(|lease| lease.epoch).max(newest.map(|(_, new)| new.fence.epoch)).unwrap_or(0),
             controller: lease.map(|lease| lease.holder.index),
             activation: command.as_ref().map(|command| command.activation),
+            command_frequency_hz: command.as_ref().map(|command| command.frequency_hz),
             basis: command.map(|command| command.basis),
-            armed: armed && !settings.emergency_stop,
+            armed,
+            not_following: armed && self.is_not_following(window.id),
+            disagreeing_feeders: self.disagreeing_feeders(window.id),
+            limited_feeders,
         }
     }
 

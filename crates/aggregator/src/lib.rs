@@ -25,6 +25,7 @@ mod recall;
 mod recent;
 pub mod reply;
 pub mod request;
+mod response;
 mod touch;
 mod unheard;
 mod view;

@@ -176,6 +176,20 @@ pub struct Region {
     pub basis: Option<Basis>,
     /// False if it is disarmed or the emergency stop is set.
     pub armed: bool,
+    /// The frequency that the newest command answers. It is newer than the window.
+    pub command_frequency_hz: Option<f64>,
+    /// It is armed, and for a second under half of the devices heard have followed a command.
+    pub not_following: bool,
+    /// Feeders whose median has been over 100 mHz from the region's for a second: islands, or bad meters.
+    pub disagreeing_feeders: Vec<FeederFrequency>,
+    /// What the newest command tells the feeders that it holds within their load limits.
+    pub limited_feeders: Vec<FeederOrder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FeederFrequency {
+    pub feeder: u16,
+    pub median_hz: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

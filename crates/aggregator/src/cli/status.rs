@@ -30,8 +30,11 @@ pub fn render(status: &Status) -> String {
             moment::text(window.window_end)
         ));
     }
-    lines.push("\nregion   frequency          power  coverage   revision   epoch  control".to_owned());
+    lines.push(
+        "\nregion   frequency          power  coverage  following   revision   epoch  control".to_owned(),
+    );
     lines.extend(status.regions.iter().map(region));
+    lines.extend(status.regions.iter().flat_map(remarks));
     lines.push("\nnode            state         pid  work".to_owned());
     lines.extend(status.nodes.iter().map(node));
     lines.push(match status.one_copy.as_slice() {
@@ -53,7 +56,7 @@ pub fn render(status: &Status) -> String {
 
 fn region(region: &Region) -> String {
     let window = &region.window;
-    let frequency = window.frequency_hz.map_or("-".to_owned(), |hertz| format!("{hertz:.3} Hz"));
+    let frequency = window.median_hz.map_or("-".to_owned(), |hertz| format!("{hertz:.3} Hz"));
     let control = match (region.controller, region.activation, region.basis) {
         (None, ..) => "NO CONTROLLER".to_owned(),
         (Some(id), ..) if !region.armed => format!("controller:{id}, DISARMED"),
@@ -62,18 +65,60 @@ fn region(region: &Region) -> String {
         }
         (Some(id), ..) => format!("controller:{id}"),
     };
-    let marks = [(window.partial, "  PARTIAL"), (window.stale, "  STALE")];
+    let marks = [
+        (region.not_following, "  NOT FOLLOWING"),
+        (!region.limited_feeders.is_empty(), "  LIMITED"),
+        (window.partial, "  PARTIAL"),
+        (window.stale, "  STALE"),
+    ];
     let marks: String = marks.into_iter().filter_map(|(set, mark)| set.then_some(mark)).collect();
-    let permille = (window.devices * 1000).checked_div(window.enrolled).unwrap_or(0).min(1000);
     format!(
-        "{:>6}  {frequency:>10}  {:>10.3} MW  {:>5}.{}%  {:>9}  {:>6}  {control}{marks}",
+        "{:>6}  {frequency:>10}  {:>10.3} MW  {:>8}  {:>9}  {:>9}  {:>6}  {control}{marks}",
         window.id,
         window.power_w / 1e6,
-        permille / 10,
-        permille % 10,
+        percent(Some(window.coverage)),
+        percent(window.following),
         window.revision,
         region.epoch,
     )
+}
+
+/// Rounded down.
+fn percent(share: Option<f64>) -> String {
+    let permille = share.map(|share| (share * 1e6).round() as u64 / 1000);
+    permille.map_or("-".to_owned(), |permille| format!("{}.{}%", permille / 10, permille % 10))
+}
+
+/// What a region's row has no room for.
+fn remarks(region: &Region) -> Vec<String> {
+    let counts = [
+        (region.window.overruling_devices, "overrule their command"),
+        (region.window.faulty_devices, "report a fault"),
+    ];
+    let counts =
+        counts.into_iter().filter_map(|(count, what)| Some((count.filter(|count| *count > 0.0)?, what)));
+    let counts = counts.map(|(count, what)| format!("{} devices {what}", count.ceil()));
+    let limited = region.limited_feeders.iter().map(|it| format!("{} told {:+.3}", it.feeder, it.activation));
+    let apart =
+        region.disagreeing_feeders.iter().map(|it| format!("{} at {:.3} Hz", it.feeder, it.median_hz));
+    let remarks = [
+        ("", some_of(counts)),
+        ("LIMITED feeders ", some_of(limited)),
+        ("DISAGREEING feeders ", some_of(apart)),
+    ];
+    let remarks = remarks.into_iter().filter(|(_, list)| !list.is_empty());
+    remarks.map(|(title, list)| format!("Region {}: {title}{list}", region.window.id)).collect()
+}
+
+fn some_of(items: impl Iterator<Item = String>) -> String {
+    const SHOWN: usize = 8;
+    let items: Vec<_> = items.collect();
+    match items.split_at_checked(SHOWN) {
+        Some((shown, rest @ [_, ..])) => {
+            format!("{}, and {} more (see --json)", shown.join(", "), rest.len())
+        }
+        _ => items.join(", "),
+    }
 }
 
 fn node(node: &Node) -> String {

@@ -6,6 +6,7 @@ use std::fmt::{Display, Write};
 use axum::http::header;
 use axum::response::IntoResponse;
 use nordlicht_core::{NodeState, Role};
+use nordlicht_wire::Class;
 use utoipa_axum::routes;
 
 use super::Routes;
@@ -13,6 +14,7 @@ use super::auth::Viewer;
 use super::windows::{current, current_regions};
 use crate::View;
 use crate::client::Scope;
+use crate::reply::{Basis, ByClass};
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(metrics))
@@ -86,15 +88,67 @@ fn of_windows(view: &View, out: &mut Families) {
         out.flag("region_stale", "This aggregator is out of touch with a gateway.", at, window.stale);
         out.add("region_enrolled_devices", "Devices enrolled in that window.", at, window.enrolled);
         out.add("region_power_watts", "Power drawn by the devices heard.", at, window.power_w);
-        if let Some(hertz) = window.frequency_hz {
-            out.add("region_frequency_hertz", "The mean frequency of the readings.", at, hertz);
+        let known = [
+            ("region_frequency_hertz", "The median frequency of the readings.", window.median_hz),
+            ("region_mean_frequency_hertz", "Their mean, which a bad meter moves.", window.frequency_hz),
+            ("region_activation_ratio", "What the newest command asks.", region.activation),
+            ("region_following_ratio", "Devices that follow over devices enrolled.", window.following),
+            (
+                "region_overruling_devices",
+                "Devices whose meter contradicts their command.",
+                window.overruling_devices,
+            ),
+            ("region_faulty_devices", "Devices that report a fault.", window.faulty_devices),
+            (
+                "region_headroom_coverage_ratio",
+                "Devices with a known headroom over devices enrolled.",
+                window.headroom_coverage,
+            ),
+            ("region_reserve_up_watts", "What full activation would deliver.", window.reserve_up_w),
+            ("region_reserve_down_watts", "What full negative activation would take.", window.reserve_down_w),
+            ("region_asked_watts", "What the commands in force ask.", window.asked_w),
+            (
+                "region_delivered_watts",
+                "Baseline less power, of the devices that hold a command.",
+                window.delivered_w,
+            ),
+        ];
+        for (name, help, value) in known {
+            value.inspect(|value| out.add(name, help, at, value));
         }
-        if let Some(activation) = region.activation {
-            out.add("region_activation_ratio", "What the newest command asks.", at, activation);
+        for (class, watts) in
+            Class::ALL.into_iter().zip(window.class_power_w.into_iter().flat_map(ByClass::to_array))
+        {
+            let at = &format!("{{region=\"{}\",class=\"{}\"}}", window.id, class.name());
+            out.add("region_class_power_watts", "Power drawn by the devices heard of one class.", at, watts);
         }
+        out.flag(
+            "region_not_following",
+            "It is armed, and most devices heard don't follow.",
+            at,
+            region.not_following,
+        );
+        out.flag(
+            "region_manual",
+            "A setpoint replaces the droop law.",
+            at,
+            region.basis == Some(Basis::Manual),
+        );
+        out.add(
+            "region_limited_feeders",
+            "Feeders held within their limits.",
+            at,
+            region.limited_feeders.len(),
+        );
+        out.add(
+            "region_disagreeing_feeders",
+            "Feeders with a frequency of their own.",
+            at,
+            region.disagreeing_feeders.len(),
+        );
         out.add("region_epoch", "The epoch of the newest lease.", at, region.epoch);
         out.flag("region_leased", "A controller holds the lease.", at, region.controller.is_some());
-        out.flag("region_armed", "Devices follow commands.", at, region.armed);
+        out.flag("region_armed", "Devices are told to follow commands.", at, region.armed);
     }
     if let Ok(feeders) = current(view, Scope::Feeders, &[]) {
         let partial = feeders.iter().filter(|feeder| feeder.partial && feeder.enrolled > 0).count();

@@ -57,7 +57,7 @@ impl Screen {
         if self.history.len() == HISTORY {
             self.history.pop_front();
         }
-        self.history.push_back(status.and_then(|status| status.regions.first()?.window.frequency_hz));
+        self.history.push_back(status.and_then(|status| status.regions.first()?.window.median_hz));
         if self.term.is_term() {
             self.draw(&self.view(status, live));
         } else if second_over {
@@ -120,7 +120,7 @@ impl Screen {
             "{}  region {}: {}, coverage {} | epochs {epochs:?} | {:.0} acked/s | loop time {} | nodes {}",
             window_time(worst.window_start),
             worst.id,
-            frequency(worst.frequency_hz),
+            frequency(worst.median_hz),
             coverage(&worst),
             self.acked_per_s,
             loop_time(live),
@@ -137,7 +137,7 @@ fn region_row(region: &Region) -> String {
         None => "none".into(),
     };
     let (frequency, time, megawatts) =
-        (frequency(window.frequency_hz), window_time(window.window_start), window.power_w / 1e6);
+        (frequency(window.median_hz), window_time(window.window_start), window.power_w / 1e6);
     let row = format!(
         "{:>6}  {frequency:>9}  {activation:>10}  {megawatts:>7.2} MW  {:>5}  {time:>12}  {}",
         window.id,
