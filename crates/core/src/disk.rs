@@ -17,6 +17,14 @@ pub trait Disk: Send + Sync {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_folder(&self) -> io::Result<()>;
+    fn space(&self) -> io::Result<Space>;
+}
+
+/// Of the file system that a folder is on, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Space {
+    pub free: u64,
+    pub total: u64,
 }
 
 /// Writes survive a power cut only after [`DiskFile::sync`]. If that fails, they must be written again.

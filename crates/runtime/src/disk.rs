@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use nordlicht_core::disk::{Disk, DiskFile};
+use nordlicht_core::disk::{Disk, DiskFile, Space};
 
 use crate::files::{OWNER_ONLY, folder_of};
 
@@ -82,6 +82,12 @@ impl Disk for RealDisk {
 
     fn sync_folder(&self) -> io::Result<()> {
         self.folder.sync_all()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let stats = nix::sys::statvfs::fstatvfs(&self.folder)?;
+        let unit = stats.fragment_size();
+        Ok(Space { free: stats.blocks_available() * unit, total: stats.blocks() * unit })
     }
 }
 

@@ -1,14 +1,16 @@
 //! Columnar, checksummed segments of readings. `docs/storage.md` has the formats.
 //!
 //! An [`Encoder`] turns [`Row`]s into a [`Block`], which travels and is stored unchanged. A [`Store`] is one
-//! gateway's log of blocks, and a [`Reader`] queries it from other threads.
+//! gateway's log of blocks, and a [`Reader`] queries it from other threads. Older readings are in [`Sealed`] files.
 
 mod block;
 mod log;
 mod row;
+mod sealed;
 mod union;
 
 pub use block::{Block, Damage, Encoder, Plane};
 pub use log::{Location, Page, Reader, Retention, Store, Summary, locate_blocks};
 pub use row::{Row, Span, fingerprint};
+pub use sealed::{Check, Incoming, RawPage, Sealed, SealedFile, SealedWriter, Sealer, Verifier, is_damage};
 pub use union::Union;

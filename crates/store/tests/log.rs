@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use common::{Id, block, contents, ids, open, scan};
-use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk, Snapshot};
+use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk, Snapshot, Space};
 use nordlicht_store::{Retention, Span, Store, locate_blocks};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 use proptest::prelude::*;
@@ -51,7 +51,7 @@ fn age_deletes_soon_after_the_limit_and_never_before() {
     let oldest = store.oldest();
     assert!((2 * HOUR - HOUR / 10..=2 * HOUR).contains(&oldest.0), "{oldest:?}");
     assert_eq!(store.reader().spans(), Some(Span::of(oldest)..Span::of(Window(3 * HOUR))));
-    assert!(disk.files().len() < 40);
+    assert!(disk.files().len() < 70);
 
     disk.power_cut();
     let store = open(&disk, AN_HOUR);
@@ -104,7 +104,7 @@ fn retention_frees_a_disk_that_was_full_at_the_restart() {
     disk.set_full(true);
     let (mut store, before) = (open(&disk, AN_HOUR), size(&disk));
     assert_eq!(contents(&store), written);
-    let _ = store.maintain(Window(HOUR + HOUR / 2));
+    (0..2).for_each(|_| drop(store.maintain(Window(HOUR + HOUR / 2))));
     assert!(size(&disk) < before * 2 / 3);
 }
 
@@ -203,6 +203,9 @@ impl Disk for Counted {
     }
     fn sync_folder(&self) -> io::Result<()> {
         self.0.sync_folder()
+    }
+    fn space(&self) -> io::Result<Space> {
+        self.0.space()
     }
 }
 

@@ -129,6 +129,8 @@ impl Trial {
         }
         if tear {
             self.disk.tear(&name, size - at);
+            // A running log takes a shortened file for a deleted one, and must be opened again.
+            self.store = open(&self.disk, RETENTION);
         } else if inside || name.ends_with(".idx") {
             self.disk.flip_bit(&name, at * 8 + self.rng.random_range(0..8));
         }

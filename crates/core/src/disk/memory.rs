@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::{Disk, DiskFile};
+use super::{Disk, DiskFile, Space};
 use crate::lock;
 
 /// Clones share one folder. After a power cut or a restore, files that were open fail every call.
@@ -22,6 +22,7 @@ struct Folder {
     synced_names: BTreeMap<String, Arc<Mutex<Contents>>>,
     boot: u64,
     full: bool,
+    capacity: Option<u64>,
     failing_syncs: bool,
     /// How many more changes succeed before the disk stops.
     changes_left: Option<u64>,
@@ -102,6 +103,11 @@ impl MemoryDisk {
     /// While full, files can't be created or grow, and a write stops half way.
     pub fn set_full(&self, full: bool) {
         lock(&self.0).full = full;
+    }
+
+    /// The size that [`Disk::space`] tells. It refuses no write.
+    pub fn set_capacity(&self, bytes: u64) {
+        lock(&self.0).capacity = Some(bytes);
     }
 
     /// As on Linux, writes whose sync failed can still be read, but no later sync saves them.
@@ -221,6 +227,13 @@ impl Disk for MemoryDisk {
         folder.sync()?;
         folder.synced_names = folder.names.clone();
         Ok(())
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let used: u64 = self.files().iter().map(|file| file.1).sum();
+        let folder = lock(&self.0);
+        let total = folder.capacity.unwrap_or(1 << 40);
+        Ok(Space { free: if folder.full { 0 } else { total.saturating_sub(used) }, total })
     }
 }
 

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use nordlicht_core::disk::{Disk, DiskFile};
+use nordlicht_core::disk::{Disk, DiskFile, Space};
 use nordlicht_core::lock;
 
 use super::Drill;
@@ -125,6 +125,11 @@ impl Disk for VolatileDisk {
             }
         }
         self.real.sync_folder()
+    }
+
+    fn space(&self) -> io::Result<Space> {
+        let space = self.real.space()?;
+        Ok(Space { free: if self.drill.faults().disk_full { 0 } else { space.free }, ..space })
     }
 }
 

@@ -22,6 +22,8 @@ pub struct Segment {
     /// Sorted ranges that cover its blocks. Until its index has been read, just the bounds.
     pub spans: Vec<Range<Span>>,
     pub bytes: u64,
+    /// How much of it this process has seen on the disk. What was missing at the start is damage.
+    pub present: u64,
     /// Its index file, if one may exist.
     pub index_name: Option<Name>,
     entries: Option<Arc<Vec<Entry>>>,
@@ -32,7 +34,7 @@ pub struct Segment {
 impl Segment {
     pub fn indexed(name: Name, spans: Range<Span>, bytes: u64) -> Self {
         let spans = Some(spans).into_iter().filter(|spans| !spans.is_empty()).collect();
-        Self { spans, bytes, index_name: Some(name), ..Self::default() }
+        Self { spans, bytes, present: bytes.min(1), index_name: Some(name), ..Self::default() }
     }
 
     pub fn bounds(&self) -> Option<Range<Span>> {
@@ -62,6 +64,8 @@ pub struct Catalog {
     /// Segments whose entries are newer than their index file. These stay in memory.
     pub unsaved: BTreeSet<SegmentId>,
     pub damaged: u64,
+    /// Blocks of earlier spans are no part of the log, though a segment may still have some.
+    pub trimmed: Span,
     /// The others that are in memory, with their counts of entries, the least recently used first.
     cached: VecDeque<(SegmentId, usize)>,
 }
@@ -72,7 +76,7 @@ impl Catalog {
         self.unsaved.insert(id);
         let segment = self.segments.entry(id).or_default();
         segment.cover(entries);
-        segment.bytes = bytes;
+        (segment.bytes, segment.present) = (bytes, bytes);
         let all = Arc::make_mut(segment.entries.get_or_insert_default());
         all.extend_from_slice(entries);
         all.len()
@@ -88,6 +92,19 @@ impl Catalog {
     pub fn holding(&self, spans: &Range<Span>, first: SegmentId) -> Vec<SegmentId> {
         let holds = |segment: &Segment| segment.spans.iter().any(|held| overlap(held, spans));
         self.segments.range(first..).filter(|(_, segment)| holds(segment)).map(|(id, _)| *id).collect()
+    }
+
+    /// In order. A segment with no readable block has no age, so it goes with a later one.
+    pub fn wholly_before(&self, span: Span) -> Vec<SegmentId> {
+        let is_before = |segment: &Segment| segment.bounds().map(|bounds| bounds.end <= span);
+        let Some((last, _)) = self.segments.iter().rfind(|(_, it)| is_before(it) == Some(true)) else {
+            return Vec::new();
+        };
+        self.segments
+            .range(..=last)
+            .filter(|(_, it)| is_before(it) != Some(false))
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     fn touch(&mut self, id: SegmentId, count: usize) {
@@ -172,7 +189,7 @@ impl Shared {
         if damaged.is_empty() { Ok(()) } else { self.forget(id, &damaged) }
     }
 
-    fn forget(&self, id: SegmentId, offsets: &[u32]) -> io::Result<()> {
+    pub fn forget(&self, id: SegmentId, offsets: &[u32]) -> io::Result<()> {
         let blocks = loop {
             self.entries(id)?;
             let mut catalog = self.lock();

@@ -36,6 +36,10 @@ impl Entry {
         }
     }
 
+    pub fn at(self, offset: u32) -> Self {
+        Self { offset, ..self }
+    }
+
     pub fn windows(&self) -> Range<Window> {
         let [start, end] = self.windows.map(|window| self.span.windows().start.plus(window.into()));
         start..end

@@ -21,10 +21,14 @@ pub struct Location {
     pub readings: u32,
 }
 
-/// Every intact block, in the order of the log. It reads all segments, and believes no index.
+/// Every intact block that a query would find: the log's in its order, and then those of sealed files.
+/// It reads them all, and believes no index of the log.
 pub fn locate_blocks(disk: &dyn Disk) -> io::Result<Vec<Location>> {
     let mut locations = Vec::new();
-    for name in Name::list(disk)?.into_iter().filter(|name| matches!(name, Name::Segment(_))) {
+    let names = Name::list(disk)?;
+    let mark = |name: &Name| if let Name::Trimmed(_, window) = name { Some(Span::of(*window)) } else { None };
+    let trimmed = names.iter().filter_map(mark).max().unwrap_or_default();
+    for name in names.into_iter().filter(|name| matches!(name, Name::Segment(_))) {
         let file: Arc<str> = name.to_string().into();
         locations.extend(Source::open(disk, &name)?.walk()?.0.into_iter().map(|entry| Location {
             file: file.clone(),
@@ -35,5 +39,7 @@ pub fn locate_blocks(disk: &dyn Disk) -> io::Result<Vec<Location>> {
             readings: entry.readings,
         }));
     }
+    locations.retain(|location| location.span >= trimmed);
+    locations.extend(crate::sealed::locate(disk)?.into_iter().filter(|location| location.span < trimmed));
     Ok(locations)
 }

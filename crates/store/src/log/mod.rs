@@ -9,10 +9,13 @@ mod reader;
 mod retention;
 mod segment;
 mod store;
+mod trim;
 
+use std::io;
 use std::ops::Range;
 
 pub use inspect::{Location, locate_blocks};
+pub(crate) use reader::Feeders;
 pub use reader::{Page, Reader, Summary};
 pub use retention::Retention;
 pub use store::Store;
@@ -20,6 +23,10 @@ pub use store::Store;
 /// Rises with each segment, and is never used again.
 type SegmentId = u32;
 
-fn overlap<T: Ord + Copy>(a: &Range<T>, b: &Range<T>) -> bool {
+pub(crate) fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+pub(crate) fn overlap<T: Ord + Copy>(a: &Range<T>, b: &Range<T>) -> bool {
     a.start.max(b.start) < a.end.min(b.end)
 }

@@ -16,6 +16,8 @@ pub enum Name {
     Index(SegmentId, Range<Span>, u64),
     /// Retention's mark: the highest segment that it has deleted, and the first window that it has spared.
     Deleted(SegmentId, Window),
+    /// The highest segment that trimming has deleted, and the window at which the log now starts.
+    Trimmed(SegmentId, Window),
 }
 
 impl Name {
@@ -35,6 +37,7 @@ impl Name {
             ("seg", []) => Self::Segment(id),
             ("idx", &[start, end, bytes]) => Self::Index(id, Span(start)..Span(end), bytes),
             ("deleted", &[window]) => Self::Deleted(id, Window(window)),
+            ("trimmed", &[window]) => Self::Trimmed(id, Window(window)),
             _ => return None,
         };
         (name.to_string() == text).then_some(name)
@@ -49,6 +52,7 @@ impl fmt::Display for Name {
                 write!(f, "readings-{id:010}-{}-{}-{bytes}.idx", spans.start.0, spans.end.0)
             }
             Self::Deleted(id, window) => write!(f, "readings-{id:010}-{}.deleted", window.0),
+            Self::Trimmed(id, window) => write!(f, "readings-{id:010}-{}.trimmed", window.0),
         }
     }
 }

@@ -10,6 +10,8 @@ use super::SegmentId;
 use super::catalog::{Catalog, Segment, Shared};
 use super::names::Name;
 use super::segment::Source;
+use super::trim::Trimmer;
+use crate::Span;
 
 /// Power cuts and dying disks damage the newest data first, and it is the data that acks still depend on.
 const VERIFIED_AT_OPEN: u64 = 256 << 20;
@@ -19,6 +21,7 @@ pub struct Recovered {
     /// The newest segment that there has been, and the end of its last intact block.
     pub end: (SegmentId, u32),
     pub oldest: Window,
+    pub trimmer: Trimmer,
     /// Files that a deletion left behind, the newest `Deleted` last.
     pub leftovers: Vec<Name>,
     /// Segments that could not be settled for lack of space. No commit succeeds until they are.
@@ -34,13 +37,18 @@ pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
         }
     }
     let (mut last_id, mut leftovers) = (0, Vec::new());
+    let mut trimmer = Trimmer::default();
     for name in names {
-        let (Name::Segment(id) | Name::Index(id, ..) | Name::Deleted(id, _)) = name;
+        let (Name::Segment(id) | Name::Index(id, ..) | Name::Deleted(id, _) | Name::Trimmed(id, _)) = name;
         last_id = last_id.max(id);
         match (&name, catalog.segments.get_mut(&id)) {
             (Name::Segment(_), _) => {}
             (Name::Index(_, spans, bytes), Some(segment)) => {
                 *segment = Segment::indexed(name.clone(), spans.clone(), *bytes);
+            }
+            (&Name::Trimmed(id, window), _) => {
+                trimmer.leftovers.extend(trimmer.mark.map(|(id, window)| Name::Trimmed(id, window)));
+                (trimmer.mark, catalog.trimmed) = (Some((id, window)), Span::of(window));
             }
             _ => leftovers.push(name),
         }
@@ -52,11 +60,13 @@ pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
     let shared = Shared::new(disk, catalog);
     let doubtful = verify_newest(&shared)?;
     let deleted = leftovers.iter().any(|name| matches!(name, Name::Deleted(id, _) if *id == last_id));
+    let deleted = deleted || trimmer.mark.is_some_and(|(id, _)| id > 0 && id == last_id);
     let intact = shared.entries(last_id)?.last().map_or(0, |entry| entry.end() as u32);
     Ok(Recovered {
         shared,
         end: (last_id, if deleted { u32::MAX } else { intact }),
         oldest,
+        trimmer,
         leftovers,
         doubtful,
     })
@@ -73,6 +83,8 @@ fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
             Some(_) if verified >= VERIFIED_AT_OPEN => {}
             Some(bytes) => {
                 shared.read(id, &shared.entries(id)?, drop)?;
+                let size = Source::open(&*shared.disk, &Name::Segment(id))?.size;
+                shared.lock().segments.entry(id).and_modify(|segment| segment.present = size);
                 // Each file costs a seek, however small it is.
                 verified += bytes.max(1 << 20);
             }

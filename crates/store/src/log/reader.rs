@@ -44,7 +44,7 @@ impl Reader {
         cursor: u64,
         max_bytes: usize,
     ) -> io::Result<Page> {
-        let feeders = Feeders::new(feeders);
+        let (feeders, windows) = (Feeders::new(feeders), windows.start.max(self.trimmed())..windows.end);
         let spans = Span::of(windows.start)..Span::of(windows.end.minus(1)).next();
         let (mut page, mut bytes) = (Page::default(), 0);
         let segments = self.0.lock().holding(&spans, (cursor >> 32) as SegmentId);
@@ -74,7 +74,7 @@ impl Reader {
 
     /// Sorted by (feeder, span), with none for a span without readings. No `feeders` means all. It reads no block.
     pub fn summarize(&self, feeders: &[FeederId], spans: Range<Span>) -> io::Result<Vec<Summary>> {
-        let feeders = Feeders::new(feeders);
+        let (feeders, spans) = (Feeders::new(feeders), spans.start.max(Span::of(self.trimmed()))..spans.end);
         let mut sums = FxHashMap::<_, (u64, u64)>::default();
         let segments = self.0.lock().holding(&spans, 0);
         for id in segments {
@@ -104,22 +104,49 @@ impl Reader {
                 self.0.entries(id)?.iter().map(|entry| entry.span.next()).filter(|end| *end <= before).max()
             });
         }
-        Ok(end)
+        Ok(end.filter(|end| Span::of(self.trimmed()) < *end))
+    }
+
+    /// The first span from `from` on that the log holds, or a bound on it.
+    pub fn first_span(&self, from: Span) -> io::Result<Option<Span>> {
+        let catalog = self.0.lock();
+        let from = from.max(catalog.trimmed);
+        let held = catalog.segments.values().flat_map(|segment| &segment.spans);
+        Ok(held.filter(|spans| from < spans.end).map(|spans| spans.start.max(from)).min())
+    }
+
+    /// Where the log starts: see [`crate::Store::trim`].
+    pub fn trimmed(&self) -> Window {
+        self.0.lock().trimmed.windows().start
+    }
+
+    /// Takes a stored block that doesn't decode out of the log, and counts it as damaged.
+    pub(crate) fn discard(&self, block: &Block) -> io::Result<()> {
+        let segments = self.0.lock().holding(&(block.span()..block.span().next()), 0);
+        let sought = Entry::new(block, 0);
+        for id in segments {
+            let entries = self.0.entries(id)?;
+            if let Some(entry) = entries.iter().find(|entry| sought.at(entry.offset) == **entry) {
+                self.0.forget(id, &[entry.offset])?;
+            }
+        }
+        Ok(())
     }
 
     /// Bounds on the spans that the log holds, or `None` if it is empty.
     pub fn spans(&self) -> Option<Range<Span>> {
         let catalog = self.0.lock();
         let bounds = catalog.segments.values().filter_map(|segment| segment.bounds());
-        bounds.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end))
+        let bounds = bounds.reduce(|all, one| all.start.min(one.start)..all.end.max(one.end))?;
+        Some(bounds.start.max(catalog.trimmed)..bounds.end).filter(|spans| !spans.is_empty())
     }
 }
 
 /// Indexed by feeder. Empty stands for all.
-struct Feeders(Vec<bool>);
+pub struct Feeders(Vec<bool>);
 
 impl Feeders {
-    fn new(feeders: &[FeederId]) -> Self {
+    pub fn new(feeders: &[FeederId]) -> Self {
         let mut chosen = vec![false; feeders.iter().max().map_or(0, |&last| usize::from(last) + 1)];
         for &feeder in feeders {
             chosen[usize::from(feeder)] = true;
@@ -128,7 +155,7 @@ impl Feeders {
     }
 
     #[inline]
-    fn contains(&self, feeder: FeederId) -> bool {
+    pub fn contains(&self, feeder: FeederId) -> bool {
         self.0.get(usize::from(feeder)).copied().unwrap_or(self.0.is_empty())
     }
 }

@@ -6,14 +6,16 @@ use std::time::Duration;
 use nordlicht_core::disk::Disk;
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
 
-use super::SegmentId;
 use super::catalog::{Catalog, Shared};
 use super::names::Name;
+use super::{SegmentId, unless_missing};
 use crate::Span;
 
 /// Neither limit deletes a reading that a device may still resend, or the resent one would count again.
 const ALWAYS_KEPT_WINDOWS: u64 = HORIZON_WINDOWS + Span::WINDOWS;
 const SEGMENT_BYTES: u64 = 128 << 20;
+/// Two minutes. Trimming frees only whole segments.
+const SEGMENT_WINDOWS: u64 = 600;
 
 /// Readings go when they are older than `max_age`, and the oldest go while the log is over `max_bytes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +38,7 @@ impl Retention {
     }
 
     pub(super) fn segment_windows(&self) -> u64 {
-        self.windows() / 16
+        (self.windows() / 16).min(SEGMENT_WINDOWS)
     }
 
     /// The segment to delete next, and the end of its last window.
@@ -109,8 +111,4 @@ impl Pruner {
         self.leftovers = kept.into_iter().collect();
         Ok(())
     }
-}
-
-fn unless_missing(result: io::Result<()>) -> io::Result<()> {
-    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

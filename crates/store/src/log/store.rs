@@ -13,12 +13,14 @@ use super::names::Name;
 use super::open::{Recovered, recover};
 use super::retention::Pruner;
 use super::segment::{MAX_UNSYNCED, Source};
+use super::trim::Trimmer;
 use super::{Reader, Retention, SegmentId, overlap};
 use crate::{Block, Union};
 
 /// Bounds an index when blocks are small.
 const SEGMENT_BLOCKS: usize = 1 << 15;
 const UNITED_PAGE_BYTES: usize = 4 << 20;
+const LOOKED_FOR_PER_CALL: usize = 256;
 const SCRUBBED_PER_CALL: u64 = 4 << 20;
 
 /// A log that holds each reading at most once.
@@ -32,6 +34,10 @@ pub struct Store {
     end: (SegmentId, u32),
     doubtful: Vec<SegmentId>,
     pruner: Pruner,
+    trimmer: Trimmer,
+    vanished: bool,
+    /// The last segment whose file was looked for.
+    looked_for: SegmentId,
     /// The segment and offset at which scrubbing goes on. It works from the newest segment back.
     scrubbed: (SegmentId, u32),
 }
@@ -46,7 +52,7 @@ struct OpenSegment {
 impl Store {
     /// It works on a full disk and on damaged files. It fails if the disk can't read or sync; try again later.
     pub fn open(disk: Arc<dyn Disk>, retention: Retention) -> io::Result<Self> {
-        let Recovered { shared, end, oldest, leftovers, doubtful } = recover(disk)?;
+        let Recovered { shared, end, oldest, trimmer, leftovers, doubtful } = recover(disk)?;
         Ok(Self {
             shared: Arc::new(shared),
             buffer: Vec::new(),
@@ -55,6 +61,9 @@ impl Store {
             end,
             doubtful,
             pruner: Pruner::new(retention, oldest, leftovers),
+            trimmer,
+            vanished: false,
+            looked_for: 0,
             scrubbed: (SegmentId::MAX, 0),
         })
     }
@@ -65,13 +74,14 @@ impl Store {
 
     /// Buffers a block none of whose readings is stored or buffered. The caller bounds [`Store::buffered`].
     pub fn append(&mut self, block: Block) {
-        if block.readings() > 0 {
+        if block.readings() > 0 && block.span() >= self.shared.lock().trimmed {
             self.buffered_bytes += block.bytes().len();
             self.buffer.push(block);
         }
     }
 
     /// Buffers those readings of `blocks` that are neither stored intact nor buffered; on an error, none.
+    /// A block that doesn't decode is dropped, and counts as damaged.
     pub fn unite(&mut self, blocks: &[Block]) -> io::Result<()> {
         let mut offered: Vec<_> = blocks.iter().filter(|block| block.readings() > 0).collect();
         offered.sort_by_key(|block| (block.feeder(), block.span()));
@@ -81,10 +91,10 @@ impl Store {
             let windows = windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
             let mut held = self.held(group[0].feeder(), windows)?;
             for block in group {
-                new.extend(
-                    held.add_new(block)
-                        .map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?,
-                );
+                match held.add_new(block) {
+                    Ok(part) => new.extend(part),
+                    Err(_) => self.shared.lock().damaged += 1,
+                }
             }
         }
         new.into_iter().for_each(|block| self.append(block));
@@ -107,6 +117,8 @@ impl Store {
     /// Makes the buffer durable and visible, with one sync for each 16 MiB.
     /// After an error it is kept, for a later call to write again.
     pub fn commit(&mut self) -> io::Result<()> {
+        // Before the write too, which would hide that the file had been cut short.
+        self.look_for(self.open.as_ref().map(|open| (open.id, open.committed)))?;
         self.settle()?;
         if self.buffer.is_empty() {
             return Ok(());
@@ -136,12 +148,12 @@ impl Store {
             open.file.write_all_at(slice, offset)?;
             open.file.sync()?;
         }
-        open.committed = end.into();
+        let (id, committed) = (open.id, u64::from(end));
+        self.look_for([(id, committed)])?;
         self.end.1 = end;
-        let blocks = self.shared.lock().extend(open.id, &entries, open.committed);
-        if open.committed >= self.pruner.retention.segment_bytes() || blocks >= SEGMENT_BLOCKS {
-            self.open = None;
-        }
+        let blocks = self.shared.lock().extend(id, &entries, committed);
+        let is_full = committed >= self.pruner.retention.segment_bytes() || blocks >= SEGMENT_BLOCKS;
+        self.open = self.open.take().filter(|_| !is_full).map(|open| OpenSegment { committed, ..open });
         self.buffer.clear();
         self.buffered_bytes = 0;
         Ok(())
@@ -158,9 +170,22 @@ impl Store {
         }
         // None of these may keep the others from running: a full disk needs retention most.
         let pruned = self.pruner.prune(&self.shared, self.open_id(), now);
+        let pruned = pruned.and(self.trim(Window(0))).and(self.look_for_some());
         let scrubbed = self.scrub();
         let saved = self.settle().and_then(|()| self.save_indexes(|_| true));
         pruned.and(scrubbed).and(saved)
+    }
+
+    /// Durably drops all spans before that of `before`, and any blocks of them that come later.
+    /// Their segments are deleted a few at a time, here and in [`Store::maintain`].
+    pub fn trim(&mut self, before: Window) -> io::Result<()> {
+        let open = self.open_id();
+        self.trimmer.trim(&self.shared, open, before)
+    }
+
+    /// A segment's file was deleted or cut short from outside. Every commit fails from then on: open the log again.
+    pub fn has_vanished(&self) -> bool {
+        self.vanished
     }
 
     /// How many damaged blocks have been found since opening. Where there is no index, a stretch counts as one.
@@ -168,9 +193,9 @@ impl Store {
         self.shared.lock().damaged
     }
 
-    /// Retention has deleted no reading of this window or a later one.
+    /// No reading of this window or a later one has been deleted or trimmed.
     pub fn oldest(&self) -> Window {
-        self.pruner.oldest
+        self.pruner.oldest.max(self.reader().trimmed())
     }
 
     /// The size of all segments. Their indexes add about 18 bytes a block.
@@ -190,6 +215,28 @@ impl Store {
 
     fn open_id(&self) -> Option<SegmentId> {
         self.open.as_ref().map(|open| open.id)
+    }
+
+    /// An open file takes writes and syncs after it has been deleted, so only its name can tell.
+    fn look_for(&mut self, segments: impl IntoIterator<Item = (SegmentId, u64)>) -> io::Result<()> {
+        for (id, bytes) in segments {
+            if !self.vanished && Source::open(&*self.shared.disk, &Name::Segment(id))?.size < bytes {
+                tracing::error!(file = %Name::Segment(id), "something has deleted or shortened a file of the log");
+                self.vanished = true;
+            }
+        }
+        if self.vanished { Err(io::Error::other("a file of the log has been deleted")) } else { Ok(()) }
+    }
+
+    fn look_for_some(&mut self) -> io::Result<()> {
+        let some: Vec<_> = {
+            let segments = &self.shared.lock().segments;
+            let round =
+                segments.range(self.looked_for.saturating_add(1)..).chain(segments.range(..=self.looked_for));
+            round.take(LOOKED_FOR_PER_CALL).map(|(id, segment)| (*id, segment.present)).collect()
+        };
+        self.looked_for = some.last().map_or(0, |last| last.0);
+        self.look_for(some)
     }
 
     /// Makes durable what opening found but could not sync.

@@ -1,0 +1,70 @@
+//! Reading one sealed file, on a disk or in the archive.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use nordlicht_core::catalogue::{FileId, Seal};
+use nordlicht_core::disk::DiskFile;
+use nordlicht_wire::FeederId;
+
+use super::index::{Entry, FOOTER, Index};
+use crate::Damage;
+
+/// An open file and its index, which takes 40 bytes for each feeder and span. Drop it after use.
+pub struct SealedFile {
+    file: Box<dyn DiskFile>,
+    seal: Seal,
+    pub(super) index: Index,
+}
+
+impl SealedFile {
+    /// Reads and checks the index.
+    pub fn open(file: Box<dyn DiskFile>, id: FileId) -> io::Result<Self> {
+        let (size, mut footer) = (file.size()?, [0; FOOTER]);
+        let back = |len: u64| size.checked_sub(len).ok_or(Damage::Length);
+        file.read_exact_at(&mut footer, back(FOOTER as u64)?)?;
+        let encoded = read(&*file, back(Index::stated_len(footer)?)?..size)?;
+        let index = Index::decode(&encoded)?;
+        let seal = index.seal(encoded.len());
+        if (index.id, seal.bytes) != (id, size) {
+            return Err(Damage::Malformed.into());
+        }
+        Ok(Self { file, seal, index })
+    }
+
+    pub fn id(&self) -> FileId {
+        self.index.id
+    }
+
+    pub fn seal(&self) -> Seal {
+        self.seal
+    }
+
+    /// The feeders that it was sealed for, in order.
+    pub fn feeders(&self) -> &[FeederId] {
+        &self.index.feeders
+    }
+
+    /// Fails if one of the blocks is damaged. Neighbours are read together.
+    pub(super) fn blocks(&self, wanted: &[Entry]) -> io::Result<Vec<Bytes>> {
+        let mut blocks = Vec::with_capacity(wanted.len());
+        for run in wanted.chunk_by(|a, b| a.end() == b.offset) {
+            let mut bytes = read(&*self.file, run[0].offset..run[run.len() - 1].end())?;
+            for entry in run {
+                let block = bytes.split_to(entry.len as usize);
+                if crc32c::crc32c(&block) != entry.checksum {
+                    return Err(Damage::Checksum.into());
+                }
+                blocks.push(block);
+            }
+        }
+        Ok(blocks)
+    }
+}
+
+pub(super) fn read(file: &dyn DiskFile, range: Range<u64>) -> io::Result<Bytes> {
+    let mut buffer = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut buffer, range.start)?;
+    Ok(buffer.into())
+}

@@ -1,0 +1,60 @@
+//! Receiving a whole sealed file in pieces.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use nordlicht_core::catalogue::{FileId, Seal};
+
+use super::draft::Draft;
+use super::{Check, SealedFile, Verifier};
+use crate::Damage;
+
+/// A copy in the making. Dropping it, or a power cut, leaves nothing behind. After an error, start again.
+pub struct Incoming {
+    draft: Draft,
+    id: FileId,
+    seal: Seal,
+    /// Everything before this has come.
+    received: u64,
+    /// The starts and ends of pieces that came early.
+    early: BTreeMap<u64, u64>,
+}
+
+impl Incoming {
+    pub(super) fn new(draft: Draft, id: FileId, seal: Seal) -> Self {
+        Self { draft, id, seal, received: 0, early: BTreeMap::new() }
+    }
+
+    /// The offset of the first byte that is still missing.
+    pub fn received(&self) -> u64 {
+        self.received
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.received == self.seal.bytes
+    }
+
+    /// Pieces may come in any order, twice, and from any holder.
+    pub fn write(&mut self, offset: u64, piece: &[u8]) -> io::Result<()> {
+        let end = offset.saturating_add(piece.len() as u64);
+        if end > self.seal.bytes {
+            return Err(Damage::Length.into());
+        }
+        self.draft.write(piece, offset)?;
+        self.early.entry(offset).and_modify(|known| *known = end.max(*known)).or_insert(end);
+        while let Some(next) = self.early.first_entry().filter(|next| *next.key() <= self.received) {
+            self.received = self.received.max(next.remove());
+        }
+        Ok(())
+    }
+
+    /// Checks every byte, and makes the file durable under its name. On damage, it is the sender's copy that has it.
+    pub fn finish(self) -> io::Result<()> {
+        if Verifier::new(SealedFile::open(self.draft.reopen()?, self.id)?, Check::Bytes).finish()?
+            != self.seal
+        {
+            return Err(Damage::Malformed.into());
+        }
+        self.draft.publish(self.id, self.seal.bytes)
+    }
+}

@@ -1,0 +1,120 @@
+//! Writing a sealed file, span by span.
+
+use std::io;
+
+use nordlicht_core::catalogue::{FileId, Seal};
+use nordlicht_wire::FeederId;
+
+use super::draft::Draft;
+use super::index::{Entry, Index};
+use super::pack::Packer;
+use crate::{Block, Reader, Span};
+
+/// About 6 MB of blocks, and 20 ms.
+const READINGS_IN_A_STEP: u64 = 2_000_000;
+
+/// Dropping it, or a power cut, leaves nothing behind. After an error, start again.
+pub struct SealedWriter {
+    draft: Draft,
+    index: Index,
+    packer: Packer,
+}
+
+impl SealedWriter {
+    pub(super) fn new(draft: Draft, id: FileId, feeders: &[FeederId]) -> Self {
+        assert!([id.from, id.until].iter().all(|edge| edge.0 % Span::WINDOWS == 0), "a file has whole spans");
+        let mut feeders = feeders.to_vec();
+        feeders.sort_unstable();
+        feeders.dedup();
+        Self {
+            draft,
+            index: Index { id, fingerprint: 0, feeders, entries: Vec::new() },
+            packer: Packer::default(),
+        }
+    }
+
+    /// Adds the readings of `blocks`, and returns the blocks that it left out because they don't decode.
+    /// Of two readings with one identity, the earlier block's stays.
+    ///
+    /// # Panics
+    /// Unless each block is of the file's feeders and time, and after those of earlier calls in (span, feeder).
+    pub fn push(&mut self, mut blocks: Vec<Block>) -> io::Result<Vec<Block>> {
+        let (key, mut undecodable) = (|block: &Block| (block.span(), block.feeder()), Vec::new());
+        blocks.sort_by_key(key);
+        for group in blocks.chunk_by(|a, b| key(a) == key(b)) {
+            let (index, key) = (&mut self.index, key(&group[0]));
+            let Some(packed) = self.packer.pack(group, &mut undecodable) else { continue };
+            assert!(
+                (index.id.from..index.id.until).contains(&key.0.windows().start),
+                "a block of another time"
+            );
+            assert!(index.feeders.binary_search(&key.1).is_ok(), "a block of another feeder");
+            assert!(index.entries.last().is_none_or(|last| last.key < key), "blocks out of order");
+            let (offset, len) = (index.blocks_end(), u32::try_from(packed.bytes.len()).expect("under 4 GiB"));
+            self.draft.write(packed.bytes, offset)?;
+            let checksum = crc32c::crc32c(packed.bytes);
+            index.entries.push(Entry { key, offset, len, readings: packed.readings, checksum });
+            index.fingerprint = index.fingerprint.wrapping_add(packed.fingerprint);
+        }
+        Ok(undecodable)
+    }
+
+    /// Makes the file durable under its name. Without readings there is no file.
+    pub fn finish(mut self) -> io::Result<Option<Seal>> {
+        if self.index.entries.is_empty() {
+            return Ok(None);
+        }
+        let encoded = self.index.encode();
+        let seal = self.index.seal(encoded.len());
+        self.draft.write(&encoded, self.index.blocks_end())?;
+        self.draft.publish(self.index.id, seal.bytes)?;
+        Ok(Some(seal))
+    }
+}
+
+/// Fills a sealed file from a log. After an error, start again.
+pub struct Sealer {
+    writer: SealedWriter,
+    log: Reader,
+    span: Span,
+    /// The feeders of `span` that are still to do, with their counts of readings, the next last.
+    left: Vec<(FeederId, u64)>,
+}
+
+impl Sealer {
+    pub(super) fn new(writer: SealedWriter, log: Reader) -> Self {
+        Self { span: Span::of(writer.index.id.from), writer, log, left: Vec::new() }
+    }
+
+    /// Does some milliseconds of work, and says whether any is left. Blocks that are damaged leave the log.
+    pub fn step(&mut self) -> io::Result<bool> {
+        let Index { id, feeders, .. } = &self.writer.index;
+        if self.left.is_empty() {
+            match self.log.first_span(self.span)? {
+                Some(span) if span < Span::of(id.until) && !feeders.is_empty() => self.span = span,
+                _ => return Ok(false),
+            }
+            let summaries = self.log.summarize(feeders, self.span..self.span.next())?;
+            self.left = summaries.iter().rev().map(|summary| (summary.feeder, summary.readings)).collect();
+        }
+        let (mut chosen, mut readings) = (Vec::new(), 0);
+        while let Some((feeder, count)) = self.left.pop_if(|_| readings < READINGS_IN_A_STEP) {
+            chosen.push(feeder);
+            readings += count;
+        }
+        if !chosen.is_empty() {
+            let blocks = self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks;
+            self.writer.push(blocks)?.iter().try_for_each(|block| self.log.discard(block))?;
+        }
+        if self.left.is_empty() {
+            self.span = self.span.next();
+        }
+        Ok(true)
+    }
+
+    /// Does the steps that are left, and then as [`SealedWriter::finish`].
+    pub fn finish(mut self) -> io::Result<Option<Seal>> {
+        while self.step()? {}
+        self.writer.finish()
+    }
+}
