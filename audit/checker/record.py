@@ -160,8 +160,8 @@ def pooled_trips(folder: Path, run: Json, steps: list[list[rows.Step]]) -> list[
 def read(folder: Path, jobs: int) -> Record:
     """The tables that have a `window` column are only shelved."""
     run = document(folder / "run.json")
-    if run.get("version") != 1:
-        raise BadRecord(f"{folder}: the audit reads version 1, not {run.get('version')}")
+    if run.get("version") != 2:
+        raise BadRecord(f"{folder}: the audit reads version 2, not {run.get('version')}")
     paths = [folder / f"{name}.csv.gz" for name in ("published", "stored", "copies")]
     paths += [folder / "devices" / at / f"{name}.csv.gz" for name in ("windows", "readings") for at in run["parts"]]
     shelves = {shelf.path: shelf for shelf in results([partial(Shelf, path) for path in paths], jobs)}

@@ -36,7 +36,7 @@ impl Scope {
 #[derive(Clone, Copy, Default)]
 struct Truth {
     stored: Tally,
-    /// `None` where retention has deleted the readings.
+    /// `None` where retention has deleted the readings, or some could not be read back.
     devices: Option<u64>,
     sampled: i64,
     acked: i64,
@@ -69,7 +69,8 @@ impl<'a> Aggregates<'a> {
         for (id, feeder) in (0..=FeederId::MAX).zip(&record.run.feeders) {
             scopes(id).for_each(|scope| *enrolled.entry(scope).or_default() += u64::from(feeder.devices));
         }
-        let retained = |window| window >= record.run.retained_from_window;
+        let unread = unread_windows(record, windows);
+        let retained = |window| window >= record.run.retained_from_window && !unread.contains(&window);
         let mut truths: FxHashMap<_, Truth> = FxHashMap::default();
         for (&(feeder, window), account) in &windows.accounts {
             for scope in scopes(feeder) {
@@ -114,34 +115,36 @@ impl<'a> Aggregates<'a> {
         }
         let ended = crate::throughput::ended(self.record);
         let can_settle = !health.no_saving.lasting_longer_by(RECOVERY).contains(ended);
-        if can_settle {
-            self.check_final(last.into_values().collect(), findings);
-        }
+        self.check_final(last.into_values().collect(), can_settle, findings);
         self.check_live(health, findings);
     }
 
-    /// Afterwards every window must be there, with every acked reading.
-    fn check_final(&self, rows: Vec<&Published>, findings: &mut Findings) {
-        let mut answered = FxHashSet::default();
+    /// Afterwards every window must be there. If the cluster `can_settle`, it has every acked reading and says so.
+    fn check_final(&self, rows: Vec<&Published>, can_settle: bool, findings: &mut Findings) {
+        // Whether some answer was not stale.
+        let mut answers: FxHashMap<_, bool> = FxHashMap::default();
         for row in rows {
             let truth = self.truth(Scope::of(row), row.window);
-            let incomplete = row.readings < truth.acked;
+            let incomplete = can_settle && row.readings < truth.acked;
             // One that admits to being out of touch is no lie, but neither does it publish the window.
             if !(incomplete && row.stale) {
-                answered.insert((Scope::of(row), row.window));
+                *answers.entry((Scope::of(row), row.window)).or_default() |= !(can_settle && row.stale);
                 findings.add(Kind::WrongTotals, incomplete.into(), self.windows.start(row.window), || {
                     format!("{}, after the run: {}", source(row), counts(row, &truth))
                 });
             }
         }
-        for window in self.windows.judged.iter().copied() {
-            let required = window >= self.record.run.retained_from_window;
-            let is_answered =
-                |scope| self.windows.names(window).any(|name| answered.contains(&(scope, name)));
-            for scope in self.enrolled.keys().filter(|scope| required && !is_answered(**scope)) {
-                findings.add(Kind::Unpublished, 1, self.windows.start(window), || {
-                    format!("{}: no aggregator had it, or all of it, after the run", scope.name(window))
-                });
+        let required = self.windows.judged.iter().filter(|it| **it >= self.record.run.retained_from_window);
+        for &window in required {
+            for &scope in self.enrolled.keys() {
+                let best = self.windows.names(window).filter_map(|name| answers.get(&(scope, name))).max();
+                let (kind, fault) = match best {
+                    Some(true) => continue,
+                    Some(false) => (Kind::LeftStale, "it was still stale after the run"),
+                    None => (Kind::Unpublished, "no aggregator had it, or all of it, after the run"),
+                };
+                findings
+                    .add(kind, 1, self.windows.start(window), || format!("{}: {fault}", scope.name(window)));
             }
         }
     }
@@ -214,6 +217,18 @@ impl<'a> Aggregates<'a> {
         };
         self.windows.judged.iter().copied().map(of_window).collect()
     }
+}
+
+/// The windows of which acked readings may lie on gateways that could not be read back.
+fn unread_windows(record: &Record, windows: &Windows) -> FxHashSet<u64> {
+    if record.run.unread.len() < 2 {
+        return FxHashSet::default();
+    }
+    let stored: FxHashMap<_, _> =
+        record.stored.iter().map(|it| ((it.feeder, it.window), it.readings)).collect();
+    let short =
+        windows.accounts.iter().filter(|(cell, it)| stored.get(cell).unwrap_or(&0) < &it.acked.readings);
+    short.map(|(cell, _)| cell.1).collect()
 }
 
 fn is_partial(devices: u64, enrolled: u64) -> bool {

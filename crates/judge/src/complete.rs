@@ -24,9 +24,10 @@ pub fn check(record: &Record) -> anyhow::Result<()> {
         ensure!(rows.any(|row| row.region == region), "the true frequency of region {region} is missing");
     }
     let read: BTreeSet<_> = record.disks.iter().map(|disk| disk.gateway).collect();
-    // A machine can be gone with its disk. Its readings must then be on two of the others.
-    let unread = (0..run.cluster.gateways).find(|gateway| !read.contains(gateway));
-    if let Some(gateway) = unread.filter(|_| run.hosts.len() == 1 || read.is_empty()) {
+    let unknown = |gateway: &u16| !read.contains(gateway) && !run.unread.contains(gateway);
+    if let Some(gateway) =
+        (0..run.cluster.gateways).find(unknown).filter(|_| run.hosts.len() == 1 || read.is_empty())
+    {
         anyhow::bail!("the storage of gateway:{gateway} was not read back");
     }
     ensure!(!run.processes.is_empty(), "no server's CPU time and memory were recorded");

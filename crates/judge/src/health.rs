@@ -7,6 +7,8 @@ use crate::spans::{NEVER, Spans};
 
 /// How long the system has to recover once the scenario leaves it enough again.
 pub const RECOVERY: Micros = 2 * SECOND;
+/// How long devices whose relays are all gone have to find another.
+const NEW_RELAY: Micros = 5 * SECOND;
 /// No lease, and so no command's life in transit, is longer than this.
 pub const LONGEST_TRANSIT: Micros = 500 * MILLISECOND;
 
@@ -50,6 +52,10 @@ impl Role {
 pub struct Node(pub Role, pub u16);
 
 impl Node {
+    fn name(self) -> String {
+        format!("{}:{}", self.0.name(), self.1)
+    }
+
     pub fn is_among(self, names: &[String]) -> bool {
         names.iter().any(|name| match name.split_once(':') {
             Some((role, index)) => role == self.0.name() && (index == "all" || index.parse() == Ok(self.1)),
@@ -60,6 +66,11 @@ impl Node {
 
 pub fn span(fault: &Fault) -> (Micros, Micros) {
     (fault.at_us, fault.until_us.unwrap_or(NEVER))
+}
+
+/// Nodes that were halted together may restart at different times.
+fn span_for(fault: &Fault, node: Node) -> (Micros, Micros) {
+    (fault.at_us, fault.restarts.get(&node.name()).copied().unwrap_or(span(fault).1))
 }
 
 fn halts(fault: &Fault, node: Node) -> bool {
@@ -126,7 +137,7 @@ impl<'a> Health<'a> {
             unheard: (0..run.regions).map(|region| heard(region).not()).collect(),
             cut_from_samples: Vec::new(),
         };
-        health.short = health.find_short().lasting_longer_by(RECOVERY);
+        health.short = health.find_short();
         health.no_majority = health.find_no_majority().lasting_longer_by(RECOVERY);
         health.no_saving = health.find_no_saving();
         health.cut_from_samples = Role::Controller.nodes(run).map(|node| health.find_cut_off(node)).collect();
@@ -138,8 +149,8 @@ impl<'a> Health<'a> {
         self.run.faults.iter().filter(|fault| fault.failed.is_none())
     }
 
-    fn during(&self, matters: impl Fn(&Fault) -> bool) -> Spans {
-        self.faults().filter(|fault| matters(fault)).map(span).collect()
+    fn during(&self, node: Node, matters: impl Fn(&Fault) -> bool) -> Spans {
+        self.faults().filter(|fault| matters(fault)).map(|fault| span_for(fault, node)).collect()
     }
 
     /// Whether the fault halts the node, cuts it from a party that it needs, or cuts all of such a role from it.
@@ -162,7 +173,7 @@ impl<'a> Health<'a> {
     fn keeps_a_majority(&self, fault: &Fault, node: Node) -> bool {
         let ((from, until), coordinators) = (span(fault), Role::Coordinator.nodes(self.run));
         let serves = |&coordinator: &Node| {
-            let out = self.during(|other| {
+            let out = self.during(coordinator, |other| {
                 cuts_off(other, node, coordinator)
                     || cuts_off(other, coordinator, node)
                     || hampers_disk(other, coordinator)
@@ -174,7 +185,7 @@ impl<'a> Health<'a> {
     }
 
     fn disabled(&self, node: Node) -> Spans {
-        self.during(|fault| self.disables(fault, node))
+        self.during(node, |fault| self.disables(fault, node))
     }
 
     /// When fewer than `least` nodes of a role are outside their `out` spans.
@@ -187,12 +198,19 @@ impl<'a> Health<'a> {
         let mut pairs: Vec<_> = self.run.feeders.iter().map(|feeder| feeder.relays).collect();
         pairs.sort_unstable();
         pairs.dedup();
-        let no_relay = pairs
-            .into_iter()
-            .map(|pair| Spans::in_at_least(2, pair.map(|relay| self.disabled(Node(Role::Relay, relay)))));
-        let too_few = [(1, Role::Controller), (1, Role::Aggregator), (2, Role::Gateway)]
-            .map(|(least, role)| self.fewer_than(least, role, |node| self.disabled(node)));
-        Spans::in_at_least(1, no_relay.chain(too_few))
+        let too_few = |least, role| self.fewer_than(least, role, |node| self.disabled(node));
+        let some_relay = too_few(1, Role::Relay).not();
+        let seeking = pairs.into_iter().map(|pair| {
+            let out = pair.map(|relay| self.disabled(Node(Role::Relay, relay)));
+            let stranded = Spans::in_at_least(3, out.into_iter().chain([some_relay.clone()]));
+            let excuse = |(from, until): (Micros, Micros)| {
+                (from, if until - from < NEW_RELAY { until + RECOVERY } else { from + NEW_RELAY })
+            };
+            stranded.iter().map(excuse).collect()
+        });
+        let roles = [(1, Role::Controller), (1, Role::Aggregator), (2, Role::Gateway), (1, Role::Relay)];
+        let missing = roles.map(|(least, role)| too_few(least, role).lasting_longer_by(RECOVERY));
+        Spans::in_at_least(1, seeking.chain(missing))
     }
 
     /// A coordinator renews leases without its disk, so a bad disk counts only if a new epoch is needed.
@@ -201,7 +219,7 @@ impl<'a> Health<'a> {
             Spans::in_at_least(1, Role::Controller.nodes(self.run).map(|node| self.disabled(node)));
         let majority = usize::from(self.run.cluster.coordinators) / 2 + 1;
         self.fewer_than(majority, Role::Coordinator, |node| {
-            let bad_disk = self.during(|fault| hampers_disk(fault, node));
+            let bad_disk = self.during(node, |fault| hampers_disk(fault, node));
             let in_the_way = bad_disk.iter().filter_map(|(from, until)| {
                 takeovers.touching(from, until).map(|takeover| (from.max(takeover.0), until))
             });
@@ -217,13 +235,14 @@ impl<'a> Health<'a> {
             return Spans::default();
         }
         let teachers = Spans::in_at_least(majority, others);
-        let returns = self.faults().filter(|fault| damages_disk(fault, node)).map(|fault| span(fault).1);
+        let returns =
+            self.faults().filter(|fault| damages_disk(fault, node)).map(|fault| span_for(fault, node).1);
         returns.map(|back| (back, teachers.touching(back, NEVER).map_or(NEVER, |(from, _)| from))).collect()
     }
 
     fn find_no_saving(&self) -> Spans {
         let out = |node| {
-            let full = self.during(|fault| fault.action == "full_disk" && hampers_disk(fault, node));
+            let full = self.during(node, |fault| fault.action == "full_disk" && hampers_disk(fault, node));
             self.disabled(node).or(&full)
         };
         let no_aggregator = self.fewer_than(1, Role::Aggregator, |node| self.disabled(node));
@@ -237,7 +256,7 @@ impl<'a> Health<'a> {
         let fleet = Node(Role::Devices, 0);
         let ways: Vec<_> = Role::Gateway.nodes(self.run).chain(Role::Relay.nodes(self.run)).collect();
         let closed = |way: &Node| {
-            self.during(|fault| {
+            self.during(*way, |fault| {
                 halts(fault, *way) || drops(fault, fleet, *way) || drops(fault, *way, controller)
             })
         };
@@ -273,7 +292,21 @@ impl<'a> Health<'a> {
 
     /// When each gateway that came back with a damaged disk did so.
     pub fn gateway_disks_damaged(&self) -> Vec<Micros> {
-        let damaging = |node| self.faults().filter(move |fault| damages_disk(fault, node));
-        Role::Gateway.nodes(self.run).flat_map(damaging).map(|fault| span(fault).1).collect()
+        let returns = |node| {
+            self.faults().filter(move |fault| damages_disk(fault, node)).map(move |it| span_for(it, node).1)
+        };
+        Role::Gateway.nodes(self.run).flat_map(returns).collect()
+    }
+
+    /// Whether at some time only one site had a gateway that could save.
+    pub fn ever_one_site(&self) -> bool {
+        let sites = self.run.sites.max(1);
+        let out = |site| {
+            let gateways: Vec<_> =
+                Role::Gateway.nodes(self.run).filter(|node| node.1 % sites == site).collect();
+            let out = |&node| self.disabled(node).or(&self.during(node, |fault| hampers_disk(fault, node)));
+            Spans::in_at_least(gateways.len(), gateways.iter().map(out)).lasting_longer_by(RECOVERY)
+        };
+        Spans::in_at_least(usize::from(sites) - 1, (0..sites).map(out)) != Spans::default()
     }
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use nordlicht_record::devices::Listed;
 use nordlicht_record::servers::{Copy, Stored};
-use nordlicht_record::{Entry, Micros, Outcome, Record, SECOND, Tally};
+use nordlicht_record::{Entry, Fault, Micros, Outcome, Record, SECOND, Tally};
 use nordlicht_wire::{FeederId, Interval, SeatId, State, Values};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::findings::{Findings, Kind, clock};
-use crate::health::{Health, gateways_gone};
+use crate::health::{Health, Node, Role, gateways_gone};
 use crate::windows::{Account, Windows};
 
 /// The time that the cluster has to restore a lost copy.
@@ -21,6 +21,8 @@ struct Unacked {
     listed: i64,
     stored: Tally,
     single: u64,
+    /// Stored, though refused as invalid.
+    refused: u64,
 }
 
 /// What the listed readings of one feeder and window showed, so that its tally doesn't count it again.
@@ -38,6 +40,10 @@ struct Storage {
     copies_due: bool,
     /// The same for those on a gateway that never came back.
     restored_due: bool,
+    /// False if the scenario may have forced both copies into one site.
+    sites_due: bool,
+    /// What an acked reading is that no gateway was found to hold. Two that were not read may have it.
+    missing: Kind,
     witnessed: bool,
 }
 
@@ -53,9 +59,20 @@ pub fn check(
         record.published.iter().map(|row| row.at_us).fold(crate::throughput::ended(record), Micros::max);
     let damaged = health.gateway_disks_damaged();
     let restorable = |at: &Micros| at + RESTORE <= ended && !health.no_saving.touches(ended - RESTORE, ended);
+    let mut unread_replaced = true;
+    for &gateway in &record.run.unread {
+        let struck = |fault: &&Fault| Node(Role::Gateway, gateway).is_among(&fault.nodes);
+        let since = health.faults().filter(struck).find(|it| it.until_us.is_none()).map(|it| it.at_us);
+        findings.add(Kind::Unreadable, since.is_none().into(), ended, || {
+            format!("gateway:{gateway} could not be read back, though no fault held it")
+        });
+        unread_replaced &= since.as_ref().is_some_and(restorable);
+    }
     let storage = Storage {
         clock_error,
-        copies_due: damaged.iter().all(restorable),
+        sites_due: !health.ever_one_site(),
+        missing: if record.run.unread.len() < 2 { Kind::Lost } else { Kind::Unreadable },
+        copies_due: unread_replaced && damaged.iter().all(restorable),
         restored_due: gateways_gone(&record.run).all(|(_, at)| restorable(&at)),
         damaged,
         witnessed: record.disks.iter().all(|disk| disk.witnessed),
@@ -93,12 +110,19 @@ impl Storage {
         }
         let mut listings: FxHashMap<_, Listing> = FxHashMap::default();
         let listed = record.parts.iter().flat_map(|part| &part.readings);
-        for reading in listed.filter(|reading| reading.window >= record.run.retained_from_window) {
-            let found = copies.get(&(reading.feeder, reading.window, reading.seat, reading.slot));
+        let mut listed: Vec<_> = listed.filter(|it| it.window >= record.run.retained_from_window).collect();
+        // After its clock is set back, a device may sample the same values in the same slot again. What is stored
+        // is then one reading, and the likeliest of the twins claims it.
+        listed.sort_by_key(|it| (it.outcome != Outcome::Acked, it.outcome == Outcome::Invalid));
+        let mut claimed = FxHashSet::default();
+        for reading in listed {
+            let identity = (reading.feeder, reading.window, reading.seat, reading.slot);
+            let found = copies.get(&identity);
             let mut found: Vec<_> =
                 found.into_iter().flatten().copied().filter(|copy| same(reading, copy)).collect();
             found.sort_by_key(|copy| (copy.gateway, copy.synced_us));
             found.dedup_by_key(|copy| copy.gateway);
+            let is_stored = !found.is_empty() && claimed.insert(identity);
             let listing = listings.entry((reading.feeder, reading.window)).or_default();
             if reading.outcome == Outcome::Acked {
                 if let Some(fault) = self.why_not_saved(reading, &found) {
@@ -109,12 +133,13 @@ impl Storage {
                 continue;
             }
             listing.unacked.listed += 1;
-            if !found.is_empty() {
+            if is_stored {
                 let entry = entry(reading);
                 listing.unacked.stored += Tally::of(&entry);
                 listing.unacked.single += u64::from(found.len() == 1);
-                let impossible = !entry.values.is_valid() || reading.outcome == Outcome::Invalid;
-                findings.add(Kind::Invented, impossible.into(), reading.sampled_us, || {
+                listing.unacked.refused +=
+                    u64::from(entry.values.is_valid() && reading.outcome == Outcome::Invalid);
+                findings.add(Kind::Invented, (!entry.values.is_valid()).into(), reading.sampled_us, || {
                     format!("{} is invalid, yet stored", describe(reading))
                 });
             }
@@ -130,6 +155,7 @@ impl Storage {
         // A disk that was damaged since may have held a copy, and its fsync no longer shows.
         let vanished = self.damaged.iter().filter(|at| **at > reading.sampled_us).count();
         match copies {
+            [] if self.missing != Kind::Lost => None,
             [] => Some(format!("was acked at {acked}, but no gateway holds it")),
             [only] if self.copies_due => {
                 Some(format!("was acked, but only gateway:{} holds it", only.gateway))
@@ -149,6 +175,9 @@ impl Storage {
         });
         findings.add(Kind::Invented, stored.conflicts, at, || {
             format!("{}: gateways {} hold different values for one reading", name(), stored.gateways)
+        });
+        findings.add(Kind::Invented, listing.unacked.refused, at, || {
+            format!("{}: a reading was refused as invalid, yet stored", name())
         });
 
         let unlisted = (sampled.readings - acked.readings - listing.unacked.listed).max(0);
@@ -173,6 +202,15 @@ impl Storage {
         let unrestored = if self.restored_due { stored.unrestored.saturating_sub(unacked_stored) } else { 0 };
         let single = if self.copies_due { single + unrestored } else { 0 };
         let early = if unacked_stored == 0 { self.acked_early(account, stored) } else { 0 };
+        let one_site = stored.one_site.saturating_sub(unacked_stored) * u64::from(self.sites_due);
+        findings.add(Kind::Lost, one_site, at, || {
+            format!("{}: {one_site} acked readings are in only one site, on {}", name(), stored.gateways)
+        });
+        let (missing, unread) = if self.missing == Kind::Lost { (missing, 0) } else { (0, missing) };
+        let unreadable = unread + stored.unreadable.saturating_sub(unacked_stored);
+        findings.add(Kind::Unreadable, unreadable, at, || {
+            format!("{}: no running gateway holds {unreadable} acked readings", name())
+        });
         let lost = (missing + u64::from(altered) + single + early).saturating_sub(listing.lost);
         // A listed reading is the better evidence, so it must not look later than its window.
         let at = if listing.lost > 0 { Micros::MAX } else { at };

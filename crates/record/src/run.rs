@@ -1,6 +1,6 @@
 //! `run.json`: the drill as it was carried out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use nordlicht_wire::RegionId;
@@ -10,7 +10,7 @@ use crate::file::{read_json, write_json};
 use crate::{Error, Law, Micros};
 
 /// The version of the record's format.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// Its times, and those of what the API returned, are on the clock of `host`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct Run {
     pub host: String,
     pub hosts: BTreeMap<String, Host>,
     pub cluster: Cluster,
+    /// Node N of each role is in site N mod `sites`. 1 if the scenario has none.
+    pub sites: u16,
     pub regions: RegionId,
     /// Indexed by region.
     pub laws: Vec<Law>,
@@ -39,6 +41,8 @@ pub struct Run {
     pub processes: Vec<Process>,
     /// Retention may have deleted the windows before this one.
     pub retained_from_window: u64,
+    /// The gateways whose storage some host could not read back.
+    pub unread: BTreeSet<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,8 +88,10 @@ pub struct Fault {
     pub action: String,
     /// Just before the drill began to carry it out.
     pub at_us: Micros,
-    /// When it had been undone: for `kill` and `stop`, when the new process was started. `None` if never.
+    /// When it had been undone: for `kill` and `stop`, when the last new process was started. `None` if never.
     pub until_us: Option<Micros>,
+    /// For `kill` and `stop`: when each node's new process was started.
+    pub restarts: BTreeMap<String, Micros>,
     /// The nodes that it struck, such as `gateway:2`. Empty for a fault of devices or concentrators.
     pub nodes: Vec<String>,
     /// How many devices it struck.
@@ -149,6 +155,7 @@ impl Run {
     pub(crate) fn shift(&mut self, by: Micros) {
         for fault in &mut self.faults {
             fault.at_us = fault.at_us.saturating_add(by);
+            fault.restarts.values_mut().for_each(|time| *time = time.saturating_add(by));
             fault.until_us = fault.until_us.map(|time| time.saturating_add(by));
         }
         self.crashes.iter_mut().for_each(|crash| crash.at_us = crash.at_us.saturating_add(by));

@@ -59,8 +59,12 @@ pub struct Stored {
     pub devices: u64,
     /// Readings that only one gateway held.
     pub single: u64,
-    /// Readings that several gateways held, but fewer than two that the scenario had left running.
+    /// Readings that several gateways held, but only one that the scenario had left running.
     pub unrestored: u64,
+    /// Readings that several gateways held, but none that the scenario had left running.
+    pub unreadable: u64,
+    /// Readings that several running gateways held, all in one of several sites.
+    pub one_site: u64,
     /// Readings that several gateways held, but fewer than two were seen to fsync.
     pub unsynced: u64,
     /// Rows that repeat a reading within one gateway's log.

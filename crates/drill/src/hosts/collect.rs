@@ -104,16 +104,24 @@ impl Tables {
 fn merge(whole: &mut Run, part: Run, shift: Micros) {
     whole.parts.extend(part.parts);
     whole.processes.extend(part.processes);
+    whole.unread.extend(part.unread);
     whole.crashes.extend(
         part.crashes.into_iter().map(|crash| nordlicht_record::Crash { at_us: crash.at_us + shift, ..crash }),
     );
     // Every host lists every fault that it lived through, whether or not it had a share in it.
     for fault in part.faults {
-        let untimed = |fault: &Fault| Fault { at_us: 0, until_us: None, failed: None, ..fault.clone() };
+        let untimed = |fault: &Fault| Fault {
+            at_us: 0,
+            until_us: None,
+            restarts: BTreeMap::new(),
+            failed: None,
+            ..fault.clone()
+        };
         let same = whole.faults.iter_mut().filter(|known| untimed(known) == untimed(&fault));
         if let Some(known) = same.min_by_key(|known| (known.at_us - fault.at_us - shift).abs()) {
             known.until_us =
                 known.until_us.map(|until| fault.until_us.map_or(until, |other| until.max(other + shift)));
+            known.restarts.extend(fault.restarts.into_iter().map(|(node, at)| (node, at + shift)));
             known.failed = known.failed.take().or(fault.failed);
         }
     }

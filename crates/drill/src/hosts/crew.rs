@@ -46,8 +46,6 @@ pub enum Cue {
     Attach,
     Play,
     Finish,
-    /// Faults without an end keep the API from answering, and are to be undone.
-    Heal,
     ReadBack,
     Leave,
     Abandon,

@@ -43,7 +43,6 @@ pub struct Faults<'a> {
     unresolved: VecDeque<(Micros, usize)>,
     /// By fault, once its target is known.
     strikes: BTreeMap<usize, Strikes>,
-    in_force: BTreeSet<usize>,
     /// When a fault last began or ended, on this host's clock.
     pub changed_at: Micros,
 }
@@ -64,15 +63,8 @@ impl<'a> Faults<'a> {
         unresolved.sort_unstable();
 
         let (turns, unresolved) = (turns.into(), unresolved.into());
-        let mut faults = Self {
-            setup,
-            occurrences,
-            turns,
-            unresolved,
-            strikes: BTreeMap::new(),
-            in_force: BTreeSet::new(),
-            changed_at: 0,
-        };
+        let mut faults =
+            Self { setup, occurrences, turns, unresolved, strikes: BTreeMap::new(), changed_at: 0 };
         for fault in known {
             let resolver = Resolver { scenario, view: &View::default(), under_fault: BTreeSet::new() };
             faults.learn(fault.index, resolver.resolve(fault));
@@ -133,16 +125,6 @@ impl<'a> Faults<'a> {
         Ok(())
     }
 
-    /// Undoes on the servers whatever has no end, once the devices' record is complete.
-    pub fn heal(&mut self, servers: &mut Servers) -> Result<()> {
-        self.turns.clear();
-        std::mem::take(&mut self.in_force).into_iter().try_for_each(|occurrence| servers.lift(occurrence))
-    }
-
-    pub fn any_in_force(&self) -> bool {
-        !self.in_force.is_empty()
-    }
-
     fn begin(&mut self, occurrence: usize, stage: &mut Stage) -> Result<()> {
         let strikes = &self.strikes[&self.occurrences[occurrence].fault];
         let at_us = now();
@@ -156,7 +138,6 @@ impl<'a> Faults<'a> {
             }
         }
         stage.ledger.began(occurrence, entry);
-        self.in_force.insert(occurrence);
         Ok(())
     }
 
@@ -169,7 +150,6 @@ impl<'a> Faults<'a> {
             stage.ledger.failed(occurrence, format!("{error:#}"));
         }
         stage.ledger.ended(occurrence);
-        self.in_force.remove(&occurrence);
         Ok(())
     }
 

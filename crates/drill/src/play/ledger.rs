@@ -31,8 +31,15 @@ pub struct Ledger {
 impl Ledger {
     pub fn new(setup: &Setup) -> Result<Self> {
         let scenario = &setup.script.scenario;
-        let nordlicht_scenario::Cluster { gateways, aggregators, controllers, relays, coordinators, .. } =
-            scenario.cluster;
+        let nordlicht_scenario::Cluster {
+            gateways,
+            aggregators,
+            controllers,
+            relays,
+            coordinators,
+            sites,
+            ..
+        } = scenario.cluster;
         let law = |region| {
             let nordlicht_scenario::Law { deadband_mhz, full_mhz } = scenario.grid.law(region);
             nordlicht_record::Law { deadband_mhz, full_mhz }
@@ -45,6 +52,7 @@ impl Ledger {
             duration_s: scenario.duration_s,
             host: setup.parts[setup.me].host.clone(),
             cluster: Cluster { gateways, aggregators, controllers, relays, coordinators },
+            sites,
             regions: scenario.fleet.regions,
             laws: (0..scenario.fleet.regions).map(law).collect(),
             ..Run::default()
@@ -122,9 +130,10 @@ impl Ledger {
     pub fn hear(&mut self, news: News) {
         match news {
             News::Failed { occurrence, cause } => self.failed(occurrence, cause),
-            News::Restarted { occurrence } => {
-                let until = &mut self.run.faults[self.entries[&occurrence]].until_us;
-                *until = until.map(|_| now());
+            News::Restarted { node, occurrence } => {
+                let fault = &mut self.run.faults[self.entries[&occurrence]];
+                fault.until_us = Some(now());
+                fault.restarts.insert(node.to_string(), now());
             }
             News::Crashed { node, cause } => {
                 self.say(&format!("{node} CRASHED: {cause}"));

@@ -40,6 +40,7 @@ pub enum News {
     },
     /// The node runs again, now that this occurrence has been lifted.
     Restarted {
+        node: NodeId,
         occurrence: usize,
     },
     Failed {
@@ -296,8 +297,10 @@ impl Server {
             && let Some(occurrence) = self.restart.take()
         {
             news.push(
-                self.start(cluster, logs)
-                    .map_or_else(|error| failed(occurrence, error), |()| News::Restarted { occurrence }),
+                self.start(cluster, logs).map_or_else(
+                    |error| failed(occurrence, error),
+                    |()| News::Restarted { node, occurrence },
+                ),
             );
         }
     }

@@ -66,9 +66,10 @@ pub fn read_back(record: &Path, gateways: &[GatewayFolder]) -> anyhow::Result<()
         }
     }
     let gone: Vec<_> = crate::health::gateways_gone(&run).map(|(gateway, _)| gateway).collect();
-    let results = jobs
-        .par_iter()
-        .map_init(|| Union::new(gone.clone()), |union, (&(feeder, span), job)| job.run(union, feeder, span));
+    let results = jobs.par_iter().map_init(
+        || Union::new(gone.clone(), run.sites),
+        |union, (&(feeder, span), job)| job.run(union, feeder, span),
+    );
     let (stored, copies): (Vec<_>, Vec<_>) = results.collect::<anyhow::Result<Vec<_>>>()?.into_iter().unzip();
 
     let written =

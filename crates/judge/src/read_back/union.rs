@@ -30,6 +30,7 @@ struct Held {
 pub struct Union {
     /// The gateways that the scenario halted for good.
     gone: Vec<u16>,
+    sites: u16,
     feeder: FeederId,
     first_window: u64,
     /// By window and slot, then by seat.
@@ -41,8 +42,8 @@ pub struct Union {
 }
 
 impl Union {
-    pub fn new(gone: Vec<u16>) -> Self {
-        Self { gone, ..Self::default() }
+    pub fn new(gone: Vec<u16>, sites: u16) -> Self {
+        Self { gone, sites, ..Self::default() }
     }
 
     /// Empties it, and keeps its memory.
@@ -123,8 +124,16 @@ impl Union {
             times.sort_unstable();
             stored.repeats += readings * (holders.len() - gateways.len()) as u64;
             stored.single += readings * u64::from(gateways.len() == 1);
-            let running = gateways.iter().filter(|holder| !self.gone.contains(&holder.gateway)).count();
-            stored.unrestored += readings * u64::from(gateways.len() > 1 && running < 2);
+            let running =
+                || gateways.iter().map(|holder| holder.gateway).filter(|it| !self.gone.contains(it));
+            let mut sites = running().map(|gateway| gateway % self.sites.max(1));
+            let in_one_site = self.sites > 1 && sites.next().is_some_and(|first| sites.all(|it| it == first));
+            match running().count() {
+                _ if gateways.len() == 1 => {}
+                0 => stored.unreadable += readings,
+                1 => stored.unrestored += readings,
+                _ => stored.one_site += readings * u64::from(in_one_site),
+            }
             stored.unsynced += readings * u64::from(gateways.len() > 1 && times.len() < 2);
             stored.synced_us = stored.synced_us.max(times.get(1).copied());
             all_gateways.extend(gateways.iter().map(|holder| holder.gateway));

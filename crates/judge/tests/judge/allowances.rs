@@ -2,6 +2,7 @@
 
 use nordlicht_judge::{Figure, Verdict};
 use nordlicht_record::devices::Listed;
+use nordlicht_record::servers::Disk;
 use nordlicht_record::{Fault, Outcome, Record};
 use nordlicht_wire::Reading;
 
@@ -152,16 +153,28 @@ fn a_reading_that_its_device_forgot_may_be_stored_or_not() {
 }
 
 #[test]
-fn a_forgotten_reading_does_not_hide_an_acked_one_with_the_same_slot_and_values() {
-    let verdict = judged(Stage { trace_one_in: 1, ..Stage::default() }, |record| {
-        let part = &mut record.parts[0];
-        let twin = Listed { outcome: Outcome::Forgotten, ..part.readings[0] };
-        let row = part.windows.iter_mut().find(|row| (row.feeder, row.window) == (twin.feeder, twin.window));
-        let row = row.unwrap();
-        (row.sampled, row.forgotten) = (row.sampled + 1, 1);
-        part.readings.push(twin);
-    });
-    assert_eq!(found(&verdict), []);
+fn an_unacked_reading_does_not_hide_an_acked_one_with_the_same_slot_and_values() {
+    for outcome in [Outcome::Forgotten, Outcome::Invalid] {
+        let verdict = judged(Stage { trace_one_in: 1, ..Stage::default() }, |record| {
+            let part = &mut record.parts[0];
+            let twin = Listed { outcome, ..part.readings[0] };
+            let row =
+                part.windows.iter_mut().find(|row| (row.feeder, row.window) == (twin.feeder, twin.window));
+            let row = row.unwrap();
+            (row.sampled, row.forgotten) = (row.sampled + 1, 1);
+            part.readings.insert(0, twin);
+        });
+        assert_eq!(found(&verdict), [], "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_reading_that_was_refused_as_invalid_may_not_be_stored() {
+    let outcome = |reading: &Reading| {
+        let refused = reading.head.window().0 == FIRST_WINDOW + 9 && reading.head.seat.index == 3;
+        if refused { Outcome::Invalid } else { Outcome::Acked }
+    };
+    assert_eq!(judged(Stage { outcome, ..Stage::default() }, |_| {}).report.violations.invented, 4);
 }
 
 #[test]
@@ -216,4 +229,59 @@ fn a_node_is_disabled_only_without_a_majority_of_coordinators() {
         assert_eq!(exit_code(std::slice::from_ref(&cut)), 1, "{role}");
         assert_eq!(exit_code(&[cut, fault("kill", &["coordinator:1"], 0..1500)]), 0, "{role}");
     }
+}
+
+#[test]
+fn devices_without_their_relays_are_owed_commands_after_five_seconds_if_a_relay_is_left() {
+    let scored_with = |relays, at_ms| {
+        scored(&judged(late(), |record| {
+            record.run.cluster.relays = relays;
+            record.run.faults =
+                vec![Fault { until_us: None, ..fault("kill", &["relay:0", "relay:1"], at_ms..at_ms) }];
+        }))
+    };
+    assert_eq!(scored_with(3, -4000), [1.0, 3.0]);
+    assert_eq!(scored_with(3, -3900), [3.0]);
+    assert!(scored_with(2, -4000).is_empty());
+}
+
+#[test]
+fn nodes_that_were_stopped_together_are_each_back_at_their_own_time() {
+    let held_past_lease = |relay_back_ms: i64| {
+        let stop = Fault {
+            restarts: [("relay:0".into(), relay_back_ms * 1000)].into(),
+            ..fault("stop", &["gateway:0", "gateway:1", "relay:0", "relay:1"], 4000..6000)
+        };
+        with_faults(Stage::default(), &[stop]).report.violations.held_past_lease
+    };
+    assert_eq!([4900, 5600].map(held_past_lease), [0, 4]);
+}
+
+#[test]
+fn what_cannot_be_read_back_is_not_live() {
+    let unread = |gateways: &[u16]| {
+        found(&judged(Stage { tamper: |_, _, rows| rows.truncate(49), ..Stage::default() }, |record| {
+            record.run.cluster.gateways = 4;
+            record.run.unread = gateways.iter().copied().collect();
+            record.disks.extend([2, 3].map(|gateway| Disk { gateway, ..record.disks[0] }));
+            let kill = fault("kill", &["gateway:2", "gateway:3"], 1000..1000);
+            record.run.faults = vec![Fault { until_us: None, ..kill }];
+        }))
+    };
+    assert_eq!(unread(&[2, 3]), [("unreadable", 43 * 4)]);
+    assert_eq!(unread(&[2])[0], ("lost", 43 * 4));
+
+    let no_aggregator = judged(Stage::default(), |record| {
+        record.published.retain(|row| !row.afterwards);
+        record.run.faults = vec![Fault { until_us: None, ..fault("kill", &["aggregator:all"], 7000..7000) }];
+    });
+    assert_eq!(found(&no_aggregator), [("unpublished windows", 40 * 6)]);
+}
+
+#[test]
+fn a_whole_window_that_stays_stale_is_not_live() {
+    let verdict = judged(Stage::default(), |record| {
+        record.published.iter_mut().for_each(|row| row.stale = row.window == FIRST_WINDOW + 9);
+    });
+    assert_eq!((found(&verdict), verdict.report.safe), (vec![("windows left stale", 6)], true));
 }

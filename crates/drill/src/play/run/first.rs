@@ -105,12 +105,7 @@ impl Drill<'_> {
         watch.set_eager(true);
         let since = now();
         self.wait(since + SETTLE, |drill| drill.view.two_copies_at > Some(since))?;
-        let mut count = self.settle(first)?;
-        if count.is_none() && self.faults.any_in_force() {
-            self.ledger.say("no aggregator can answer, so the faults without an end are undone");
-            self.crew.give(Cue::Heal);
-            count = self.settle(first)?;
-        }
+        let count = self.settle(first)?;
 
         let watch = self.watch.as_mut().context("the first host watches")?;
         let (seen_at, seen) = watch.windows_seen.map_or((end, first), |seen| seen[1]);

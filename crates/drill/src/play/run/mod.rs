@@ -84,9 +84,12 @@ pub fn run(setup: &Setup) -> Result<()> {
 
 impl Drill<'_> {
     fn read_remote_storage(&mut self) -> Result<()> {
+        self.save()?;
         if self.simulator.is_some() {
-            self.save()?;
-            read_back::remote_storage(self.setup)?;
+            for (gateway, cause) in read_back::remote_storage(self.setup)? {
+                self.ledger.say(&format!("cannot read gateway:{gateway} back: {cause}"));
+                self.ledger.run.unread.insert(gateway);
+            }
         }
         self.followed = Cue::ReadBack;
         Ok(())
@@ -206,10 +209,6 @@ impl Drill<'_> {
             Cue::Play if cue >= Cue::Finish => {
                 self.order(Order::Finish)?;
                 self.followed = Cue::Finish;
-            }
-            Cue::Finish if cue == Cue::Heal => {
-                self.faults.heal(&mut self.servers)?;
-                self.followed = Cue::Heal;
             }
             _ => {}
         }
