@@ -12,5 +12,8 @@ mod union;
 pub use block::{Block, Damage, Encoder, Plane};
 pub use log::{Location, Page, Reader, Retention, Store, Summary, locate_blocks};
 pub use row::{Row, Span, fingerprint};
-pub use sealed::{Check, Incoming, RawPage, Sealed, SealedFile, SealedWriter, Sealer, Verifier, is_damage};
+pub use sealed::{
+    Check, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile, SealedWriter, Sealer, Verifier,
+    is_damage,
+};
 pub use union::Union;

@@ -8,9 +8,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use common::{ALL_WINDOWS, Id, block, contents, ids, open};
+use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::{Disk, MemoryDisk};
-use nordlicht_store::{Block, Check, Encoder, Retention, Sealed, Span, Store, is_damage, locate_blocks};
+use nordlicht_store::{
+    Block, Check, Encoder, Retention, Scrub, Sealed, Span, Store, is_damage, locate_blocks,
+};
 use nordlicht_wire::{FeederId, Window};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -232,6 +235,36 @@ fn a_damaged_file_counts_as_no_copy_and_gives_what_it_can_until_it_is_replaced()
 
     gateway.disk.remove(&gateway.file(".sealed").0).unwrap();
     assert_eq!((gateway.sealed.list().unwrap(), gateway.sealed.damaged()), (vec![], 1));
+}
+
+#[test]
+fn the_scrub_reaches_the_oldest_file_though_the_gateway_keeps_restarting() {
+    let gateway = Gateway::with(&readings(0..1, 100..101, 3), 1);
+    // More than one run of the scrub gets through.
+    (0..400).for_each(|tag| _ = gateway.seal(FileId { tag, ..FILE }, &[0]).unwrap());
+    let disk = gateway.disk.clone();
+    disk.flip_bit(&gateway.file(".sealed").0, 200);
+    let finds_damage = |_: &u32| {
+        disk.power_cut();
+        let sealed = Sealed::new(Arc::new(disk.clone()));
+        assert!(Scrub::new(sealed.clone()).step(Mono(0)).unwrap() > 0);
+        sealed.damaged() > 0
+    };
+    assert_eq!((1..20).find(finds_damage), Some(7));
+    assert_eq!(Gateway::on(&disk).sealed.list_damaged().unwrap(), [FileId { tag: 0, ..FILE }]);
+}
+
+#[test]
+fn the_scrub_starts_again_after_a_pass_and_notices_deleted_files() {
+    let gateway = Gateway::with(&readings(0..1, 100..101, 3), 1);
+    let seals = [0, 1].map(|tag| gateway.seal(FileId { tag, ..FILE }, &[0]).unwrap().unwrap());
+    let mut scrub = Scrub::new(gateway.sealed.clone());
+    for second in 0..3 {
+        assert_eq!(scrub.step(Mono(second * 1_000_000)).unwrap(), seals[0].bytes + seals[1].bytes);
+    }
+    gateway.disk.remove(&gateway.file(".sealed").0).unwrap();
+    scrub.step(Mono(3_000_000)).unwrap();
+    assert_eq!((gateway.sealed.damaged(), gateway.sealed.list().unwrap().len()), (1, 1));
 }
 
 /// Its checksum is good, and its last column is cut short.

@@ -138,6 +138,10 @@ impl Sealed {
         self.0.disk.sync_folder().and(outcome)
     }
 
+    pub(super) fn disk(&self) -> &dyn Disk {
+        &*self.0.disk
+    }
+
     pub(super) fn open(&self, id: FileId) -> io::Result<Box<dyn DiskFile>> {
         self.with_files(|files| {
             let missing = || io::Error::new(io::ErrorKind::NotFound, format!("{id:?} is not in this folder"));

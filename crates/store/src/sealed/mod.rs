@@ -10,6 +10,7 @@ mod incoming;
 mod index;
 mod pack;
 mod scan;
+mod scrub;
 mod verify;
 mod write;
 
@@ -20,6 +21,7 @@ pub use folder::Sealed;
 pub(crate) use folder::locate;
 pub use incoming::Incoming;
 pub use scan::RawPage;
+pub use scrub::{SCRUB_PERIOD, Scrub};
 pub use verify::{Check, Verifier};
 pub use write::{SealedWriter, Sealer};
 

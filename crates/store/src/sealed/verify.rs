@@ -23,13 +23,17 @@ pub struct Verifier {
     check: Check,
     unpacker: Unpacker,
     /// How many blocks have been checked.
-    done: usize,
+    pub(super) done: usize,
     fingerprint: u64,
 }
 
 impl Verifier {
     pub fn new(file: SealedFile, check: Check) -> Self {
         Self { file, check, unpacker: Unpacker::default(), done: 0, fingerprint: 0 }
+    }
+
+    pub(super) fn starting_at(self, block: usize) -> Self {
+        Self { done: block.min(self.file.index.entries.len()), ..self }
     }
 
     /// How far into the file it has come.
