@@ -8,11 +8,13 @@ use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::AdminMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
 
 use crate::access::Access;
+use crate::balancer::Balancer;
 use crate::census::Census;
 use crate::chunk::{Chunk, Logged};
 use crate::cluster::Cluster;
@@ -67,6 +69,7 @@ pub struct Aggregator {
     boot: u64,
     member: Member,
     loads: LoadMerger,
+    balancer: Balancer,
     recent: Recent,
     recall: Recall,
     cluster: Cluster,
@@ -84,6 +87,7 @@ impl Aggregator {
             boot,
             member: Member::new(me, coordinators, boot),
             loads: LoadMerger::new(),
+            balancer: Balancer::default(),
             recent: Recent::default(),
             recall: Recall::default(),
             cluster: Cluster::default(),
@@ -118,6 +122,9 @@ impl Aggregator {
                 let Some(_) = self.reach(now) else { return };
                 issued.iter().for_each(|issued| _ = self.recent.log(Logged::new(from, issued)));
                 self.recent.mark_logged(self.recall.on_recalled(from, windows));
+            }
+            (Role::Gateway, Message::Power(PowerMessage::Feeders(feeders))) => {
+                self.member.time(now).inspect(|time| self.balancer.on_feeders(time.window(), &feeders));
             }
             (_, Message::Control(message)) => self.loads.on_message(from, &message),
             (
@@ -163,12 +170,14 @@ impl Aggregator {
             serving.census = Arc::new(Census::new(roster.clone(), Some(&serving.census)));
         }
 
+        self.balancer.tick(time, map, &serving.census, &mut self.recent, out);
+
         // A gateway that has not spoken since a window's last piece was due holds that window back, until
         // it speaks or counts as silent. Otherwise a lost piece would pass for silent devices.
         let pause = serving.feeds.pause(now);
         let settle_ms = SETTLE_MS.max(LAST_PIECE_MS + pause.as_millis() as u64);
         serving.current = serving.current.max(Window::of_ms(time.ms().saturating_sub(settle_ms + WINDOW_MS)));
-        while serving.current.plus(1) < window
+        while self.balancer.has_passed(serving.current.plus(1))
             && is_in(&self.recent, &serving.census, serving.current.plus(1))
         {
             serving.current = serving.current.plus(1);

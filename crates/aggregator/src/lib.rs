@@ -6,6 +6,7 @@
 mod access;
 mod aggregator;
 pub mod balance;
+mod balancer;
 mod census;
 pub mod chunk;
 pub mod cli;

@@ -8,6 +8,7 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
+use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 use crate::reply::Step;
 use crate::touch::Touch;
@@ -109,6 +110,12 @@ impl Recent {
             Arc::make_mut(&mut chunk.rows[chunk.key.row_of(window)].1).log(command);
         }
         true
+    }
+
+    pub fn revise_balances(&mut self, window: Window, balances: &[Balance]) {
+        if let Some(chunk) = self.log_mut(window) {
+            Arc::make_mut(&mut chunk.rows[chunk.key.row_of(window)].1).revise_balances(balances);
+        }
     }
 
     /// These windows have all their commands.

@@ -30,7 +30,10 @@ impl Settings {
         Self {
             version: 0,
             emergency_stop: false,
-            regions: vec![RegionSettings { armed: true, droop, manual: None }; regions.into()],
+            regions: vec![
+                RegionSettings { armed: true, droop, manual: None, dispatch: None };
+                regions.into()
+            ],
             limit_w_per_device: Self::DEFAULT_LIMIT_W_PER_DEVICE,
             feeder_limits_w: BTreeMap::new(),
             revoked_tokens: BTreeSet::new(),
@@ -49,6 +52,38 @@ pub struct RegionSettings {
     pub armed: bool,
     pub droop: Droop,
     pub manual: Option<Manual>,
+    #[serde(default)]
+    pub dispatch: Option<Dispatch>,
+}
+
+/// Power that is asked on top of the droop law. Positive raises the frequency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dispatch {
+    pub power_w: i64,
+    /// What the dispatch that it replaced asked at `from`. The ramp starts there.
+    pub earlier_w: i64,
+    pub from: ClusterTime,
+    pub until: ClusterTime,
+    /// It rises this long from `from`, and falls this long from `until`.
+    pub ramp_s: u32,
+    /// The reserve when it was ordered. A controller goes by it until it has heard of the headroom.
+    pub reserve_w: u64,
+}
+
+impl Dispatch {
+    /// `None` once it has ended.
+    pub fn asked_w(&self, time: ClusterTime) -> Option<i64> {
+        let ramp_us = u64::from(self.ramp_s) * 1_000_000;
+        let ramped = |start: ClusterTime| match time.0.saturating_sub(start.0) {
+            since_us if since_us < ramp_us => since_us as f64 / ramp_us as f64,
+            _ => 1.0,
+        };
+        let asked_w = match time < self.until {
+            true => self.earlier_w + ((self.power_w - self.earlier_w) as f64 * ramped(self.from)) as i64,
+            false => (self.power_w as f64 * (1.0 - ramped(self.until))) as i64,
+        };
+        (time.0 < self.until.0 + ramp_us).then_some(asked_w)
+    }
 }
 
 /// An activation that replaces the droop law until it expires.

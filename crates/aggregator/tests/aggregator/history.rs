@@ -210,9 +210,11 @@ fn coarse_windows_outlive_fine_ones() {
 
 #[test]
 fn a_size_limit_removes_the_oldest_fine_windows_first() {
-    let mut world = World::new(Retention { bytes: Some(300_000), ..Retention::default() });
+    let bytes = |world: &World| world.disks[0].files().iter().map(|(_, size)| size).sum::<u64>();
+    let limit = bytes(&World::after(1800.0)) * 2 / 3;
+    let mut world = World::new(Retention { bytes: Some(limit), ..Retention::default() });
     world.run_s(1800.0);
-    assert!(world.disks[0].files().iter().map(|(_, size)| size).sum::<u64>() <= 300_000);
+    assert!(bytes(&world) <= limit);
     assert!(world.read(0, Step::Window, Window(0)..World::span(0, 300).end).unwrap().is_empty());
     assert_final(&world, 0, Step::Second, 60, 1100);
     assert_eq!(world.replica(0).shelf.repaired.load(Relaxed), 0);

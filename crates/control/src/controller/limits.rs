@@ -8,7 +8,7 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, RegionId};
 
 const FULL: f32 = FULL_ACTIVATION as f32;
 /// The load aimed at, as a share of the limit. The margin is for a load that moves between two commands.
-const TARGET: f32 = 0.97;
+pub const TARGET: f32 = 0.97;
 /// What full activation is taken to give. A high guess only slows the approach; a low one rings.
 const BATTERY_W: f32 = 5000.0;
 const OTHER_DEVICE_W: f32 = 300.0;

@@ -210,9 +210,10 @@ pub fn enrol(
         cluster.roster = Arc::new(old.succeeded_by(map.version, rolls.collect()));
         map.roster_version = map.version;
         if let Some(&first) = map.settings.regions.first() {
-            map.settings
-                .regions
-                .resize(region_count, nordlicht_core::settings::RegionSettings { manual: None, ..first });
+            map.settings.regions.resize(
+                region_count,
+                nordlicht_core::settings::RegionSettings { manual: None, dispatch: None, ..first },
+            );
         }
         placement::place_new_feeders(map, &cluster.roster);
     }

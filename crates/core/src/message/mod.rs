@@ -8,6 +8,7 @@ pub mod copy;
 pub mod history;
 pub mod lease;
 pub mod member;
+pub mod power;
 pub mod query;
 pub mod windows;
 
@@ -25,6 +26,7 @@ pub enum Message {
     Query(query::QueryMessage),
     Admin(admin::AdminMessage),
     History(history::HistoryMessage),
+    Power(power::PowerMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +46,7 @@ impl Message {
         match self {
             Self::Member(message) => message.lane(),
             Self::Control(message) => message.lane(),
+            Self::Power(message) => message.lane(),
             Self::Lease(_) => Lane::Urgent,
             Self::Copy(_) | Self::Windows(_) | Self::Query(_) | Self::Admin(_) | Self::History(_) => {
                 Lane::Bulk

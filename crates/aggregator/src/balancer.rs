@@ -1,0 +1,201 @@
+//! Makes each region's [`Balance`] from its feeders' headroom, its commands and its limits.
+
+use std::collections::BTreeMap;
+
+use nordlicht_control::controller::limits::TARGET;
+use nordlicht_core::message::power::{FeederPower, Headroom, PowerMessage, RegionPower};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Outbox, Role};
+use nordlicht_wire::{FeederId, MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
+
+use crate::balance::{Balance, Watts};
+use crate::census::Census;
+use crate::chunk::Logged;
+use crate::recent::Recent;
+use crate::reply::activation;
+
+/// Gateways send a window 100 to 150 ms after its end.
+const ARRIVED_MS: u64 = 190;
+/// What arrives later is left out, and the coverage shows it.
+const OPEN_WINDOWS: u64 = 15;
+
+#[derive(Default)]
+struct Open {
+    /// Indexed by feeder.
+    feeders: Vec<Option<FeederPower>>,
+    changed: bool,
+}
+
+#[derive(Default)]
+pub struct Balancer {
+    open: BTreeMap<Window, Open>,
+    /// Every window before it has had its first balance.
+    next: Window,
+}
+
+impl Balancer {
+    pub fn on_feeders(&mut self, now: Window, feeders: &[FeederPower]) {
+        for new in feeders.iter().filter(|new| (now.minus(OPEN_WINDOWS)..=now).contains(&new.window)) {
+            let (open, feeder) = (self.open.entry(new.window).or_default(), usize::from(new.feeder));
+            open.feeders.resize(open.feeders.len().max(feeder + 1), None);
+            if open.feeders[feeder].is_none_or(|old| old.known_eighths < new.known_eighths) {
+                (open.feeders[feeder], open.changed) = (Some(*new), true);
+            }
+        }
+    }
+
+    /// Whether a window has had its first balance, or never will.
+    pub fn has_passed(&self, window: Window) -> bool {
+        window < self.next
+    }
+
+    pub fn tick(
+        &mut self,
+        time: ClusterTime,
+        map: &ClusterMap,
+        census: &Census,
+        recent: &mut Recent,
+        out: &mut Outbox,
+    ) {
+        let due = Window::of_ms(time.ms().saturating_sub(ARRIVED_MS));
+        let first_new = std::mem::replace(&mut self.next, due);
+        // A region of which nothing has come has no reserve. Of the time before a start or in a pause, nothing is known.
+        if first_new.plus(1) == due {
+            self.open.entry(first_new).or_default().changed = true;
+        }
+        self.open.retain(|window, _| window.plus(OPEN_WINDOWS) >= time.window());
+        for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
+            open.changed = false;
+            let (balances, regions): (Vec<_>, Vec<_>) =
+                regions(window, &open.feeders, map, census, recent).into_iter().unzip();
+            recent.revise_balances(window, &balances);
+            for regions in regions.chunks(PowerMessage::MAX_REGIONS).filter(|_| window >= first_new) {
+                for (controller, _) in map.with_role(Role::Controller) {
+                    out.send(
+                        controller,
+                        Message::Power(PowerMessage::Regions { window, regions: regions.to_vec() }),
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// A region's feeders, added up by class.
+#[derive(Clone, Default)]
+struct Sums {
+    known_eighths: u64,
+    offered: [Headroom; 4],
+    following: [Headroom; 4],
+    watts: [Watts; 4],
+}
+
+impl Sums {
+    fn add(&mut self, feeder: &FeederPower, enrolled: u32, limit_w: u64) {
+        let following = total(feeder.classes.map(|class| class.following));
+        let delivered_w: i64 = feeder.classes.iter().map(|class| class.delivered_w).sum();
+        // As the limiter has it, devices that go unheard still draw power.
+        let scale = (8.0 * f64::from(enrolled) / f64::from(feeder.heard_eighths.max(1))).min(10.0);
+        let (baseline_w, bound_w) =
+            ((feeder.load_w + delivered_w) as f64 * scale, f64::from(TARGET) * limit_w as f64);
+        let usable =
+            |room_w: f64, headroom_w: i64| (room_w / (headroom_w.max(1) as f64 * scale)).clamp(0.0, 1.0);
+        let (up, down) =
+            (usable(bound_w + baseline_w, following.up_w), usable(bound_w - baseline_w, following.down_w));
+        self.known_eighths += u64::from(feeder.known_eighths);
+        for (index, class) in feeder.classes.iter().enumerate() {
+            self.offered[index] += class.offered;
+            self.following[index] += class.following;
+            self.watts[index] += Watts {
+                reserve_up: (class.following.up_w as f64 * up) as i64,
+                reserve_down: (class.following.down_w as f64 * down) as i64,
+                asked: 0,
+                delivered: class.delivered_w,
+            };
+        }
+    }
+
+    /// `commands` are those in force, each with its share of the window.
+    fn close(mut self, region: RegionId, commands: &[(&Logged, f64)]) -> (Balance, RegionPower) {
+        let (offered, headroom, mut ordered_w) = (total(self.offered), total(self.following), 0.0);
+        for &(command, share) in commands {
+            let (droop, dispatch_w) =
+                (activation(command.activation - command.dispatch), command.dispatch_w as f64);
+            ordered_w += share * headroom.at(activation(command.activation));
+            for (watts, class) in self.watts.iter_mut().zip(self.offered) {
+                // Where no headroom is known, the classes share a dispatch alike.
+                let part = (class.towards(dispatch_w) + 0.25) / (offered.towards(dispatch_w) + 1.0);
+                watts.asked += (share * (class.at(droop) + part * dispatch_w)).round() as i64;
+            }
+        }
+        let commanded = (!commands.is_empty()).into();
+        let balance = Balance { windows: 1, eighths: self.known_eighths, commanded, classes: self.watts };
+        let shortfall_w = ordered_w as i64 - balance.total().delivered;
+        (balance, RegionPower { region, known_eighths: self.known_eighths, headroom, shortfall_w })
+    }
+}
+
+fn total(classes: [Headroom; 4]) -> Headroom {
+    let mut total = Headroom::default();
+    classes.into_iter().for_each(|class| total += class);
+    total
+}
+
+fn regions(
+    window: Window,
+    feeders: &[Option<FeederPower>],
+    map: &ClusterMap,
+    census: &Census,
+    recent: &Recent,
+) -> Vec<(Balance, RegionPower)> {
+    let mut sums = vec![Sums::default(); map.settings.regions.len()];
+    for ((id, roll), feeder) in (0..=FeederId::MAX).zip(census.roster.feeders()).zip(feeders) {
+        if let (Some(sums), Some(feeder)) = (sums.get_mut(usize::from(roll.region)), feeder) {
+            let enrolled = census.enrolled(id.into(), window);
+            sums.add(feeder, enrolled, map.settings.feeder_limit_w(id, enrolled));
+        }
+    }
+    // From the newest command back, each holds until the next.
+    let mut in_force = vec![(window.end_ms(), Vec::new()); sums.len()];
+    let rows = (0..=u64::from(MAX_HOLD_MS) / WINDOW_MS).filter_map(|back| recent.row(window.minus(back)));
+    for command in rows.flat_map(|row| row.commands.iter().rev()) {
+        let Some((next_ms, shares)) = in_force.get_mut(usize::from(command.region)) else { continue };
+        let until_ms =
+            std::mem::replace(next_ms, command.time_ms).min(command.time_ms + u64::from(MAX_HOLD_MS));
+        if let held_ms @ 1.. = until_ms.saturating_sub(command.time_ms.max(window.start_ms())) {
+            shares.push((command, held_ms as f64 / WINDOW_MS as f64));
+        }
+    }
+    let all = (0..=RegionId::MAX).zip(sums).zip(in_force);
+    all.map(|((region, sums), (_, commands))| sums.close(region, &commands)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::message::power::ClassPower;
+
+    use super::*;
+
+    /// 100 devices that draw 100 kW when left alone. Four in five of the batteries follow.
+    fn balance(limit_w: u64, delivered_w: i64) -> Watts {
+        let headroom = |watts| Headroom { up_w: watts, down_w: watts };
+        let batteries = ClassPower { offered: headroom(500_000), following: headroom(400_000), delivered_w };
+        let mut feeder = FeederPower { heard_eighths: 800, known_eighths: 800, ..FeederPower::default() };
+        (feeder.load_w, feeder.classes[0]) = (100_000 - delivered_w, batteries);
+        let mut sums = Sums::default();
+        sums.add(&feeder, 100, limit_w);
+        sums.close(0, &[]).0.total()
+    }
+
+    #[test]
+    fn reserve_ends_at_a_feeders_limit_whatever_is_being_delivered() {
+        for delivered_w in [0, 150_000, -50_000] {
+            let kilowatts = |limit_w| {
+                let watts = balance(limit_w, delivered_w);
+                [watts.reserve_up, watts.reserve_down].map(|watts| (watts + 500) / 1000)
+            };
+            assert_eq!(kilowatts(1_000_000), [400, 400]);
+            assert_eq!(kilowatts(200_000), [294, 94]);
+            assert_eq!(kilowatts(100_000), [197, 0]);
+        }
+    }
+}
