@@ -90,21 +90,12 @@ fn file(table: &Table, at: f64, end: f64) -> Result<Shape> {
 
     let bytes =
         std::fs::read(&path).map_err(|error| table.error("file", format!("{}: {error}", path.display())))?;
-    let Trace(rows) = recording::read(&bytes, column.as_deref()).map_err(|error| {
+    let Trace(rows) = recording::read(&bytes, column.as_deref(), from_s..=from_s + (end - at) * speed).map_err(|error| {
         let line = error.line.map_or(String::new(), |line| format!(":{line}"));
         table.error("file", format!("{}{line}: {}", path.display(), error.cause))
     })?;
-    let length_s = rows.last().map_or(0.0, |last| last.0);
-    table.ensure(
-        from_s <= length_s,
-        "from_s",
-        format!("`from_s` is {from_s}, but the recording lasts {length_s} s"),
-    )?;
-
-    let first = rows.partition_point(|row| row.0 <= from_s).saturating_sub(1);
-    let last = rows.partition_point(|row| row.0 < from_s + (end - at) * speed).clamp(first, rows.len() - 1);
     Ok(Shape::Recording(Trace(
-        rows[first..=last].iter().map(|&(t, hz)| (at + (t - from_s) / speed, hz)).collect(),
+        rows.iter().map(|&(t, hz)| (at + (t - from_s) / speed, hz)).collect(),
     )))
 }
 

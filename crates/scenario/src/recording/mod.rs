@@ -4,8 +4,10 @@ mod sheet;
 mod stamp;
 mod time;
 
+use std::ops::RangeInclusive;
+
 use crate::Trace;
-use sheet::{Row, Sheet, hertz, number};
+use sheet::{Sheet, hertz, number};
 
 /// Why a recording can't be read, and on which of its lines.
 #[derive(Debug)]
@@ -20,19 +22,38 @@ fn unreadable(cause: impl Into<String>) -> Unreadable {
     Unreadable { line: None, cause: cause.into() }
 }
 
-/// The frequency against seconds after the first row.
-pub(crate) fn read(bytes: &[u8], column: Option<&str>) -> Result<Trace> {
+/// The rows that span the `played` seconds after the first row, as frequency against those seconds.
+///
+/// A flaw matters only in that part. Whole days and months are published, with outages and changes of the clocks.
+pub(crate) fn read(bytes: &[u8], column: Option<&str>, played: RangeInclusive<f64>) -> Result<Trace> {
     let sheet = Sheet::split(&encoding_rs::UTF_8.decode(bytes).0)?;
     let frequency = frequency_column(&sheet, column)?;
-    let timed = time::rows(&sheet, frequency)?;
+    let mut timed = time::rows(&sheet, frequency, *played.end())?;
+    timed.retain(|(_, row)| !is_gap(row.cell(frequency)));
+    let Some(&(length_s, _)) = timed.last() else {
+        return Err(unreadable("no row has both a time and a frequency"));
+    };
+    if *played.start() > length_s {
+        return Err(unreadable(format!("`from_s` is {}, but the recording lasts {length_s} s", played.start())));
+    }
+    let first = timed.partition_point(|row| row.0 <= *played.start()).saturating_sub(1);
+    let last = timed.partition_point(|row| row.0 < *played.end()).clamp(first, timed.len() - 1);
+    // With every row that has the same time as these two.
+    let spanned = timed[first].0..=timed[last].0;
     let width = sheet.header().map_or(usize::MAX, |header| header.cells.len());
 
     let mut points: Vec<(f64, f64)> = Vec::new();
-    for (seconds, row) in timed {
+    for (seconds, row) in timed.into_iter().filter(|row| spanned.contains(&row.0)) {
         if row.width() > width && row.cells[width..].iter().any(|cell| number(cell).is_some()) {
             return Err(row.error("this row has more columns than the header; if its commas are decimal, separate the columns with semicolons"));
         }
-        let Some(hz) = value(row, frequency)? else { continue };
+        let cell = row.cell(frequency);
+        let hz = hertz(cell).ok_or_else(|| {
+            row.error(format!(
+                "{cell:?} is not a frequency between 41 and 59 Hz; play another part than {seconds} s after the \
+                 first row, or write NaN for a gap"
+            ))
+        })?;
         match points.last() {
             Some(&last) if last == (seconds, hz) => {}
             Some(last) if last.0 == seconds => {
@@ -41,11 +62,7 @@ pub(crate) fn read(bytes: &[u8], column: Option<&str>) -> Result<Trace> {
             _ => points.push((seconds, hz)),
         }
     }
-    if points.is_empty() {
-        Err(unreadable("no row has both a time and a frequency"))
-    } else {
-        Ok(Trace(points))
-    }
+    Ok(Trace(points))
 }
 
 fn frequency_column(sheet: &Sheet, name: Option<&str>) -> Result<usize> {
@@ -74,22 +91,17 @@ fn frequency_column(sheet: &Sheet, name: Option<&str>) -> Result<usize> {
     }
 }
 
-/// `None` for a gap.
-fn value(row: &Row, column: usize) -> Result<Option<f64>> {
-    let cell = row.cell(column);
-    let gap =
-        ["", "nan", "na", "n/a", "#n/a", "#nv", "null", "none", "-"].contains(&cell.to_lowercase().as_str());
-    if !gap && hertz(cell).is_none() {
-        return Err(row.error(format!(
-            "{cell:?} is not a frequency between 41 and 59 Hz; leave it empty or write NaN for a gap"
-        )));
-    }
-    Ok(hertz(cell))
+fn is_gap(cell: &str) -> bool {
+    ["", "nan", "na", "n/a", "#n/a", "#nv", "null", "none", "-"].iter().any(|gap| gap.eq_ignore_ascii_case(cell))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn read(bytes: &[u8], column: Option<&str>) -> Result<Trace> {
+        super::read(bytes, column, 0.0..=f64::MAX)
+    }
 
     #[test]
     fn every_spelling_gives_the_same_trace() {
@@ -105,12 +117,29 @@ mod tests {
             "0   50.01\r10  49.9\r30  49.95\r",
             "t,f\n47500.5,50.01\n47500.5001157407,49.9\n47500.5003472222,49.95\n",
             "t,f\n31-Mar-30 23:59:50,50.01 Hz\n01-Apr-30 00:00:00,49.9 Hz\n01-Apr-30 00:00:20,49.95 Hz\n",
+            "HDR,GRID FREQUENCY\nFREQ,20300331235950,50.010\nFREQ,20300401000000,49.900\nFREQ,20300401000020,49.950\nFTR,3\n",
+            "Frequency, as measured\n20300331T235950Z,north,50.01\n20300401T000000Z,north,49.9\n20300401T000020Z,north,49.95\n",
+            "time,f\n20300331235950000,50.01\n20300401000000000,49.9\n20300401000020000,49.95\n",
+            "date;time;f\n20300331;235950;50,01\n20300401;000000;49,9\n20300401;000020;49,95\n",
+            "20300331 23:59:50,50.01\n20300401 00:00:00,49.9\n20300401 00:00:20,49.95\n",
         ];
         for text in spellings {
             let trace = read(text.as_bytes(), None).unwrap_or_else(|error| panic!("{text}: {error:?}"));
             assert_eq!(trace.0, [(0.0, 50.01), (10.0, 49.9), (30.0, 49.95)], "{text}");
         }
         assert_eq!(read(b"t,a,b\n0,50,49\n1,50,48", Some("B")).unwrap().0, [(0.0, 49.0), (1.0, 48.0)]);
+    }
+
+    #[test]
+    fn a_flaw_matters_only_in_the_part_that_is_played() {
+        let blackout = "t,f\n0,0\n1,50\n2,49.2\n3,47.5\n4,40.0\n5,error\n6,49.9\n7,50\n";
+        let clocks_change = "t,f\n02:59:57,50\n02:59:58,50\n02:59:59,49.2\n02:00:00,49.9\n02:00:01,50\n";
+        let play = |text: &str, played| super::read(text.as_bytes(), None, played).map_err(|error| error.line);
+        assert_eq!(play(blackout, 1.5..=3.0).unwrap().0, [(1.0, 50.0), (2.0, 49.2), (3.0, 47.5)]);
+        assert_eq!(play(blackout, 6.0..=60.0).unwrap().0, [(6.0, 49.9), (7.0, 50.0)]);
+        assert_eq!(play(clocks_change, 1.0..=2.0).unwrap().0, [(1.0, 50.0), (2.0, 49.2)]);
+        assert_eq!([play(blackout, 1.0..=3.5), play(clocks_change, 1.0..=2.5)], [Err(Some(6)), Err(Some(5))]);
+        assert_eq!(play(blackout, 8.0..=9.0), Err(None));
     }
 
     #[test]

@@ -99,9 +99,11 @@ impl Sheet {
             row.has_hertz() && row.cells.iter().filter(|cell| starts_with_digit(cell)).count() > 1
         };
         let first = self.rows.iter().position(is_data).or_else(|| self.rows.iter().position(Row::has_hertz));
-        let above = &self.rows[..first.ok_or_else(|| unreadable(NO_HERTZ))?];
+        let (above, data) = self.rows.split_at(first.ok_or_else(|| unreadable(NO_HERTZ))?);
+        // A title may have a separator in it. A header reaches as far as the frequency.
+        let least = data[0].cells.iter().position(|cell| hertz(cell).is_some()).unwrap_or(0);
         let is_unit = |cell: &String| cell.trim_matches(['[', ']', '(', ')']).eq_ignore_ascii_case("hz");
-        let is_words = |row: &Row| row.width() > 1 && !row.cells.iter().any(starts_with_digit);
+        let is_words = |row: &Row| row.width() > 1 && row.cells.len() > least && !row.cells.iter().any(starts_with_digit);
         Ok(above.iter().rposition(is_words).map(|last| {
             let under_names =
                 last > 0 && is_words(&above[last - 1]) && above[last - 1].width() == above[last].width();

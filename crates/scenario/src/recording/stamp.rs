@@ -30,6 +30,9 @@ impl Date {
             civil::Date::new(year?, month?, day.parse().ok()?).ok().map(Self::Known)
         };
 
+        if text.len() == 8 && is_digits(text) && matches!(&text[..2], "19" | "20") {
+            return known(year(&text[..4]), text[4..6].parse().ok(), &text[6..]);
+        }
         let parts: Vec<&str> =
             text.split(['-', '/', '.', ',', ' ']).filter(|part| !part.is_empty()).collect();
         let [a, b, c] = parts[..] else { return None };
@@ -65,7 +68,10 @@ pub(super) struct Clock {
 
 impl Clock {
     pub fn parse(text: &str) -> Option<Self> {
-        let text = text.to_uppercase().replace(',', ".");
+        let mut text = text.to_uppercase().replace(',', ".");
+        if text.bytes().take_while(u8::is_ascii_digit).count() == 6 {
+            [4, 2].into_iter().for_each(|at| text.insert(at, ':'));
+        }
         let (digits, suffix) =
             text.split_at(text.find(|c| !matches!(c, '0'..='9' | ':' | '.')).unwrap_or(text.len()));
         let parts: Vec<f64> = digits.split(':').map(|part| part.parse().ok()).collect::<Option<_>>()?;
@@ -101,11 +107,32 @@ fn offset_hours(text: &str) -> Option<f64> {
     Some(sign * if digits.len() <= 2 { value } else { (value / 100.0).floor() + value % 100.0 / 60.0 })
 }
 
+fn is_digits(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+/// `20240201130500`, also with a `T` before the time, with milliseconds, or without seconds. No count since 1970 of
+/// recent years has as many digits as one of these.
+pub(super) fn compact(text: &str) -> Option<(Date, Clock)> {
+    let (date, rest) = text.split_at_checked(8).filter(|(date, _)| is_digits(date))?;
+    let time = rest.trim_start_matches(['T', '_', '-', ' ']);
+    let clock = match time.bytes().take_while(u8::is_ascii_digit).count() {
+        4 => Clock::parse(&format!("{}00{}", &time[..4], &time[4..])),
+        6 => Clock::parse(time),
+        9 => Clock::parse(&format!("{}.{}", &time[..6], &time[6..])),
+        _ => None,
+    };
+    Date::parse(date).zip(clock)
+}
+
 /// A date and a time in one cell. Spreadsheets write midnight as the date alone.
 pub(super) fn date_and_clock(text: &str) -> Option<(Date, Clock)> {
+    if let Some(both) = compact(text) {
+        return Some(both);
+    }
     let Some(colon) = text.find(':') else {
         return Some((Date::parse(text)?, Clock { seconds: 0.0, period_s: 86_400.0 }));
     };
     let date = text[..colon].trim_end_matches(|c: char| c.is_ascii_digit());
-    Some((Date::parse(date.trim_end_matches(['T', '_']))?, Clock::parse(&text[date.len()..])?))
+    Some((Date::parse(date.trim_end_matches(['T', '_', ' ']))?, Clock::parse(&text[date.len()..])?))
 }

@@ -1,7 +1,7 @@
 //! Finds a recording's times, and turns them into seconds after the first row.
 
 use super::sheet::{Row, Sheet, number};
-use super::stamp::{Clock, Date, date_and_clock};
+use super::stamp::{Clock, Date, compact, date_and_clock};
 use super::{Result, unreadable};
 
 const DAY_S: f64 = 86_400.0;
@@ -22,8 +22,9 @@ enum Moment {
     Counted(f64),
 }
 
-/// The rows of data, oldest first, each with its seconds after the oldest.
-pub(super) fn rows(sheet: &Sheet, frequency: usize) -> Result<Vec<(f64, &Row)>> {
+/// The rows of data, oldest first, each with its seconds after the oldest. They end where the time goes back, if
+/// that is beyond `needed_s`.
+pub(super) fn rows(sheet: &Sheet, frequency: usize, needed_s: f64) -> Result<Vec<(f64, &Row)>> {
     let source = Source::find(sheet, frequency)?;
     let (body, width) = (sheet.body(), sheet.width());
     let is_data = |row: &Row| {
@@ -48,16 +49,21 @@ pub(super) fn rows(sheet: &Sheet, frequency: usize) -> Result<Vec<(f64, &Row)>> 
     if 2 * timed.windows(2).filter(|pair| pair[1].0 < pair[0].0).count() >= timed.len() {
         timed.reverse();
     }
-    if let Some(pair) = timed.windows(2).find(|pair| pair[1].0 < pair[0].0) {
-        let cause = format!(
-            "the time goes back from line {}; sort the rows, or use UTC if the clocks changed",
-            pair[0].1.line
-        );
-        return Err(pair[1].1.error(cause));
-    }
     let start = timed.first().map_or(0.0, |first| first.0);
     // Times since 1970, and above all a spreadsheet's fractions of days, are not exact in binary.
-    Ok(timed.into_iter().map(|(seconds, row)| (((seconds - start) * 1e4).round() / 1e4, row)).collect())
+    timed.iter_mut().for_each(|row| row.0 = ((row.0 - start) * 1e4).round() / 1e4);
+    if let Some(last) = timed.windows(2).position(|pair| pair[1].0 < pair[0].0) {
+        // Rows that are merely out of order may belong in the part that is needed.
+        let changed_clocks = timed[last].0 - timed[last + 1].0 > 1_800.0 && timed[last + 1..].is_sorted_by_key(|row| row.0);
+        let later = timed[last + 1..].iter().all(|row| row.0 >= needed_s);
+        if timed[last].0 < needed_s || !(changed_clocks || later) {
+            let line = timed[last].1.line;
+            let cause = format!("the time goes back from line {line}; sort the rows, or use UTC if the clocks changed");
+            return Err(timed[last + 1].1.error(cause));
+        }
+        timed.truncate(last + 1);
+    }
+    Ok(timed)
 }
 
 impl Source {
@@ -65,9 +71,10 @@ impl Source {
         let columns = |holds: &dyn Fn(&str) -> bool| -> Vec<usize> {
             sheet.columns(holds).into_iter().filter(|&column| column != frequency).collect()
         };
-        let stamps = columns(&|cell| cell.contains(':') && date_and_clock(cell).is_some());
+        let stamps = columns(&|cell| compact(cell).is_some() || cell.contains(':') && date_and_clock(cell).is_some());
         let dates = columns(&|cell| !cell.contains(':') && Date::parse(cell).is_some());
-        let clocks = columns(&|cell| Clock::parse(cell).is_some());
+        // Six digits alone could be a count of seconds.
+        let clocks = columns(&|cell| (cell.contains(':') || !dates.is_empty()) && Clock::parse(cell).is_some());
         let numbers = columns(&|cell| number(cell).is_some());
 
         let whole = |column| sheet.samples().all(|row| !row.cell(column).contains(['.', ',']));
