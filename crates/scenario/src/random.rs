@@ -8,18 +8,14 @@ const DURATION_S: f64 = 16.0;
 
 /// A scenario's text. The same seed and size always give the same one.
 pub fn random_scenario(seed: u64, devices: u32) -> String {
-    let mut author = Author {
-        draws: Draws::new(seed, "scenario"),
-        drawn: 0,
-        text: String::new(),
-        shape: Shape::default(),
-        spent: Vec::new(),
-    };
+    let mut author = Author::new(Draws::new(seed, "scenario"));
     author.line(format!(
         "# nordlicht scenario --seed {seed} --devices {devices}\nseed = {seed}\nduration_s = {DURATION_S}"
     ));
     author.cluster_and_fleet(devices);
+    author.meters(seed);
     author.grid();
+    author.island(seed);
     // Faults gather around a few moments, so that they overlap and strike during each other's recovery.
     for _ in 0..author.whole(1..=2) {
         let moment = author.real(1.0..=8.0);
@@ -53,6 +49,10 @@ struct Author {
 }
 
 impl Author {
+    fn new(draws: Draws) -> Self {
+        Self { draws, drawn: 0, text: String::new(), shape: Shape::default(), spent: Vec::new() }
+    }
+
     fn cluster_and_fleet(&mut self, devices: u32) {
         let roles = vec![
             ("gateway", self.pick(&[2, 3, 3, 3, 4, 5])),
@@ -80,6 +80,22 @@ impl Author {
         }
     }
 
+    fn meters(&mut self, seed: u64) {
+        let mut author = Self::new(Draws::new(seed, "meters"));
+        let shares = author.pick::<&[f64]>(&[&[], &[1.0], &[0.7, 0.3], &[0.6, 0.25, 0.1, 0.05]]);
+        let kind = |(rank, share)| {
+            let step = author.pick(if rank < 2 { &[1, 5, 10, 10] } else { &[10, 50, 100] });
+            let (noise, bias) = (author.pick(&[0, 1, 5, 7, 10]), author.pick(&[0, 5, 10]));
+            // Most meters are quick, or the links alone would leave no edge on time.
+            let slow = author.pick(if rank == 0 { &[""] } else { &["", ", average_ms = 200", ", update_ms = 1000"] });
+            format!("    {{ share = {share:?}, step_mhz = {step}, noise_mhz = {noise}, bias_mhz = {bias}{slow} }},\n")
+        };
+        let kinds: String = shares.iter().enumerate().map(kind).collect();
+        if !kinds.is_empty() {
+            self.line(format!("meters = [\n{kinds}]"));
+        }
+    }
+
     fn grid(&mut self) {
         let mut at = self.real(0.5..=2.0);
         while at < DURATION_S - 3.0 {
@@ -97,6 +113,16 @@ impl Author {
                 self.line(format!("regions = [{region}]"));
             }
             at = until + self.real(0.8..=2.0);
+        }
+    }
+
+    /// Its meters mislead their region as liars do, so it is the one feeder that may be stuck too.
+    fn island(&mut self, seed: u64) {
+        let mut author = Self::new(Draws::new(seed, "island"));
+        if self.shape.liars && author.chance(0.7) {
+            let (at, hz, feeder) = (author.real(1.0..=9.0), author.pick(&[49.2, 49.8, 50.3]), self.shape.feeders - 1);
+            let until = at + author.real(0.5..=5.0);
+            self.line(format!("\n[[grid]]\nat = {at:.3}\nuntil = {until:.3}\nhz = {hz}\nfeeders = [{feeder}]"));
         }
     }
 
