@@ -87,8 +87,14 @@ impl Author {
             let step = author.pick(if rank < 2 { &[1, 5, 10, 10] } else { &[10, 50, 100] });
             let (noise, bias) = (author.pick(&[0, 1, 5, 7, 10]), author.pick(&[0, 5, 10]));
             // Most meters are quick, or the links alone would leave no edge on time.
-            let slow = author.pick(if rank == 0 { &[""] } else { &["", ", average_ms = 200", ", update_ms = 1000"] });
-            format!("    {{ share = {share:?}, step_mhz = {step}, noise_mhz = {noise}, bias_mhz = {bias}{slow} }},\n")
+            let slow = author.pick(if rank == 0 {
+                &[""]
+            } else {
+                &["", ", average_ms = 200", ", update_ms = 1000"]
+            });
+            format!(
+                "    {{ share = {share:?}, step_mhz = {step}, noise_mhz = {noise}, bias_mhz = {bias}{slow} }},\n"
+            )
         };
         let kinds: String = shares.iter().enumerate().map(kind).collect();
         if !kinds.is_empty() {
@@ -120,9 +126,12 @@ impl Author {
     fn island(&mut self, seed: u64) {
         let mut author = Self::new(Draws::new(seed, "island"));
         if self.shape.liars && author.chance(0.7) {
-            let (at, hz, feeder) = (author.real(1.0..=9.0), author.pick(&[49.2, 49.8, 50.3]), self.shape.feeders - 1);
+            let (at, hz, feeder) =
+                (author.real(1.0..=9.0), author.pick(&[49.2, 49.8, 50.3]), self.shape.feeders - 1);
             let until = at + author.real(0.5..=5.0);
-            self.line(format!("\n[[grid]]\nat = {at:.3}\nuntil = {until:.3}\nhz = {hz}\nfeeders = [{feeder}]"));
+            self.line(format!(
+                "\n[[grid]]\nat = {at:.3}\nuntil = {until:.3}\nhz = {hz}\nfeeders = [{feeder}]"
+            ));
         }
     }
 

@@ -90,13 +90,12 @@ fn file(table: &Table, at: f64, end: f64) -> Result<Shape> {
 
     let bytes =
         std::fs::read(&path).map_err(|error| table.error("file", format!("{}: {error}", path.display())))?;
-    let Trace(rows) = recording::read(&bytes, column.as_deref(), from_s..=from_s + (end - at) * speed).map_err(|error| {
-        let line = error.line.map_or(String::new(), |line| format!(":{line}"));
-        table.error("file", format!("{}{line}: {}", path.display(), error.cause))
-    })?;
-    Ok(Shape::Recording(Trace(
-        rows.iter().map(|&(t, hz)| (at + (t - from_s) / speed, hz)).collect(),
-    )))
+    let Trace(rows) = recording::read(&bytes, column.as_deref(), from_s..=from_s + (end - at) * speed)
+        .map_err(|error| {
+            let line = error.line.map_or(String::new(), |line| format!(":{line}"));
+            table.error("file", format!("{}{line}: {}", path.display(), error.cause))
+        })?;
+    Ok(Shape::Recording(Trace(rows.iter().map(|&(t, hz)| (at + (t - from_s) / speed, hz)).collect())))
 }
 
 fn island(entry: &Table) -> Result<Shape> {

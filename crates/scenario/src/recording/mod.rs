@@ -34,7 +34,10 @@ pub(crate) fn read(bytes: &[u8], column: Option<&str>, played: RangeInclusive<f6
         return Err(unreadable("no row has both a time and a frequency"));
     };
     if *played.start() > length_s {
-        return Err(unreadable(format!("`from_s` is {}, but the recording lasts {length_s} s", played.start())));
+        return Err(unreadable(format!(
+            "`from_s` is {}, but the recording lasts {length_s} s",
+            played.start()
+        )));
     }
     let first = timed.partition_point(|row| row.0 <= *played.start()).saturating_sub(1);
     let last = timed.partition_point(|row| row.0 < *played.end()).clamp(first, timed.len() - 1);
@@ -92,7 +95,9 @@ fn frequency_column(sheet: &Sheet, name: Option<&str>) -> Result<usize> {
 }
 
 fn is_gap(cell: &str) -> bool {
-    ["", "nan", "na", "n/a", "#n/a", "#nv", "null", "none", "-"].iter().any(|gap| gap.eq_ignore_ascii_case(cell))
+    ["", "nan", "na", "n/a", "#n/a", "#nv", "null", "none", "-"]
+        .iter()
+        .any(|gap| gap.eq_ignore_ascii_case(cell))
 }
 
 #[cfg(test)]
@@ -134,7 +139,8 @@ mod tests {
     fn a_flaw_matters_only_in_the_part_that_is_played() {
         let blackout = "t,f\n0,0\n1,50\n2,49.2\n3,47.5\n4,40.0\n5,error\n6,49.9\n7,50\n";
         let clocks_change = "t,f\n02:59:57,50\n02:59:58,50\n02:59:59,49.2\n02:00:00,49.9\n02:00:01,50\n";
-        let play = |text: &str, played| super::read(text.as_bytes(), None, played).map_err(|error| error.line);
+        let play =
+            |text: &str, played| super::read(text.as_bytes(), None, played).map_err(|error| error.line);
         assert_eq!(play(blackout, 1.5..=3.0).unwrap().0, [(1.0, 50.0), (2.0, 49.2), (3.0, 47.5)]);
         assert_eq!(play(blackout, 6.0..=60.0).unwrap().0, [(6.0, 49.9), (7.0, 50.0)]);
         assert_eq!(play(clocks_change, 1.0..=2.0).unwrap().0, [(1.0, 50.0), (2.0, 49.2)]);

@@ -103,7 +103,9 @@ impl Sheet {
         // A title may have a separator in it. A header reaches as far as the frequency.
         let least = data[0].cells.iter().position(|cell| hertz(cell).is_some()).unwrap_or(0);
         let is_unit = |cell: &String| cell.trim_matches(['[', ']', '(', ')']).eq_ignore_ascii_case("hz");
-        let is_words = |row: &Row| row.width() > 1 && row.cells.len() > least && !row.cells.iter().any(starts_with_digit);
+        let is_words = |row: &Row| {
+            row.width() > 1 && row.cells.len() > least && !row.cells.iter().any(starts_with_digit)
+        };
         Ok(above.iter().rposition(is_words).map(|last| {
             let under_names =
                 last > 0 && is_words(&above[last - 1]) && above[last - 1].width() == above[last].width();

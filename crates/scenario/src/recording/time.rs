@@ -54,11 +54,14 @@ pub(super) fn rows(sheet: &Sheet, frequency: usize, needed_s: f64) -> Result<Vec
     timed.iter_mut().for_each(|row| row.0 = ((row.0 - start) * 1e4).round() / 1e4);
     if let Some(last) = timed.windows(2).position(|pair| pair[1].0 < pair[0].0) {
         // Rows that are merely out of order may belong in the part that is needed.
-        let changed_clocks = timed[last].0 - timed[last + 1].0 > 1_800.0 && timed[last + 1..].is_sorted_by_key(|row| row.0);
+        let changed_clocks =
+            timed[last].0 - timed[last + 1].0 > 1_800.0 && timed[last + 1..].is_sorted_by_key(|row| row.0);
         let later = timed[last + 1..].iter().all(|row| row.0 >= needed_s);
         if timed[last].0 < needed_s || !(changed_clocks || later) {
             let line = timed[last].1.line;
-            let cause = format!("the time goes back from line {line}; sort the rows, or use UTC if the clocks changed");
+            let cause = format!(
+                "the time goes back from line {line}; sort the rows, or use UTC if the clocks changed"
+            );
             return Err(timed[last + 1].1.error(cause));
         }
         timed.truncate(last + 1);
@@ -71,10 +74,12 @@ impl Source {
         let columns = |holds: &dyn Fn(&str) -> bool| -> Vec<usize> {
             sheet.columns(holds).into_iter().filter(|&column| column != frequency).collect()
         };
-        let stamps = columns(&|cell| compact(cell).is_some() || cell.contains(':') && date_and_clock(cell).is_some());
+        let stamps =
+            columns(&|cell| compact(cell).is_some() || cell.contains(':') && date_and_clock(cell).is_some());
         let dates = columns(&|cell| !cell.contains(':') && Date::parse(cell).is_some());
         // Six digits alone could be a count of seconds.
-        let clocks = columns(&|cell| (cell.contains(':') || !dates.is_empty()) && Clock::parse(cell).is_some());
+        let clocks =
+            columns(&|cell| (cell.contains(':') || !dates.is_empty()) && Clock::parse(cell).is_some());
         let numbers = columns(&|cell| number(cell).is_some());
 
         let whole = |column| sheet.samples().all(|row| !row.cell(column).contains(['.', ',']));
