@@ -172,6 +172,7 @@ fn measure(at: Micros, regions: &[Timed]) -> Option<Edge> {
         missed: times.count() - times.within(Micros::MAX - 1),
         p50_ms: Figure::ms(times.percentile(50)?),
         p99_ms: Figure::ms(times.percentile(99)?),
+        p999_ms: Figure::ms(times.permille(999)?),
         raw_p99_ms: Figure::ms(raw.percentile(99)?),
         floor_p99_ms: Figure::ms(floor.percentile(99)?),
         worst_region_p99_ms: Figure::ms(by_region.max()??),

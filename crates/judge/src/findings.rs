@@ -19,6 +19,7 @@ pub enum Kind {
     EpochReused,
     HeldPastLease,
     FalseActivations,
+    WrongWay,
     Crashes,
     Unpublished,
     LeftStale,
@@ -46,6 +47,7 @@ impl Kind {
             Self::EpochReused => "epoch_reused",
             Self::HeldPastLease => "held_past_lease",
             Self::FalseActivations => "false_activations",
+            Self::WrongWay => "wrong_way",
             Self::Crashes => "crashes",
             Self::Unpublished => "unpublished windows",
             Self::LeftStale => "windows left stale",
@@ -102,6 +104,7 @@ impl Findings {
             epoch_reused: self.count(Kind::EpochReused),
             held_past_lease: self.count(Kind::HeldPastLease),
             false_activations: self.count(Kind::FalseActivations),
+            wrong_way: self.count(Kind::WrongWay),
             crashes: self.count(Kind::Crashes),
         }
     }

@@ -7,6 +7,7 @@ use crate::findings::{Findings, Kind, clock};
 use crate::frequency::TrueFrequency;
 use crate::health::{Health, LONGEST_TRANSIT, RECOVERY};
 use crate::leases::{Leases, name};
+use crate::meters;
 use crate::spans::Spans;
 
 const LEASE: Micros = 2 * SECOND;
@@ -28,6 +29,8 @@ pub fn check(
     let blind: Vec<Vec<Spans>> = (0..record.run.regions)
         .map(|region| (0..controllers).map(|controller| health.blind(region, controller)).collect())
         .collect();
+    let misled: Vec<_> = (0..record.run.regions).map(|region| meters::misled(record, region)).collect();
+    let quiet_for = QUIET + meters::delay(record);
     for command in &leases.commands {
         // It was issued at some time from `earliest` until it was received.
         let earliest =
@@ -37,7 +40,10 @@ pub fn check(
         if let Some(blind) = issuer.and_then(|issuer| blind[usize::from(command.region)].get(issuer)) {
             check_fresh(command, earliest, blind, findings);
         }
-        check_activation(command, earliest, record.run.law(command.region), truth, findings);
+        // Where most meters mislead it, no controller can know. The devices' own check must hold instead.
+        if !misled[usize::from(command.region)].touches(earliest - QUIET, command.received_us) {
+            check_activation(command, earliest - quiet_for, record.run.law(command.region), truth, findings);
+        }
     }
     check_reversions(record, health, findings);
 }
@@ -67,12 +73,12 @@ fn check_fresh(command: &Command, earliest: Micros, blind: &Spans, findings: &mu
 
 fn check_activation(
     command: &Command,
-    earliest: Micros,
+    since: Micros,
     law: Law,
     truth: &TrueFrequency,
     findings: &mut Findings,
 ) {
-    let mut recent = truth.between(command.region, earliest - QUIET, command.received_us);
+    let mut recent = truth.between(command.region, since, command.received_us);
     let quiet = recent.all(|hz| law.is_quiet(hz));
     findings.add(
         Kind::FalseActivations,

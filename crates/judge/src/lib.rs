@@ -11,8 +11,10 @@ mod frequency;
 mod health;
 mod holds;
 mod html;
+mod lag;
 mod leases;
 mod limits;
+mod meters;
 mod percentile;
 mod read_back;
 mod report;
@@ -23,6 +25,7 @@ mod throughput;
 mod tracking;
 mod verdict;
 mod windows;
+mod wrong_way;
 
 use std::path::Path;
 

@@ -25,7 +25,11 @@ impl Times {
 
     /// The least time within which `percent` of them fall.
     pub fn percentile(&self, percent: u64) -> Option<Micros> {
-        let mut left = (self.count() * percent).div_ceil(100);
+        self.permille(10 * percent)
+    }
+
+    pub fn permille(&self, permille: u64) -> Option<Micros> {
+        let mut left = (u128::from(self.count()) * u128::from(permille)).div_ceil(1000) as u64;
         let reaches = |(_, count): &&(Micros, u64)| {
             left = left.saturating_sub(*count);
             left == 0

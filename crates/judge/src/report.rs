@@ -41,6 +41,8 @@ pub struct Report {
     pub simulator_lag_p99_ms: Option<Figure>,
     pub edges: Vec<Edge>,
     pub loop_p99_ms: Option<Figure>,
+    pub lag_p99_ms: Option<Figure>,
+    pub wrong_way_ms: f64,
     pub tracking: Option<f64>,
     pub takeover_ms: Option<Figure>,
     pub over_limit_s: f64,
@@ -64,6 +66,7 @@ pub struct Violations {
     pub epoch_reused: u64,
     pub held_past_lease: u64,
     pub false_activations: u64,
+    pub wrong_way: u64,
     pub crashes: u64,
 }
 
@@ -74,10 +77,17 @@ pub struct Edge {
     pub missed: u64,
     pub p50_ms: Figure,
     pub p99_ms: Figure,
+    pub p999_ms: Figure,
     pub raw_p99_ms: Figure,
     pub floor_p99_ms: Figure,
     pub worst_region_p99_ms: Figure,
     pub worst_feeder_on_time: f64,
+}
+
+impl Edge {
+    pub fn is_late(&self) -> bool {
+        self.p99_ms > Figure::ms(crate::edges::DEADLINE)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]

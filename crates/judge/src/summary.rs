@@ -7,8 +7,18 @@ use nordlicht_record::Run;
 use crate::findings::clock;
 use crate::{Edge, Figure, Report, Verdict};
 
-pub const EDGE_COLUMNS: [&str; 9] =
-    ["edge at", "owed", "missed", "p50 ms", "p99 ms", "raw p99", "floor", "worst region", "worst feeder"];
+pub const EDGE_COLUMNS: [&str; 10] = [
+    "edge at",
+    "owed",
+    "missed",
+    "p50 ms",
+    "p99 ms",
+    "p99.9 ms",
+    "raw p99",
+    "floor",
+    "worst region",
+    "worst feeder",
+];
 
 pub fn title(run: &Run) -> String {
     let devices = run.feeders.iter().map(|feeder| u64::from(feeder.devices)).sum();
@@ -40,15 +50,33 @@ impl Verdict {
             let (count, at) = (grouped(finding.count), clock(finding.at));
             format!("{}: {count}. First at {at}: {}", kind.name(), finding.evidence)
         });
-        let late = self.report.edges.iter().filter(|edge| edge.p99_ms > Figure(100.0)).take(1).map(|edge| {
-            format!("late: the edge at {} s has a p99 of {:.1} ms, against 100", edge.at, edge.p99_ms)
+        let lag = self.report.lag_p99_ms.filter(|&p99| p99 > Figure(100.0)).map(|p99| {
+            format!("late: in ramps, swings and recordings the lag has a p99 of {p99:.0} ms, against 100")
         });
         let void = self.report.simulator_lag_p99_ms.filter(|_| self.report.void).map(|lag| {
             format!(
                 "void: the simulator ran {lag:.1} ms late at p99, against 5. Use more cores or fewer devices"
             )
         });
-        findings.chain(late).chain(void).collect()
+        findings.chain(self.late_edges()).chain(lag).chain(void).collect()
+    }
+
+    /// The earliest of those with the highest p99.
+    fn worst_edge(&self) -> Option<&Edge> {
+        self.report.edges.iter().reduce(|worst, edge| if edge.p99_ms > worst.p99_ms { edge } else { worst })
+    }
+
+    fn late_edges(&self) -> Option<String> {
+        let edges = &self.report.edges;
+        let late: Vec<_> =
+            edges.iter().filter(|edge| edge.is_late()).map(|edge| edge.at.to_string()).collect();
+        let worst = self.worst_edge().filter(|edge| edge.is_late())?;
+        let took = match worst.p99_ms {
+            p99 if p99.0.is_finite() => format!("has a p99 of {p99:.1} ms, against 100"),
+            _ => format!("never reached {} of {} owed devices", grouped(worst.missed), grouped(worst.owed)),
+        };
+        let (count, all, times) = (late.len(), edges.len(), late.join(", "));
+        Some(format!("late: {count} of {all} edges, at {times} s. The worst, at {} s, {took}", worst.at))
     }
 
     /// What was not judged, and why.
@@ -82,7 +110,9 @@ impl Verdict {
         let report = &self.report;
         let whole = |figure: f64| grouped(figure as u64);
         let control = [
-            report.loop_p99_ms.map(|p99| format!("loop p99 {p99:.1} ms")),
+            self.worst_edge().map(|edge| format!("loop p99 {:.1} ms at {} s", edge.p99_ms, edge.at)),
+            report.lag_p99_ms.map(|p99| format!("lag p99 {p99:.0} ms")),
+            Some(format!("wrong way {:.0} ms", report.wrong_way_ms)),
             report.tracking.map(|share| format!("tracking {}", percent(share))),
             report.takeover_ms.map(|takeover| format!("takeover {takeover:.0} ms")),
             Some(format!("over limit {:.1} s", report.over_limit_s)),
@@ -116,7 +146,7 @@ impl Verdict {
     }
 }
 
-pub fn edge_cells(edge: &Edge) -> [String; 9] {
+pub fn edge_cells(edge: &Edge) -> [String; 10] {
     let ms = |figure: Figure| format!("{figure:.1}");
     [
         format!("{:.3} s", edge.at),
@@ -124,6 +154,7 @@ pub fn edge_cells(edge: &Edge) -> [String; 9] {
         grouped(edge.missed),
         ms(edge.p50_ms),
         ms(edge.p99_ms),
+        ms(edge.p999_ms),
         ms(edge.raw_p99_ms),
         ms(edge.floor_p99_ms),
         ms(edge.worst_region_p99_ms),
@@ -137,7 +168,7 @@ impl Display for Verdict {
         if !self.report.edges.is_empty() {
             let rows = self.report.edges.iter().map(edge_cells);
             for row in [EDGE_COLUMNS.map(String::from)].into_iter().chain(rows) {
-                for (cell, width) in row.iter().zip([10, 11, 10, 8, 8, 9, 7, 14, 14]) {
+                for (cell, width) in row.iter().zip([10, 11, 10, 8, 8, 10, 9, 7, 14, 14]) {
                     write!(f, "{cell:>width$}")?;
                 }
                 writeln!(f)?;

@@ -10,7 +10,7 @@ use crate::frequency::TrueFrequency;
 
 const MEMORY: Micros = 150 * MILLISECOND;
 const TOLERANCE_HZ: f64 = 0.010;
-const STEP: Micros = 2 * MILLISECOND;
+pub const STEP: Micros = 2 * MILLISECOND;
 
 /// The owed devices over a stretch of time, each figure summed over its steps.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -49,27 +49,39 @@ pub fn share(stretches: &[Following]) -> Option<f64> {
     (owed > 0.0).then(|| stretches.iter().map(|stretch| stretch.tracking).sum::<f64>() / owed)
 }
 
+/// Every [`STEP`] of the scenario: how many of the region's owed devices have applied each activation, or are in
+/// their default.
+pub fn followers(
+    record: &Record,
+    region: RegionId,
+    mut visit: impl FnMut(Micros, &BTreeMap<Option<i16>, i64>),
+) {
+    let shifts = record.parts.iter().flat_map(|part| &part.shifts);
+    let mut shifts: Vec<_> = shifts.filter(|shift| shift.region == region).collect();
+    shifts.sort_by_key(|shift| shift.at_us);
+    let mut shifts = shifts.into_iter().peekable();
+    let mut devices_on = BTreeMap::new();
+    for now in (0..record.run.duration_us()).step_by(STEP as usize) {
+        while let Some(shift) = shifts.next_if(|shift| shift.at_us <= now) {
+            *devices_on.entry(shift.activation).or_default() += shift.change;
+        }
+        devices_on.retain(|_, devices| *devices != 0);
+        visit(now, &devices_on);
+    }
+}
+
 fn follow_region(
     record: &Record,
     truth: &TrueFrequency,
     region: RegionId,
     stretches: usize,
 ) -> Vec<Following> {
-    let shifts = record.parts.iter().flat_map(|part| &part.shifts);
-    let mut shifts: Vec<_> = shifts.filter(|shift| shift.region == region).collect();
-    shifts.sort_by_key(|shift| shift.at_us);
-    let mut shifts = shifts.into_iter().peekable();
-    let mut devices_on: BTreeMap<Option<i16>, i64> = BTreeMap::new();
     let mut result = vec![Following::default(); stretches];
     let (duration, law) = (record.run.duration_us(), record.run.law(region));
-    for now in (0..duration).step_by(STEP as usize) {
-        while let Some(shift) = shifts.next_if(|shift| shift.at_us <= now) {
-            *devices_on.entry(shift.activation).or_default() += shift.change;
-        }
-        devices_on.retain(|_, devices| *devices != 0);
+    followers(record, region, |now, devices_on| {
         let recent = truth.between(region, now - MEMORY, now);
         let asked = recent.clone().next().map_or(0.0, |hz| law.activation(hz));
-        for (&activation, &devices) in &devices_on {
+        for (&activation, &devices) in devices_on {
             let devices = devices as f64;
             let tracks =
                 activation.is_some_and(|activation| recent.clone().any(|hz| gives(law, hz, activation)));
@@ -81,7 +93,7 @@ fn follow_region(
                 asked: devices * asked,
             };
         }
-    }
+    });
     result
 }
 

@@ -12,7 +12,9 @@ use crate::leases::Leases;
 use crate::spans::Spans;
 use crate::tracking::Following;
 use crate::windows::Windows;
-use crate::{Figure, Grid, Report, complete, edges, holds, limits, storage, throughput, tracking};
+use crate::{
+    Figure, Grid, Report, complete, edges, holds, lag, limits, storage, throughput, tracking, wrong_way,
+};
 
 const VOID_ABOVE: Micros = 5 * MILLISECOND;
 /// How many equal stretches the charts divide the scenario into.
@@ -73,11 +75,13 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     aggregates.check(&health, &mut findings);
     leases.check(record, clock_error, &mut findings);
     holds::check(record, &health, &leases, &truth, stall, &mut findings);
+    let wrong_way = wrong_way::longest(record);
     throughput::check(record, &windows, &health, &mut findings);
     check_run(record, &mut findings);
 
     let (edges, unscored) = edges::score(record, &health, &leases);
     let loop_p99_ms = edges.iter().map(|edge| edge.p99_ms.0).reduce(f64::max).map(Figure);
+    let lag_p99_ms = lag::score(record, &health, &leases, &truth).percentile(99).map(Figure::ms);
     let following = tracking::follow(record, &truth, STRETCHES as usize);
     let readings = throughput::readings(record, &windows);
 
@@ -85,11 +89,13 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
         safe: findings.iter().all(|(kind, _)| !kind.breaks_safety()),
         violations: findings.violations(),
         live: findings.iter().all(|(kind, _)| kind.breaks_safety()),
-        on_time: loop_p99_ms.is_none_or(|p99| p99 <= Figure::ms(DEADLINE)),
+        on_time: loop_p99_ms.into_iter().chain(lag_p99_ms).all(|p99| p99 <= Figure::ms(DEADLINE)),
         void,
         simulator_lag_p99_ms: lag.percentile(99).map(Figure::ms),
         edges,
         loop_p99_ms,
+        lag_p99_ms,
+        wrong_way_ms: Figure::ms(wrong_way).0,
         tracking: tracking::share(&following),
         takeover_ms: leases.takeover(record, &health).map(Figure::ms),
         over_limit_s: Figure::seconds(limits::longest_overload(record, &windows)).0,

@@ -1,10 +1,11 @@
 //! `report.html`: the verdict and the drill's course, in one file that needs no script and no network.
 
 mod chart;
+mod timeline;
 
-use nordlicht_record::{Fault, Run};
+use nordlicht_record::{Direction, Fault, Run};
 
-use self::chart::{Chart, Series, Style};
+use self::chart::{Band, Chart, Series, Style};
 use crate::summary::{EDGE_COLUMNS, edge_cells, grouped};
 use crate::tracking::Following;
 use crate::{Edge, Verdict};
@@ -19,9 +20,19 @@ pub fn page(run: &Run, verdict: &Verdict) -> String {
         )
     });
     let figures = verdict.figures().map(|(subject, figures)| format!("<dt>{subject}</dt><dd>{figures}</dd>"));
-    let rows = verdict.report.edges.iter().map(|edge| row("td", &edge_cells(edge))).collect::<String>();
-    let edges =
-        if rows.is_empty() { rows } else { format!("<table>{}{rows}</table>", row("th", &EDGE_COLUMNS)) };
+    let edge_row = |edge: &Edge| {
+        let mut cells = edge_cells(edge);
+        if edge.is_late() {
+            cells[0].insert_str(0, "late: ");
+        }
+        row(if edge.is_late() { r#"<tr class="broken">"# } else { "<tr>" }, "td", &cells)
+    };
+    let rows: String = verdict.report.edges.iter().map(edge_row).collect();
+    let edges = if rows.is_empty() {
+        rows
+    } else {
+        format!("<table>{}{rows}</table>", row("<tr>", "th", &EDGE_COLUMNS))
+    };
     format!(
         r#"<!doctype html>
 <html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width">
@@ -38,24 +49,35 @@ pub fn page(run: &Run, verdict: &Verdict) -> String {
         problems = list("problems", &verdict.problems()),
         figures = figures.concat(),
         notes = list("notes", &verdict.notes()),
-        faults = chart::timeline(run.duration_s, &faults(run)),
+        faults = timeline::draw(run.duration_s, &faults(run)),
         charts = charts(run, verdict).map(|chart| chart.draw(run.duration_s, &faults(run))).concat(),
         scenario = escape(&run.scenario),
     )
 }
 
-/// (from, until, label), in seconds.
-fn faults(run: &Run) -> Vec<(f64, f64, String)> {
+fn faults(run: &Run) -> Vec<Band> {
     let band = |fault: &Fault| {
         let target = match fault.nodes.as_slice() {
             [] => format!("{} devices", grouped(fault.devices)),
-            nodes @ ([_] | [_, _]) => nodes.join(", "),
-            nodes => format!("{} nodes", nodes.len()),
+            nodes => nodes.join(", "),
         };
-        let lasting =
-            if fault.action == "replay_commands" { fault.at_us as f64 / 1e6 } else { run.duration_s };
-        let until = fault.until_us.map_or(lasting, |until| until as f64 / 1e6);
-        (fault.at_us as f64 / 1e6, until, format!("{} {target}", fault.action))
+        let from = Some(fault.from.join(", ")).filter(|from| !from.is_empty());
+        let details = [
+            from.map(|from| format!(" from {from}")),
+            (fault.direction == Direction::In).then(|| ", inwards".to_owned()),
+            (fault.direction == Direction::Out).then(|| ", outwards".to_owned()),
+            fault.delay_ms.map(|ms| format!(", delayed by {ms} ms")),
+            fault.disk.as_ref().filter(|disk| *disk != "intact").map(|disk| format!(", disk {disk}")),
+            fault.failed.as_ref().map(|_| ", not carried out".to_owned()),
+        ];
+        let momentary =
+            matches!(fault.action.as_str(), "replay_commands" | "readdress") || fault.failed.is_some();
+        let until_us = fault.until_us.or(momentary.then_some(fault.at_us));
+        Band {
+            from: fault.at_us as f64 / 1e6,
+            until: until_us.map(|until| until as f64 / 1e6),
+            label: format!("{} {target}{}", fault.action, details.into_iter().flatten().collect::<String>()),
+        }
     };
     run.faults.iter().map(band).collect()
 }
@@ -70,8 +92,9 @@ fn charts(run: &Run, verdict: &Verdict) -> [Chart; 5] {
         let stretches = (0..).map(time).zip(&course.following).filter(|(_, stretch)| stretch.owed > 0.0);
         stretches.map(|(time, stretch)| (time, sum(stretch) / stretch.owed)).collect()
     };
-    let of_edges =
-        |ms: fn(&Edge) -> f64| verdict.report.edges.iter().map(|edge| (edge.at, ms(edge))).collect();
+    let of_edges = |shown: fn(&&Edge) -> bool, ms: fn(&Edge) -> f64| {
+        verdict.report.edges.iter().filter(shown).map(|edge| (edge.at, ms(edge))).collect()
+    };
     let level = |value| vec![(0.0, value), (run.duration_s, value)];
     let coverage = |share: fn(&crate::aggregates::Coverage) -> f64| {
         course.coverage.iter().map(|window| (window.at as f64 / 1e6 + 0.1, 100.0 * share(window))).collect()
@@ -83,8 +106,8 @@ fn charts(run: &Run, verdict: &Verdict) -> [Chart; 5] {
             title: "True frequency, Hz",
             least_range: (49.95, 50.05),
             series: vec![
-                line("highest region", Style::Second, frequency(|grid| grid.max_hz)),
-                line("lowest region", Style::First, frequency(|grid| grid.min_hz)),
+                line("highest", Style::Second, frequency(|grid| grid.max_hz)),
+                line("lowest", Style::First, frequency(|grid| grid.min_hz)),
             ],
         },
         Chart {
@@ -101,8 +124,9 @@ fn charts(run: &Run, verdict: &Verdict) -> [Chart; 5] {
             least_range: (0.0, 110.0),
             series: vec![
                 line("promise", Style::Reference, level(100.0)),
-                line("links' floor", Style::Rings, of_edges(|edge| edge.floor_p99_ms.0)),
-                line("p99", Style::Dots, of_edges(|edge| edge.p99_ms.0)),
+                line("links' floor", Style::Rings, of_edges(|_| true, |edge| edge.floor_p99_ms.0)),
+                line("p99", Style::Dots, of_edges(|edge| !edge.is_late(), |edge| edge.p99_ms.0)),
+                line("late p99", Style::Crosses, of_edges(|edge| edge.is_late(), |edge| edge.p99_ms.0)),
             ],
         },
         Chart {
@@ -122,9 +146,9 @@ fn charts(run: &Run, verdict: &Verdict) -> [Chart; 5] {
     ]
 }
 
-fn row(tag: &str, cells: &[impl AsRef<str>]) -> String {
+fn row(start: &str, tag: &str, cells: &[impl AsRef<str>]) -> String {
     format!(
-        "<tr>{}</tr>",
+        "{start}{}</tr>",
         cells.iter().map(|cell| format!("<{tag}>{}</{tag}>", cell.as_ref())).collect::<String>()
     )
 }

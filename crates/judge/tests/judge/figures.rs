@@ -22,15 +22,17 @@ fn a_clean_record_passes_with_the_staged_figures() {
     assert!((246.0..=252.0).contains(&take("/readings/ack_p99_ms")));
     // In both regions, some device samples in the very millisecond of each step.
     let edge = |at| {
-        json!({ "at": at, "owed": 200, "missed": 0, "p50_ms": 34.0, "p99_ms": 39.0, "raw_p99_ms": 39.0,
+        json!({ "at": at, "owed": 200, "missed": 0, "p50_ms": 34.0, "p99_ms": 39.0, "p999_ms": 39.0,
+            "raw_p99_ms": 39.0,
             "floor_p99_ms": 14.0, "worst_region_p99_ms": 39.0, "worst_feeder_on_time": 1.0 })
     };
     let expected = json!({
         "safe": true, "live": true, "on_time": true, "void": false, "simulator_lag_p99_ms": 0.0,
         "violations": { "lost": 0, "double_counted": 0, "invented": 0, "wrong_totals": 0, "wrong_coverage": 0,
             "deposed_applied": 0, "out_of_order_applied": 0, "epoch_reused": 0, "held_past_lease": 0,
-            "false_activations": 0, "crashes": 0 },
-        "edges": [edge(1.0), edge(3.0)], "loop_p99_ms": 39.0, "tracking": 1.0, "takeover_ms": null,
+            "false_activations": 0, "wrong_way": 0, "crashes": 0 },
+        "edges": [edge(1.0), edge(3.0)], "loop_p99_ms": 39.0, "lag_p99_ms": null, "wrong_way_ms": 39.0,
+        "tracking": 1.0, "takeover_ms": null,
         "over_limit_s": 0.0, "needless_reversions": 0,
         "readings": { "sampled": 8000, "acked": 8000, "refused": 0, "unacked": 0, "acked_per_s": 1000.0,
             "peak_offered_per_s": 1000, "per_datagram": 1.0, "ack_p99_ms": null, "bytes_each": null,

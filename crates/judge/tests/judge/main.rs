@@ -2,5 +2,6 @@
 
 mod allowances;
 mod figures;
+mod frequency;
 mod stage;
 mod violations;

@@ -29,6 +29,13 @@ pub struct Stage {
     /// When feeder 0's devices are offline.
     pub offline: std::ops::Range<i64>,
     pub devices_revert: bool,
+    /// When feeder 0 is an island at 50.3 Hz, and when its meters are stuck.
+    pub island: std::ops::Range<i64>,
+    pub stuck: std::ops::Range<i64>,
+    /// Whether a device drops its order at a sample above 50 Hz on the island.
+    pub devices_check: bool,
+    /// Every meter's `average_ms`.
+    pub average_ms: u32,
     /// When a device of feeder 0 applies the command before its last one again.
     pub stale_command_at: Option<i64>,
     pub outcome: fn(&Reading) -> Outcome,
@@ -49,6 +56,10 @@ impl Default for Stage {
             silent: |_| false,
             offline: 0..0,
             devices_revert: true,
+            island: 0..0,
+            stuck: 0..0,
+            devices_check: false,
+            average_ms: 0,
             stale_command_at: None,
             outcome: |_| Outcome::Acked,
             tamper: |_, _, _| {},
@@ -145,11 +156,16 @@ impl Stage {
             regions: 2,
             trace_one_in: self.trace_one_in,
             keeps_frequency: host == 0,
-            zones: 2,
-            meter_delay_us: 0,
+            zones: 3,
+            meter_delay_us: 500 * i64::from(self.average_ms),
             devices: seats
                 .iter()
-                .map(|&seat| Watched { seat, zone: seat.feeder % 2, trip_us: 10_000, settling_ms: 0 })
+                .map(|&seat| Watched {
+                    seat,
+                    zone: [2, 1, 0, 1][usize::from(seat.feeder)],
+                    trip_us: 10_000,
+                    settling_ms: self.average_ms,
+                })
                 .collect(),
         });
         recorder.begin(on_host(host, 0) as u64, on_host(host, DURATION_MS) as u64);
@@ -158,8 +174,10 @@ impl Stage {
         for ms in -600..DURATION_MS + 500 {
             let now_us = on_host(host, ms) as u64;
             recorder.tick(now_us, |device| ms < holds_until[device]);
-            recorder
-                .frequency(now_us, &[0, 1].map(|region| Truth { region, hz: hz(ms), ..Truth::default() }));
+            let whole = |region| Truth { region, hz: hz(ms), ..Truth::default() };
+            let apart = self.island.contains(&ms);
+            let part = if apart { Truth { hz: 50.3, apart, ..whole(0) } } else { whole(0) };
+            recorder.frequency(now_us, &[whole(0), whole(1), part]);
             if hz(ms) != hz(ms - 1) {
                 (0..2).for_each(|region| recorder.step(now_us, region, hz(ms - 1), hz(ms)));
             }
@@ -171,12 +189,17 @@ impl Stage {
                     _ => {}
                 }
                 let following = ms < holds_until[device];
+                let honest = seat.feeder != 0 || !self.stuck.contains(&ms);
+                recorder.set_honest(device, now_us, honest);
                 if ms < DURATION_MS && ms.rem_euclid(200) == i64::from(phase_ms(seat)) {
                     let reading = reading(seat, ms, following);
                     let arrives_us = (!offline).then_some(now_us + 4000);
                     let sample =
-                        Sample { scheduled_us: now_us, now_us, honest: true, arrives_us, true_power_w: 1000 };
+                        Sample { scheduled_us: now_us, now_us, honest, arrives_us, true_power_w: 1000 };
                     recorder.sampled(device, &reading, sample);
+                    if self.devices_check && apart && seat.feeder == 0 {
+                        recorder.acts(device, now_us, 0);
+                    }
                     recorder.offered(now_us, 1, 1);
                     unacked.push((device, reading));
                     readings.push(reading);
@@ -191,6 +214,9 @@ impl Stage {
                         &[device as u32],
                         Applied { now_us, received_us, head: &head, order, was_following: following },
                     );
+                    if !(self.devices_check && seat.feeder == 0 && self.island.contains(&(ms - 200))) {
+                        recorder.acts(device, now_us, order);
+                    }
                     holds_until[device] = if self.devices_revert { sent + 2000 } else { i64::MAX };
                 }
             }
