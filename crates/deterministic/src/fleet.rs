@@ -4,13 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 
 use nordlicht_core::Role;
 use nordlicht_device::{Device, DeviceTime, Event, Held, Host, Order, Path, Provision};
+use nordlicht_scenario::Meter;
 use nordlicht_wire::{Class, Command, DeviceId, FeederId, Interval, State, Values, VerifyingKey};
 use rand::Rng;
 
 use crate::clock::Clock;
 use crate::network::{End, Network, Payload};
 use crate::oracle::Oracle;
-use crate::plan::Fault;
+use crate::plan::{Fault, Plan};
 use crate::server::{CONTROL, TELEMETRY};
 use crate::{MS, Micros};
 
@@ -20,8 +21,8 @@ const COMMANDS_REMEMBERED: usize = 24;
 pub struct Surroundings<'a> {
     pub network: &'a mut Network,
     pub oracle: &'a mut Oracle,
-    /// `None` once sampling has stopped.
-    pub frequency_mhz: Option<u16>,
+    pub plan: &'a Plan,
+    pub sampling: bool,
     pub command_key: &'a VerifyingKey,
     /// Commands whose signature has been verified before.
     pub verified: &'a mut BTreeSet<Vec<u8>>,
@@ -32,6 +33,9 @@ pub struct Home {
     pub id: DeviceId,
     pub device: Option<Device<VecDeque<Held>>>,
     pub commands: VecDeque<Vec<u8>>,
+    pub meter: Meter,
+    /// When it last acted on an order that was not the wrong way.
+    pub right_at: Micros,
     boots: u32,
     clock: Clock,
 }
@@ -39,14 +43,24 @@ pub struct Home {
 struct Firmware<'a, 'b> {
     feeder: FeederId,
     id: DeviceId,
+    meter: Meter,
     now: DeviceTime,
     datagram: &'a [u8],
     around: &'a mut Surroundings<'b>,
 }
 
 impl Home {
-    pub fn new(feeder: FeederId, id: DeviceId, rng: &mut impl Rng) -> Self {
-        Self { feeder, id, device: None, commands: VecDeque::new(), boots: 0, clock: Clock::draw(rng) }
+    pub fn new(feeder: FeederId, id: DeviceId, meter: Meter, rng: &mut impl Rng) -> Self {
+        Self {
+            feeder,
+            id,
+            device: None,
+            commands: VecDeque::new(),
+            meter,
+            right_at: 0,
+            boots: 0,
+            clock: Clock::draw(rng),
+        }
     }
 
     pub fn boot(&mut self, has_concentrator: bool, network: &mut Network) {
@@ -66,6 +80,11 @@ impl Home {
         self.device.as_ref()?.order(DeviceTime(self.clock.read(now)))
     }
 
+    /// The frequency order that it acts on.
+    pub fn response(&self, now: Micros) -> i16 {
+        self.order(now).map_or(0, |order| order.region_activation)
+    }
+
     pub fn tick(&mut self, around: &mut Surroundings<'_>) {
         let now = DeviceTime(self.clock.read(around.network.now));
         let Some(device) = self.device.as_mut().filter(|device| device.next_wake() <= now) else { return };
@@ -74,7 +93,10 @@ impl Home {
             _ => None,
         });
         device.set_interval(rate.unwrap_or(Interval::Ms200));
-        device.wake(now, &mut Firmware { feeder: self.feeder, id: self.id, now, datagram: &[], around });
+        device.wake(
+            now,
+            &mut Firmware { feeder: self.feeder, id: self.id, meter: self.meter, now, datagram: &[], around },
+        );
     }
 
     pub fn receive(&mut self, datagram: &[u8], around: &mut Surroundings<'_>) {
@@ -89,7 +111,7 @@ impl Home {
             device.receive(
                 now,
                 datagram,
-                &mut Firmware { feeder: self.feeder, id: self.id, now, datagram, around },
+                &mut Firmware { feeder: self.feeder, id: self.id, meter: self.meter, now, datagram, around },
             );
         }
     }
@@ -97,11 +119,18 @@ impl Home {
 
 impl Host for Firmware<'_, '_> {
     fn measure(&mut self) -> Option<Values> {
-        let (truth, network) = (self.around.frequency_mhz?, &mut *self.around.network);
-        let seen = if network.faults.contains(&Fault::Stuck(self.feeder)) { 49_500 } else { truth };
+        let (plan, network) = (self.around.sampling.then_some(self.around.plan)?, &mut *self.around.network);
+        let (power_w, jitter) =
+            (network.rng.random_range(-5000..5000) / 10, network.rng.random_range(-8..=8));
+        let hz = |ms: i64| f64::from(plan.frequency_mhz(ms.max(0) as Micros * MS)) / 1000.0;
+        let stuck = network.faults.contains(&Fault::Stuck(self.feeder));
         Some(Values {
-            power_w: network.rng.random_range(-5000..5000) / 10,
-            frequency_mhz: seen.saturating_add_signed(network.rng.random_range(-8..=8)),
+            power_w,
+            frequency_mhz: if stuck {
+                49_500u16.saturating_add_signed(jitter)
+            } else {
+                self.meter.read((network.now / MS) as i64, hz)
+            },
             state: State::new(Class::ALL[self.id as usize % 4], false, 7),
         })
     }

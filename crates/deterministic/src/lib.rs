@@ -8,6 +8,7 @@ mod copies;
 mod faults;
 mod fleet;
 mod log;
+mod meters;
 mod network;
 mod oracle;
 mod plan;

@@ -14,6 +14,7 @@ use nordlicht_wire::{
 };
 
 use crate::copies::Copies;
+use crate::meters::{ALLOWED, Heard};
 use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
 use crate::timeliness::Reigns;
 use crate::{MS, Micros};
@@ -30,6 +31,10 @@ pub struct Tally {
     pub rivals: u64,
     /// From a lone fault to the first applied command of the last region to change hands, or 0.
     pub takeover_us: u64,
+    /// The longest that a device with an honest meter acted the wrong way.
+    pub wrong_way_us: u64,
+    /// Activations on a calm grid, while stuck meters were most of those heard.
+    pub misled_commands: u64,
 }
 
 struct Sampled {
@@ -47,6 +52,7 @@ pub struct Oracle {
     /// See [`Plan::loses_time`] and [`Plan::misdates`].
     pub loses_time: bool,
     pub misdates: bool,
+    pub heard: Heard,
     pub reigns: BTreeMap<RegionId, Reigns>,
     readings: BTreeMap<Identity, Sampled>,
     /// The latest reading for a slot that was used before. It gets the slot only while no disk has the other.
@@ -207,8 +213,13 @@ impl Oracle {
 
     pub fn on_issued(&mut self, now: Micros, head: &CommandHead, plan: &Plan) {
         self.issued.entry((head.region, head.fence)).or_insert(now);
-        let calm = [now, now.saturating_sub(300 * MS)].iter().all(|at| plan.frequency_mhz(*at) == 50_000);
-        self.require(head.activation == 0 || !calm, now, || format!("a false activation: {head:?}"));
+        let calm = [now, now.saturating_sub(ALLOWED)].iter().all(|at| plan.frequency_mhz(*at) == 50_000);
+        if calm && head.activation != 0 {
+            self.tally.misled_commands += 1;
+            self.require(self.heard.is_misled(head.region, now), now, || {
+                format!("a false activation: {head:?}")
+            });
+        }
     }
 
     /// Checks what an aggregator shows of a feeder's window while faults are in force.

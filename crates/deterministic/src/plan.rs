@@ -8,6 +8,7 @@ use std::fmt;
 use std::ops::Range;
 
 use nordlicht_core::{NodeId, Role};
+use nordlicht_scenario::MeterKind;
 use nordlicht_wire::{FeederId, Interval};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -85,6 +86,8 @@ pub struct Plan {
     pub nodes: Vec<NodeId>,
     /// From each time on, the true frequency in mHz.
     pub steps: Vec<(Micros, u16)>,
+    /// Kinds of meter, with their shares.
+    pub meters: Vec<(f64, MeterKind)>,
     /// The feeders that have a concentrator.
     pub bundled: Vec<FeederId>,
     pub faults: Vec<(Range<Micros>, Fault)>,
@@ -313,6 +316,7 @@ impl Plan {
         Self {
             nodes,
             steps,
+            meters: crate::meters::draw_kinds(&mut SmallRng::seed_from_u64(seed ^ 0x3e7e5)),
             bundled: Vec::new(),
             faults,
             healed,
@@ -381,6 +385,7 @@ impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let names: Vec<String> = self.nodes.iter().map(NodeId::to_string).collect();
         writeln!(f, "{}, concentrators on {:?}", names.join(" "), self.bundled)?;
+        writeln!(f, "meters: {:?}", self.meters)?;
         for (during, fault) in &self.faults {
             writeln!(f, "{} to {} ms: {fault:?}", during.start / MS, during.end / MS)?;
         }

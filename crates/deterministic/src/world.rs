@@ -10,6 +10,7 @@ use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{Message, NodeId, NodeInfo, NodeState, Role, Roster, Settings};
+use nordlicht_scenario::Meter;
 use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
@@ -63,7 +64,12 @@ impl World {
         (oracle.loses_time, oracle.misdates) = (plan.loses_time, plan.misdates);
         Self {
             servers: plan.nodes.iter().map(|id| Server::new(*id, &mut rng)).collect(),
-            homes: feeders.zip(0..).map(|(feeder, id)| Home::new(feeder, id, &mut rng)).collect(),
+            homes: feeders
+                .zip(0..)
+                .map(|(feeder, id)| {
+                    Home::new(feeder, id, Meter::drawn(&plan.meters, seed, id.into()), &mut rng)
+                })
+                .collect(),
             founding: Arc::new(Founding {
                 nodes: plan.nodes.iter().copied().map(info).collect(),
                 roster,
@@ -86,7 +92,6 @@ impl World {
         let changes: BTreeSet<Micros> = changes.chain([0]).map(|at| at.next_multiple_of(STEP)).collect();
         let obeying = self.plan.healed + TO_OBEY;
         for now in (0..=obeying + TO_DRAIN).step_by(STEP as usize) {
-            let frequency_mhz = (now <= obeying).then(|| self.plan.frequency_mhz(now));
             while let Some(packet) = self.network.next(now) {
                 self.deliver(packet);
             }
@@ -97,7 +102,11 @@ impl World {
             if now == 2 * SECOND {
                 self.servers.iter_mut().for_each(|server| server.old_disk = server.disk.snapshot());
             }
-            self.step(frequency_mhz);
+            self.step(now <= obeying);
+            self.oracle.heard.count(now);
+            if now <= obeying {
+                self.demand_right_way();
+            }
             if now.is_multiple_of(SECOND / 2) {
                 self.demand_true_time();
                 self.shown(|current| current.minus(4))
@@ -118,19 +127,15 @@ impl World {
         self.oracle.failure.map_or(Ok(self.oracle.tally), Err)
     }
 
-    fn with_homes(
-        &mut self,
-        frequency_mhz: Option<u16>,
-        act: impl FnOnce(&mut [Home], &mut Surroundings<'_>),
-    ) {
-        let Self { network, oracle, command_key, verified, homes, .. } = self;
-        act(homes, &mut Surroundings { network, oracle, frequency_mhz, command_key, verified });
+    fn with_homes(&mut self, sampling: bool, act: impl FnOnce(&mut [Home], &mut Surroundings<'_>)) {
+        let Self { network, oracle, command_key, verified, homes, plan, .. } = self;
+        act(homes, &mut Surroundings { network, oracle, plan, sampling, command_key, verified });
     }
 
     fn deliver(&mut self, packet: Packet) {
         match (packet.to, &packet.payload) {
             (End::Device(_, id), Payload::Datagram(bytes)) => {
-                self.with_homes(None, |homes, around| homes[id as usize].receive(bytes, around));
+                self.with_homes(false, |homes, around| homes[id as usize].receive(bytes, around));
             }
             (End::Concentrator(feeder), payload) => {
                 if let Some(substation) = self.substations.get_mut(&feeder) {
@@ -139,6 +144,11 @@ impl World {
             }
             (to, _) => {
                 if let Some(index) = self.servers.iter().position(|server| End::Node(server.id) == to) {
+                    if let (Payload::Datagram(bytes), true) =
+                        (&packet.payload, self.servers[index].is_running())
+                    {
+                        self.oracle.heard.on_datagram(self.network.now, bytes, &self.network.faults);
+                    }
                     self.servers[index].receive(packet, &mut self.network);
                     self.flush(index);
                 }
@@ -146,7 +156,7 @@ impl World {
         }
     }
 
-    fn step(&mut self, frequency_mhz: Option<u16>) {
+    fn step(&mut self, sampling: bool) {
         if self.network.now.is_multiple_of(10 * MS) {
             self.replicate();
         }
@@ -171,7 +181,7 @@ impl World {
             self.flush(index);
         }
         self.substations.iter_mut().for_each(|(feeder, it)| it.tick(*feeder, &mut self.network));
-        self.with_homes(frequency_mhz, |homes, around| homes.iter_mut().for_each(|home| home.tick(around)));
+        self.with_homes(sampling, |homes, around| homes.iter_mut().for_each(|home| home.tick(around)));
     }
 
     fn flush(&mut self, index: usize) {
