@@ -1,11 +1,12 @@
-//! The size and cost of blocks, on traffic of several shapes.
+//! The size and cost of blocks and of sealed files, on traffic of several shapes.
 
 use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
+use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Encoder, Retention, Row, Span, Store};
+use nordlicht_store::{Block, Check, Encoder, Retention, Row, Sealed, Span, Store};
 use nordlicht_wire::{Class, Interval, Seat, State, Values, Window, phase_ms};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -22,6 +23,9 @@ struct Shape {
     block_ms: u64,
     /// Frequency steps each second, batteries follow it, and one meter in 50 is stuck.
     stormy: bool,
+    /// The share of meters that report in steps of 10 mHz, and the most that any is off.
+    coarse: f64,
+    bias_mhz: f64,
 }
 
 const CALM: Shape = Shape {
@@ -31,9 +35,13 @@ const CALM: Shape = Shape {
     share: 1.0,
     block_ms: BLOCK_MS,
     stormy: false,
+    coarse: 0.0,
+    bias_mhz: 0.0,
 };
-const SHAPES: [Shape; 9] = [
+const SHAPES: [Shape; 11] = [
     CALM,
+    Shape { name: "1,700 seats, 10 mHz steps", coarse: 1.0, ..CALM },
+    Shape { name: "1,700 seats, mixed meters", coarse: 0.5, bias_mhz: 10.0, ..CALM },
     Shape { name: "1,700 seats, stormy", stormy: true, ..CALM },
     Shape { name: "1,700 seats, 200 ms blocks", block_ms: 200, ..CALM },
     Shape { name: "1,700 seats, 800 ms blocks", block_ms: 800, ..CALM },
@@ -52,12 +60,16 @@ fn noise(rng: &mut StdRng, sigma: f64) -> f64 {
 /// The rows of consecutive blocks, each in the order of arrival.
 fn traffic(shape: &Shape) -> Vec<Vec<Row>> {
     let mut rng = StdRng::seed_from_u64(1);
-    let windows = (2_000_000 / u64::from(shape.seats) / u64::from(8 / shape.interval.eighths())).min(5000);
+    let windows = (2_000_000 / u64::from(shape.seats) / u64::from(8 / shape.interval.eighths()))
+        .min(5000)
+        .next_multiple_of(50);
     let mut arrivals = Vec::new();
     for seat in 0..shape.seats {
         let (class, mut charge) = (Class::ALL[rng.random_range(0..4)], rng.random_range(0..16));
         let (mut power, delay_ms) = (rng.random_range(-11_000.0..11_000.0), rng.random_range(4..40));
         let stuck = shape.stormy && rng.random_ratio(1, 50);
+        let step_mhz = if rng.random_bool(shape.coarse) { 10.0 } else { 1.0 };
+        let bias_mhz = shape.bias_mhz * rng.random_range(-1.0..1.0);
         for window in (0..windows).map(|window| Window(9_000_000_000 + window)) {
             for slot in 0..8 / shape.interval.eighths() {
                 let offset_ms =
@@ -69,7 +81,8 @@ fn traffic(shape: &Shape) -> Vec<Vec<Row>> {
                 if rng.random_ratio(1, 2000) {
                     (power, charge) = (rng.random_range(-11_000.0..11_000.0), rng.random_range(0..16));
                 }
-                let frequency = if low { 49_750.0 } else { 50_000.0 } + noise(&mut rng, 5.0);
+                let frequency = if low { 49_750.0 } else { 50_000.0 } + bias_mhz + noise(&mut rng, 5.0);
+                let frequency = (frequency / step_mhz).round() * step_mhz;
                 let values = Values {
                     power_w: (power + noise(&mut rng, 20.0)) as i32 - 3000 * i32::from(following),
                     frequency_mhz: if stuck { 49_000 } else { frequency as u16 },
@@ -112,7 +125,10 @@ fn stored_bytes(blocks: &[Block]) -> u64 {
 }
 
 fn main() {
-    println!("| Traffic | Bytes a reading | Encode, ns | Check, ns | Decode, ns |\n|---|---|---|---|---|");
+    println!(
+        "| Traffic | Bytes a reading | Encode, ns | Check, ns | Decode, ns | Sealed bytes | Seal, ns | Verify, ns |"
+    );
+    println!("|---|---|---|---|---|---|---|---|");
     for shape in &SHAPES {
         let (traffic, mut encoder, mut decoded) = (traffic(shape), Encoder::default(), Vec::new());
         let rows = traffic.iter().map(Vec::len).sum();
@@ -129,6 +145,16 @@ fn main() {
             }
         });
         let bytes = stored_bytes(&blocks) as f64 / rows as f64;
-        println!("| {} | {bytes:.2} | {encode:.1} | {check:.1} | {decode:.1} |", shape.name);
+        print!("| {} | {bytes:.2} | {encode:.1} | {check:.1} | {decode:.1} ", shape.name);
+
+        let (sealed, id) =
+            (Sealed::new(Arc::new(MemoryDisk::new())), FileId::new(Window(0)..Window(10_000_000_000), 1, 0));
+        let seal = time(rows, || {
+            let mut writer = sealed.create(id, &[FEEDER]).unwrap();
+            writer.push(blocks.clone()).unwrap();
+            writer.finish().unwrap();
+        });
+        let verify = time(rows, || _ = sealed.verify(id, Check::Readings).unwrap());
+        println!("| {:.2} | {seal:.1} | {verify:.1} |", sealed.bytes() as f64 / rows as f64);
     }
 }
