@@ -8,6 +8,7 @@ use nordlicht_wire::{DeviceId, FeederId, Mode, RegionId};
 pub enum Getter<T> {
     /// Milliseconds since 1970, UTC.
     Time(fn(&T) -> u64),
+    /// Only for ids. Common readers sum a 32-bit column in 32 bits, and wrap without a word.
     Int(fn(&T) -> i32),
     Long(fn(&T) -> i64),
     Real(fn(&T) -> Option<f64>),
@@ -33,12 +34,12 @@ pub const READINGS: Table<Reading> = &[
     ("region", Int(|reading| reading.region.into())),
     ("feeder", Int(|reading| reading.feeder.into())),
     ("device", Long(|reading| reading.device.into())),
-    ("interval_ms", Int(|reading| reading.row.interval.ms().into())),
-    ("power_w", Int(|reading| reading.row.values.power_w)),
-    ("frequency_mhz", Int(|reading| reading.row.values.frequency_mhz.into())),
+    ("interval_ms", Long(|reading| reading.row.interval.ms().into())),
+    ("power_w", Long(|reading| reading.row.values.power_w.into())),
+    ("frequency_mhz", Long(|reading| reading.row.values.frequency_mhz.into())),
     ("class", Word(|reading| reading.row.values.state.class().name())),
     ("following", Flag(|reading| reading.row.values.state.following())),
-    ("charge", Int(|reading| reading.row.values.state.charge().into())),
+    ("charge", Long(|reading| reading.row.values.state.charge().into())),
     ("fault", Flag(|reading| reading.row.values.state.mode() == Mode::Fault)),
     ("overruling", Flag(|reading| reading.row.values.state.mode() == Mode::Overruling)),
 ];
@@ -82,3 +83,19 @@ pub const COMMANDS: Table<Command> = &[
     ("last_feeder", Int(|command| command.last_feeder.into())),
     ("limited_feeders", Long(|command| command.limited_feeders.into())),
 ];
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn narrow<T>(table: Table<T>) -> impl Iterator<Item = &'static str> {
+        table.iter().filter(|(_, getter)| matches!(getter, Int(_))).map(|(name, _)| *name)
+    }
+
+    #[test]
+    fn nothing_that_anyone_would_sum_has_32_bits() {
+        for name in narrow(READINGS).chain(narrow(FEEDER_WINDOWS)).chain(narrow(COMMANDS)) {
+            assert!(["region", "feeder", "controller"].iter().any(|id| name.ends_with(id)), "{name}");
+        }
+    }
+}
