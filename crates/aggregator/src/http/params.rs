@@ -16,17 +16,28 @@ const DEFAULT_SPAN_MS: u64 = 10_000;
 /// this far past it, and takes in every reading that has been acked.
 pub const AHEAD_MS: u64 = 5_000;
 
-fn time_ms(name: &str, text: &str, now: ClusterTime) -> Result<u64, Failure> {
-    // A program's number is taken as it is. A plus sign that it didn't escape arrives as a space.
-    let moment = text.parse().map(Moment::At).or_else(|_| text.replace(' ', "+").parse::<Moment>());
+/// A number that is off from the present by more is in seconds or microseconds. Only 0 is taken as it is.
+const UNIT_FACTOR: u64 = 100;
+
+fn time_ms(name: &str, text: &str, now: ClusterTime, most: u64) -> Result<u64, Failure> {
+    // A plus sign that wasn't escaped arrives as a space.
+    let moment = match text.parse() {
+        Ok(ms) if (1..now.ms() / UNIT_FACTOR).contains(&ms) || ms > most => {
+            Err("a plain number is milliseconds since 1970, and this looks like another unit")
+        }
+        Ok(ms) => Ok(Moment::At(ms)),
+        Err(_) => text.replace(' ', "+").parse(),
+    };
     moment
         .map(|it| it.ms(now.ms()))
         .map_err(|advice| Failure::invalid(format!("`{name}` is {text:?}; {advice}")))
 }
 
 pub fn range_ms(from: Option<&str>, to: Option<&str>, now: ClusterTime) -> Result<Range<u64>, Failure> {
-    let from = from.map(|text| time_ms("from", text, now)).transpose()?;
-    let to = to.map(|text| time_ms("to", text, now)).transpose()?;
+    // Beside a start, a huge end just means no end.
+    let furthest = now.ms().saturating_mul(UNIT_FACTOR);
+    let to = to.map(|text| time_ms("to", text, now, from.map_or(furthest, |_| u64::MAX))).transpose()?;
+    let from = from.map(|text| time_ms("from", text, now, furthest)).transpose()?;
     let from = from.unwrap_or(to.unwrap_or(now.ms()).saturating_sub(DEFAULT_SPAN_MS));
     let to = to.unwrap_or(from.max(now.ms() + AHEAD_MS));
     if from > to {
@@ -72,8 +83,18 @@ mod tests {
     }
 
     #[test]
+    fn a_time_in_another_unit_is_refused() {
+        let is_read = |from, to| range_ms(from, to, ClusterTime(1_800_000_000_000_000)).is_ok();
+        for number in ["60", "1800000000", "1800000000000000", "1800000000000000000"] {
+            assert!(!is_read(Some(number), None) && !is_read(Some(number), Some(number)), "{number}");
+            assert!(!is_read(None, Some(number)), "{number}");
+        }
+        assert!(is_read(Some("0"), Some("9223372036854775807")) && is_read(Some("1700000000000"), None));
+    }
+
+    #[test]
     fn times_are_read_in_three_forms_and_never_in_a_guessed_zone() {
-        let read = |text| time_ms("from", text, ClusterTime(100_000_000)).ok();
+        let read = |text| time_ms("from", text, ClusterTime(100_000_000), u64::MAX).ok();
         assert_eq!(read("1500"), Some(1500));
         assert_eq!(read("-90s"), Some(10_000));
         assert_eq!(read("1970-01-01T01:00:02.5 01:00"), Some(2500));
