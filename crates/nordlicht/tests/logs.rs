@@ -48,8 +48,10 @@ fn nodes_start_work_fail_and_stop_without_waiting_for_their_logs() {
 
     let mut twin = start(Role::Relay.node(0));
     assert_eq!(eventually("a second relay:0 to give up", || twin.1.try_wait().unwrap()).code(), Some(2));
-    for Running(id, child) in nodes.iter_mut().rev() {
+    for Running(_, child) in &nodes {
         kill(Pid::from_raw(child.id().cast_signed()), Signal::SIGTERM).unwrap();
+    }
+    for Running(id, child) in &mut nodes {
         assert!(eventually(&format!("{id} to stop"), || child.try_wait().unwrap()).success());
     }
 }

@@ -19,8 +19,6 @@ pub fn steady_us() -> u64 {
     steady_ns(&SUSPENDED_NS, read_ns) as u64 / 1000
 }
 
-pub(crate) use steady_us as boot_time_us;
-
 fn steady_ns(suspended: &AtomicI64, mut read: impl FnMut(ClockId) -> i64) -> i64 {
     // These two are slewed alike. Read in this order, a pause between them makes the difference too small and
     // never too large, so the largest one seen is the best, and the sum never goes back.

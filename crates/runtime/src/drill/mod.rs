@@ -22,7 +22,7 @@ pub use disk::VolatileDisk;
 pub use faults::{Cut, Direction, DrillControl, Faults, Party};
 
 use self::delay::DelayLine;
-use crate::clock::boot_time_us;
+use crate::clock::steady_us;
 use crate::{random, true_monotonic_us};
 
 pub struct Drill {
@@ -56,7 +56,7 @@ impl Drill {
                 id,
                 faults: Mutex::default(),
                 any_cut: AtomicBool::new(false),
-                clock: Mutex::new(BentClock { since: boot_time_us(), reading, drift_ppm: 0 }),
+                clock: Mutex::new(BentClock { since: steady_us(), reading, drift_ppm: 0 }),
                 delayed: DelayLine::start()?,
                 witness: OpenOptions::new().append(true).create(true).open(control.witness_path())?,
             });
@@ -76,7 +76,7 @@ impl Drill {
 
     pub fn monotonic_us(&self) -> u64 {
         let clock = lock(&self.clock);
-        clock.at(boot_time_us())
+        clock.at(steady_us())
     }
 
     /// `peer` is `None` for devices. `direction` is `In` or `Out`.
@@ -104,7 +104,7 @@ impl Drill {
 
     fn apply(&self, faults: Faults) {
         let mut clock = lock(&self.clock);
-        let since = boot_time_us();
+        let since = steady_us();
         *clock = BentClock { since, reading: clock.at(since), drift_ppm: faults.drift_ppm };
         drop(clock);
         let any_cut = !faults.cuts.is_empty();
@@ -134,8 +134,8 @@ struct BentClock {
 }
 
 impl BentClock {
-    fn at(&self, boot_time_us: u64) -> u64 {
-        let elapsed = boot_time_us - self.since;
+    fn at(&self, steady_us: u64) -> u64 {
+        let elapsed = steady_us - self.since;
         let drift = (elapsed as i64).saturating_mul(self.drift_ppm.max(-1_000_000).into()) / 1_000_000;
         (self.reading + elapsed).saturating_add_signed(drift)
     }
