@@ -183,6 +183,16 @@ impl Coordinator {
         self.time(now).is_some() && self.timekeeper.sure_time(now).is_none()
     }
 
+    /// Cluster time follows the coordinators' wall clocks. Tell it this one's about as often as it ticks.
+    pub fn on_wall_clock(&mut self, now: Mono, wall_us: u64) {
+        self.timekeeper.on_wall_clock(now, wall_us);
+    }
+
+    /// How far cluster time is ahead of the majority's wall clocks, and of this coordinator's.
+    pub fn offsets_us(&self, now: Mono) -> [Option<i64>; 2] {
+        self.timekeeper.offsets_us(now, self.voters())
+    }
+
     /// What to save, every [`crate::timekeeper::MARK_EVERY`], for the next start.
     pub fn mark(&self, now: Mono, wall_us: u64) -> Option<Mark> {
         self.timekeeper.mark(now, wall_us)

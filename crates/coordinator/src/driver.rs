@@ -93,6 +93,7 @@ impl Driver {
             let (news, now) = (self.follow_log(), self.node.now());
             if news || now >= next_tick {
                 next_tick = now + TICK;
+                self.coordinator.on_wall_clock(now, self.node.wall());
                 self.coordinator.tick(now, &mut self.out);
                 self.replica.set_seen_version(self.coordinator.seen_version());
             }
@@ -187,6 +188,12 @@ impl Driver {
             gauges: gauges.map(|(name, value)| (name.to_owned(), value as f64)).into(),
             gateway: None,
         };
+        let offsets = self.coordinator.offsets_us(self.node.now());
+        for (name, us) in
+            ["cluster_time_offset_seconds", "own_wall_clock_offset_seconds"].into_iter().zip(offsets)
+        {
+            report.gauges.extend(us.map(|us| (name.to_owned(), us as f64 / 1e6)));
+        }
         self.node.add_counters(&mut report);
         report.set_revoked_tokens(&cluster.map);
         if let Some(time) = self.coordinator.time(self.node.now()) {

@@ -1,4 +1,4 @@
-//! A coordinator's share of cluster time: how it starts, and how it survives a blackout.
+//! A coordinator's share of cluster time: how it starts, follows the wall clocks, and survives a blackout.
 //!
 //! A starting coordinator takes the time from another that has it. Failing that it takes it from the nodes that
 //! outlived the coordinators. Failing that it asks the devices, whose clocks ran on. The wall clocks of a
@@ -8,6 +8,8 @@
 //! If the devices have lost the time too, the wall clocks are believed unless they are proven to be behind. Then time
 //! resumes from the last saved reading, plus the time for which rebooted devices have waited. They date what they have sampled
 //! backwards from then, into unused slots.
+
+mod wall_clocks;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,6 +23,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_DRIFT_PPM, WINDOW_MS};
 use serde::{Deserialize, Serialize};
 
+use self::wall_clocks::WallClocks;
 use crate::reboots::{BOOT_SLACK_US, Reboots};
 use crate::state::Cluster;
 
@@ -72,6 +75,8 @@ impl Mark {
 pub struct Guess {
     time: ClusterTime,
     not_before: ClusterTime,
+    /// Its sure time minus its wall clock.
+    offset_us: Option<i64>,
 }
 
 /// A time that was right at some moment.
@@ -106,6 +111,7 @@ pub struct Timekeeper {
     pub(crate) reboots: Reboots,
     /// Another coordinator has the time, and the clock is about to take it.
     led_at: Option<Mono>,
+    walls: WallClocks,
 }
 
 impl Timekeeper {
@@ -127,6 +133,7 @@ impl Timekeeper {
             saved: BTreeMap::new(),
             reboots: Reboots::default(),
             led_at: None,
+            walls: WallClocks::default(),
         }
     }
 
@@ -148,8 +155,23 @@ impl Timekeeper {
         })
     }
 
+    pub fn on_wall_clock(&mut self, now: Mono, wall_us: u64) {
+        if let Some(time) = self.sure_time(now) {
+            self.walls.hear(now, self.me, time.0.wrapping_sub(wall_us).cast_signed());
+        }
+    }
+
+    /// How far cluster time is ahead of the majority's wall clocks, and of this coordinator's.
+    pub fn offsets_us(&self, now: Mono, voters: &Voters) -> [Option<i64>; 2] {
+        [self.walls.agreed_us(now, voters), self.walls.offset_us(now, self.me)]
+    }
+
     pub fn guess(&self, now: Mono) -> Guess {
-        Guess { time: self.own.at(now), not_before: self.not_before }
+        Guess {
+            time: self.own.at(now),
+            not_before: self.not_before,
+            offset_us: self.walls.offset_us(now, self.me),
+        }
     }
 
     pub fn on_guess(&mut self, now: Mono, from: u16, boot: u64, guess: Guess) {
@@ -158,6 +180,9 @@ impl Timekeeper {
             self.guesses.insert(from, (boot, Reading(guess.time, now)));
         }
         self.not_before = self.not_before.max(guess.not_before);
+        if let Some(offset_us) = guess.offset_us {
+            self.walls.hear(now, from, offset_us);
+        }
     }
 
     /// Another coordinator read `time` during `trip`.
@@ -193,6 +218,7 @@ impl Timekeeper {
         if served.is_some() {
             self.serving_since.get_or_insert(now);
         }
+        self.clock.slew(now, self.walls.correction_us(now, voters));
         let led = self.led_at.is_some_and(|at| now.since(at) < PATIENCE);
         let listening = now.since(self.started) < LISTEN
             || voters.majority(|voter| self.guesses.get(&voter).map(drop)).is_none();

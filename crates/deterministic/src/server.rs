@@ -235,6 +235,7 @@ impl Server {
                 }
             }
             Some(Machine::Coordinator(coordinator)) => {
+                coordinator.on_wall_clock(now, self.wall_us + network.now);
                 coordinator.tick(now, out);
                 if network.now >= self.next_mark
                     && let Some(mark) = coordinator.mark(now, self.wall_us + network.now)

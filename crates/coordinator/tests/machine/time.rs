@@ -27,13 +27,39 @@ fn blackout(world: &mut World, ms: u64, wall_steps_s: [i64; 3], hit: impl Fn(Nod
 }
 
 #[test]
-fn steps_while_running_change_nothing_even_after_a_blackout() {
+fn steps_while_running_make_no_jump_even_after_a_blackout() {
     let mut world = World::start(founding(2, 2, 4, 1));
     world.wall_steps_s = [3600, -3600, 7200];
     world.run(2000);
-    assert_eq!(error_ms(&world), 0);
+    assert!((0..=1).contains(&error_ms(&world)), "500 ppm of 2 s");
     blackout(&mut world, 4000, [3600, -3600, 7200], |_| true);
-    assert_eq!(error_ms(&world), 0);
+    assert!((0..=2).contains(&error_ms(&world)), "500 ppm of 5 s");
+}
+
+#[test]
+fn the_time_follows_the_median_wall_clock_at_a_bounded_rate() {
+    for (steps, sign) in [([1, 1, -3600], 1), ([3600, -1, -1], -1), ([3600, 0, -3600], 0), ([0, 0, 3600], 0)]
+    {
+        let mut world = World::start(founding(2, 2, 4, 1));
+        world.wall_steps_s = steps;
+        world.run(100_000);
+        let [agreed, _] = world.coordinators[&0].offsets_us(Mono(world.now));
+        assert!(error_ms(&world).abs_diff(50 * sign) <= 1, "{steps:?}: {}", error_ms(&world));
+        assert!(agreed.unwrap().abs_diff(-950_000 * sign) <= 1000);
+        world.run(2_200_000);
+        assert!(error_ms(&world).abs_diff(1000 * sign) <= 1, "{steps:?}: {}", error_ms(&world));
+    }
+}
+
+#[test]
+fn one_wall_clock_of_two_moves_nothing() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    world.kill(Role::Coordinator.node(2));
+    for step in [3600, -3600] {
+        world.wall_steps_s = [step, 0, 0];
+        world.run(60_000);
+        assert_eq!(error_ms(&world), 0);
+    }
 }
 
 #[test]
@@ -59,7 +85,7 @@ fn a_bare_majority_with_one_stepped_clock_takes_the_other() {
 fn nodes_that_outlive_the_coordinators_hand_the_time_back() {
     let mut world = World::start(founding(2, 2, 4, 1));
     blackout(&mut world, 4000, [3600; 3], |node| node.role == Role::Coordinator);
-    assert_eq!(error_ms(&world), 0);
+    assert!((0..=1).contains(&error_ms(&world)), "500 ppm of 3 s");
 }
 
 /// The devices lose power with the servers, and come back after `off_ms`. Returns cluster time's error.
@@ -138,7 +164,8 @@ fn devices_overrule_wall_clocks_that_all_stepped_in_a_blackout() {
         let mut world = World::start(founding(2, 2, 4, 1));
         world.devices = Devices::Running;
         blackout(&mut world, 4000, [step; 3], |_| true);
-        assert_eq!(error_ms(&world), error);
+        // It has begun to follow the wall clocks.
+        assert!([error, error + step.signum()].contains(&error_ms(&world)), "{step}");
     }
 }
 

@@ -238,6 +238,7 @@ impl World {
                 if coordinator.time(now).is_none() {
                     coordinator.on_state(now, self.state.clone(), &mut out);
                 }
+                coordinator.on_wall_clock(now, wall);
                 coordinator.tick(now, &mut out);
                 if let Some(mark) = coordinator.mark(now, wall).filter(|_| now.0.is_multiple_of(500_000)) {
                     self.marks[usize::from(index)] = mark;

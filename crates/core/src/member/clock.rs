@@ -102,6 +102,13 @@ impl Clock {
         }
     }
 
+    /// Moves a sure clock by a few microseconds. Going back, it stands still for as long.
+    pub fn slew(&mut self, now: Mono, by_us: i64) {
+        if let Some(time) = self.sure_time(now).filter(|_| by_us != 0) {
+            (self.floor, self.offset) = (time, self.offset.map(|offset| offset + by_us));
+        }
+    }
+
     /// Starts a clock that has no time yet, from a time that is known to have passed.
     pub fn start_tentatively(&mut self, now: Mono, time: ClusterTime) {
         if self.offset.is_none() {
