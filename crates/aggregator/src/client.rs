@@ -91,9 +91,12 @@ impl Client {
     /// A client for the cluster whose files are in `dir`, with new tokens in the name of the local user.
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let dir = ClusterDir::open(dir)?;
-        let viewer =
-            Self::new(dir.api_urls(), &mint(&dir, TokenRole::Viewer, local_user())?, Some(dir.api_ca_pem()))?;
-        Ok(Self { order_bearer: format!("Bearer {}", mint(&dir, TokenRole::Admin, local_user())?), ..viewer })
+        let reader = Self::new(
+            dir.api_urls(),
+            &mint(&dir, TokenRole::Analyst, local_user())?,
+            Some(dir.api_ca_pem()),
+        )?;
+        Ok(Self { order_bearer: format!("Bearer {}", mint(&dir, TokenRole::Admin, local_user())?), ..reader })
     }
 
     pub fn urls(&self) -> &[String] {
@@ -312,7 +315,7 @@ impl Client {
 
 /// A new token, signed with the admin key in `dir`.
 pub fn mint(dir: &ClusterDir, role: TokenRole, name: String) -> anyhow::Result<String> {
-    Ok(Token { id: rand::random(), name, role }.mint(&dir.token_signing_key())?)
+    Ok(Token { id: rand::random(), name, role, expires_ms: None }.mint(&dir.token_signing_key())?)
 }
 
 /// The name for a token whose maker gives none.

@@ -151,9 +151,9 @@ fn report(node: &Node, shelf: &Shelf, api: &Api) -> Report {
         ("history_write_failures", &shelf.write_failures),
         ("history_dropped_chunks", &shelf.dropped),
         ("api_requests", &api.requests),
-        ("api_turned_away", &api.turned_away),
     ];
     report.counters.extend(counters.map(|(name, count)| (name.to_owned(), count.load(Relaxed))));
+    report.counters.insert("api_turned_away".to_owned(), api.admission.turned_away());
     report.gauges.insert("history_bytes".to_owned(), shelf.bytes.load(Relaxed) as f64);
     report
 }

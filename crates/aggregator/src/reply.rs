@@ -478,8 +478,10 @@ pub struct Caller {
     /// In hexadecimal.
     pub id: String,
     pub name: String,
-    /// `viewer`, `operator` or `admin`.
+    /// `viewer`, `analyst`, `operator` or `admin`.
     pub role: String,
+    /// Null if it lasts until it is revoked.
+    pub expires: Option<u64>,
 }
 
 /// The body of every reply with a status of 400 or more.

@@ -119,6 +119,7 @@ impl Requests {
         // A token that revokes itself still hears the answer to that.
         let revoked = |token| state.outcome(id).is_none() && settings.revoked_tokens.contains(&token);
         let token = Token::verify(token, &self.token_key, revoked)
+            .and_then(|token| token.valid_at(at).map(|()| token))
             .map_err(|error| Refusal::Unauthenticated(error.to_string()))?;
         token.require(request.needs()).map_err(|error| Refusal::Forbidden(error.to_string()))?;
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));

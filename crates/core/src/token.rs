@@ -8,30 +8,35 @@ use ed25519_dalek::{Signature, Signer};
 use nordlicht_wire::{SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use crate::ClusterTime;
+
 /// Names the format, and is signed with the claims, so that no other signed message passes for a token.
 const PREFIX: &str = "nl1.";
 pub const MAX_NAME_BYTES: usize = 64;
 
-/// What a token allows. Each includes the ones before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What a token allows. Tokens hold a role by its place in this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TokenRole {
-    /// Reads everything.
+    /// Reads everything but single households' readings. Every other role includes it.
     Viewer,
     /// Also arms, disarms and changes the control law.
     Operator,
-    /// Also enrols devices, adds and removes nodes, and revokes tokens.
+    /// Does what every other role does, and enrols devices, adds and removes nodes, and revokes tokens.
     Admin,
+    /// Also reads single households' readings.
+    Analyst,
 }
 
 impl TokenRole {
-    pub const ALL: [Self; 3] = [Self::Viewer, Self::Operator, Self::Admin];
+    pub const ALL: [Self; 4] = [Self::Viewer, Self::Operator, Self::Admin, Self::Analyst];
 
     pub const fn name(self) -> &'static str {
         match self {
             Self::Viewer => "viewer",
             Self::Operator => "operator",
             Self::Admin => "admin",
+            Self::Analyst => "analyst",
         }
     }
 }
@@ -49,6 +54,9 @@ pub struct Token {
     /// Who holds it, for the audit log.
     pub name: String,
     pub role: TokenRole,
+    /// Milliseconds of cluster time since 1970. If there is one, it follows the other claims.
+    #[serde(skip)]
+    pub expires_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,6 +69,8 @@ pub enum TokenError {
     Forged,
     #[error("the token has been revoked")]
     Revoked,
+    #[error("the token has expired; make a new one with `nordlicht token`")]
+    Expired,
     #[error("this takes the {needed} role, and the token has {held}")]
     TooSmall { held: TokenRole, needed: TokenRole },
 }
@@ -70,7 +80,11 @@ impl Token {
         if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) || self.name.contains(char::is_control) {
             return Err(TokenError::BadName);
         }
-        let claims = postcard::to_stdvec(self).expect("claims always encode");
+        let claims = match self.expires_ms {
+            Some(expires_ms) => postcard::to_stdvec(&(self, expires_ms)),
+            None => postcard::to_stdvec(self),
+        };
+        let claims = claims.expect("claims always encode");
         let signed = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(claims));
         let signature = URL_SAFE_NO_PAD.encode(admin_key.sign(signed.as_bytes()).to_bytes());
         Ok(format!("{signed}.{signature}"))
@@ -87,12 +101,21 @@ impl Token {
         let claims = decode(signed.strip_prefix(PREFIX).ok_or(TokenError::Malformed)?)?;
         let signature = Signature::from_slice(&decode(signature)?).map_err(|_| TokenError::Malformed)?;
         admin_key.verify_strict(signed.as_bytes(), &signature).map_err(|_| TokenError::Forged)?;
-        let token: Self = postcard::from_bytes(&claims).map_err(|_| TokenError::Malformed)?;
+        let (mut token, rest): (Self, _) =
+            postcard::take_from_bytes(&claims).map_err(|_| TokenError::Malformed)?;
+        if !rest.is_empty() {
+            token.expires_ms = Some(postcard::from_bytes(rest).map_err(|_| TokenError::Malformed)?);
+        }
         if revoked(token.id) { Err(TokenError::Revoked) } else { Ok(token) }
     }
 
+    pub fn valid_at(&self, time: ClusterTime) -> Result<(), TokenError> {
+        if self.expires_ms.is_some_and(|end| end <= time.ms()) { Err(TokenError::Expired) } else { Ok(()) }
+    }
+
     pub fn require(&self, needed: TokenRole) -> Result<(), TokenError> {
-        if self.role >= needed { Ok(()) } else { Err(TokenError::TooSmall { held: self.role, needed }) }
+        let allowed = self.role == needed || self.role == TokenRole::Admin || needed == TokenRole::Viewer;
+        if allowed { Ok(()) } else { Err(TokenError::TooSmall { held: self.role, needed }) }
     }
 }
 
@@ -107,7 +130,7 @@ mod tests {
     }
 
     fn token(role: TokenRole) -> Token {
-        Token { id: 7, name: "Søren, night shift".into(), role }
+        Token { id: 7, name: "Søren, night shift".into(), role, expires_ms: None }
     }
 
     #[test]
@@ -126,9 +149,26 @@ mod tests {
     }
 
     #[test]
-    fn a_role_includes_the_smaller_ones() {
-        let allowed = TokenRole::ALL.map(|needed| token(TokenRole::Operator).require(needed).is_ok());
-        assert_eq!(allowed, [true, true, false]);
+    fn only_analysts_and_admins_read_households() {
+        use TokenRole::{Admin, Analyst, Operator, Viewer};
+        let holders = |needed| {
+            Vec::from_iter(TokenRole::ALL.into_iter().filter(|role| token(*role).require(needed).is_ok()))
+        };
+        assert_eq!(holders(Viewer), TokenRole::ALL);
+        assert_eq!(
+            [Operator, Admin, Analyst].map(holders),
+            [&[Operator, Admin][..], &[Admin], &[Admin, Analyst]]
+        );
+    }
+
+    #[test]
+    fn an_expiry_is_signed_and_ends_the_token() {
+        let text = Token { expires_ms: Some(5000), ..token(TokenRole::Viewer) }.mint(&key(1)).unwrap();
+        let read = Token::verify(&text, &key(1).verifying_key(), |_| false).unwrap();
+        assert_eq!(
+            [4_999_999, 5_000_000].map(|us| read.valid_at(ClusterTime(us))),
+            [Ok(()), Err(TokenError::Expired)]
+        );
     }
 
     proptest! {

@@ -28,7 +28,8 @@ fn all_roles_share_a_slice() {
 fn the_neighbour_tables_hold_a_full_concentrator() {
     for family in ["ipv4", "ipv6"] {
         let name = format!("net.{family}.neigh.default.gc_thresh1");
-        let kept: usize = setting(include_str!("../../../deploy/sysctl.conf"), &name).unwrap().parse().unwrap();
+        let kept: usize =
+            setting(include_str!("../../../deploy/sysctl.conf"), &name).unwrap().parse().unwrap();
         assert!(kept >= nordlicht_control::concentrator::MAX_DEVICES);
     }
 }

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use nordlicht_core::Role;
-use nordlicht_core::token::TokenRole;
+use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_runtime::{ClusterDir, NodeConfig};
 
 use crate::client::{self, Client};
@@ -42,6 +42,9 @@ pub enum Command {
         /// Who will hold it, for the audit log. The local user by default.
         #[arg(long)]
         name: Option<String>,
+        /// It ends after this long, such as 8h or 90d. By default it lasts until it is revoked.
+        #[arg(long, value_name = "SPAN", value_parser = expiry_ms)]
+        expires_in: Option<u64>,
     },
     #[command(flatten)]
     Order(orders::Command),
@@ -79,6 +82,16 @@ fn token_role() -> impl TypedValueParser<Value = TokenRole> {
     PossibleValuesParser::new(TokenRole::ALL.map(TokenRole::name)).try_map(named)
 }
 
+fn expiry_ms(span: &str) -> Result<u64, &'static str> {
+    let now = jiff::Timestamp::now().to_zoned_datetime(jiff::tz::TimeZone::UTC);
+    let end = span
+        .parse()
+        .ok()
+        .filter(|span: &jiff::Span| span.is_positive())
+        .and_then(|span| now.checked_add(span).ok());
+    Ok(end.ok_or("give a span with its unit, such as 30m, 8h or 90d")?.timestamp().as_millisecond() as u64)
+}
+
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let text = match self {
@@ -90,8 +103,14 @@ impl Command {
                 let status = status::fetch(&cluster.client()?)?;
                 if json { serde_json::to_string_pretty(&status)? } else { status::render(&status) }
             }
-            Self::Token { dir, role, name } => {
-                client::mint(&ClusterDir::open(&dir)?, role, name.unwrap_or_else(client::local_user))?
+            Self::Token { dir, role, name, expires_in: expires_ms } => {
+                let token = Token {
+                    id: rand::random(),
+                    name: name.unwrap_or_else(client::local_user),
+                    role,
+                    expires_ms,
+                };
+                token.mint(&ClusterDir::open(&dir)?.token_signing_key())?
             }
             Self::Order(order) => order.run()?,
         };

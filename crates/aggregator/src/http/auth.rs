@@ -9,10 +9,11 @@ use axum::http::{HeaderValue, StatusCode, header};
 use nordlicht_core::token::{Token, TokenError, TokenRole};
 
 use super::connection::Connection;
-use super::{Api, Failure};
+use super::{Api, Failure, admission};
 use crate::View;
 
 pub type Viewer = Caller<{ TokenRole::Viewer as usize }>;
+pub type Analyst = Caller<{ TokenRole::Analyst as usize }>;
 pub type Operator = Caller<{ TokenRole::Operator as usize }>;
 pub type Admin = Caller<{ TokenRole::Admin as usize }>;
 
@@ -44,9 +45,15 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
             return Err(Failure::new(StatusCode::UNAUTHORIZED, advice));
         };
         let token = Token::verify(bearer.trim(), &api.token_key, |_| false)?;
-        let view = api.view()?;
-        api.honours(&view, token.id)?;
+        api.honours(&*api.view()?, &token)?;
         token.require(TokenRole::ALL[ROLE])?;
+        let room = match request.uri.path() {
+            _ if request.method.is_safe() => admission::READS,
+            "/v1/emergency-stop" => admission::STOPS,
+            _ => admission::ORDERS,
+        };
+        api.admission.admit(token.id, room).await?;
+        let view = api.view()?;
         let key = request.headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
         let seen = request.headers.get(header::IF_MATCH).map(map_version).transpose()?;
         let force =
@@ -63,8 +70,9 @@ fn map_version(tag: &HeaderValue) -> Result<u64, Failure> {
 }
 
 impl Api {
-    pub(super) fn honours(&self, view: &View, token: u64) -> Result<(), Failure> {
-        if view.map.settings.revoked_tokens.contains(&token) {
+    pub(super) fn honours(&self, view: &View, token: &Token) -> Result<(), Failure> {
+        token.valid_at(view.time)?;
+        if view.map.settings.revoked_tokens.contains(&token.id) {
             Err(TokenError::Revoked.into())
         } else if self.node.now() >= view.tokens_until {
             Err(Failure::unavailable(

@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use nordlicht_core::message::admin::{MAX_ROWS_PER_PART, Order, Refusal, Reply, Request, Row};
 use utoipa_axum::routes;
 
+use super::admission::ENROLMENTS;
 use super::auth::Admin;
 use super::calls::unexpected;
 use super::{Failure, Routes, aside};
@@ -29,7 +30,7 @@ pub fn routes() -> Routes {
 #[utoipa::path(post, path = "/v1/enrolment", request_body(content = String, content_type = "text/csv"),
     responses((status = OK, body = Enrolled)))]
 async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
-    let _place = caller.api.enter(&caller.api.enrolments)?;
+    caller.api.admission.enter(ENROLMENTS)?;
     let file = tokio::time::timeout(UPLOAD_PATIENCE, axum::body::to_bytes(body, MAX_FILE_BYTES)).await;
     let file =
         file.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the upload took over 5 minutes"))?;

@@ -1,7 +1,9 @@
 //! The HTTP API. Handlers answer from the newest [`View`], so none can hold up the state machine.
 
+mod admission;
 mod auth;
 mod calls;
+mod clients;
 mod connection;
 mod console;
 mod enrol;
@@ -16,19 +18,22 @@ mod server;
 mod windows;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
 use bytes::Bytes;
 use failure::Failure;
 use nordlicht_runtime::{Handle, NodeConfig};
 use nordlicht_wire::VerifyingKey;
 use serde::Serialize;
 pub use server::start;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
+use tower_http::cors::{Any, CorsLayer};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::router::OpenApiRouter;
@@ -37,9 +42,7 @@ use crate::View;
 use crate::history::Shelf;
 use crate::reply::POSTCARD;
 
-/// Queries by time range that may run or wait at once. Live views and orders never wait behind them.
-const MAX_QUERIES: usize = 64;
-const MAX_STREAMS: usize = 64;
+const MAX_ORDER_BYTES: usize = 64 << 10;
 
 pub type Views = watch::Receiver<Option<Arc<View>>>;
 type Routes = OpenApiRouter<Arc<Api>>;
@@ -51,27 +54,8 @@ pub struct Api {
     views: Views,
     shelf: Arc<Shelf>,
     pub calls: calls::Calls,
-    queries: Room,
-    streams: Room,
-    rosters: Room,
-    audits: Room,
-    enrolments: Room,
+    pub admission: Arc<admission::Admission>,
     pub requests: AtomicU64,
-    /// Connections and requests that found no room.
-    pub turned_away: AtomicU64,
-}
-
-/// A bound on one kind of request.
-struct Room {
-    free: Arc<Semaphore>,
-    most: usize,
-    what: &'static str,
-}
-
-impl Room {
-    fn new(most: usize, what: &'static str) -> Self {
-        Self { free: Arc::new(Semaphore::new(most)), most, what }
-    }
 }
 
 impl Api {
@@ -90,13 +74,8 @@ impl Api {
             shelf,
             calls: calls::Calls::new(node.clone()),
             node,
-            queries: Room::new(MAX_QUERIES, "queries by time range"),
-            streams: Room::new(MAX_STREAMS, "live streams"),
-            rosters: Room::new(2, "copies of the roster"),
-            audits: Room::new(4, "pages of the audit log"),
-            enrolments: Room::new(1, "enrolment"),
+            admission: Arc::default(),
             requests: AtomicU64::new(0),
-            turned_away: AtomicU64::new(0),
         }))
     }
 
@@ -104,29 +83,22 @@ impl Api {
         let view = self.views.borrow().clone();
         view.ok_or_else(|| Failure::unavailable("this aggregator has not yet heard from the coordinators"))
     }
-
-    fn enter(&self, room: &Room) -> Result<OwnedSemaphorePermit, Failure> {
-        room.free.clone().try_acquire_owned().map_err(|_| {
-            self.turned_away.fetch_add(1, Relaxed);
-            Failure::unavailable(format!(
-                "an aggregator serves {} {} at a time; try again",
-                room.most, room.what
-            ))
-        })
-    }
 }
 
-/// Answers a query on the low-priority threads. It keeps its `place` until the client has taken the reply.
+/// Answers a query on the low-priority threads.
 async fn query<T: Serialize>(
-    place: OwnedSemaphorePermit,
     compact: bool,
     answer: impl FnOnce() -> Result<T, Failure> + Send + 'static,
 ) -> Result<Response, Failure> {
-    aside(move || answer().map(|reply| encode(compact, &reply, Some(place)))).await
+    aside(move || answer().map(|reply| encode(compact, &reply))).await
 }
 
 /// Runs work that takes a while on the low-priority threads.
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    // Work waits here, where it ends with its client, and not in the pool's own queue.
+    static THREADS: Semaphore = Semaphore::const_new(server::QUERY_THREADS);
+    let thread = THREADS.acquire().await;
+    let work = move || (work(), drop(thread)).0;
     tokio::task::spawn_blocking(work)
         .await
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic()))
@@ -139,26 +111,13 @@ fn accepts_postcard(headers: &HeaderMap) -> bool {
         .is_some_and(|all| all.contains(POSTCARD))
 }
 
-/// A reply's bytes count against their room for as long as they exist, which bounds what stuck clients hold.
-struct Encoded {
-    bytes: Vec<u8>,
-    _place: Option<OwnedSemaphorePermit>,
-}
-
-impl AsRef<[u8]> for Encoded {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-fn encode(compact: bool, reply: &impl Serialize, place: Option<OwnedSemaphorePermit>) -> Response {
+fn encode(compact: bool, reply: &impl Serialize) -> Response {
     let (media_type, bytes) = if compact {
         (POSTCARD, postcard::to_stdvec(reply).expect("replies encode"))
     } else {
         ("application/json", serde_json::to_vec(reply).expect("replies encode"))
     };
-    ([(header::CONTENT_TYPE, media_type)], Bytes::from_owner(Encoded { bytes, _place: place }))
-        .into_response()
+    ([(header::CONTENT_TYPE, media_type)], bytes).into_response()
 }
 
 fn router(api: Arc<Api>) -> Router {
@@ -172,10 +131,16 @@ fn router(api: Arc<Api>) -> Router {
     document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
     failure::describe(&mut document);
     let unknown = || async { Failure::new(StatusCode::NOT_FOUND, "no such path; /openapi.json lists them") };
+    let document = Bytes::from(serde_json::to_vec(&document).expect("the document encodes"));
+    // One aggregator's console calls the others. No browser sends a token unasked, so any origin may try.
+    let headers = [header::AUTHORIZATION, header::IF_MATCH, HeaderName::from_static("idempotency-key")];
+    let origins = CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(headers);
     router
-        .route("/openapi.json", get(|| async { Json(document) }))
+        .route("/openapi.json", get(|| async { ([(header::CONTENT_TYPE, "application/json")], document) }))
         .merge(console::routes())
         .fallback(unknown)
         .layer(axum::middleware::map_response(failure::as_problem))
+        .layer(DefaultBodyLimit::max(MAX_ORDER_BYTES))
+        .layer(origins.max_age(Duration::from_secs(3600)))
         .with_state(api)
 }

@@ -35,7 +35,7 @@ async fn nodes(caller: Viewer) -> Json<Nodes> {
 /// The gateways and relays of every feeder.
 #[utoipa::path(get, path = "/v1/placement", responses((status = OK, body = Placements)))]
 async fn placement(caller: Viewer, headers: HeaderMap) -> Response {
-    super::encode(super::accepts_postcard(&headers), &caller.view.placements(), None)
+    super::encode(super::accepts_postcard(&headers), &caller.view.placements())
 }
 
 /// What operators have set.
@@ -61,9 +61,14 @@ async fn settings(caller: Viewer) -> Json<Settings> {
     })
 }
 
-/// The id, name and role of the caller's token.
+/// The id, name, role and expiry of the caller's token.
 #[utoipa::path(get, path = "/v1/token", responses((status = OK, body = Caller)))]
 async fn token(caller: Viewer) -> Json<Caller> {
     let token = caller.token;
-    Json(Caller { id: format!("{:016x}", token.id), name: token.name, role: token.role.to_string() })
+    Json(Caller {
+        id: format!("{:016x}", token.id),
+        name: token.name,
+        role: token.role.to_string(),
+        expires: token.expires_ms,
+    })
 }

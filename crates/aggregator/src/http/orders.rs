@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::admission::AUDITS;
 use super::auth::{Admin, Caller, Operator, Viewer};
 use super::calls::unexpected;
 use super::{Failure, Routes, params, plausible};
@@ -191,7 +192,7 @@ struct AuditQuery {
 /// Every order, with who gave it and when.
 #[utoipa::path(get, path = "/v1/audit", params(AuditQuery), responses((status = OK, body = AuditPage)))]
 async fn audit(caller: Viewer, query: Query<AuditQuery>) -> Result<Json<AuditPage>, Failure> {
-    let _place = caller.api.enter(&caller.api.audits)?;
+    caller.api.admission.enter(AUDITS)?;
     let limit = params::limit(query.limit, MAX_AUDIT_PAGE as usize, MAX_AUDIT_PAGE as usize)? as u32;
     match caller
         .ask_coordinators(Request::Audit { after: query.after.unwrap_or(0), limit }, PATIENCE)

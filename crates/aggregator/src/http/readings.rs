@@ -16,7 +16,8 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::auth::Viewer;
+use super::admission::{QUERIES, ROSTERS};
+use super::auth::{Analyst, Viewer};
 use super::{Api, Failure, Routes, aside, params};
 use crate::client::Scope;
 use crate::reply::{BlockPage, Reading, ReadingPage};
@@ -52,17 +53,17 @@ struct BlockQuery {
     cursor: Option<u64>,
 }
 
-/// One device's saved readings. A page covers an hour at most, and less on a large feeder.
+/// One device's saved readings. A page covers an hour at most, and less on a large feeder. Analyst.
 #[utoipa::path(get, path = "/v1/devices/{id}/readings", params(ReadingQuery),
     responses((status = OK, body = ReadingPage)))]
 async fn readings(
-    caller: Viewer,
+    caller: Analyst,
     headers: HeaderMap,
     Path(device): Path<DeviceId>,
     query: Query<ReadingQuery>,
 ) -> Result<Response, Failure> {
-    let Viewer { api, view, .. } = caller;
-    let place = api.enter(&api.queries)?;
+    let Analyst { api, view, .. } = caller;
+    api.admission.enter(QUERIES)?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let roster = view.census.roster.clone();
     let seats = aside(move || seats_of(&roster, device)).await;
@@ -101,19 +102,19 @@ async fn readings(
     }
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };
-    super::query(place, super::accepts_postcard(&headers), || Ok(page)).await
+    super::query(super::accepts_postcard(&headers), || Ok(page)).await
 }
 
-/// One gateway's stored blocks that touch some feeders and a time range, for `nordlicht export`.
+/// One gateway's stored blocks that touch some feeders and a time range, for `nordlicht export`. Analyst.
 #[utoipa::path(get, path = "/v1/gateways/{id}/blocks", params(BlockQuery),
     responses((status = OK, content_type = "application/x-postcard")))]
 async fn blocks(
-    caller: Viewer,
+    caller: Analyst,
     Path(gateway): Path<u16>,
     query: Query<BlockQuery>,
 ) -> Result<Response, Failure> {
-    let Viewer { api, view, .. } = caller;
-    let place = api.enter(&api.queries)?;
+    let Analyst { api, view, .. } = caller;
+    api.admission.enter(QUERIES)?;
     if !view.map.nodes.contains_key(&Role::Gateway.node(gateway)) {
         return Err(Failure::not_found(format!("there is no gateway {gateway}")));
     }
@@ -121,15 +122,15 @@ async fn blocks(
     let windows =
         params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let page = fetch(&api, gateway, feeders, windows, query.cursor.unwrap_or(0)).await?;
-    super::query(place, true, || Ok(page)).await
+    super::query(true, || Ok(page)).await
 }
 
 /// Which device holds which seat of a feeder, and when. Blocks name seats.
 #[utoipa::path(get, path = "/v1/roster", responses((status = OK, content_type = "application/json")))]
 async fn roster(caller: Viewer, headers: HeaderMap) -> Result<Response, Failure> {
     let roster = caller.view.census.roster.clone();
-    super::query(caller.api.enter(&caller.api.rosters)?, super::accepts_postcard(&headers), || Ok(roster))
-        .await
+    caller.api.admission.enter(ROSTERS)?;
+    super::query(super::accepts_postcard(&headers), || Ok(roster)).await
 }
 
 /// One gateway that may have readings from one of a device's seats.

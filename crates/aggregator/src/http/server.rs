@@ -1,33 +1,40 @@
 //! Accepting connections, within bounds, on threads of their own.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::middleware::AddExtension;
-use axum::{Extension, Router};
+use axum::Router;
+use futures_util::TryFutureExt;
+use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nordlicht_runtime::{ApiTls, NodeConfig};
+use rustix::process::{Resource, Rlimit};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
-use tower_layer::Layer;
 
 use super::Api;
+use super::admission::Admission;
 use super::connection::Connection;
 
-const MAX_CONNECTIONS: usize = 512;
+const BACKLOG: u32 = 4096;
+/// Then the accepted get their turn, before newer ones can displace them.
+const ACCEPTS_IN_A_ROW: usize = 16;
+/// What one connection may keep for a request's head, and for a reply in the process and in the kernel.
+const BUFFER_BYTES: usize = 128 << 10;
+const UNSENT_BYTES: u32 = 32 << 10;
 /// A connection is closed when it takes this long over a handshake or a request's head, or idles this long.
 const HEAD_PATIENCE: Duration = Duration::from_secs(10);
 /// And when its client has taken no byte of a reply for this long.
 const WRITE_PATIENCE: Duration = Duration::from_secs(30);
-const QUERY_THREADS: usize = 4;
+pub const QUERY_THREADS: usize = 4;
 const QUERY_NICENESS: i32 = 10;
 
 /// Binds the public address, and serves it until the process ends. Only loopback goes without TLS.
@@ -40,7 +47,7 @@ pub fn start(config: &NodeConfig, api: Arc<Api>) -> anyhow::Result<()> {
         .thread_name("http-query")
         .on_thread_start(yield_to_the_loop)
         .build()?;
-    let listener = runtime.block_on(TcpListener::bind(address));
+    let listener = runtime.block_on(async { listen(address) });
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
     std::thread::Builder::new()
         .name("http".into())
@@ -68,41 +75,76 @@ fn acceptor(tls: &ApiTls) -> anyhow::Result<TlsAcceptor> {
     Ok(Arc::new(config).into())
 }
 
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    // Shells allow a process 1,024 files unless it asks for more.
+    let limit = rustix::process::getrlimit(Resource::Nofile);
+    _ = rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
 async fn accept(listener: TcpListener, tls: Option<TlsAcceptor>, api: Arc<Api>) {
-    let (router, places) = (super::router(api.clone()), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
-    loop {
-        let stream = match listener.accept().await {
-            Ok((stream, _)) => stream,
-            Err(error) => {
-                tracing::warn!("the API can't accept a connection: {error}");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+    let (router, mut chores) = (super::router(api.clone()), tokio::time::interval(Duration::from_secs(1)));
+    for round in (0..ACCEPTS_IN_A_ROW).cycle() {
+        if round == 0 {
+            tokio::task::yield_now().await;
+        }
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            _ = chores.tick() => {
+                api.admission.evict_overdue();
                 continue;
             }
         };
-        let Ok(place) = places.clone().try_acquire_owned() else {
-            api.turned_away.fetch_add(1, Relaxed);
-            continue;
-        };
-        let socket = socket2::SockRef::from(&stream);
-        if socket.set_tcp_nodelay(true).and(socket.set_tcp_user_timeout(Some(WRITE_PATIENCE))).is_err() {
-            continue;
-        }
-        let Ok(connection) = Connection::of(&stream) else { continue };
-        let (router, tls) = (Extension(connection).layer(router.clone()), tls.clone());
-        tokio::spawn(async move {
-            let _place = place;
-            let Some(tls) = tls else { return serve(stream, router).await };
-            if let Ok(Ok(stream)) = timeout(HEAD_PATIENCE, tls.accept(stream)).await {
-                serve(stream, router).await;
+        match accepted.and_then(|(stream, from)| Ok((prepare(&stream)?, stream, from))) {
+            Ok((connection, stream, from)) => {
+                let service =
+                    Service { router: router.clone(), admission: api.admission.clone(), connection };
+                tokio::spawn(api.admission.connect(from.ip(), service.shake_hands(stream, tls.clone())));
             }
-        });
+            Err(error) => {
+                tracing::warn!("the API can't accept a connection: {error}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
     }
 }
 
-async fn serve(stream: impl AsyncRead + AsyncWrite + Unpin, router: AddExtension<Router, Connection>) {
-    let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE);
-    if let Err(error) = http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await {
-        tracing::debug!("an API connection ended: {error}");
+fn prepare(stream: &TcpStream) -> io::Result<Connection> {
+    let socket = socket2::SockRef::from(stream);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_user_timeout(Some(WRITE_PATIENCE))?;
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    Connection::of(stream)
+}
+
+/// Serves one connection.
+struct Service {
+    router: Router,
+    admission: Arc<Admission>,
+    connection: Connection,
+}
+
+impl Service {
+    async fn shake_hands(self, stream: TcpStream, tls: Option<TlsAcceptor>) {
+        let Some(tls) = tls else { return self.serve(stream).await };
+        if let Ok(Ok(stream)) = timeout(HEAD_PATIENCE, tls.accept(stream)).await {
+            self.serve(stream).await;
+        }
+    }
+
+    async fn serve(self, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let router = TowerToHyperService::new(self.router);
+        let answer = service_fn(|mut request| {
+            request.extensions_mut().insert(self.connection.clone());
+            router.call(request).map_ok(|response| self.admission.deliver(response))
+        });
+        let mut http = hyper::server::conn::http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(BUFFER_BYTES);
+        if let Err(error) = http.serve_connection(TokioIo::new(stream), answer).await {
+            tracing::debug!("an API connection ended: {error}");
+        }
     }
 }

@@ -11,6 +11,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+use super::admission::{QUERIES, STREAMS};
 use super::auth::Viewer;
 use super::{Failure, Routes, aside, params};
 use crate::client::Scope;
@@ -19,6 +20,8 @@ use crate::{Reader, Selection, View};
 
 const DEFAULT_PAGE: usize = 10_000;
 const MAX_PAGE: usize = 100_000;
+/// A live stream that is more windows behind, and not catching up, skips to the present.
+const MOST_BEHIND: u64 = 10;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -94,7 +97,7 @@ async fn region(caller: Viewer, Path(id): Path<u16>) -> Result<Json<Region>, Fai
 #[utoipa::path(get, path = "/v1/feeders", params(Ids), responses((status = OK, body = Feeders)))]
 async fn feeders(caller: Viewer, headers: HeaderMap, Query(query): Query<Ids>) -> Result<Response, Failure> {
     let feeders = current(&caller.view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?;
-    Ok(super::encode(super::accepts_postcard(&headers), &Feeders { feeders }, None))
+    Ok(super::encode(super::accepts_postcard(&headers), &Feeders { feeders }))
 }
 
 /// One feeder's current window.
@@ -135,11 +138,10 @@ async fn windows(
     let selection = params::select(&view, scope, &params::ids(query.ids.as_deref())?)?;
     let range = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let (step, limit) = (query.step.unwrap_or_default(), params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?);
-    let (place, compact) = (caller.api.enter(&caller.api.queries)?, super::accepts_postcard(headers));
-    super::query(place, compact, move || {
-        Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?)
-    })
-    .await
+    caller.api.admission.enter(QUERIES)?;
+    let compact = super::accepts_postcard(headers);
+    super::query(compact, move || Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?))
+        .await
 }
 
 /// The commands that controllers signed in a time range.
@@ -153,8 +155,9 @@ async fn commands(
     params::select(&view, Scope::Regions, region.as_slice())?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let limit = params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?;
-    let (place, compact) = (caller.api.enter(&caller.api.queries)?, super::accepts_postcard(&headers));
-    super::query(place, compact, move || Ok(Reader::new(&shelf, &view).commands(region, range, limit)?)).await
+    caller.api.admission.enter(QUERIES)?;
+    let compact = super::accepts_postcard(&headers);
+    super::query(compact, move || Ok(Reader::new(&shelf, &view).commands(region, range, limit)?)).await
 }
 
 /// Server-sent events: each region window as it becomes current, and revisions of the last 10 seconds.
@@ -174,14 +177,16 @@ async fn live_feeders(caller: Viewer, Query(query): Query<Ids>) -> Result<Respon
 /// An event is made only when the client has taken the last, from the newest view, so nothing queues up.
 fn live(caller: Viewer, scope: Scope, ids: Vec<u16>) -> Result<Response, Failure> {
     current(&caller.view, scope, &ids)?;
-    let (place, token) = (caller.api.enter(&caller.api.streams)?, caller.token.id);
-    let start = (caller.api, None::<(Arc<View>, Selection)>, ids, place);
-    let events = futures_util::stream::unfold(start, move |(api, told, ids, place)| async move {
+    caller.api.admission.enter(STREAMS)?;
+    let start = (caller.api, caller.token, ids, None::<(Arc<View>, Selection)>, 0);
+    let events = futures_util::stream::unfold(start, move |(api, token, ids, told, was_behind)| async move {
         let mut views = api.views.clone();
         let told_of = told.as_ref().map(|(view, _)| view.current);
         let view =
             views.wait_for(|view| view.as_ref().map(|view| view.current) > told_of).await.ok()?.clone()?;
-        api.honours(&view, token).ok()?;
+        api.honours(&view, &token).ok()?;
+        let behind = told_of.map_or(0, |told_of| view.current.0 - told_of.0);
+        let told = told.filter(|_| was_behind <= MOST_BEHIND || behind < was_behind);
         let selection = view.select(scope, &ids).ok()?;
         let small = selection.count() <= 100;
         let make = move || {
@@ -189,7 +194,7 @@ fn live(caller: Viewer, scope: Scope, ids: Vec<u16>) -> Result<Response, Failure
             (Event::default().json_data(news), (view, selection))
         };
         let (event, told) = if small { make() } else { aside(make).await };
-        Some((event, (api, Some(told), ids, place)))
+        Some((event, (api, token, ids, Some(told), behind)))
     });
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }

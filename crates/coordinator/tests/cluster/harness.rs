@@ -166,7 +166,9 @@ impl Cluster {
     }
 
     pub fn token(&self, id: u64, role: TokenRole) -> String {
-        Token { id, name: "Ingrid".into(), role }.mint(&self.dir.token_signing_key()).unwrap()
+        Token { id, name: "Ingrid".into(), role, expires_ms: None }
+            .mint(&self.dir.token_signing_key())
+            .unwrap()
     }
 
     /// Asks the running coordinators in turn, as an aggregator does.

@@ -14,7 +14,7 @@ use crate::cluster::{Cluster, Running, eventually, nordlicht};
 #[test]
 fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody() {
     let cluster = Cluster::start();
-    let [viewer, operator] = ["viewer", "operator"].map(|role| cluster.token(role));
+    let [viewer, operator, analyst] = ["viewer", "operator", "analyst"].map(|role| cluster.token(role));
     let document: Value = serde_json::from_str(&cluster.http("GET /openapi.json", "").1).unwrap();
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.len() > 30);
@@ -25,20 +25,33 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
                 let (status, body) = cluster.http(&request, bad);
                 assert!(status == 401 && body.starts_with("{\"error\":"), "{request}: {status} {body}");
             }
-            if method == "post" {
-                let admins = operation["summary"].as_str().unwrap().ends_with("Admin.");
-                assert_eq!(
-                    cluster.http(&request, if admins { &operator } else { &viewer }).0,
-                    403,
-                    "{request}"
-                );
+            let too_small = match method.as_str() {
+                "post" if operation["summary"].as_str().unwrap().ends_with("Admin.") => {
+                    vec![&operator, &analyst]
+                }
+                "post" => vec![&viewer, &analyst],
+                _ if path.ends_with("/readings") || path.ends_with("/blocks") => vec![&viewer, &operator],
+                _ => vec![],
+            };
+            for token in too_small {
+                assert_eq!(cluster.http(&request, token).0, 403, "{request}");
             }
         }
     }
     assert!(
         cluster.http("GET /metrics", &viewer).1.contains("\nnordlicht_region_coverage_ratio{region=\"0\"} ")
     );
-    assert_eq!(cluster.client.get::<Value>("/v1/token").unwrap()["role"], "viewer");
+    assert_eq!(cluster.client.get::<Value>("/v1/token").unwrap()["role"], "analyst");
+    assert_eq!(cluster.http("GET /v1/devices/0/readings", &analyst).0, 200);
+    assert_eq!(cluster.http("GET /v1/regions/windows?from=1800000000&to=1800000060", &viewer).0, 400);
+
+    assert!(cluster.refused("token --role viewer --expires-in 5").contains("with its unit"));
+    let [brief, lasting] =
+        ["2s", "90d"].map(|span| cluster.run(&format!("token --role viewer --expires-in {span}")));
+    // It returns when the stream has ended.
+    cluster.http("GET /v1/regions/live", brief.trim());
+    assert!(cluster.http("GET /v1/token", brief.trim()).1.contains("the token has expired"));
+    assert_eq!(cluster.http("GET /v1/token", lasting.trim()).0, 200);
     assert!(cluster.http("GET /", "").1.contains("<title>Nordlicht</title>"));
 
     // More streams than there is room for, of which only the status line is ever read.
