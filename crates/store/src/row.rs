@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nordlicht_wire::{FeederId, Interval, SeatId, Values, Window};
+use nordlicht_wire::{Interval, SeatId, Values, Window};
 use serde::{Deserialize, Serialize};
 
 /// A reading of a known feeder. Its identity is (window, slot, seat).
@@ -60,17 +60,4 @@ pub const fn fingerprint(window: Window, slot: u8, seat: SeatId) -> u64 {
     mix = (mix ^ mix >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     mix = (mix ^ mix >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
     mix ^ mix >> 31
-}
-
-/// The fingerprint of everything in a reading. It too adds over disjoint sets.
-#[inline]
-pub const fn fingerprint_row(feeder: FeederId, row: &Row) -> u64 {
-    let Values { power_w, frequency_mhz, state } = row.values;
-    let identity = fingerprint(row.window, 0, row.seat) ^ ((feeder as u64) << 8 | row.interval as u64);
-    let values = (power_w.cast_unsigned() as u64) << 32
-        | (frequency_mhz as u64) << 16
-        | (state.0 as u64) << 8
-        | row.offset_ms as u64;
-    let product = identity as u128 * (values ^ 0x9E37_79B9_7F4A_7C15) as u128;
-    (product >> 64) as u64 ^ product as u64
 }

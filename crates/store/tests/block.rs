@@ -1,12 +1,15 @@
 //! Blocks give back exactly what went in, and no bytes make them panic.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use nordlicht_core::Totals;
+use nordlicht_core::catalogue::FileId;
+use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Counter;
-use nordlicht_store::{Block, Damage, Encoder, Row, Span, fingerprint};
+use nordlicht_store::{Block, Check, Damage, Encoder, Retention, Row, Sealed, Span, Store, fingerprint};
 use nordlicht_wire::{Interval, Seat, State, Values, Window, phase_ms};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -57,6 +60,31 @@ fn resealed(mut bytes: Vec<u8>) -> Bytes {
     bytes.into()
 }
 
+/// Seals blocks of these rows, and reads the packed block back.
+fn packed<'a>(blocks: impl IntoIterator<Item = &'a [Row]>) -> Bytes {
+    let (disk, id) = (Arc::new(MemoryDisk::new()), FileId::new(SPAN.windows(), 1, 0));
+    let (sealed, mut log) = (Sealed::new(disk.clone()), Store::open(disk, Retention::FOREVER).unwrap());
+    let mut writer = sealed.create(id, &[FEEDER]).unwrap();
+    writer.push(blocks.into_iter().map(|rows| Encoder::default().encode(FEEDER, rows)).collect()).unwrap();
+    assert_eq!(writer.finish().unwrap(), sealed.verify(id, Check::Readings).ok());
+    log.trim(id.until).unwrap();
+    sealed.scan(&log.reader(), &[], id.windows(), 0, 1).unwrap().blocks.remove(0)
+}
+
+/// Gives some seats each of the forms that a series can take.
+fn with_habits(mut rows: Vec<Row>) -> Vec<Row> {
+    for Row { seat, window, values, .. } in &mut rows {
+        match *seat % 5 {
+            0 => values.frequency_mhz -= values.frequency_mhz % 10,
+            1 => values.frequency_mhz = 45_001,
+            2 => values.power_w = (window.0 % 50) as i32 * 40_000_000 + values.power_w % 3,
+            _ => {}
+        }
+    }
+    rows.push(Row { window: SPAN.windows().start, ..Row::default() });
+    sorted(&rows)
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
@@ -89,6 +117,36 @@ proptest! {
             prop_assert_eq!((plane.window, plane.slot), (rows[0].window, rows[0].slot()));
             prop_assert_eq!((plane.totals, plane.fingerprint), (totals, sum));
             prop_assert!(plane.words().eq(words));
+        }
+    }
+
+    #[test]
+    fn packing_keeps_every_row_however_they_were_cut_or_repeated(rows in any_rows(), size in 1..400usize) {
+        let rows = with_habits(rows);
+        let whole = packed([&rows[..]]);
+        prop_assert_eq!(Block::parse(whole.clone())?, Encoder::default().encode(FEEDER, &rows));
+        prop_assert_eq!(&packed(rows.chunks(size).rev()), &whole);
+        prop_assert_eq!(&packed(rows.chunks(size).chain(rows.chunks(size + 7))), &whole);
+        let seat = rows[rows.len() / 2].seat;
+        let of_seat: Vec<_> = rows.iter().copied().filter(|row| row.seat == seat).collect();
+        prop_assert_eq!(Block::rows_of_seat(whole, seat)?, of_seat);
+    }
+
+    #[test]
+    fn garbage_in_a_packed_block_is_refused_or_makes_a_sound_block(
+        rows in any_rows(),
+        edits in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>()), 50),
+    ) {
+        let good = packed([&with_habits(rows[..rows.len().min(100)].to_vec())[..]]);
+        for (at, byte) in edits {
+            let mut bytes = good.to_vec();
+            let at = 8 + at.index(bytes.len() - 8);
+            bytes[at] = byte;
+            prop_assert!(bytes == good || Block::parse(bytes.clone().into()).is_err());
+            let checksum = crc32c::crc32c(&bytes[8..]);
+            bytes[4..8].copy_from_slice(&checksum.to_le_bytes());
+            let Ok(block) = Block::parse(bytes.into()) else { continue };
+            Block::parse(block.bytes().clone())?.rows(&mut Vec::new())?;
         }
     }
 

@@ -13,15 +13,13 @@ const SPARSE: u8 = 64;
 pub fn write(values: &[i32], out: &mut Vec<u8>) {
     let mut base = 0;
     for group in values.chunks(GROUP) {
-        let set: u32 = group.iter().map(|&value| u32::from(value != 0)).sum();
+        let set = count_set(group);
         if set == 0 {
             out.push(SPARSE);
             continue;
         }
-        let (min, max) =
-            group.iter().fold((i32::MAX, i32::MIN), |(min, max), &value| (min.min(value), max.max(value)));
-        let width = (u32::BITS - max.abs_diff(min).leading_zeros()) as u8;
-        if set as usize * (1 + usize::from(width + 1).div_ceil(7)) < packed_len(group.len(), width) {
+        let (min, width) = range(group);
+        if sparse_len(set, width) < packed_len(group.len(), width) {
             write_sparse(group, set as u8, out);
         } else {
             out.push(width);
@@ -30,6 +28,30 @@ pub fn write(values: &[i32], out: &mut Vec<u8>) {
             write_packed(group, base, width, out);
         }
     }
+}
+
+/// About how many bytes [`write`] would make of the values.
+pub fn estimate(values: &[i32]) -> usize {
+    let len = |group: &[i32]| {
+        let width = range(group).1;
+        sparse_len(count_set(group), width).min(packed_len(group.len(), width))
+    };
+    values.chunks(GROUP).map(len).sum()
+}
+
+fn count_set(group: &[i32]) -> u32 {
+    group.iter().map(|&value| u32::from(value != 0)).sum()
+}
+
+/// The least value, and the bits that the others need above it.
+fn range(group: &[i32]) -> (i32, u8) {
+    let (min, max) =
+        group.iter().fold((i32::MAX, i32::MIN), |(min, max), &value| (min.min(value), max.max(value)));
+    (min, (u32::BITS - max.abs_diff(min).leading_zeros()) as u8)
+}
+
+fn sparse_len(set: u32, width: u8) -> usize {
+    set as usize * (1 + usize::from(width + 1).div_ceil(7))
 }
 
 fn packed_len(count: usize, width: u8) -> usize {

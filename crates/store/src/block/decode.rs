@@ -1,17 +1,22 @@
 //! From a block back to rows.
 
-use nordlicht_wire::{Interval, Seat, State, Values, WINDOW_MS, phase_ms};
+use nordlicht_wire::{Interval, Seat, SeatId, State, Values, WINDOW_MS, phase_ms};
 
 use super::history::{History, Previous};
 use super::varint::Input;
 use super::{Block, Columns, Damage, column, plane};
-use crate::Row;
+use crate::{Row, Span};
 
 impl Block {
     /// Appends the rows in the order of (window, slot, seat), or on damage nothing.
     pub fn rows(&self, out: &mut Vec<Row>) -> Result<(), Damage> {
         let before = out.len();
-        self.decode(out).inspect_err(|_| out.truncate(before))
+        out.reserve(self.readings as usize);
+        let seat = |index| Seat { feeder: self.feeder, index };
+        self.visit(|place, index, timing, values| {
+            out.push(row(self.span, place, seat(index), timing, values))
+        })
+        .inspect_err(|_| out.truncate(before))
     }
 
     fn columns(&self) -> Result<Columns, Damage> {
@@ -28,15 +33,17 @@ impl Block {
         if input.0.is_empty() { Ok(columns) } else { Err(Damage::Malformed) }
     }
 
-    fn decode(&self, out: &mut Vec<Row>) -> Result<(), Damage> {
+    /// Passes on each reading's place, seat, timing and values, in the order of the rows.
+    #[inline]
+    pub(super) fn visit(&self, mut visit: impl FnMut(u16, SeatId, u16, Values)) -> Result<(), Damage> {
         let columns = self.columns()?;
         let mut all = columns.timing.iter().zip(&columns.frequency);
         let mut first = columns.power.iter().zip(&columns.state);
         let mut later = columns.power_change.iter().zip(&columns.state_change);
         let mut history = History::default();
         history.reset(self.readings as usize);
-        out.reserve(self.readings as usize);
         for plane in self.planes() {
+            let place = plane.place();
             for (word, bits) in plane.words() {
                 for seat in plane::seats_of(word, bits) {
                     let (&timing, &frequency) = all.next().ok_or(Damage::Malformed)?;
@@ -50,20 +57,32 @@ impl Block {
                     };
                     let values = Values { power_w, frequency_mhz: frequency as u16, state: State(state) };
                     *previous = Previous::new(seat, values);
-
-                    let interval = Interval::from_bits(timing as u8);
-                    if plane.slot >> interval as u8 != 0 {
-                        return Err(Damage::Malformed);
-                    }
-                    let phase = phase_ms(Seat { feeder: self.feeder, index: seat });
-                    let offset_ms = interval.offset_ms(phase, plane.slot) ^ (timing >> 2) as u8;
-                    if u64::from(offset_ms) >= WINDOW_MS || interval.slot(offset_ms) != plane.slot {
-                        return Err(Damage::Malformed);
-                    }
-                    out.push(Row { window: plane.window, seat, offset_ms, interval, values });
+                    check_timing(Seat { feeder: self.feeder, index: seat }, place, timing as u16)?;
+                    visit(place, seat, timing as u16, values);
                 }
             }
         }
         Ok(())
     }
+}
+
+#[inline]
+pub(super) fn check_timing(seat: Seat, place: u16, timing: u16) -> Result<(), Damage> {
+    let (interval, slot) = (Interval::from_bits(timing as u8), place as u8 % 8);
+    let is_in_slot = |offset_ms| u64::from(offset_ms) < WINDOW_MS && interval.slot(offset_ms) == slot;
+    let is_sound = slot >> interval as u8 == 0 && (timing < 4 || is_in_slot(offset_ms(seat, slot, timing)));
+    if is_sound { Ok(()) } else { Err(Damage::Malformed) }
+}
+
+#[inline]
+fn offset_ms(seat: Seat, slot: u8, timing: u16) -> u8 {
+    Interval::from_bits(timing as u8).offset_ms(phase_ms(seat), slot) ^ (timing >> 2) as u8
+}
+
+/// `timing` has passed [`check_timing`].
+#[inline]
+pub(super) fn row(span: Span, place: u16, seat: Seat, timing: u16, values: Values) -> Row {
+    let (window, offset_ms) =
+        (span.windows().start.plus((place / 8).into()), offset_ms(seat, place as u8 % 8, timing));
+    Row { window, seat: seat.index, offset_ms, interval: Interval::from_bits(timing as u8), values }
 }

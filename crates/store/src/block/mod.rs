@@ -5,19 +5,21 @@ mod decode;
 mod encode;
 mod grid;
 mod history;
+pub(crate) mod packed;
 mod plane;
 pub(crate) mod varint;
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, SeatId, Window};
 
 pub use encode::Encoder;
+use packed::Unpacker;
 pub use plane::Plane;
 use varint::Input;
 
-use crate::Span;
+use crate::{Row, Span};
 
 /// Starts every block, so that the next one can be found after damage.
 const MAGIC: [u8; 3] = [0xD7, b'N', b'B'];
@@ -69,7 +71,25 @@ impl Block {
         }
     }
 
+    /// The rows of one seat in a block as it is stored, oldest first. It is quicker than [`Block::parse`].
+    pub fn rows_of_seat(bytes: Bytes, seat: SeatId) -> Result<Vec<Row>, Damage> {
+        let mut rows = Vec::new();
+        if bytes.starts_with(&packed::MAGIC_AND_VERSION) {
+            Unpacker::default().rows(&bytes, |other| other == seat, &mut rows)?;
+        } else {
+            Self::parse(bytes)?.rows(&mut rows)?;
+            rows.retain(|row| row.seat == seat);
+        }
+        Ok(rows)
+    }
+
+    /// A packed block, as sealed files have them, becomes an ordinary one with the same readings.
     pub fn parse(bytes: Bytes) -> Result<Self, Damage> {
+        if bytes.starts_with(&packed::MAGIC_AND_VERSION) {
+            let mut rows = Vec::with_capacity(bytes.len());
+            let feeder = Unpacker::default().rows(&bytes, |_| true, &mut rows)?;
+            return Ok(Encoder::default().encode(feeder, &rows));
+        }
         if Self::stated_len(&bytes)? != bytes.len() {
             return Err(Damage::Length);
         }

@@ -34,6 +34,11 @@ impl<'a> Plane<'a> {
         self.seats.flat_map(|(word, bits)| seats_of(word, bits))
     }
 
+    /// 8 times its window's position in the span, plus its slot.
+    pub(super) fn place(&self) -> u16 {
+        (self.window.0 % Span::WINDOWS) as u16 * 8 + u16::from(self.slot)
+    }
+
     pub(super) fn read(input: &mut Input<'a>, span: Span, version: u8) -> Result<Self, Damage> {
         let place: u16 = input.varint()?;
         let readings = input.varint()?;

@@ -8,7 +8,6 @@ mod file;
 mod folder;
 mod incoming;
 mod index;
-mod pack;
 mod scan;
 mod scrub;
 mod verify;

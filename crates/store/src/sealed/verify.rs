@@ -5,8 +5,8 @@ use std::io;
 use nordlicht_core::catalogue::Seal;
 
 use super::SealedFile;
-use super::pack::Unpacker;
 use crate::Damage;
+use crate::block::packed::Unpacker;
 
 const STEP_BYTES: u64 = 2 << 20;
 
@@ -48,7 +48,7 @@ impl Verifier {
         let blocks = self.file.blocks(entries)?;
         if self.check == Check::Readings {
             for block in blocks {
-                self.fingerprint = self.fingerprint.wrapping_add(self.unpacker.fingerprint(block)?);
+                self.fingerprint = self.fingerprint.wrapping_add(self.unpacker.fingerprint(&block)?);
             }
             if rest.is_empty() && self.fingerprint != self.file.seal().fingerprint {
                 return Err(Damage::Malformed.into());

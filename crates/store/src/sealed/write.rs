@@ -7,7 +7,7 @@ use nordlicht_wire::FeederId;
 
 use super::draft::Draft;
 use super::index::{Entry, Index};
-use super::pack::Packer;
+use crate::block::packed::Packer;
 use crate::{Block, Reader, Span};
 
 /// About 6 MB of blocks, and 20 ms.

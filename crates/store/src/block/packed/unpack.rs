@@ -1,0 +1,83 @@
+//! From a packed block back to readings.
+
+use nordlicht_wire::{FeederId, Seat, SeatId};
+
+use super::series::{Coder, PLACES};
+use super::{MAGIC_AND_VERSION, Sample, salt};
+use crate::block::varint::Input;
+use crate::block::{CHECKSUM, decode, plane};
+use crate::{Damage, Row, Span};
+
+/// Keeps its buffers between blocks.
+#[derive(Default)]
+pub struct Unpacker {
+    coder: Coder,
+    samples: Vec<Sample>,
+}
+
+impl Unpacker {
+    /// Appends the rows of the `chosen` seats, in the order of (seat, window, slot), and returns the feeder.
+    pub fn rows(
+        &mut self,
+        bytes: &[u8],
+        chosen: impl Fn(SeatId) -> bool,
+        out: &mut Vec<Row>,
+    ) -> Result<FeederId, Damage> {
+        self.visit(bytes, |span, seat, samples| {
+            for &Sample { values, timing, place } in if chosen(seat.index) { samples } else { &[] } {
+                decode::check_timing(seat, place, timing)?;
+                out.push(decode::row(span, place, seat, timing, values));
+            }
+            Ok(())
+        })
+    }
+
+    pub fn fingerprint(&mut self, bytes: &[u8]) -> Result<u64, Damage> {
+        let mut sum = 0u64;
+        self.visit(bytes, |span, seat, samples| {
+            let salt = salt(seat.feeder, span);
+            sum = samples
+                .iter()
+                .fold(sum, |sum, sample| sum.wrapping_add(sample.fingerprint(salt, seat.index)));
+            Ok(())
+        })?;
+        Ok(sum)
+    }
+
+    fn visit(
+        &mut self,
+        bytes: &[u8],
+        mut visit: impl FnMut(Span, Seat, &[Sample]) -> Result<(), Damage>,
+    ) -> Result<FeederId, Damage> {
+        let mut input = Input(bytes);
+        if input.array()? != MAGIC_AND_VERSION {
+            return Err(Damage::NotABlock);
+        }
+        if input.array()? != crc32c::crc32c(&bytes[CHECKSUM.end..]).to_le_bytes() {
+            return Err(Damage::Checksum);
+        }
+        let (feeder, span) = (input.varint()?, Span(input.varint()?));
+        let (mut planes, mut place, mut mhz) = (Vec::new(), 0u16, 0u16);
+        for _ in 0..input.varint::<u16>()? {
+            let gap = input.varint()?;
+            (place, mhz) = (place.saturating_add(gap), mhz.wrapping_add(input.signed()? as u16));
+            let is_in_span = span.windows().contains(&span.windows().start.plus((place / 8).into()));
+            if gap == 0 && !planes.is_empty() || usize::from(place) >= PLACES || !is_in_span {
+                return Err(Damage::Malformed);
+            }
+            planes.push((place, mhz));
+        }
+        self.coder.start(planes);
+        let mut next_word = 0u32;
+        while !input.0.is_empty() {
+            let word = next_word.checked_add(input.varint()?).filter(|word| *word < plane::SEATS / 64);
+            let word = word.ok_or(Damage::Malformed)?;
+            next_word = word + 1;
+            for index in plane::seats_of(word as usize, u64::from_le_bytes(input.array()?)) {
+                self.coder.read(&mut input, &mut self.samples)?;
+                visit(span, Seat { feeder, index }, &self.samples)?;
+            }
+        }
+        Ok(feeder)
+    }
+}
