@@ -5,6 +5,7 @@
 
 mod block;
 mod log;
+pub mod past;
 mod row;
 mod sealed;
 mod union;

@@ -8,11 +8,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use common::{ALL_WINDOWS, Id, block, contents, ids, open};
-use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::{Disk, MemoryDisk};
+use nordlicht_core::{Mono, Placement};
 use nordlicht_store::{
-    Block, Check, Encoder, Retention, Scrub, Sealed, Span, Store, is_damage, locate_blocks,
+    Block, Check, Encoder, Retention, Scrub, Sealed, Span, Store, is_damage, locate_blocks, past,
 };
 use nordlicht_wire::{FeederId, Window};
 use rand::rngs::StdRng;
@@ -265,6 +265,30 @@ fn the_scrub_starts_again_after_a_pass_and_notices_deleted_files() {
     gateway.disk.remove(&gateway.file(".sealed").0).unwrap();
     scrub.step(Mono(3_000_000)).unwrap();
     assert_eq!((gateway.sealed.damaged(), gateway.sealed.list().unwrap().len()), (1, 1));
+}
+
+#[test]
+fn a_written_past_is_on_both_holders_and_in_the_catalogue() {
+    let placements =
+        [(0, 1), (1, 0), (2, 1)].map(|(owner, copy)| Placement { epoch: 1, owner, copy, relays: [0, 0] });
+    let disks = [0, 1, 2].map(|_| MemoryDisk::new());
+    let folders =
+        (0..).zip(&disks).map(|(index, disk)| (index, Arc::new(disk.clone()) as Arc<dyn Disk>)).collect();
+    let catalogue = past::write(&placements, &folders, Window(2900)..Window(3050), |feeders, windows| {
+        let of = |&feeder: &u16| {
+            block(&Vec::from_iter(readings(feeder..feeder + 1, windows.start.0..windows.end.0, 2)))
+        };
+        feeders.iter().map(of).collect()
+    });
+    let catalogue = catalogue.unwrap();
+    assert_eq!((catalogue.files().count(), catalogue.sealed_until), (4, Window(3050)));
+    for (disk, feeders) in disks.iter().zip([0..2, 0..3, 2..3]) {
+        disk.power_cut();
+        assert_eq!(
+            Gateway::on(disk).scan(&[], ALL_WINDOWS, 1 << 20).unwrap(),
+            readings(feeders, 2900..3050, 2)
+        );
+    }
 }
 
 /// Its checksum is good, and its last column is cut short.

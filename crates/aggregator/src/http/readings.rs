@@ -211,14 +211,11 @@ fn seats_of(roster: &Roster, device: DeviceId) -> Vec<(FeederId, Run)> {
 }
 
 fn rows_of(page: BlockPage, seat: SeatId) -> Result<Vec<Row>, Failure> {
-    let (mut all, mut mine) = (Vec::new(), Vec::new());
-    for bytes in page.blocks {
-        let decoded = Block::parse(bytes).and_then(|block| block.rows(&mut all));
-        decoded
-            .map_err(|damage| Failure::unavailable(format!("a gateway sent a damaged block: {damage}")))?;
-        mine.extend(all.drain(..).filter(|row| row.seat == seat));
-    }
-    Ok(mine)
+    let rows = page.blocks.into_iter().map(|bytes| Block::rows_of_seat(bytes, seat));
+    let rows = rows.collect::<Result<Vec<_>, _>>();
+    Ok(rows
+        .map_err(|damage| Failure::unavailable(format!("a gateway sent a damaged block: {damage}")))?
+        .concat())
 }
 
 fn reading(feeder: FeederId, row: &Row) -> Reading {
