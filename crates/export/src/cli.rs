@@ -1,4 +1,4 @@
-//! `nordlicht export`.
+//! `nordlicht export` and `nordlicht report`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use nordlicht_aggregator::UNSETTLED_LOG_WINDOWS;
 use nordlicht_aggregator::cli::Target;
 use nordlicht_aggregator::client::{Client, Scope};
 use nordlicht_aggregator::moment::{self, Moment};
@@ -17,13 +16,15 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use crate::output::Output;
 use crate::selection::Selection;
 use crate::table::{self, Table};
-use crate::{expiry, history, readings};
+use crate::{expiry, history, readings, report};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Write a time range of a running cluster's data to a Parquet or CSV file
     #[command(subcommand)]
     Export(Export),
+    /// Write the frequency, and the megawatts asked, available and delivered, to one page or to CSV
+    Report(report::Options),
 }
 
 #[derive(clap::Subcommand)]
@@ -77,7 +78,10 @@ pub struct Options {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        let Self::Export(export) = self;
+        let export = match self {
+            Self::Export(export) => export,
+            Self::Report(options) => return options.run().map(|()| ExitCode::SUCCESS),
+        };
         match export {
             Export::Readings(options) => {
                 options.export("readings", table::READINGS, |client, selection, output, bar| {
@@ -128,13 +132,7 @@ impl Options {
         let output = Output::create(&self.out, table)?;
         remove_on_signal(output.partial().to_owned())?;
         let client = self.cluster.client()?;
-        // The time first, so that the roster has every seat of the range.
-        let now_ms = client.nodes()?.time;
-        let selection =
-            Selection::new(client.roster()?, now_ms, self.from..self.to, &self.region, &self.feeder)?;
-        // The newest readings are still on their way, and the command log names a gap only once it has settled.
-        let settled_ms = selection.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
-        std::thread::sleep(Duration::from_millis(settled_ms.saturating_sub(now_ms)));
+        let selection = Selection::settled(&client, self.from..self.to, &self.region, &self.feeder)?;
 
         let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);

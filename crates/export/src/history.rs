@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use indicatif::{HumanCount, ProgressBar};
 use nordlicht_aggregator::client::{Client, Error, Scope};
 use nordlicht_aggregator::moment;
-use nordlicht_aggregator::reply::{Command, Step};
+use nordlicht_aggregator::reply::{Aggregate, Command, Step};
 use nordlicht_wire::Window;
 
 use crate::output::Output;
@@ -19,27 +19,37 @@ pub fn windows(
     output: &Output<table::Window>,
     bar: &ProgressBar,
 ) -> Result<()> {
-    let ids = if scope == Scope::Regions { selection.regions() } else { selection.feeder_ids().to_vec() };
     let (mut batch, mut stale) = (output.batch(), 0);
-    each_page(selection, bar, |from| {
-        let page = retry(|_| {
-            let mut pages = client.window_pages(scope, &ids, from..selection.windows.end, step);
-            Ok(pages.next().context("no page")??)
-        })?;
-        // A coarse window that only reaches into the range belongs to the range before it.
-        for aggregate in page.windows.into_iter().filter(|one| selection.windows.contains(&one.window())) {
-            let region =
-                if scope == Scope::Regions { aggregate.id } else { selection.region_of(aggregate.id) };
-            stale += u64::from(aggregate.stale);
-            batch.push(table::Window { aggregate, region })?;
-        }
-        Ok(page.next)
+    each_window(client, selection, (scope, step), bar, |aggregate| {
+        let region = if scope == Scope::Regions { aggregate.id } else { selection.region_of(aggregate.id) };
+        stale += u64::from(aggregate.stale);
+        batch.push(table::Window { aggregate, region })
     })?;
     if stale > 0 {
         let what = "windows are marked `stale`: more may be saved than any aggregator has counted";
         bar.suspend(|| eprintln!("warning: {} {what}", HumanCount(stale)));
     }
     batch.flush()
+}
+
+pub fn each_window(
+    client: &Client,
+    selection: &Selection,
+    (scope, step): (Scope, Step),
+    bar: &ProgressBar,
+    mut take: impl FnMut(Aggregate) -> Result<()>,
+) -> Result<()> {
+    let ids = if scope == Scope::Regions { selection.regions() } else { selection.feeder_ids().to_vec() };
+    each_page(selection, bar, |from| {
+        let page = retry(|_| {
+            let mut pages = client.window_pages(scope, &ids, from..selection.windows.end, step);
+            Ok(pages.next().context("no page")??)
+        })?;
+        // A coarse window that only reaches into the range belongs to the range before it.
+        let mut inside = page.windows.into_iter().filter(|one| selection.windows.contains(&one.window()));
+        inside.try_for_each(&mut take)?;
+        Ok(page.next)
+    })
 }
 
 pub fn commands(

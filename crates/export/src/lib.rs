@@ -7,6 +7,7 @@ mod history;
 mod output;
 mod parquet;
 mod readings;
+mod report;
 mod retry;
 mod selection;
 mod table;

@@ -1,8 +1,11 @@
 //! What to export: whole windows of some feeders, checked against the cluster.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use nordlicht_aggregator::UNSETTLED_LOG_WINDOWS;
+use nordlicht_aggregator::client::Client;
 use nordlicht_aggregator::moment::{self, Moment};
 use nordlicht_core::Roster;
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
@@ -15,6 +18,22 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// [`Self::new`] for a running cluster. It returns once the last window has settled.
+    pub fn settled(
+        client: &Client,
+        times: Range<Moment>,
+        regions: &[RegionId],
+        feeders: &[FeederId],
+    ) -> Result<Self> {
+        // The time first, so that the roster has every seat of the range.
+        let now_ms = client.nodes()?.time;
+        let selection = Self::new(client.roster()?, now_ms, times, regions, feeders)?;
+        // The newest readings are still on their way, and the command log names a gap only once it has settled.
+        let settled_ms = selection.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
+        std::thread::sleep(Duration::from_millis(settled_ms.saturating_sub(now_ms)));
+        Ok(selection)
+    }
+
     /// The windows that start in `times` and have ended, of `feeders`, of `regions`, or else of all.
     pub fn new(
         roster: Roster,

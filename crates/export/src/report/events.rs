@@ -1,0 +1,138 @@
+//! The times in which a region was asked for power, and how it answered.
+
+use std::ops::Range;
+
+use nordlicht_aggregator::reply::{Aggregate, ClassBalance};
+use nordlicht_wire::Class;
+
+use super::series::balance;
+
+/// Less of the reserve than this is no event.
+const LEAST_SHARE: f64 = 0.01;
+/// The shares of the most that was asked for which a response is timed.
+pub const LEVELS: [f64; 2] = [0.5, 0.9];
+
+/// Consecutive windows that ask for power in one direction.
+pub struct Event {
+    pub places: Range<usize>,
+    /// 1 or -1.
+    sign: f64,
+}
+
+/// What all devices, or one class, did in an event. Powers have the event's sign.
+#[derive(Debug, Default, PartialEq)]
+pub struct Response {
+    pub most_asked_w: f64,
+    pub least_reserve_w: f64,
+    pub most_delivered_w: f64,
+    pub asked_wh: f64,
+    pub delivered_wh: f64,
+    /// From when so much was first asked to when it was first delivered. `None` if it never was.
+    pub seconds: [Option<f64>; LEVELS.len()],
+}
+
+fn reserve_w(balance: &ClassBalance, sign: f64) -> f64 {
+    if sign > 0.0 { balance.reserve_up_w } else { balance.reserve_down_w }
+}
+
+pub fn events(windows: &[Aggregate]) -> Vec<Event> {
+    let sign = |window: &Aggregate| {
+        let all = balance(window, None)?;
+        all.asked_w.filter(|watts| watts.abs() > LEAST_SHARE * reserve_w(&all, *watts)).map(f64::signum)
+    };
+    let mut end = 0;
+    let runs = windows.chunk_by(|a, b| sign(a) == sign(b) && a.window_end == b.window_start);
+    let event = |run: &[Aggregate]| {
+        end += run.len();
+        Some(Event { places: end - run.len()..end, sign: sign(&run[0])? })
+    };
+    runs.filter_map(event).collect()
+}
+
+impl Event {
+    pub fn response(&self, windows: &[Aggregate], part: Option<Class>) -> Response {
+        let (sign, inside) = (self.sign, &windows[self.places.clone()]);
+        let asked = |window: &Aggregate| Some(sign * balance(window, part)?.asked_w?);
+        let delivered = |window: &Aggregate| Some(sign * balance(window, part)?.delivered_w);
+        let most = |of: &dyn Fn(&Aggregate) -> Option<f64>| inside.iter().filter_map(of).fold(0.0, f64::max);
+        let energy = |of: &dyn Fn(&Aggregate) -> Option<f64>| {
+            let watt_ms =
+                inside.iter().filter_map(|it| Some(of(it)? * (it.window_end - it.window_start) as f64));
+            sign * watt_ms.sum::<f64>() / 3.6e6
+        };
+        let reserves = inside.iter().filter_map(|window| Some(reserve_w(&balance(window, part)?, sign)));
+        // The window before gives the level from which both start.
+        let timed = &windows[self.places.start.saturating_sub(1)..self.places.end];
+        let most_asked_w = most(&asked);
+        let seconds = |level_w: f64| {
+            Some((reaches(timed, delivered, level_w)? - reaches(timed, asked, level_w)?).max(0.0))
+        };
+        Response {
+            most_asked_w: sign * most_asked_w,
+            least_reserve_w: sign * reserves.reduce(f64::min).unwrap_or(0.0),
+            most_delivered_w: sign * most(&delivered),
+            asked_wh: energy(&asked),
+            delivered_wh: energy(&delivered),
+            seconds: LEVELS.map(|level| seconds(level * most_asked_w).filter(|_| most_asked_w > 0.0)),
+        }
+    }
+}
+
+/// The second at which a figure first reaches `level`, on straight lines between the middles of the windows.
+fn reaches(windows: &[Aggregate], figure: impl Fn(&Aggregate) -> Option<f64>, level: f64) -> Option<f64> {
+    let place = windows.iter().position(|window| figure(window).is_some_and(|value| value >= level))?;
+    let (window, value) = (&windows[place], figure(&windows[place])?);
+    let before =
+        windows[..place].last().filter(|before| before.window_end == window.window_start).and_then(figure);
+    let early = before.map_or(0.0, |before| (value - level) / (value - before));
+    let length_ms = (window.window_end - window.window_start) as f64;
+    Some(((window.window_start - windows[0].window_start) as f64 + (0.5 - early) * length_ms) / 1000.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 1 MW of reserve each way, and each figure as a window's mean.
+    fn windows(asked_w: impl Fn(f64) -> f64, delivered_w: impl Fn(f64) -> f64) -> Vec<Aggregate> {
+        let window = |start: u64| {
+            let mean = |of: &dyn Fn(f64) -> f64| {
+                (start..start + 200).map(|ms| of(ms as f64 / 1000.0)).sum::<f64>() / 200.0
+            };
+            Aggregate {
+                window_start: start,
+                window_end: start + 200,
+                reserve_up_w: Some(1e6),
+                reserve_down_w: Some(1e6),
+                asked_w: Some(mean(&asked_w)),
+                delivered_w: Some(mean(&delivered_w)),
+                ..Aggregate::default()
+            }
+        };
+        (0..20_000).step_by(200).map(window).collect()
+    }
+
+    #[test]
+    fn a_lag_of_a_second_is_timed_in_both_directions_wherever_the_step_falls_in_its_window() {
+        for (at, watts) in [(2.0, 9e5), (2.07, -9e5), (2.13, 9e5)] {
+            let asked = |s: f64| if (at..at + 10.0).contains(&s) { watts } else { 5e3 };
+            let windows = windows(asked, |s| asked(s) * (1.0 - (at - s).exp()).max(0.0));
+            let [event] = &events(&windows)[..] else { panic!("not one event") };
+            let response = event.response(&windows, None);
+            assert_eq!((response.most_asked_w, response.least_reserve_w), (watts, 1e6f64.copysign(watts)));
+            assert!((response.asked_wh / (watts / 360.0) - 1.0).abs() < 0.01, "{response:?}");
+            assert!((response.delivered_wh / response.asked_wh - 0.9).abs() < 0.01, "{response:?}");
+            let [half, most] = response.seconds.map(Option::unwrap);
+            assert!((half - 0.69).abs() < 0.05 && (most - 2.3).abs() < 0.2, "{response:?}");
+        }
+    }
+
+    #[test]
+    fn an_event_that_nobody_answers_has_no_response_time_and_a_turn_or_a_gap_ends_an_event() {
+        let mut windows = windows(|s| if s < 10.0 { 5e5 } else { -5e5 }, |_| 0.0);
+        windows.remove(20);
+        let events = events(&windows);
+        assert!(events.iter().map(|event| event.places.clone()).eq([0..20, 20..49, 49..99]));
+        assert_eq!(events[2].response(&windows, None).seconds, [None; 2]);
+    }
+}

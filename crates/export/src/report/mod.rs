@@ -1,0 +1,108 @@
+//! `nordlicht report`: what the regions were asked for, could give and gave. It reads aggregates, not readings.
+
+mod events;
+mod page;
+mod series;
+mod table;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{HumanCount, ProgressBar};
+use nordlicht_aggregator::cli::Target;
+use nordlicht_aggregator::client::{Client, Scope};
+use nordlicht_aggregator::moment::{self, Moment};
+use nordlicht_aggregator::reply::Step;
+use nordlicht_wire::RegionId;
+
+use self::series::Series;
+use crate::output::{Output, folder};
+use crate::selection::Selection;
+use crate::{expiry, history};
+
+/// The step is the finest that gives each region no more windows: 30 minutes of 200 ms.
+const USUAL_WINDOWS: u64 = 9000;
+/// Over all regions. A page of so many is about 60 MB.
+const MAX_WINDOWS: u64 = 500_000;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    cluster: Target,
+    /// The start: 2027-01-04T18:00:00Z, a time ago such as -10m, or milliseconds since 1970
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    from: Moment,
+    /// The end, which is not included
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true, default_value = "now")]
+    to: Moment,
+    /// Only these regions, separated by commas
+    #[arg(long, value_delimiter = ',')]
+    region: Vec<RegionId>,
+    /// The length of a window. By default 200ms for up to 30 minutes, 1s for up to 150, and then 1min
+    #[arg(long)]
+    step: Option<Step>,
+    /// The file to write or replace: FILE.html or FILE.csv
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Write the file even if retention has deleted a part of the range
+    #[arg(long)]
+    allow_missing: bool,
+}
+
+impl Options {
+    pub fn run(self) -> Result<()> {
+        let is_page = match self.out.extension().map(|extension| extension.to_ascii_lowercase()) {
+            Some(extension) if extension == "html" => true,
+            Some(extension) if extension == "csv" => false,
+            _ => bail!("--out must end in .html or .csv, and {} doesn't", self.out.display()),
+        };
+        let client = self.cluster.client()?;
+        let selection = Selection::settled(&client, self.from..self.to, &self.region, &[])?;
+        let windows =
+            |step: Step| (selection.windows.end.0.saturating_sub(selection.windows.start.0)) / step.windows();
+        let usual = Step::ALL.into_iter().find(|step| windows(*step) <= USUAL_WINDOWS);
+        let step = self.step.or(usual).unwrap_or(Step::Minute);
+        if !self.allow_missing {
+            expiry::check(&client, &selection.windows, step)?;
+        }
+        let regions = fetch(&client, &selection, step)?;
+        let [from, to] =
+            [selection.windows.start, selection.windows.end].map(|at| moment::text(at.start_ms()));
+        ensure!(!regions.is_empty(), "no window of {} is recorded from {from} to {to}", step.name());
+        if is_page {
+            write_whole(&self.out, &page::render(&regions, (&from, &to), step))
+                .with_context(|| format!("cannot write {}", self.out.display()))?;
+        } else {
+            table::write(&regions, Output::create(&self.out, table::COLUMNS)?)?;
+        }
+        let (count, file) = (regions.len(), self.out.display());
+        println!("Wrote {count} regions from {from} to {to}, in windows of {}, to {file}", step.name());
+        Ok(())
+    }
+}
+
+/// Each region that has any window.
+fn fetch(client: &Client, selection: &Selection, step: Step) -> Result<Vec<Series>> {
+    let (ids, mut count) = (selection.regions(), 0);
+    let mut regions: Vec<_> =
+        ids.iter().map(|&id| Series { region: Some(id), windows: Vec::new() }).collect();
+    history::each_window(client, selection, (Scope::Regions, step), &ProgressBar::hidden(), |window| {
+        count += 1;
+        ensure!(
+            count <= MAX_WINDOWS,
+            "a report holds at most {} windows; give a shorter range, a longer --step or fewer regions",
+            HumanCount(MAX_WINDOWS)
+        );
+        ids.binary_search(&window.id).into_iter().for_each(|place| regions[place].windows.push(window));
+        Ok(())
+    })?;
+    regions.retain(|region| !region.windows.is_empty());
+    Ok(regions)
+}
+
+fn write_whole(path: &Path, text: &str) -> Result<()> {
+    let mut file = tempfile::Builder::new().prefix(".report-").tempfile_in(folder(path))?;
+    file.write_all(text.as_bytes())?;
+    Ok(file.persist(path)?.sync_all()?)
+}

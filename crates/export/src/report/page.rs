@@ -1,0 +1,143 @@
+//! The report as one page that needs no other file. It holds only numbers and words of its own.
+
+use nordlicht_aggregator::moment;
+use nordlicht_aggregator::reply::{Aggregate, ClassBalance, Step};
+use serde_json::{Value, json};
+
+use super::events::{Event, Response, events};
+use super::series::{PARTS, Series, balance, name};
+
+/// Of each region. A frequency that wanders about the deadband's edge makes many small events.
+const MAX_EVENTS: usize = 50;
+
+pub fn render(regions: &[Series], (from, to): (&str, &str), step: Step) -> String {
+    let fleet = (regions.len() > 1).then(|| Series::sum(regions));
+    let all = fleet.iter().chain(regions);
+    let data: Vec<_> = all.clone().map(|series| columns(&series.windows)).collect();
+    let parts = [
+        ("FROM", from),
+        ("UNTIL", to),
+        ("STEP", step.name()),
+        ("SECTIONS", &all.map(section).collect::<String>()),
+        ("DATA", &Value::from(data).to_string()),
+        ("CHART_STYLE", include_str!("../../../aggregator/console/vendor/uPlot.min.css")),
+        ("CHART_SCRIPT", include_str!("../../../aggregator/console/vendor/uPlot.iife.min.js")),
+    ];
+    let fill = |page: String, (name, text): (&str, &str)| page.replace(&format!("${name}$"), text);
+    parts.into_iter().fold(include_str!("page.html").to_owned(), fill)
+}
+
+/// What the charts draw. A gap gets a point without values, so that no line crosses it.
+fn columns(windows: &[Aggregate]) -> Value {
+    let mut points = Vec::new();
+    for run in windows.chunk_by(|a, b| a.window_end == b.window_start) {
+        points
+            .extend(run.iter().map(|window| (window.window_start.midpoint(window.window_end), Some(window))));
+        points.push((run[run.len() - 1].window_end, None));
+    }
+    let column = |figure: &dyn Fn(&Aggregate) -> Option<f64>| -> Vec<Option<i64>> {
+        points.iter().map(|(_, window)| Some(figure((*window)?)? as i64)).collect()
+    };
+    let watts = PARTS.map(|part| {
+        let figures: [fn(ClassBalance) -> Option<f64>; 4] = [
+            |it| it.asked_w,
+            |it| Some(it.delivered_w),
+            |it| Some(it.reserve_up_w),
+            |it| Some(-it.reserve_down_w),
+        ];
+        figures.map(|figure| column(&|window| figure(balance(window, part)?)))
+    });
+    let shares: [fn(&Aggregate) -> Option<f64>; 3] =
+        [|it| Some(it.coverage), |it| it.headroom_coverage, |it| it.following];
+    json!({
+        "ms": points.iter().map(|(ms, _)| ms).collect::<Vec<_>>(),
+        "mhz": column(&|window| Some((window.median_hz? * 1000.0).round())),
+        "permille": shares.map(|share| column(&|window| Some(permille(share(window)?)))),
+        "watts": watts,
+    })
+}
+
+/// Rounded down.
+fn permille(share: f64) -> f64 {
+    ((share * 1e6).round() / 1000.0).floor()
+}
+
+fn section(Series { region, windows }: &Series) -> String {
+    let title = region.map_or("These regions together".to_owned(), |id| format!("Region {id}"));
+    let count = |is: fn(&Aggregate) -> bool| windows.iter().filter(|window| is(window)).count();
+    let doubts = [
+        (count(|it| it.partial), "are partial"),
+        (count(|it| it.stale), "are stale"),
+        (count(|it| it.delivered_w.is_none()), "have no record of megawatts"),
+        (count(|it| it.delivered_w.is_some() && it.asked_w.is_none()), "had no command in force"),
+        (
+            windows.chunk_by(|a, b| a.window_end == b.window_start).count().saturating_sub(1),
+            "follow a gap in the record",
+        ),
+    ];
+    let doubts = doubts.into_iter().filter(|(count, _)| *count > 0);
+    let doubts: String = doubts.map(|(count, what)| format!(" <mark>{count} {what}.</mark>")).collect();
+
+    let mut events = events(windows);
+    let found = events.len();
+    events.sort_by_cached_key(|event| -event.response(windows, None).asked_wh.abs() as i64);
+    events.truncate(MAX_EVENTS);
+    events.sort_by_key(|event| event.places.start);
+    let events = match found {
+        0 => "<p>No power was asked for.</p>".to_owned(),
+        _ => format!(
+            "<table><caption>Events: {found}{}</caption><thead><tr><th>Start<th>Length, s<th>Farthest Hz<th>Least coverage\
+             <th>Least with headroom<th>Class<th>Most asked, MW<th>Least reserve, MW<th>Most delivered, MW<th>Asked, kWh\
+             <th>Delivered, kWh<th>To 50%, s<th>To 90%, s</thead>{}</table>",
+            if found > MAX_EVENTS {
+                format!(", of which the {MAX_EVENTS} largest are listed")
+            } else {
+                String::new()
+            },
+            events.iter().map(|event| event_rows(event, windows)).collect::<String>()
+        ),
+    };
+    format!(
+        "<section><h2>{title}</h2><p>{} windows.{doubts}</p><div class=charts></div>{events}</section>\n",
+        windows.len()
+    )
+}
+
+fn event_rows(event: &Event, windows: &[Aggregate]) -> String {
+    let inside = &windows[event.places.clone()];
+    let (start, end) = (inside[0].window_start, inside[inside.len() - 1].window_end);
+    let farthest = inside
+        .iter()
+        .filter_map(|it| it.median_hz)
+        .max_by(|a, b| (a - 50.0).abs().total_cmp(&(b - 50.0).abs()));
+    let least = |share: fn(&Aggregate) -> Option<f64>| {
+        format!("{:.1}%", permille(inside.iter().filter_map(share).fold(1.0, f64::min)) / 10.0)
+    };
+    let shared = [
+        moment::text(start),
+        format!("{:.1}", (end - start) as f64 / 1000.0),
+        farthest.map_or(String::new(), |hertz| format!("{hertz:.3}")),
+        least(|it| Some(it.coverage)),
+        least(|it| it.headroom_coverage),
+    ];
+    let mut shared: String = shared.map(|cell| format!("<td rowspan={}>{cell}", PARTS.len())).concat();
+    let row = |part| {
+        let Response { most_asked_w, least_reserve_w, most_delivered_w, asked_wh, delivered_wh, seconds } =
+            event.response(windows, part);
+        // Adding 0 takes the sign off a negative zero.
+        let figures = [
+            most_asked_w / 1e6,
+            least_reserve_w / 1e6,
+            most_delivered_w / 1e6,
+            asked_wh / 1e3,
+            delivered_wh / 1e3,
+        ];
+        let figures =
+            figures.map(|figure| format!("<td>{:.3}", (figure * 1000.0).round() / 1000.0 + 0.0)).concat();
+        let never = if most_asked_w == 0.0 { "<td>" } else { "<td>not reached" };
+        let seconds =
+            seconds.map(|seconds| seconds.map_or(never.to_owned(), |s| format!("<td>{s:.2}"))).concat();
+        format!("<tr>{}<td>{}{figures}{seconds}", std::mem::take(&mut shared), name(part))
+    };
+    format!("<tbody>{}</tbody>", PARTS.map(row).concat())
+}
