@@ -116,8 +116,9 @@ tests:
 
   - interval: 5s
     input_series:
-      - { series: 'nordlicht_gateway_refused_too_old_total{node="gateway:1",role="gateway"}', values: 0x119 10+10x120 }
+      - { series: 'nordlicht_gateway_refused_too_old_total{node="gateway:1",role="gateway"}', values: 0x119 4+4x120 }
       - { series: 'nordlicht_gateway_refused_future_dated_total{node="gateway:1",role="gateway"}', values: 0x240 }
+      - { series: 'nordlicht_gateway_refused_slot_taken_total{node="gateway:1",role="gateway"}', values: 0x119 4+4x120 }
       - { series: 'nordlicht_gateway_refused_invalid_total{node="gateway:1",role="gateway"}', values: 0x240 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="ReadingsRefused"}', eval_time: 9m, exp_samples: [] }
@@ -248,3 +249,41 @@ tests:
         eval_time: 19m
         exp_samples:
           - { labels: 'ALERTS{alertname="FeedersDisagree",alertstate="firing",region="3",severity="warning"}', value: 1 }
+
+  # Damage found before the first scrape, and then again after a quick restart.
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_gateway_damaged_blocks_total{node="gateway:1",role="gateway"}', values: _x120 1x600 }
+      - { series: 'nordlicht_link_datagrams_sent_total{node="gateway:1",role="gateway"}', values: _x120 1+1x360 1+1x239 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="StorageDamaged"}', eval_time: 9m, exp_samples: [] }
+      - { expr: 'ALERTS{alertname="StorageDamaged"}', eval_time: 30m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="StorageDamaged"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="StorageDamaged",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }
+      - expr: 'ALERTS{alertname="StorageDamaged"}'
+        eval_time: 45m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="StorageDamaged",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_cluster_time_offset_seconds{node="coordinator:0"}', values: 0x119 -2x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="ClusterTimeOff"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="ClusterTimeOff"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="ClusterTimeOff",alertstate="firing",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_cluster_time_offset_seconds{node="coordinator:0"}', values: 0x240 }
+      - { series: 'nordlicht_own_wall_clock_offset_seconds{node="coordinator:0"}', values: 0x119 3600x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="WallClockOff"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="WallClockOff"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="WallClockOff",alertstate="firing",node="coordinator:0",severity="warning"}', value: 1 }

@@ -77,6 +77,22 @@ groups:
           summary: "Commands take over 100 ms to reach devices"
           runbook: docs/runbook.md#loopslow
 
+      - alert: ClusterTimeOff
+        expr: max(abs(nordlicht_cluster_time_offset_seconds)) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Cluster time is {{ $value | humanizeDuration }} from the coordinators' wall clocks"
+          runbook: docs/runbook.md#clustertimeoff
+
+      - alert: WallClockOff
+        expr: max by (node) (abs(nordlicht_own_wall_clock_offset_seconds - nordlicht_cluster_time_offset_seconds)) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The wall clock of {{ $labels.node }} disagrees with the other coordinators'"
+          runbook: docs/runbook.md#wallclockoff
+
       - alert: NodeDown
         expr: max by (node) (nordlicht_node_up) == 0
         for: 1m
@@ -115,6 +131,7 @@ groups:
         expr: >-
           max by (node) (rate(nordlicht_gateway_refused_too_old_total[1m]) +
           rate(nordlicht_gateway_refused_future_dated_total[1m]) +
+          rate(nordlicht_gateway_refused_slot_taken_total[1m]) +
           rate(nordlicht_gateway_refused_invalid_total[1m])) > 1
         for: 5m
         labels: { severity: warning }
@@ -140,10 +157,16 @@ groups:
           summary: "Over a fifth of a region's meters disagree with the rest"
           runbook: docs/runbook.md#metersdisagree
 
+      - record: node:storage_damaged:max
+        expr: max by (node) (nordlicht_gateway_damaged_blocks_total or nordlicht_history_damaged_chunks_total)
+
+      # A node finds damage as it starts, so its count may never be seen to rise: it is new, or the node has restarted.
       - alert: StorageDamaged
         expr: >-
           max by (node) (increase(nordlicht_gateway_damaged_blocks_total[15m]) or
-          increase(nordlicht_history_damaged_chunks_total[15m])) > 0
+          increase(nordlicht_history_damaged_chunks_total[15m])) > 0 or
+          (node:storage_damaged:max > 0 unless on (node) last_over_time(node:storage_damaged:max[1m] offset 15m)) or
+          (node:storage_damaged:max > 0 and on (node) resets(nordlicht_link_datagrams_sent_total[15m]) > 0)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} found damaged data on its disk"

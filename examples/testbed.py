@@ -39,7 +39,7 @@ class Cluster:
         try:
             wait_for("a controller in every region", lambda: all(r["epoch"] for r in self.status()["regions"]))
             self.api: str = self.status()["api"]
-            self.token = self.cli("token", "--role", "viewer").strip()
+            self.token = self.cli("token", "--role", "analyst").strip()
         except BaseException:
             self.stop()
             raise

@@ -5,5 +5,6 @@ mod alerts;
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
+mod crowds;
 mod orders;
 mod windows;
