@@ -5,7 +5,7 @@ use std::ops::Range;
 use nordlicht_wire::{Class, DeviceId, FeederId, RegionId, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::{Draws, Ids, Meter, MeterKind};
+use crate::{Draws, FeederIds, Ids, Meter, MeterKind};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fleet {
@@ -123,12 +123,8 @@ impl Fleet {
 
     /// The id by which the servers know device number `device`.
     pub fn id(&self, device: u32) -> DeviceId {
-        self.ids.id(self.seed, device)
-    }
-
-    /// The number of the device with this id, if it is one of the fleet's.
-    pub fn number(&self, id: DeviceId) -> Option<u32> {
-        Some(self.ids.number(self.seed, id)).filter(|&number| number < self.devices)
+        let seat = self.seat(device);
+        FeederIds::of(self, seat.feeder).id(seat.index)
     }
 
     pub fn meter(&self, device: DeviceId) -> Meter {

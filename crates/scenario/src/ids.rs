@@ -1,48 +1,64 @@
 //! The ids by which the servers know a fleet's devices. A scenario itself numbers them from 0.
 
-use nordlicht_wire::DeviceId;
+use nordlicht_wire::{DeviceId, FeederId, SeatId};
 use serde::{Deserialize, Serialize};
+
+use crate::{Draws, Fleet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Ids {
     #[default]
     Consecutive,
-    /// Spread over 32 bits, in no order.
+    /// Each feeder's are spread over all 32 bits, among those of the others.
     Scattered,
 }
 
-const FACTOR: u32 = 0x045D_9F3B;
-const INVERSE: u32 = 0x119D_E1F3;
-const _: () = assert!(FACTOR.wrapping_mul(INVERSE) == 1);
-
-/// One to one. The same with the inverse factor undoes it.
-#[inline]
-fn scramble(bits: u32, factor: u32) -> u32 {
-    let fold = |bits: u32| bits ^ (bits >> 16);
-    fold(fold(fold(bits).wrapping_mul(factor)).wrapping_mul(factor))
+/// The ids of one feeder. They rise with the seats, as an enrolment hands those out.
+///
+/// To scatter them, the 32 bits are cut into blocks with one id for each feeder, in an order that the block draws.
+/// Each seat draws a block from a stretch of its own.
+#[derive(Clone, Copy, Debug)]
+pub struct FeederIds {
+    ids: Ids,
+    draws: Draws,
+    feeder: FeederId,
+    feeders: u16,
+    first_number: u32,
+    blocks_each: u32,
 }
 
-impl Ids {
-    #[inline]
-    pub fn id(self, seed: u64, number: u32) -> DeviceId {
-        match self {
-            Self::Consecutive => number,
-            Self::Scattered => scramble(number.wrapping_add(Self::shift(seed)), FACTOR),
-        }
+impl FeederIds {
+    /// The most devices that a feeder with scattered ids can have.
+    pub(crate) fn blocks(feeders: u16) -> u32 {
+        u32::MAX / u32::from(feeders)
     }
 
-    /// Undoes [`Self::id`]. An id that is not the fleet's gives a number beyond it.
-    #[inline]
-    pub fn number(self, seed: u64, id: DeviceId) -> u32 {
-        match self {
-            Self::Consecutive => id,
-            Self::Scattered => scramble(id, INVERSE).wrapping_sub(Self::shift(seed)),
-        }
+    pub fn of(fleet: &Fleet, feeder: FeederId) -> Self {
+        let (numbers, feeders) = (fleet.devices_on(feeder), fleet.feeders.len() as u16);
+        let (draws, blocks_each) =
+            (Draws::new(fleet.seed, "id"), Self::blocks(feeders) / numbers.len() as u32);
+        Self { ids: fleet.ids, draws, feeder, feeders, first_number: numbers.start, blocks_each }
     }
 
+    pub fn id(&self, seat: SeatId) -> DeviceId {
+        if self.ids == Ids::Consecutive {
+            return self.first_number + seat;
+        }
+        let draws = self.draws.fork(self.feeder.into());
+        let block = seat * self.blocks_each + draws.below(seat.into(), self.blocks_each.into()) as u32;
+        let (feeders, turn) =
+            (u32::from(self.feeders), self.draws.below(block.into(), self.feeders.into()) as u32);
+        block * feeders + (u32::from(self.feeder) + turn) % feeders
+    }
+
+    /// Undoes [`Self::id`]. An id that is not the feeder's gives `None`, or a seat beyond its last.
     #[inline]
-    fn shift(seed: u64) -> u32 {
-        (seed as u32).wrapping_mul(0x9E37_79B9)
+    pub fn seat(&self, id: DeviceId) -> Option<SeatId> {
+        if self.ids == Ids::Consecutive {
+            return id.checked_sub(self.first_number);
+        }
+        let seat = id / u32::from(self.feeders) / self.blocks_each;
+        (seat < Self::blocks(self.feeders) / self.blocks_each && self.id(seat) == id).then_some(seat)
     }
 }

@@ -27,7 +27,7 @@ pub use devices::{DeviceChoice, DeviceSet};
 pub use fault::{Action, DeviceEffect, Direction, DiskAtRestart, Fault, NodeEffect, Occurrence, Peer};
 pub use fleet::{Access, Concentrator, Feeder, Fleet, Link, Links};
 pub use grid::{Grid, GridEntry, Law, NOMINAL_HZ, Shape, Step, Zone};
-pub use ids::Ids;
+pub use ids::{FeederIds, Ids};
 pub use island::Island;
 pub use meter::{Meter, MeterKind};
 pub use noise::Gaussian;

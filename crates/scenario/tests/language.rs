@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use nordlicht_scenario::{Action, DeviceSet, Link, Scenario};
+use nordlicht_scenario::{Action, DeviceSet, FeederIds, Link, Scenario};
 use nordlicht_wire::Class;
 
 const BASE: &str = "seed = 1\nduration_s = 20\n[cluster]\ngateways = 3\naggregators = 2\ncontrollers = 2\n\
@@ -127,13 +127,17 @@ fn a_feeder_island_has_its_own_frequency_until_it_rejoins() {
 }
 
 #[test]
-fn scattered_ids_are_distinct_and_in_no_order() {
+fn scattered_ids_are_distinct_and_spread_over_32_bits() {
     let fleet = parse("ids = 'scattered'").fleet;
-    assert!((0..50_000).all(|device| fleet.number(fleet.id(device)) == Some(device)));
-    assert_eq!(fleet.number(fleet.id(50_000)), None);
-    let rising = (1..50_000).filter(|&device| fleet.id(device) > fleet.id(device - 1)).count();
-    let high = (0..50_000).filter(|&device| fleet.id(device) >> 31 == 1).count();
-    assert!([rising, high].iter().all(|count| (24_000..26_000).contains(count)));
+    let mut all: Vec<_> = (0..50_000).map(|device| (fleet.id(device), fleet.seat(device))).collect();
+    let [own, other] = [7, 8].map(|feeder| FeederIds::of(&fleet, feeder));
+    let ids: Vec<_> = fleet.devices_on(7).map(|device| fleet.id(device)).collect();
+    assert!(ids.is_sorted() && ids[0] < 1 << 23 && ids[ids.len() - 1] > 255 << 24);
+    assert!((0..).zip(ids).all(|(seat, id)| own.seat(id) == Some(seat) && other.seat(id).is_none()));
+    assert_eq!(own.seat(u32::MAX), None);
+    all.sort_unstable();
+    assert!(all.windows(2).all(|pair| pair[0].0 < pair[1].0));
+    assert!(all.windows(2).filter(|pair| pair[0].1.feeder == pair[1].1.feeder).count() < 1000);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! `nordlicht drill`: one host's part in a scenario, from the first process to the verdict.
 
 mod damage;
+mod enrol;
 mod faults;
 mod folders;
 mod island;

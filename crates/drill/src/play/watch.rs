@@ -11,7 +11,7 @@ use nordlicht_aggregator::client::{Client, Scope};
 use nordlicht_aggregator::reply::{Aggregate, Placements, Status};
 use nordlicht_record::servers::Published;
 use nordlicht_record::{Micros, SECOND, TableWriter};
-use nordlicht_scenario::Fleet;
+use nordlicht_scenario::{Fleet, Ids};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
 use super::Setup;
@@ -36,6 +36,8 @@ pub struct Watch {
     table: TableWriter<Published>,
     /// The window in progress when the first and the latest status came, with the time of each.
     pub windows_seen: Option<[(Micros, Window); 2]>,
+    /// What is heard of earlier windows is not kept, since the fleet was not enrolled yet.
+    pub enrolled_from: Window,
 }
 
 impl Watch {
@@ -56,7 +58,8 @@ impl Watch {
             std::thread::spawn(move || watcher.follow_regions());
         }
         let table = TableWriter::create(&setup.folders.record)?;
-        Ok(Self { client, regions: fleet.regions, heard, eager, table, windows_seen: None })
+        let enrolled_from = if fleet.ids == Ids::Scattered { Window::NEVER } else { Window(1) };
+        Ok(Self { client, regions: fleet.regions, heard, eager, table, windows_seen: None, enrolled_from })
     }
 
     /// While eager, it asks for the cluster's state twenty times a second, and otherwise once.
@@ -70,14 +73,17 @@ impl Watch {
                 Heard::Status(status) => {
                     view.on_status(at, aggregator, &status);
                     if let Some(region) =
-                        status.regions.first().filter(|region| region.window.window_start > 0)
+                        status.regions.first().filter(|region| region.window.window() >= self.enrolled_from)
                     {
                         let seen = (at, region.window.window());
                         self.windows_seen.get_or_insert([seen; 2])[1] = seen;
                     }
                 }
                 Heard::Placements(placements) => view.on_placements(placements),
-                Heard::Windows(scope, windows) => self.write(at, aggregator, scope, &windows, false)?,
+                Heard::Windows(scope, mut windows) => {
+                    windows.retain(|window| window.window() >= self.enrolled_from);
+                    self.write(at, aggregator, scope, &windows, false)?;
+                }
             }
         }
         Ok(())

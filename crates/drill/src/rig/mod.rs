@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use anyhow::{Context, Result, bail};
 use nordlicht_core::settings::Droop;
 use nordlicht_runtime::{ClusterSpec, Counts, Fleet, NodeSpec, Retention};
-use nordlicht_scenario::{Law, Scenario};
+use nordlicht_scenario::{Ids, Law, Scenario};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 /// The cluster that a scenario asks for, on free loopback ports.
@@ -43,7 +43,9 @@ pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
 }
 
 fn fleet(scenario: &Scenario) -> Fleet {
-    Fleet::numbered(scenario.fleet.sizes(), scenario.fleet.regions)
+    // Scattered ids are enrolled once the cluster is up.
+    let founded = |size| if scenario.fleet.ids == Ids::Scattered { 0 } else { size };
+    Fleet::numbered(scenario.fleet.sizes().into_iter().map(founded).collect(), scenario.fleet.regions)
 }
 
 /// Keeps a second `drill` or `up` out of the folder, for as long as the returned file is open.

@@ -15,7 +15,7 @@ use nordlicht_aggregator::reply::Status;
 use nordlicht_core::NodeId;
 use nordlicht_core::token::TokenRole;
 use nordlicht_runtime::{ClusterDir, ClusterSpec, Retention, provision};
-use nordlicht_scenario::{Scenario, Shape};
+use nordlicht_scenario::{Ids, Scenario, Shape};
 use nordlicht_simulator::plan::Plan;
 use nordlicht_simulator::protocol::Order;
 
@@ -105,7 +105,8 @@ fn open_or_make(dir: &Path, devices: Option<u32>) -> Result<(Scenario, ClusterDi
             dir.display()
         );
         ensure!(
-            scenario.fleet.sizes() == cluster.spec.fleet.feeder_sizes(),
+            scenario.fleet.ids == Ids::Consecutive
+                && scenario.fleet.sizes() == cluster.spec.fleet.feeder_sizes(),
             "the fleet in {} is no longer the cluster's",
             path.display()
         );

@@ -2,7 +2,7 @@
 
 use super::table::{Result, Table};
 use crate::fleet::share_out;
-use crate::{Feeder, Fleet, Links, MeterKind};
+use crate::{Feeder, FeederIds, Fleet, Ids, Links, MeterKind};
 
 const MAX_DEVICES: u32 = 100_000_000;
 /// A seat's number has 24 bits.
@@ -27,14 +27,21 @@ pub(super) fn fleet(table: &Table, seed: u64) -> Result<Fleet> {
     let regions = table.need_within("regions", 1..=u16::MAX)?;
     let cause = format!("{regions} regions need at least as many feeders, and there are {feeder_count}");
     table.ensure(regions <= feeder_count, "regions", cause)?;
+    let (feeders, ids) = (feeders(table, devices, feeder_count)?, table.get("ids")?.unwrap_or_default());
+    let most = FeederIds::blocks(feeder_count);
+    table.ensure(
+        ids == Ids::Consecutive || feeders.iter().all(|feeder| feeder.devices <= most),
+        "ids",
+        format!("with scattered ids and {feeder_count} feeders, a feeder holds at most {most} devices"),
+    )?;
     Ok(Fleet {
         seed,
         devices,
         regions,
-        feeders: feeders(table, devices, feeder_count)?,
+        feeders,
         mix: table.table("mix")?.map_or(Ok(Fleet::DEFAULT_MIX), |table| mix(&table))?,
         meters: meters(table)?,
-        ids: table.get("ids")?.unwrap_or_default(),
+        ids,
         access: table.get("access")?.unwrap_or_default(),
         duplicate: table.within("duplicate", 0.0..=1.0)?.unwrap_or(0.0),
         reorder: table.within("reorder", 0.0..=1.0)?.unwrap_or(0.0),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_scenario::{Fleet, Ids};
+use nordlicht_scenario::{FeederIds, Fleet};
 use nordlicht_wire::{FeederId, Kind, Seat};
 use rustc_hash::FxHashMap;
 
@@ -19,14 +19,13 @@ pub struct Directory {
     by_seat: Arc<[u32]>,
     /// The other seats that they have named. It starts again if there are more than two for each device.
     moved: FxHashMap<Seat, u32>,
-    /// With the fleet's seed.
-    ids: (Ids, u64),
+    ids: FeederIds,
 }
 
 impl Directory {
     /// All of a feeder's devices that a shard has.
     pub fn new(homes: Range<u32>, fleet: &Fleet, feeder: FeederId, by_seat: Arc<[u32]>) -> Self {
-        let (first_number, ids) = (fleet.devices_on(feeder).start, (fleet.ids, fleet.seed));
+        let (first_number, ids) = (fleet.devices_on(feeder).start, FeederIds::of(fleet, feeder));
         Self { homes, feeder, first_number, by_seat, moved: FxHashMap::default(), ids }
     }
 
@@ -62,7 +61,7 @@ impl Directory {
         match kind.seat(frame) {
             Some(seat) if self.is_original(seat) => self.first_holder(seat.index),
             Some(seat) => self.moved.get(&seat).copied(),
-            None => self.home(self.ids.0.number(self.ids.1, kind.device(frame)?)),
+            None => self.first_holder(self.ids.seat(kind.device(frame)?)?),
         }
     }
 

@@ -4,14 +4,14 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use nordlicht_record::{Micros, SECOND};
-use nordlicht_scenario::MAX_DRAIN_S;
+use nordlicht_scenario::{Ids, MAX_DRAIN_S};
 use nordlicht_wire::{WINDOW_MS, Window};
 
 use super::Drill;
 use crate::hosts::crew::{Cue, Stage};
-use crate::play::Part;
 use crate::play::read_back::{self, Count};
 use crate::play::watch::Watch;
+use crate::play::{Part, enrol};
 use crate::rig::view::Health;
 use crate::{micros, now};
 
@@ -57,6 +57,9 @@ impl Drill<'_> {
         trouble(self, Health::Ready).map_or(Ok(()), |cause| bail!("the cluster did not come up: {cause}"))?;
 
         self.set_laws()?;
+        if self.scenario.fleet.ids == Ids::Scattered {
+            self.enrol()?;
+        }
         self.crew.give(Cue::Attach);
         self.ledger.say(&format!("attaching {} devices", self.scenario.fleet.devices));
         let limit = now() + WARM_UP + Micros::from(self.scenario.fleet.devices) * 10;
@@ -85,6 +88,23 @@ impl Drill<'_> {
         self.ledger.say(&format!("steady; time 0 is {:.3} s since 1970", (zero + since_1970) as f64 / 1e6));
         self.crew.start_at(zero);
         Ok(zero)
+    }
+
+    /// Returns once the enrolment counts.
+    fn enrol(&mut self) -> Result<()> {
+        let (scenario, client) =
+            (self.scenario, self.watch.as_ref().context("the first host watches")?.client.clone());
+        self.ledger.say(&format!("enrolling {} devices", scenario.fleet.devices));
+        let limit = now() + WARM_UP + Micros::from(scenario.fleet.devices) * 30;
+        // The drill must go on hearing its hosts and tending its servers meanwhile.
+        let fleet = scenario.fleet.clone();
+        let enrolling = std::thread::spawn(move || enrol::enrol(&client, &fleet));
+        ensure!(self.wait(limit, |_| enrolling.is_finished())?, "the enrolment was not answered");
+        let from = enrolling.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        self.watch.iter_mut().for_each(|watch| watch.enrolled_from = from);
+        let counts = |drill: &Self| drill.watch.as_ref().is_some_and(|watch| watch.windows_seen.is_some());
+        ensure!(self.wait(limit, counts)?, "the enrolment has not taken effect");
+        Ok(())
     }
 
     /// The cluster starts with the first region's law everywhere, and an island may be in only some.
