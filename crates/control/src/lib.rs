@@ -5,6 +5,7 @@ pub mod concentrator;
 pub mod controller;
 pub mod digester;
 pub mod estimator;
+pub mod known;
 pub mod live;
 pub mod panel;
 pub mod relay;

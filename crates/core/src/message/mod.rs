@@ -5,6 +5,7 @@
 pub mod admin;
 pub mod control;
 pub mod copy;
+pub mod digest;
 pub mod history;
 pub mod lease;
 pub mod member;

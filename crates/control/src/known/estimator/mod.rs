@@ -1,0 +1,259 @@
+//! A region's frequency, from the votes of known meters of which any minority may be wrong.
+//!
+//! The estimate moves as far as [`rule`] proves. That one rule is put to three polls: the latest votes of the quick
+//! members, those of all members, and as a safety net a census, in which suspects count too. `docs/control.md`
+//! explains it.
+
+mod members;
+mod rule;
+mod schedule;
+
+use std::time::Duration;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::digest::Vote;
+use nordlicht_wire::{FeederId, WINDOW_MS};
+
+use self::members::Members;
+use self::rule::{Direction, Poll};
+use self::schedule::{Schedule, Voters};
+use crate::known::panel::{NOMINAL_QUOTA, Panel};
+
+const NOMINAL_MHZ: u16 = 50_000;
+/// A vote further from the estimate disagrees with it.
+const NEAR_MHZ: u16 = 20;
+const WINDOW_US: u64 = WINDOW_MS * 1000;
+/// A member is heard while its latest sample is no older. No command rests on an older one.
+const HEARD_US: u64 = 270_000;
+/// How much later than the quick members' a vote may be. One that is missing for longer is not waited for.
+const STALL_US: u64 = 40_000;
+/// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
+const ALIVE_US: u64 = 700_000;
+/// The fewest meters that speak for a region, unless it has fewer than twice as many.
+const QUORUM: u32 = 16;
+/// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
+const SILENCE_US: u64 = 60_000;
+/// Between polls of all members. A census comes as often, and so much later for each member.
+const POLL_US: u64 = 4_000;
+const CENSUS_US_EACH: u64 = 8;
+const RESCHEDULE_US: u64 = 500_000;
+
+/// What the last census found.
+#[derive(Default)]
+struct Census {
+    at_us: u64,
+    heard: u32,
+    /// Those of them that had no say.
+    abstained: u32,
+    /// All meters that are alive, members or not.
+    meters: f32,
+    /// While enough are heard: the newest sample time.
+    known_us: Option<u64>,
+    /// Too few votes to move the estimate are still enough to stop it from being acted on.
+    is_doubted: bool,
+}
+
+pub struct Estimator {
+    panel: Panel,
+    quota: u8,
+    members: Members,
+    schedule: Schedule,
+    poll: Poll,
+    census: Census,
+    estimate_mhz: u16,
+    /// The start of the spans that last moved it down, and up. Earlier votes can't take that back.
+    moved_us: [u64; 2],
+    /// From the first sample that proved the latest step until the estimate moved.
+    decision: Option<Duration>,
+    last_vote_us: u64,
+    returned_us: u64,
+    has_news: bool,
+    polled_us: u64,
+    scheduled_us: u64,
+}
+
+impl Default for Estimator {
+    fn default() -> Self {
+        let (panel, members, schedule, poll, census, moved_us, decision) = Default::default();
+        let (last_vote_us, returned_us, has_news, polled_us, scheduled_us) = Default::default();
+        Self {
+            panel,
+            quota: NOMINAL_QUOTA,
+            members,
+            schedule,
+            poll,
+            census,
+            estimate_mhz: NOMINAL_MHZ,
+            moved_us,
+            decision,
+            last_vote_us,
+            returned_us,
+            has_news,
+            polled_us,
+            scheduled_us,
+        }
+    }
+}
+
+impl Estimator {
+    /// Takes the region's feeders, each with the devices enrolled on it and its two relays.
+    pub fn configure(&mut self, feeders: impl Iterator<Item = (FeederId, u32, [u16; 2])>) {
+        self.members.configure(feeders);
+        self.panel = Panel::of(self.members.feeders.iter().map(|feeder| feeder.enrolled).sum());
+        self.schedule.rebuild(&self.members, self.last_vote_us.saturating_sub(ALIVE_US));
+    }
+
+    /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
+    #[inline]
+    pub fn on_vote(&mut self, now: ClusterTime, relay: u16, vote: &Vote) {
+        if vote.rank >= self.quota || !Vote::is_fresh(vote.seat, vote.window, now) {
+            return;
+        }
+        if now.0.abs_diff(self.last_vote_us) > HEARD_US {
+            (self.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
+            self.census = Census::default();
+        }
+        if self.members.take(relay, vote, self.estimate_mhz) {
+            (self.last_vote_us, self.has_news) = (now.0, true);
+        }
+    }
+
+    /// Notes that a relay has passed on all votes that reached it until `time`.
+    pub fn on_report(&mut self, relay: u16, time: ClusterTime) {
+        self.schedule.on_report(relay, time.0);
+    }
+
+    /// Call it after new votes, and at least every 25 ms.
+    pub fn update(&mut self, now: ClusterTime) {
+        let now_us = now.0;
+        if now_us.abs_diff(self.census.at_us) >= POLL_US + CENSUS_US_EACH * self.members.rows.len() as u64 {
+            self.take_census(now_us);
+        }
+        if std::mem::take(&mut self.has_news) {
+            self.take_poll(Voters::Quick, now_us);
+        }
+        if now_us.abs_diff(self.polled_us) >= POLL_US {
+            self.polled_us = now_us;
+            self.members.judge_feeders(now_us);
+            self.take_poll(Voters::All, now_us);
+        }
+    }
+
+    /// `None` without enough fresh votes, and while most of them say that its activation has lost its cause.
+    pub fn frequency_mhz(&self, now: ClusterTime) -> Option<u16> {
+        let is_fresh = self.census.known_us.is_some_and(|known_us| now.0 < known_us + HEARD_US);
+        (is_fresh && !self.census.is_doubted).then_some(self.estimate_mhz)
+    }
+
+    /// Whether votes are flowing now. It fails well before [`Self::frequency_mhz`], to start a takeover early.
+    pub fn is_sighted(&self, now: ClusterTime) -> bool {
+        let silence_us = (20 * WINDOW_US / u64::from(self.census.heard.max(1))).clamp(SILENCE_US, HEARD_US);
+        self.census.known_us.is_some() && now.0 < self.last_vote_us + silence_us
+    }
+
+    /// Devices whose rank is below it are to vote.
+    pub fn quota(&self) -> u8 {
+        self.quota
+    }
+
+    /// The share of members that look frozen, or keep disagreeing with the rest.
+    pub fn dissent(&self) -> f64 {
+        f64::from(self.census.abstained) / f64::from(self.census.heard.max(1))
+    }
+
+    /// From a sample to its relay, for the median member.
+    pub fn delay(&self) -> Duration {
+        Duration::from_micros(self.schedule.median_delay_us.max(0) as u64)
+    }
+
+    /// From the first sample that proved the latest step until the estimate moved.
+    pub fn decision_time(&self) -> Option<Duration> {
+        self.decision
+    }
+
+    pub fn dropped_votes(&self) -> u64 {
+        self.members.dropped
+    }
+
+    fn take_poll(&mut self, voters: Voters, now_us: u64) {
+        self.poll.start(self.census.meters);
+        self.schedule.poll(voters, &self.members, now_us, &mut self.poll);
+        for direction in [Direction::Down, Direction::Up] {
+            let oldest_us = self.opposed_us(direction) + if voters == Voters::All { STALL_US } else { 0 };
+            if let Some((mhz, since_us)) = self.poll.furthest(self.estimate_mhz, direction, oldest_us) {
+                return self.move_to(mhz, direction, since_us, now_us);
+            }
+        }
+    }
+
+    fn take_census(&mut self, now_us: u64) {
+        let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
+        let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
+        for row in self.members.rows.iter().filter(|row| row.sampled_us >= alive_us) {
+            (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
+            nominal += u32::from(row.rank < NOMINAL_QUOTA);
+            heard += u32::from(row.sampled_us >= heard_us);
+            abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row));
+        }
+        let asked = self.panel.members(self.quota);
+        let quorum = QUORUM.min(asked.div_ceil(2)).max(1);
+        let is_back = now_us >= self.returned_us + if 2 * heard > asked { WINDOW_US } else { ALIVE_US };
+        let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
+        let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota);
+        let known_us = is_enough.then_some(newest_us.min(now_us));
+        self.census = Census { at_us: now_us, heard, abstained, meters, known_us, is_doubted: false };
+        if is_back {
+            self.members.judge(heard_us);
+            self.count_all(now_us);
+            self.quota = self.panel.quota(nominal);
+        }
+        let listed = self.schedule.members();
+        if now_us.abs_diff(self.scheduled_us) >= RESCHEDULE_US
+            || listed.abs_diff(alive as usize) > listed / 16
+        {
+            self.scheduled_us = now_us;
+            self.members.prune(now_us, self.quota);
+            self.schedule.rebuild(&self.members, alive_us);
+        }
+    }
+
+    /// The safety net. Silent members count against a move, so that liars who are left alone don't make one. But
+    /// those that are heard can doubt an activation, by saying that the frequency is under half as far from 50 Hz.
+    fn count_all(&mut self, now_us: u64) {
+        let heard_us = now_us.saturating_sub(HEARD_US);
+        for direction in [Direction::Down, Direction::Up] {
+            self.poll_everyone(direction, heard_us, 0);
+            if let Some((mhz, _)) = self.poll.furthest(self.estimate_mhz, direction, 0) {
+                return self.move_to(mhz, direction, heard_us, now_us);
+            }
+            let deviation = i32::from(self.estimate_mhz) - i32::from(NOMINAL_MHZ);
+            if -deviation * direction as i32 > NEAR_MHZ.into() {
+                self.poll_everyone(direction, heard_us, heard_us);
+                let halfway_mhz = i32::from(NOMINAL_MHZ) + deviation / 2 - 2 * direction as i32;
+                self.census.is_doubted = self.poll.proves(halfway_mhz, direction, 0).is_some();
+            }
+        }
+    }
+
+    /// Polls the members that have voted since `listed_us`. Votes from before `heard_us` are missing.
+    fn poll_everyone(&mut self, direction: Direction, heard_us: u64, listed_us: u64) {
+        let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
+        let rows = self.members.rows.iter().filter(|row| row.sampled_us >= listed_us);
+        self.poll.start(rows.clone().count() as f32 / self.panel.share(self.quota));
+        rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then_some(row.mhz)));
+        self.poll.end_span(0, 1.0);
+    }
+
+    /// The start of the span that last moved the estimate the other way.
+    fn opposed_us(&self, direction: Direction) -> u64 {
+        self.moved_us[usize::from(direction == Direction::Down)]
+    }
+
+    fn move_to(&mut self, mhz: u16, direction: Direction, since_us: u64, now_us: u64) {
+        if mhz.abs_diff(self.estimate_mhz) > NEAR_MHZ {
+            self.decision = Some(Duration::from_micros(now_us.saturating_sub(since_us)) + self.delay());
+        }
+        let moved_us = &mut self.moved_us[usize::from(direction == Direction::Up)];
+        (*moved_us, self.estimate_mhz, self.census.is_doubted) = (since_us.max(*moved_us), mhz, false);
+    }
+}
