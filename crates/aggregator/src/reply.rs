@@ -433,6 +433,16 @@ pub struct RegionSettings {
     /// The manual activation, if one is in force.
     pub setpoint: Option<f64>,
     pub setpoint_until: Option<u64>,
+    pub dispatch: Option<Dispatched>,
+}
+
+/// A dispatch that has not ended. It rises for `ramp_s` from `from`, and falls for as long from `until`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Dispatched {
+    pub power_w: i64,
+    pub from: u64,
+    pub until: u64,
+    pub ramp_s: u32,
 }
 
 /// An order has been agreed by the coordinators, and has entered the audit log.

@@ -20,6 +20,26 @@ pub struct Setpoint {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
 #[group(skip)]
 #[serde(deny_unknown_fields)]
+pub struct Dispatch {
+    /// Megawatts, at most the region's reserve. Positive raises the frequency: less load, more injection.
+    #[arg(long, allow_negative_numbers = true, value_parser = finite)]
+    pub mw: f64,
+    /// Seconds until it ends, from 1 to 86,400.
+    #[arg(long)]
+    pub for_s: u32,
+    /// It rises over the first so many seconds, and falls over as many after its end.
+    #[arg(long, default_value_t = 0)]
+    #[serde(default)]
+    pub ramp_s: u32,
+}
+
+fn finite(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|number: &f64| number.is_finite()).ok_or("write a number, such as 2.5")
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
+#[group(skip)]
+#[serde(deny_unknown_fields)]
 pub struct Droop {
     /// No response within this of 50 Hz.
     #[arg(long)]

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use nordlicht_core::Totals;
 use nordlicht_core::frequency::{AGREE_MHZ, Spread};
+use nordlicht_core::settings::Dispatch;
 use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::chunk::{Logged, Row};
-use crate::reply::{FeederFrequency, FeederOrder, activation};
+use crate::reply::{Dispatched, FeederFrequency, FeederOrder, activation};
 use crate::view::View;
 
 /// A state must last this many windows, or a second, to be shown. A step or an arming reaches devices unevenly.
@@ -58,6 +59,17 @@ impl View {
         let together = logged.filter(|it| (it.region, it.time_ms) == (newest.region, newest.time_ms));
         let told: BTreeMap<_, _> = together.flat_map(|command| command.limits.iter().copied()).collect();
         told.into_iter().map(|(feeder, told)| FeederOrder { feeder, activation: activation(told) }).collect()
+    }
+
+    pub(crate) fn dispatch(&self, region: RegionId) -> Option<Dispatched> {
+        let dispatch = self.map.settings.regions.get(usize::from(region))?.dispatch?;
+        let Dispatch { power_w, from, until, ramp_s, .. } = dispatch;
+        dispatch.asked_w(self.time).map(|_| Dispatched {
+            power_w,
+            from: from.ms(),
+            until: until.ms(),
+            ramp_s,
+        })
     }
 
     fn last_rows(&self) -> impl Iterator<Item = Option<&Row>> {

@@ -49,7 +49,8 @@ pub struct Window {
     pub region: RegionId,
 }
 
-pub const FEEDER_WINDOWS: Table<Window> = &[
+/// The first column is for feeders alone, and the last five are for regions alone.
+const WINDOWS: Table<Window> = &[
     ("feeder", Int(|window| window.aggregate.id.into())),
     ("region", Int(|window| window.region.into())),
     ("window_start", Time(|window| window.aggregate.window_start)),
@@ -65,9 +66,23 @@ pub const FEEDER_WINDOWS: Table<Window> = &[
     ("enrolled", Long(|window| window.aggregate.enrolled as i64)),
     ("watt_eighths", Long(|window| window.aggregate.watt_eighths)),
     ("frequency_sum_mhz", Long(|window| window.aggregate.frequency_sum_mhz as i64)),
+    ("median_hz", Real(|window| window.aggregate.median_hz)),
+    ("following_devices", Real(|window| window.aggregate.following_devices)),
+    ("overruling_devices", Real(|window| window.aggregate.overruling_devices)),
+    ("faulty_devices", Real(|window| window.aggregate.faulty_devices)),
+    ("battery_w", Real(|window| Some(window.aggregate.class_power_w?.battery))),
+    ("heat_pump_w", Real(|window| Some(window.aggregate.class_power_w?.heat_pump))),
+    ("charger_w", Real(|window| Some(window.aggregate.class_power_w?.charger))),
+    ("solar_w", Real(|window| Some(window.aggregate.class_power_w?.solar))),
+    ("headroom_coverage", Real(|window| window.aggregate.headroom_coverage)),
+    ("reserve_up_w", Real(|window| window.aggregate.reserve_up_w)),
+    ("reserve_down_w", Real(|window| window.aggregate.reserve_down_w)),
+    ("asked_w", Real(|window| window.aggregate.asked_w)),
+    ("delivered_w", Real(|window| window.aggregate.delivered_w)),
 ];
 
-pub const REGION_WINDOWS: Table<Window> = FEEDER_WINDOWS.split_at(1).1;
+pub const FEEDER_WINDOWS: Table<Window> = WINDOWS.split_at(WINDOWS.len() - 5).0;
+pub const REGION_WINDOWS: Table<Window> = WINDOWS.split_at(1).1;
 
 pub const COMMANDS: Table<Command> = &[
     ("time", Time(|command| command.time)),
@@ -82,6 +97,7 @@ pub const COMMANDS: Table<Command> = &[
     ("first_feeder", Int(|command| command.first_feeder.into())),
     ("last_feeder", Int(|command| command.last_feeder.into())),
     ("limited_feeders", Long(|command| command.limited_feeders.into())),
+    ("dispatch", Real(|command| Some(command.dispatch))),
 ];
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use super::Target;
 use crate::client::{Client, Error};
 use crate::moment;
 use crate::reply::{AuditPage, Done, Enrolled};
-use crate::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
+use crate::request::{DefaultLimit, Dispatch, Droop, FeederLimit, NewNode, Setpoint};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,6 +35,15 @@ pub enum Command {
     },
     /// End a manual setpoint early.
     ClearSetpoint(Region),
+    /// Have a region deliver megawatts on top of its droop law, for a while.
+    Dispatch {
+        #[command(flatten)]
+        region: Region,
+        #[command(flatten)]
+        dispatch: Dispatch,
+    },
+    /// End a dispatch at once.
+    ClearDispatch(Region),
     /// Change a region's control law.
     Droop {
         #[command(flatten)]
@@ -177,6 +186,8 @@ impl Command {
             Self::Disarm(region) => region.give("disarm", &())?,
             Self::Setpoint { region, setpoint } => region.give("setpoint", &setpoint)?,
             Self::ClearSetpoint(region) => region.give("setpoint/clear", &())?,
+            Self::Dispatch { region, dispatch } => region.give("dispatch", &dispatch)?,
+            Self::ClearDispatch(region) => region.give("dispatch/clear", &())?,
             Self::Droop { region, droop, force } => region.give(&format!("droop{force}"), &droop)?,
             Self::EmergencyStop(cluster) => give(&cluster.client()?, "emergency-stop", &())?,
             Self::Resume(cluster) => give(&cluster.client()?, "resume", &())?,

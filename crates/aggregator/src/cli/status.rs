@@ -34,6 +34,8 @@ pub fn render(status: &Status) -> String {
         "\nregion   frequency          power  coverage  following   revision   epoch  control".to_owned(),
     );
     lines.extend(status.regions.iter().map(region));
+    lines.push("\nregion  reserve up  reserve down       asked   delivered  with headroom".to_owned());
+    lines.extend(status.regions.iter().map(megawatts));
     lines.extend(status.regions.iter().flat_map(remarks));
     lines.push("\nnode            state         pid  work".to_owned());
     lines.extend(status.nodes.iter().map(node));
@@ -80,6 +82,18 @@ fn region(region: &Region) -> String {
         percent(window.following),
         window.revision,
         region.epoch,
+    )
+}
+
+fn megawatts(Region { window, .. }: &Region) -> String {
+    let [up, down, asked, delivered] =
+        [window.reserve_up_w, window.reserve_down_w, window.asked_w, window.delivered_w].map(|watts| {
+            watts.map_or("-".to_owned(), |watts| format!("{:.3} MW", (watts / 1e3).round() / 1e3 + 0.0))
+        });
+    format!(
+        "{:>6} {up:>11} {down:>13} {asked:>11} {delivered:>11} {:>14}",
+        window.id,
+        percent(window.headroom_coverage)
     )
 }
 

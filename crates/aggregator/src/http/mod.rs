@@ -6,6 +6,7 @@ mod calls;
 mod clients;
 mod connection;
 mod console;
+mod dispatch;
 mod enrol;
 mod failure;
 mod metrics;
@@ -122,8 +123,15 @@ fn encode(compact: bool, reply: &impl Serialize) -> Response {
 
 fn router(api: Arc<Api>) -> Router {
     let document = OpenApi::new(Info::new("Nordlicht", env!("CARGO_PKG_VERSION")), Paths::new());
-    let parts =
-        [windows::routes, nodes::routes, readings::routes, orders::routes, enrol::routes, metrics::routes];
+    let parts = [
+        windows::routes,
+        nodes::routes,
+        readings::routes,
+        orders::routes,
+        dispatch::routes,
+        enrol::routes,
+        metrics::routes,
+    ];
     let routes = parts.into_iter().fold(Routes::with_openapi(document), |all, part| all.merge(part()));
     let (router, mut document) = routes.split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

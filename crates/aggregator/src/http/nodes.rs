@@ -50,6 +50,7 @@ async fn settings(caller: Viewer) -> Json<Settings> {
             droop: Droop { deadband_mhz: region.droop.deadband_mhz, full_mhz: region.droop.full_mhz },
             setpoint: manual.map(|manual| crate::reply::activation(manual.activation)),
             setpoint_until: manual.map(|manual| manual.until.ms()),
+            dispatch: caller.view.dispatch(id),
         }
     });
     Json(Settings {

@@ -24,7 +24,7 @@ use crate::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
 const PATIENCE: Duration = Duration::from_secs(8);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(4);
 
-type Outcome = Result<Json<Done>, Failure>;
+pub type Outcome = Result<Json<Done>, Failure>;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -44,7 +44,7 @@ pub fn routes() -> Routes {
         .routes(routes!(audit))
 }
 
-async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
+pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
     if !caller.force {
         plausible::check(&caller.view, &order)?;
     }
@@ -58,11 +58,11 @@ async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome 
 }
 
 /// Takes JSON under any media type, since `curl -d` sends another.
-fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+pub fn json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
     serde_json::from_slice(body).map_err(|error| Failure::invalid(format!("the body is not valid: {error}")))
 }
 
-fn region(id: &str) -> Result<Option<RegionId>, Failure> {
+pub fn region(id: &str) -> Result<Option<RegionId>, Failure> {
     let number = (id != "all").then(|| id.parse()).transpose();
     number.map_err(|_| Failure::not_found(format!("there is no region {id:?}; write its number, or `all`")))
 }
@@ -229,6 +229,13 @@ fn in_words(order: &Order) -> String {
             format!("setpoint {} for {for_s} s in {}", activation(*thousandths), place(region))
         }
         Order::ClearManual { region } => format!("clear the setpoint in {}", place(region)),
+        Order::Dispatch { region, power_w, for_s, ramp_s, .. } => {
+            format!(
+                "dispatch {} MW for {for_s} s, ramped over {ramp_s} s, in region {region}",
+                *power_w as f64 / 1e6
+            )
+        }
+        Order::ClearDispatch { region } => format!("clear the dispatch in {}", place(region)),
         Order::Droop { region, droop: law } => {
             format!("droop from {} to {} mHz in {}", law.deadband_mhz, law.full_mhz, place(region))
         }

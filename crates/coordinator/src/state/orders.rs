@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use nordlicht_core::message::admin::{MAX_MANUAL_S, Order, Refusal, Reply};
 use nordlicht_core::message::lease::Voters;
-use nordlicht_core::settings::{Manual, RegionSettings};
+use nordlicht_core::settings::{Dispatch, Manual, RegionSettings};
 use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
 
@@ -65,6 +65,23 @@ fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Resu
             regions(settings, region)?.for_each(|region| region.manual = Some(manual));
         }
         Order::ClearManual { region } => regions(settings, region)?.for_each(|region| region.manual = None),
+        Order::Dispatch { region, power_w, for_s, ramp_s, reserve_w } => {
+            require((1..=MAX_MANUAL_S).contains(&for_s), || {
+                format!("a dispatch lasts 1 to {MAX_MANUAL_S} s")
+            })?;
+            require(ramp_s <= for_s, || format!("a ramp of {ramp_s} s doesn't fit a dispatch of {for_s} s"))?;
+            require(power_w.unsigned_abs() <= reserve_w.min(1 << 40), || {
+                "that is beyond the reserve".into()
+            })?;
+            let until = ClusterTime(at.0 + u64::from(for_s) * 1_000_000);
+            for region in regions(settings, Some(region))? {
+                let earlier_w = region.dispatch.and_then(|earlier| earlier.asked_w(at)).unwrap_or(0);
+                region.dispatch = Some(Dispatch { power_w, earlier_w, from: at, until, ramp_s, reserve_w });
+            }
+        }
+        Order::ClearDispatch { region } => {
+            regions(settings, region)?.for_each(|region| region.dispatch = None)
+        }
         Order::Droop { region, droop } => {
             require(droop.full_mhz > droop.deadband_mhz, || {
                 format!("full_mhz ({}) must exceed deadband_mhz ({})", droop.full_mhz, droop.deadband_mhz)

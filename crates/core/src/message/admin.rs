@@ -129,6 +129,17 @@ pub enum Order {
     RemoveNode {
         node: NodeId,
     },
+    /// It lasts for 1 to [`MAX_MANUAL_S`] seconds, and `power_w` is at most `reserve_w` in size.
+    Dispatch {
+        region: RegionId,
+        power_w: i64,
+        for_s: u32,
+        ramp_s: u32,
+        reserve_w: u64,
+    },
+    ClearDispatch {
+        region: Option<RegionId>,
+    },
 }
 
 /// What an order sets.
@@ -158,7 +169,9 @@ impl Order {
             Self::Arm { region, .. }
             | Self::Manual { region, .. }
             | Self::ClearManual { region }
+            | Self::ClearDispatch { region }
             | Self::Droop { region, .. } => Subject::Region(region),
+            Self::Dispatch { region, .. } => Subject::Region(Some(region)),
             Self::DefaultLimit { .. } => Subject::Region(None),
             Self::FeederLimit { feeder, .. } => Subject::Feeder(feeder),
             Self::RevokeToken { id } => Subject::Token(id),

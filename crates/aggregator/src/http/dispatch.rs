@@ -1,0 +1,68 @@
+//! Orders in megawatts. Only aggregators know the reserve, so one beyond it is refused here.
+
+use axum::extract::Path;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use nordlicht_core::message::admin::Order;
+use nordlicht_wire::RegionId;
+use utoipa_axum::routes;
+
+use super::auth::Operator;
+use super::orders::{Outcome, give, json, region};
+use super::windows::current_regions;
+use super::{Failure, Routes};
+use crate::View;
+use crate::reply::Done;
+use crate::request::Dispatch;
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(dispatch)).routes(routes!(clear_dispatch))
+}
+
+/// Has a region deliver power on top of its droop law, in place of any earlier dispatch. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/dispatch", request_body = Dispatch,
+    responses((status = OK, body = Done)))]
+async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outcome {
+    let Dispatch { mw, for_s, ramp_s } = json(&body)?;
+    let region =
+        region(&id)?.ok_or_else(|| Failure::invalid("a dispatch is for one region; give its number"))?;
+    let reserve_w = reserve_w(&caller.view, region, mw)?;
+    let order = Order::Dispatch { region, power_w: (mw * 1e6).round() as i64, for_s, ramp_s, reserve_w };
+    give(caller, order).await
+}
+
+/// Ends a dispatch at once. `id` may be `all`. Operator.
+#[utoipa::path(post, path = "/v1/regions/{id}/dispatch/clear", responses((status = OK, body = Done)))]
+async fn clear_dispatch(caller: Operator, Path(id): Path<String>) -> Outcome {
+    give(caller, Order::ClearDispatch { region: region(&id)? }).await
+}
+
+/// The region's reserve in the direction of `mw`, if it covers that.
+fn reserve_w(view: &View, id: RegionId, mw: f64) -> Result<u64, Failure> {
+    let refuse = |cause: String| Err(Failure::new(StatusCode::CONFLICT, cause));
+    let region = current_regions(view, &[id])?.remove(0);
+    if !region.armed {
+        return refuse(format!(
+            "region {id} is disarmed or stopped, so it has no reserve; arm it or resume first"
+        ));
+    }
+    if view.map.settings.regions[usize::from(id)].manual.is_some_and(|manual| view.time < manual.until) {
+        return refuse(format!("a setpoint fixes the activation of region {id}; clear it first"));
+    }
+    let (reserve_w, way) =
+        if mw < 0.0 { (region.window.reserve_down_w, "down") } else { (region.window.reserve_up_w, "up") };
+    match reserve_w {
+        Some(reserve_w) if (mw.abs() * 1e6).round() <= reserve_w => Ok(reserve_w as u64),
+        // Another aggregator may hear more.
+        Some(reserve_w) if !region.window.stale => refuse(format!(
+            "{} MW is beyond the reserve of region {id}, which is {} MW {way}, with the headroom of {:.0}% of its \
+             devices known",
+            mw.abs(),
+            (reserve_w / 1e3).floor() / 1e3,
+            (region.window.headroom_coverage.unwrap_or(0.0) * 100.0).floor(),
+        )),
+        _ => {
+            Err(Failure::unavailable(format!("this aggregator doesn't know the reserve of region {id} now")))
+        }
+    }
+}
