@@ -83,6 +83,11 @@ impl<'a> Admission<'a> {
         }
     }
 
+    #[inline(always)]
+    pub fn is_live(&self, head: &ReadingHead) -> bool {
+        head.time_ms + LIVE_MS > self.now_ms
+    }
+
     /// `None` sheds the frame unopened. A seat is `limited` if its enrolment starts or ends near the present.
     /// Most duplicates are shed without a look at the seat's state, which may be far away in memory.
     #[inline(always)]
@@ -115,11 +120,10 @@ impl<'a> Admission<'a> {
                 shed(&mut counters.shed_over_credit)
             };
         }
-        let live = head.time_ms + LIVE_MS > self.now_ms;
         if held {
             let allowed = head.time_ms < self.repeats_end_ms && quota.repeated < self.allowance;
             if allowed { Some(Sort::Repeated) } else { shed(&mut counters.shed_duplicates) }
-        } else if live {
+        } else if self.is_live(head) {
             Some(Sort::Live)
         } else if !self.trust.covers_free(head.window()) {
             shed(&mut counters.shed_uncompared)

@@ -3,6 +3,7 @@
 //! A device uses each slot once, across reboots too, as long as cluster time keeps pace with real time. After a
 //! blackout it may have resumed too soon, and a rebooted device may then date new readings into used slots. So for
 //! windows from before it saw time run steadily, a gateway acks a duplicate only if its log has that very reading.
+//! It does the same for a seat that two devices seem to share.
 
 use std::collections::{BTreeSet, HashMap};
 use std::io;

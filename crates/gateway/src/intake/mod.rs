@@ -39,6 +39,21 @@ struct Chair {
     quota: Quota,
     /// Its enrolment starts or ends, so each reading's window has to be checked against it.
     limited: bool,
+    sharing: Sharing,
+}
+
+const _: () = assert!(size_of::<Chair>() == 32);
+
+/// Whether two devices use this seat, as when both were flashed with one id. Each would take the other's reading
+/// for its own, so their duplicates have to be looked up in the log.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Sharing {
+    #[default]
+    NoSign,
+    /// A duplicate came too soon to be a retry. A link may have doubled it.
+    Suspected,
+    /// Two readings have been sent for one slot.
+    Proved,
 }
 
 /// Consecutive readings of one feeder in one train of datagrams.
@@ -110,8 +125,8 @@ impl Desk {
                     continue;
                 }
                 let key = master.device_key(run.first_device + step);
-                let (slots, source, quota) = Default::default();
-                self.chairs.push(Chair { key, slots, source, quota, limited });
+                let (slots, source, quota, sharing) = Default::default();
+                self.chairs.push(Chair { key, slots, source, quota, limited, sharing });
             }
         }
     }

@@ -4,7 +4,7 @@ use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_wire::{Ack, Reading, ReadingHead, Window};
 
 use super::acks::{bit, note};
-use super::{Context, Desk, LOOK_AHEAD, Run, row};
+use super::{Context, Desk, LOOK_AHEAD, Run, Sharing, row};
 use crate::admission::{Admission, Sort};
 use crate::ledger::{Bit, Ledger};
 
@@ -82,6 +82,9 @@ impl Desk {
             let found = context.ledger.bit(window, slot, seat);
             let held = found.as_ref().is_some_and(Bit::is_set);
             let Some(sort) = admission.sort(&head, held, &chair.quota, &chair.limited, counters) else {
+                if held && admission.is_live(&head) {
+                    chair.sharing = chair.sharing.max(Sharing::Suspected);
+                }
                 continue;
             };
             let Ok(values) = Reading::open_values(frame, &chair.key) else {

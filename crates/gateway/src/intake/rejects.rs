@@ -3,10 +3,13 @@
 use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict};
 
 use super::acks::{bit, note};
-use super::{Context, Desk, row};
+use super::{Chair, Context, Desk, Sharing, row};
 use crate::admission::{MOST_REFUSALS, Repeats, Sort};
 use crate::counters::Counters;
 use crate::vetting::Suspect;
+
+/// For each commit, on mere suspicion. A flood of replays makes every seat suspect.
+const MOST_CHECKS: usize = 8;
 
 impl Desk {
     /// The few duplicates that lost acks cause are answered even in a hurry, so that a quiet feeder doesn't pay for a
@@ -38,10 +41,15 @@ impl Desk {
     }
 
     fn repeat(&mut self, head: &ReadingHead, values: Values, source: u32, context: &mut Context<'_>) {
-        let quota = &mut self.chairs[head.seat.index as usize].quota;
+        let Chair { quota, sharing, .. } = &mut self.chairs[head.seat.index as usize];
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
         context.hand.credit_spent += 1;
-        if context.trust.covers_held(head.window()) {
+        let is_checked = match sharing {
+            Sharing::NoSign => false,
+            Sharing::Suspected => self.suspects.len() < MOST_CHECKS,
+            Sharing::Proved => true,
+        };
+        if !is_checked && context.trust.covers_held(head.window()) {
             context.hand.counters.duplicates_accepted += 1;
             note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
         } else {
@@ -58,7 +66,10 @@ impl Desk {
             (&mut self.rivals, &mut counters.refused_slot_taken)
         };
         // A desk that was opened since may have no seats yet.
-        if (row.seat as usize) < self.chairs.len() {
+        if let Some(chair) = self.chairs.get_mut(row.seat as usize) {
+            if chair.sharing == Sharing::Suspected {
+                chair.sharing = if same { Sharing::NoSign } else { Sharing::Proved };
+            }
             note(notes, row.seat, source, row.window, row.slot());
             *counter += 1;
         }

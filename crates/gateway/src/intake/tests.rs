@@ -26,6 +26,7 @@ struct Bench {
     ledger: Ledger,
     hand: Hand,
     hurried: bool,
+    now_ms: u64,
     steady_since: ClusterTime,
     unsettled: Option<BTreeSet<Window>>,
 }
@@ -48,7 +49,7 @@ fn bench() -> Bench {
     let (mut desk, roll) = (Desk::new(0, NOW), Roll { region: 0, runs: runs.into() });
     desk.enrol(&roll, &MASTER, NOW);
     let (ledger, hand, hurried, steady_since, unsettled) = Default::default();
-    Bench { desk, roll, ledger, hand, hurried, steady_since, unsettled }
+    Bench { desk, roll, ledger, hand, hurried, now_ms: NOW_MS, steady_since, unsettled }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -67,8 +68,8 @@ fn opened(frame: &[u8]) -> Ack {
 
 impl Bench {
     fn take(&mut self, frames: &[[u8; Reading::LEN]]) {
-        let Self { desk, roll, ledger, hand, hurried, steady_since, unsettled } = self;
-        let (time, from) = (ClusterTime(NOW_MS * 1000), ([127, 0, 0, 1], 1).into());
+        let Self { desk, roll, ledger, hand, hurried, now_ms, steady_since, unsettled } = self;
+        let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], 1).into());
         let tally = &mut Tally::new(0, u32::MAX);
         desk.take(
             &intake::Run { feeder: 0, from, frames },
@@ -176,6 +177,28 @@ fn a_slot_from_before_the_start_is_acked_only_to_the_reading_that_the_log_has() 
         [(1, refused), (2, refused), (0, Verdict::Saved)],
         "and none for what is not in the log"
     );
+}
+
+#[test]
+fn a_second_device_with_the_same_id_is_not_acked_for_the_readings_of_the_first() {
+    let mut bench = bench();
+    let first = [0, 200, 400].map(|age_ms| reading(0, age_ms));
+    let second = first.map(|it| Reading { values: Values { power_w: 2000, ..it.values }, ..it });
+    bench.take(&[first[0], first[1], first[2], second[0]].map(sealed));
+    let mut store = Store::open(Arc::new(MemoryDisk::default()), Retention::FOREVER).unwrap();
+    bench.desk.rows.iter().for_each(|row| store.append(Encoder::default().encode(0, &[*row])));
+    store.commit().unwrap();
+    bench.desk.close(NOW, CREDIT);
+
+    bench.now_ms += 2000;
+    for (retry, refused, acked) in [(second[0], 1, 0), (first[1], 1, 1), (second[2], 2, 1)] {
+        bench.take(&[sealed(retry)]);
+        for (suspect, same) in vet(&store.reader(), 0, std::mem::take(&mut bench.desk.suspects)).unwrap() {
+            bench.desk.on_vetted(suspect, same, &mut bench.hand.counters);
+        }
+        let counters = &bench.hand.counters;
+        assert_eq!((counters.refused_slot_taken, counters.duplicates_accepted), (refused, acked));
+    }
 }
 
 #[test]
