@@ -138,7 +138,7 @@ impl Shelf {
     }
 
     /// Replaces the stored chunk.
-    pub(super) fn store(&self, chunk: &Chunk) -> Result<(), ShelfError> {
+    pub fn store(&self, chunk: &Chunk) -> Result<(), ShelfError> {
         let bytes = format::encode(chunk);
         let written = self.disk.create(DRAFT).and_then(|file| {
             file.write_all_at(&bytes, 0)?;

@@ -1,5 +1,6 @@
 //! A folder whose unsynced changes live in the process, so that SIGKILL is a power cut.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use nordlicht_core::disk::{Disk, DiskFile, Space};
 use nordlicht_core::lock;
+use serde_json::json;
 
 use super::Drill;
 use super::file::{Contents, VolatileFile};
@@ -23,22 +25,24 @@ pub struct VolatileDisk {
 
 #[derive(Default)]
 struct Folder {
-    /// The folder as the node sees it.
-    files: BTreeMap<String, Entry>,
+    /// The folder as the node sees it, with each file's real name.
+    files: BTreeMap<String, String>,
+    /// The files that are open, or have unsynced writes.
+    open: BTreeMap<String, Arc<Contents>>,
     /// What makes the real folder the same, in order.
     unsynced: VecDeque<Change>,
     created: u64,
 }
 
-struct Entry {
-    real_name: String,
-    /// Kept while the file is open or has unsynced writes.
-    contents: Option<Arc<Contents>>,
-}
-
 enum Change {
     Rename { from: String, to: String },
     Remove(String),
+}
+
+impl Change {
+    fn new_name(&self) -> Option<&String> {
+        if let Self::Rename { to, .. } = self { Some(to) } else { None }
+    }
 }
 
 impl VolatileDisk {
@@ -48,7 +52,7 @@ impl VolatileDisk {
             if name.starts_with(UNSYNCED) {
                 real.remove(&name)?;
             } else {
-                folder.files.insert(name.clone(), Entry { real_name: name, contents: None });
+                folder.files.insert(name.clone(), name);
             }
         }
         Ok(Self { real, drill, folder: Mutex::new(folder) })
@@ -56,21 +60,20 @@ impl VolatileDisk {
 
     fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn DiskFile>> {
         let folder = &mut *lock(&self.folder);
-        for entry in folder.files.values_mut() {
-            entry.contents.take_if(|contents| Arc::strong_count(contents) == 1 && contents.is_synced());
-        }
+        folder.open.retain(|_, contents| Arc::strong_count(contents) > 1 || !contents.is_synced());
         if create && !folder.files.contains_key(name) {
             self.drill.demand_space()?;
             folder.created += 1;
             let real_name = format!("{UNSYNCED}{}", folder.created);
             self.real.create(&real_name)?;
             folder.unsynced.push_back(Change::Rename { from: real_name.clone(), to: name.to_owned() });
-            folder.files.insert(name.to_owned(), Entry { real_name, contents: None });
+            folder.files.insert(name.to_owned(), real_name);
+            self.drill.witness(&json!({ "event": "created", "file": name }));
         }
-        let entry = folder.files.get_mut(name).ok_or_else(|| not_found(name))?;
-        let contents = match &entry.contents {
-            Some(contents) => contents,
-            None => entry.contents.insert(Arc::new(Contents::new(name, self.real.open(&entry.real_name)?)?)),
+        let real_name = folder.files.get(name).ok_or_else(|| not_found(name))?;
+        let contents = match folder.open.entry(name.to_owned()) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(place) => place.insert(Arc::new(Contents::new(name, self.real.open(real_name)?)?)),
         };
         Ok(Box::new(VolatileFile { contents: contents.clone(), drill: self.drill.clone() }))
     }
@@ -91,11 +94,14 @@ impl Disk for VolatileDisk {
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut folder = lock(&self.folder);
-        let entry = folder.files.remove(from).ok_or_else(|| not_found(from))?;
-        if let Some(contents) = &entry.contents {
+        let real_name = folder.files.remove(from).ok_or_else(|| not_found(from))?;
+        let contents = folder.open.remove(from);
+        folder.open.remove(to);
+        if let Some(contents) = contents {
             to.clone_into(&mut lock(&contents.name));
+            folder.open.insert(to.to_owned(), contents);
         }
-        folder.files.insert(to.to_owned(), entry);
+        folder.files.insert(to.to_owned(), real_name);
         folder.unsynced.push_back(Change::Rename { from: from.to_owned(), to: to.to_owned() });
         Ok(())
     }
@@ -103,6 +109,7 @@ impl Disk for VolatileDisk {
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut folder = lock(&self.folder);
         folder.files.remove(name).ok_or_else(|| not_found(name))?;
+        folder.open.remove(name);
         folder.unsynced.push_back(Change::Remove(name.to_owned()));
         Ok(())
     }
@@ -116,9 +123,13 @@ impl Disk for VolatileDisk {
                     Change::Remove(name) => self.real.remove(name)?,
                     Change::Rename { from, to } => {
                         self.real.rename(from, to)?;
-                        if let Some(entry) = files.values_mut().find(|entry| entry.real_name == *from) {
-                            entry.real_name.clone_from(to);
+                        // Mostly the node knows it by one of these names, which spares a search.
+                        let later = unsynced.iter().filter_map(Change::new_name);
+                        let name = later.chain(files.keys()).find(|name| files.get(*name) == Some(from));
+                        if let Some(name) = name.cloned() {
+                            files.insert(name, to.clone());
                         }
+                        self.drill.witness(&json!({ "event": "named", "file": to }));
                     }
                 }
                 unsynced.pop_front();

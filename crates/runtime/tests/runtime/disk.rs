@@ -110,7 +110,7 @@ fn a_full_disk_refuses_growth_and_a_slow_one_saves_nothing_early() {
     sync.join().unwrap().unwrap();
     assert_eq!(saved(), b"abc");
     let witnessed = std::fs::read_to_string(cluster.dir.drill_control(GATEWAY).witness_path()).unwrap();
-    let line: serde_json::Value = serde_json::from_str(&witnessed).unwrap();
+    let line: serde_json::Value = serde_json::from_str(witnessed.lines().last().unwrap()).unwrap();
     assert!(line["file"] == "log" && line["from"] == 0 && line["to"] == 3, "{line}");
 }
 

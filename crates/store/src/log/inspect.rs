@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use nordlicht_core::disk::Disk;
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, Window};
 
 use super::names::Name;
 use super::segment::Source;
@@ -24,6 +24,11 @@ pub struct Location {
 /// Every intact block that a query would find: the log's in its order, and then those of sealed files.
 /// It reads them all, and believes no index of the log.
 pub fn locate_blocks(disk: &dyn Disk) -> io::Result<Vec<Location>> {
+    locate_blocks_after(disk, Window(0))
+}
+
+/// The same without the sealed files that end by `from`.
+pub fn locate_blocks_after(disk: &dyn Disk, from: Window) -> io::Result<Vec<Location>> {
     let mut locations = Vec::new();
     let names = Name::list(disk)?;
     let mark = |name: &Name| if let Name::Trimmed(_, window) = name { Some(Span::of(*window)) } else { None };
@@ -40,6 +45,7 @@ pub fn locate_blocks(disk: &dyn Disk) -> io::Result<Vec<Location>> {
         }));
     }
     locations.retain(|location| location.span >= trimmed);
-    locations.extend(crate::sealed::locate(disk)?.into_iter().filter(|location| location.span < trimmed));
+    locations
+        .extend(crate::sealed::locate(disk, from)?.into_iter().filter(|location| location.span < trimmed));
     Ok(locations)
 }

@@ -14,7 +14,7 @@ mod trim;
 use std::io;
 use std::ops::Range;
 
-pub use inspect::{Location, locate_blocks};
+pub use inspect::{Location, locate_blocks, locate_blocks_after};
 pub(crate) use reader::Feeders;
 pub use reader::{Page, Reader, Summary};
 pub use retention::Retention;

@@ -8,8 +8,10 @@ use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::DiskFile;
 use nordlicht_wire::FeederId;
 
+use super::folder::Held;
 use super::index::{Entry, FOOTER, Index};
-use crate::Damage;
+use crate::block::packed::Unpacker;
+use crate::{Damage, Row};
 
 /// An open file and its index, which takes 40 bytes for each feeder and span. Drop it after use.
 pub struct SealedFile {
@@ -44,6 +46,23 @@ impl SealedFile {
     /// The feeders that it was sealed for, in order.
     pub fn feeders(&self) -> &[FeederId] {
         &self.index.feeders
+    }
+
+    /// The id and the size that a file's name gives, unless it is no sealed file, or one set aside as damaged.
+    pub fn named(name: &str) -> Option<(FileId, u64)> {
+        Held::parse(name).filter(|(_, held)| !held.damaged).map(|(id, held)| (id, held.bytes))
+    }
+
+    /// Decodes it block by block, and stops at the first damage.
+    pub fn for_each_block(&self, mut visit: impl FnMut(FeederId, &[Row])) -> io::Result<()> {
+        let (mut unpacker, mut rows) = (Unpacker::default(), Vec::new());
+        for span in self.index.entries.chunk_by(|a, b| a.key.0 == b.key.0) {
+            for block in self.blocks(span)? {
+                rows.clear();
+                visit(unpacker.rows(&block, |_| true, &mut rows)?, &rows);
+            }
+        }
+        Ok(())
     }
 
     /// Fails if one of the blocks is damaged. Neighbours are read together.

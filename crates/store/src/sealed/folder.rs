@@ -224,11 +224,11 @@ impl Sealed {
     }
 }
 
-/// The intact blocks of a folder's sealed files. It changes nothing.
-pub fn locate(disk: &dyn Disk) -> io::Result<Vec<Location>> {
+/// The intact blocks of a folder's sealed files that end after `from`. It changes nothing.
+pub fn locate(disk: &dyn Disk, from: Window) -> io::Result<Vec<Location>> {
     let mut locations = Vec::new();
     for name in disk.list()? {
-        let Some((id, _)) = Held::parse(&name) else { continue };
+        let Some((id, _)) = Held::parse(&name).filter(|(id, _)| id.until > from) else { continue };
         let file = match SealedFile::open(disk.open(&name)?, id) {
             Err(error) if is_damage(&error) => continue,
             outcome => outcome?,
