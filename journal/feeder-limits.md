@@ -42,3 +42,21 @@ My first thought was to make up the whole difference between a limited feeder's 
 that would answer an overload by loading every other feeder, an activation with no cause in the frequency, and one
 that a few lying power meters could set off. Boost now covers only what a feeder can't add to its order at zero
 activation. It is found by bisection, since boosted feeders may meet their own limits.
+
+## Narrow limits
+
+`default-limit --w-per-device 4`, kilowatts typed for watts, made the fleet flip between both full orders about once a
+second. The formula was innocent. Its margin, 3% of the limit, was less than the load's noise, so the feeder never
+counted as back, and after 900 ms it got the full order. That carried the load far past the opposite limit. The wait was
+kept by the load's size and not its sign, so the opposite full order came at once.
+
+I took it for a fault of absurd limits, until I swept the model: 10 limits from 4 W to 4 kW a device, five sizes of
+battery, four overloads, three activations and both directions, 1,200 cases with a steady demand.
+
+| Rule | Cases whose order went both ways by over 3% after 10 s |
+|---|---|
+| Full order after 900 ms | 103 |
+| The wait restarts when the load changes sides, and the full order is given only if, by the assumed swing, it can't take the load past zero | 0 |
+
+Dropping the full order altogether was not tried again: "Empty batteries" is why it exists. Under a narrow limit with
+weak batteries it can still come once, seconds late, when the formula has used up enough of the swing.
