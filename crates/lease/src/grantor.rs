@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use nordlicht_core::message::admin::HeldLease;
 use nordlicht_core::message::lease::{Answer, Ask, Reply, Request, Stamp, Voters};
@@ -127,11 +128,14 @@ impl Grantor {
                 grants.push(Grant { region: id, epoch, holder: from, holder_boot: request.boot });
             }
             let other = region.promise.filter(|promise| !promise.released && promise.to != to);
+            let busy = other.map_or(Duration::ZERO, |promise| promise.until.since(now));
+            // Claims that must fail would use up the reserved epochs.
+            let busy = if request.settings < terms.settings { PROMISE } else { busy };
             Answer {
                 region: id,
                 granted: granted.is_some(),
                 epoch: granted.unwrap_or(region.highest.max(terms.floor)),
-                busy_us: other.map_or(0, |promise| promise.until.since(now).as_micros() as u32),
+                busy_us: busy.as_micros() as u32,
                 last_holder: region.held.map(|(_, holder)| holder),
             }
         };

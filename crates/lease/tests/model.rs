@@ -1,4 +1,4 @@
-//! A model check of lease, epoch and command deadline, for one region and one device.
+//! A model check of lease, epoch, command deadline and an operator's order, for one region and one device.
 //!
 //! Time passes in ticks, and every timer counts down, so the model has no horizon. Any step may be put off for
 //! any number of ticks, which stands for every pause, delay and loss. Clock drift is left to `seeded.rs`.
@@ -22,6 +22,12 @@ enum Flaw {
     /// A released claim lets an older lease be renewed at once.
     ReleaseFreesRenewals,
     NoWaitBetweenVoters,
+    /// A promise begins on older settings than the coordinator has applied.
+    GrantsOnOldSettings,
+    /// A coordinator confirms an order while its promise to a holder without it stands.
+    ConfirmsWhenApplied,
+    /// The grants of new voters count for a controller that lacks an earlier order.
+    NewVotersForgetOrders,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,6 +48,8 @@ struct Promise {
     epoch: u8,
     left: u8,
     released: bool,
+    /// The holder has shown that it has the order.
+    has_order: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,6 +58,9 @@ struct Coordinator {
     highest: u8,
     silent_for: u8,
     voters: Voters,
+    has_order: bool,
+    /// It has said, in any boot, that the order is in force.
+    confirmed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,6 +73,7 @@ struct Request {
     abandoned: bool,
     /// It is a claim, and a majority has granted it.
     won: bool,
+    has_order: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -71,6 +83,7 @@ struct Controller {
     left: u8,
     request: Option<Request>,
     voters: Voters,
+    has_order: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -83,6 +96,8 @@ struct World {
     /// Ticks since a majority of the old voters learnt of the change.
     known_for: Option<u8>,
     restarts: u8,
+    /// Once the order is in the log: the voters at that entry. Whoever answers the operator may know no later ones.
+    ordered: Option<Voters>,
     /// The highest epoch claimed so far. The real ceiling is at least this.
     ceiling: u8,
     /// A command on its way, as its epoch and the ticks to its deadline. Its sequence is the highest yet.
@@ -144,6 +159,16 @@ enum Step {
         coordinator: usize,
     },
     ChangeVoters,
+    Order,
+    ApplyOrder {
+        coordinator: usize,
+    },
+    ConfirmOrder {
+        coordinator: usize,
+    },
+    FetchOrder {
+        controller: usize,
+    },
     LearnVoters {
         coordinator: usize,
     },
@@ -157,6 +182,7 @@ struct Leases {
     old: u8,
     new: u8,
     releases: bool,
+    orders: bool,
     flaw: Option<Flaw>,
 }
 
@@ -168,6 +194,14 @@ impl Leases {
     fn is_quorum(&self, voters: Voters, votes: u8) -> bool {
         (voters == Voters::New || is_majority(votes, self.old))
             && (voters == Voters::Old || is_majority(votes, self.new))
+    }
+
+    fn order_has_succeeded(&self, world: &World) -> bool {
+        let confirmed = (0..4).map(|index| u8::from(world.coordinators[index].confirmed) << index).sum();
+        let known = |voters| world.ordered.is_some_and(|then| (then..=world.voters).contains(&voters));
+        [Voters::Old, Voters::Both, Voters::New]
+            .into_iter()
+            .any(|it| known(it) && self.is_quorum(it, confirmed))
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -192,8 +226,12 @@ impl Leases {
             }),
         };
         allowed.then_some(())?;
+        // The grace of a standing promise has no end here, which allows more than the real rule.
+        let is_behind = coordinator.has_order && !request.has_order;
+        (!is_behind || same.is_some() || self.has(Flaw::GrantsOnOldSettings)).then_some(())?;
+        let has_order = request.has_order || same.is_some_and(|same| same.has_order);
         let left = same.map_or(left, |same| same.left.max(left));
-        coordinator.promise = Some(Promise { to, epoch, left, released: false });
+        coordinator.promise = Some(Promise { to, epoch, left, released: false, has_order });
         coordinator.highest = coordinator.highest.max(epoch);
 
         controller.voters = controller.voters.max(coordinator.voters);
@@ -243,14 +281,17 @@ impl Model for Leases {
         let coordinators = (0..4).filter(|index| running >> index & 1 == 1);
         steps.extend([Step::Tick, Step::Apply]);
         steps.extend(self.changes_voters().then_some(Step::ChangeVoters));
+        steps.extend((self.orders && world.ordered.is_none()).then_some(Step::Order));
         for coordinator in coordinators.clone() {
             steps.push(Step::LearnVoters { coordinator });
+            steps.extend([Step::ApplyOrder { coordinator }, Step::ConfirmOrder { coordinator }]);
             steps.extend((world.restarts < self.restarts).then_some(Step::Restart { coordinator }));
         }
         // The controllers are alike, so the first to act may as well be controller 0.
         for controller in 0..if world.ceiling == 0 { 1 } else { 2 } {
             steps.extend([Step::Renew { controller }, Step::CountReplies { controller }]);
-            steps.extend((!self.changes_voters()).then_some(Step::Sign { controller }));
+            steps.push(Step::FetchOrder { controller });
+            steps.extend((!self.changes_voters() && !self.orders).then_some(Step::Sign { controller }));
             steps.extend(
                 (1..=self.epochs.min(world.ceiling + 1)).map(|epoch| Step::Claim { controller, epoch }),
             );
@@ -263,8 +304,8 @@ impl Model for Leases {
 
     fn next_state(&self, before: &World, step: Step) -> Option<World> {
         let mut world = before.clone();
-        let request = |epoch, is_claim| {
-            Some(Request { epoch, is_claim, left: TERM, votes: 0, abandoned: false, won: false })
+        let request = |epoch, is_claim, has_order| {
+            Some(Request { epoch, is_claim, left: TERM, votes: 0, abandoned: false, won: false, has_order })
         };
         match step {
             Step::Tick => self.tick(&mut world),
@@ -276,13 +317,13 @@ impl Model for Leases {
                     .any(|c| c.promise.is_some_and(|p| p.to == index as u8 && p.epoch >= epoch));
                 let controller = Some(&mut world.controllers[index])
                     .filter(|c| c.left == 0 && c.request.is_none() && !again)?;
-                (controller.epoch, controller.request) = (0, request(epoch, true));
+                (controller.epoch, controller.request) = (0, request(epoch, true, controller.has_order));
                 world.ceiling = world.ceiling.max(epoch);
             }
             Step::Renew { controller } => {
                 let controller =
                     Some(&mut world.controllers[controller]).filter(|controller| controller.epoch > 0)?;
-                controller.request = request(controller.epoch, false);
+                controller.request = request(controller.epoch, false, controller.has_order);
             }
             Step::Deliver { controller, coordinator, noticed } => {
                 self.deliver(&mut world, controller as u8, coordinator, noticed)?;
@@ -292,7 +333,11 @@ impl Model for Leases {
                 let request = controller.request.take().filter(|request| !request.abandoned)?;
                 let above_floor = controller.voters != Voters::New || request.epoch > world.floor;
                 let wanted = if request.is_claim { above_floor } else { controller.epoch > 0 };
-                (wanted && self.is_quorum(controller.voters, request.votes)).then_some(())?;
+                let lacks_order = controller.voters == Voters::New
+                    && world.ordered.is_some_and(|then| then != Voters::New)
+                    && !controller.has_order
+                    && !self.has(Flaw::NewVotersForgetOrders);
+                (wanted && !lacks_order && self.is_quorum(controller.voters, request.votes)).then_some(())?;
                 controller.epoch = request.epoch;
                 controller.left = if self.has(Flaw::TimerStartsAtTheReply) { TERM } else { request.left };
             }
@@ -327,6 +372,8 @@ impl Model for Leases {
                     highest: if self.has(Flaw::NoFloor) { 0 } else { world.ceiling },
                     silent_for: if self.has(Flaw::NoSitOut) { 0 } else { TERM },
                     voters: world.voters,
+                    has_order: world.ordered.is_some(),
+                    confirmed: world.coordinators[coordinator].confirmed,
                 };
             }
             Step::ChangeVoters if world.voters == Voters::Old => {
@@ -341,6 +388,19 @@ impl Model for Leases {
                 (world.voters, world.floor) = (Voters::New, world.ceiling);
             }
             Step::LearnVoters { coordinator } => world.coordinators[coordinator].voters = world.voters,
+            Step::Order => world.ordered = Some(world.voters),
+            Step::ApplyOrder { coordinator } => {
+                world.coordinators[coordinator].has_order = world.ordered.is_some()
+            }
+            Step::ConfirmOrder { coordinator } => {
+                let it = &mut world.coordinators[coordinator];
+                let binds = it.promise.is_none_or(|promise| promise.released || promise.has_order);
+                it.confirmed |=
+                    it.has_order && it.silent_for == 0 && (binds || self.has(Flaw::ConfirmsWhenApplied));
+            }
+            Step::FetchOrder { controller } => {
+                world.controllers[controller].has_order = world.ordered.is_some()
+            }
         }
         let informed =
             (0..4).map(|index| u8::from(world.coordinators[index].voters != Voters::Old) << index).sum();
@@ -371,11 +431,18 @@ impl Model for Leases {
             Property::always("one holder", |_, world: &World| {
                 world.controllers.iter().any(|controller| controller.left == 0)
             }),
+            Property::always(BOUND, |model: &Self, world: &World| {
+                let is_bound = |controller: &Controller| controller.left == 0 || controller.has_order;
+                !model.order_has_succeeded(world) || world.controllers.iter().all(is_bound)
+            }),
+            Property::sometimes("the order succeeds under a holder", |model: &Self, world: &World| {
+                !model.orders || model.order_has_succeeded(world) && world.controllers[0].left > 0
+            }),
             Property::sometimes("a successor is obeyed after every fault", |model: &Self, world: &World| {
                 let in_office =
                     |controller: &Controller| (controller.epoch, controller.voters) == (2, Voters::New);
                 world.restarts == model.restarts
-                    && (world.fence == 2 || world.controllers.iter().any(in_office))
+                    && (world.fence == 2 || model.orders || world.controllers.iter().any(in_office))
             }),
         ]
     }
@@ -383,12 +450,15 @@ impl Model for Leases {
 
 const FENCED: &str = "no deposed command is applied";
 const RISING: &str = "no epoch is issued twice";
+const BOUND: &str = "no holder lacks an order that has succeeded";
 const RESTARTS: Leases =
-    Leases { epochs: 2, restarts: 2, old: 0b111, new: 0b111, releases: true, flaw: None };
+    Leases { epochs: 2, restarts: 2, old: 0b111, new: 0b111, releases: true, orders: false, flaw: None };
 const CALM: Leases = Leases { restarts: 0, ..RESTARTS };
 const GROW: Leases = Leases { old: 0b001, releases: false, ..CALM };
 const SHRINK: Leases = Leases { old: 0b111, new: 0b001, ..GROW };
 const REPLACE: Leases = Leases { old: 0b0111, new: 0b1110, ..GROW };
+const ORDERS: Leases = Leases { epochs: 1, restarts: 1, orders: true, ..RESTARTS };
+const ORDERS_AND_VOTERS: Leases = Leases { epochs: 1, orders: true, ..GROW };
 
 fn holds(model: Leases) {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8));
@@ -418,6 +488,18 @@ fn safe_with_restarts() {
 #[test]
 fn safe_with_a_change_of_voters() {
     holds(GROW);
+}
+
+#[test]
+fn an_order_that_has_succeeded_binds_every_holder() {
+    holds(ORDERS);
+}
+
+#[test]
+#[ignore = "takes minutes, and much memory"]
+fn an_order_binds_in_larger_cases() {
+    holds(Leases { epochs: 2, ..ORDERS });
+    holds(ORDERS_AND_VOTERS);
 }
 
 #[test]
@@ -453,4 +535,7 @@ fn every_other_rule_is_needed_too() {
     counter_example(RESTARTS, Flaw::NoSitOut, FENCED);
     counter_example(RESTARTS, Flaw::NoFloor, RISING);
     counter_example(GROW, Flaw::NoWaitBetweenVoters, FENCED);
+    counter_example(ORDERS, Flaw::GrantsOnOldSettings, BOUND);
+    counter_example(ORDERS, Flaw::ConfirmsWhenApplied, BOUND);
+    counter_example(ORDERS_AND_VOTERS, Flaw::NewVotersForgetOrders, BOUND);
 }

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, anyhow};
+use nordlicht_core::NodeInfo;
 use nordlicht_wire::DeviceId;
 
 use crate::files::Source;
-use crate::{ClusterDir, ClusterSpec, ConcentratorConfig, NodeConfig, RotationStep, provision};
+use crate::{ClusterDir, ClusterSpec, ConcentratorConfig, NodeConfig, NodeSpec, RotationStep, provision};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -62,7 +63,10 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Init { cluster_file, dir } => {
-                let cluster = provision(&ClusterSpec::load(&cluster_file)?, &dir)?;
+                let spec = ClusterSpec::load(&cluster_file)?;
+                let moved: Vec<_> = spec.nodes.iter().filter_map(|node| readdressed(&dir, node)).collect();
+                let cluster = provision(&spec, &dir)?;
+                moved.iter().for_each(|warning| eprintln!("warning: {warning}"));
                 for node in &cluster.spec.nodes {
                     println!("{:<16}{}", node.id.to_string(), cluster.config_path(node.id).display());
                 }
@@ -81,6 +85,24 @@ impl Command {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// Compares a node with the config that it has so far.
+fn readdressed(dir: &Path, node: &NodeSpec) -> Option<String> {
+    let old = NodeConfig::load(&ClusterDir::open(dir).ok()?.config_path(node.id)).ok()?.info();
+    let (id, new) = (node.id, node.info());
+    (old != new).then(|| {
+        format!(
+            "{id} moves from {} to {}. Stop it, run `nordlicht node add {id}`, and start it with its new config",
+            place(&old),
+            place(&new)
+        )
+    })
+}
+
+fn place(info: &NodeInfo) -> String {
+    let public = info.public.map(|public| format!(" and {public}")).unwrap_or_default();
+    format!("{}{public} in site {}", info.peer, info.site)
 }
 
 fn check(file: &Path) -> Result<String> {
@@ -125,11 +147,19 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
         },
         Rotated::Tokens => {
             ClusterDir::rotate_tokens(dir)?;
-            ("There is a new token key.", "aggregator and coordinator", "Then hand out new tokens.")
+            (
+                "There is a new token key.",
+                "aggregator and coordinator",
+                "Hand out new tokens first: they work before and after a restart, and old ones only before.",
+            )
         }
         Rotated::Api => {
             ClusterDir::rotate_api(dir)?;
-            ("There is a new API authority.", "aggregator", "Clients need the new api-ca.pem.")
+            (
+                "There is a new API authority.",
+                "aggregator",
+                "Other clients need the new api-ca.pem, beside the old until all have restarted.",
+            )
         }
     };
     Ok(format!("{done}\nCopy secrets.toml to each {nodes} and restart it, one at a time.\n{then}"))

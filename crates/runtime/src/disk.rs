@@ -14,6 +14,8 @@ pub struct RealDisk {
     path: PathBuf,
     /// Locked, so that no second process uses the folder. The lock ends with the process.
     folder: File,
+    /// The file that names the folder. No other is created without it.
+    owner: Option<String>,
 }
 
 impl RealDisk {
@@ -29,9 +31,23 @@ impl RealDisk {
         };
         let folder = open().with_context(|| format!("cannot open the data folder {}", path.display()))?;
         match folder.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), folder }),
+            Ok(()) => Ok(Self { path: path.to_owned(), folder, owner: None }),
             Err(TryLockError::WouldBlock) => bail!("another process is using {}", path.display()),
             Err(TryLockError::Error(error)) => bail!("cannot lock {}: {error}", path.display()),
+        }
+    }
+
+    /// The name is written before the next file is, and again if it has been deleted.
+    pub(crate) fn owned_by(self, owner: String) -> Self {
+        Self { owner: Some(owner), ..self }
+    }
+
+    pub(crate) fn write_name(&self) -> io::Result<()> {
+        match &self.owner {
+            Some(owner) if !self.path.join(owner).exists() => {
+                self.file(owner, true).and_then(|_| self.sync_folder())
+            }
+            _ => Ok(()),
         }
     }
 
@@ -65,6 +81,7 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.write_name()?;
         self.file(name, true)
     }
 

@@ -10,6 +10,7 @@ mod counters;
 mod disk;
 mod drill;
 mod files;
+mod folder;
 mod link;
 mod logging;
 mod memory;
@@ -25,7 +26,8 @@ pub use config::{
 };
 pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};
-pub use link::MAX_MESSAGE_BYTES;
+pub use folder::owner_file;
+pub use link::{MAX_MESSAGE_BYTES, ask_coordinator};
 pub use logging::{finish_logging, start_logging};
 pub use memory::{advise_huge_pages, prefetch, prefetch_all, prefetch_at, prefetch_bytes};
 pub use node::{Handle, Node};

@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use crate::clock::{steady_us, wall_us};
 use crate::drill::{Drill, VolatileDisk};
+use crate::folder;
 use crate::link::{LinkThread, Links, Receiver};
 use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, random, start_logging};
 
@@ -43,6 +44,8 @@ impl Node {
         start_logging();
         let id = config.id;
         let real = RealDisk::open(&config.data)?;
+        folder::inspect(&real, config)?;
+        let real = real.owned_by(folder::owner_file(&config.secrets.cluster(), id));
         let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
         let disk: Arc<dyn Disk> = match &drill {
             Some(drill) => Arc::new(VolatileDisk::new(real, drill.clone())?),

@@ -76,6 +76,7 @@ impl ClusterSpec {
             let (id, here) = (node.id, Table::Node(index));
             here.blame(node.check())?;
             here.blame(require(ids.insert(id), || format!("{id} is listed twice")))?;
+            here.blame(require(id != crate::link::OPERATOR, || format!("the name {id} is reserved")))?;
             for address in [Some(node.peer), node.public].into_iter().flatten() {
                 if let Some(other) = owners.insert(address, id) {
                     return here.blame(Err(format!("{id} uses {address}, which {other} has already")));

@@ -37,6 +37,7 @@ impl Key32 {
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Secrets {
+    pub(crate) cluster: Option<String>,
     pub(crate) telemetry_key: Option<Key32>,
     pub(crate) control_key: Option<Key32>,
     pub(crate) signing_key: Option<Key32>,
@@ -95,7 +96,20 @@ impl LinkGeneration {
     }
 }
 
+impl LinkSecrets {
+    /// A cluster is named after the authority that its nodes had when it was first named, and keeps that name.
+    pub fn cluster_name(&self) -> String {
+        let spoken = self.accepts.iter().find(|keys| keys.generation == self.speaks);
+        hex::encode(&blake3::hash(spoken.map_or("", |keys| &keys.authority).as_bytes()).as_bytes()[..8])
+    }
+}
+
 impl Secrets {
+    /// The name of the cluster that these keys are of.
+    pub fn cluster(&self) -> String {
+        self.cluster.clone().unwrap_or_else(|| self.link.cluster_name())
+    }
+
     pub(crate) fn load(path: &Path, id: NodeId) -> Result<Self> {
         let secrets: Self = read_private(path)?.parse()?;
         secrets.check(id).with_context(|| format!("{} is not for {id}", path.display()))?;

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::dial::HANDSHAKE_WITHIN;
 use super::tls::Incoming;
-use super::{Links, MAX_MESSAGE_BYTES};
+use super::{Links, MAX_MESSAGE_BYTES, OPERATOR, operator};
 
 /// With this many under way, a new caller ends the oldest. So idle strangers can't keep nodes out.
 const MAX_HANDSHAKES: usize = 256;
@@ -42,6 +42,7 @@ pub async fn serve(links: Arc<Links>, listener: TcpListener) {
                 Err(_) => sleep(Duration::from_millis(20)).await,
             },
             Some(answered) = handshakes.join_next() => match answered {
+                Ok(Ok((stream, OPERATOR, _))) => _ = tokio::spawn(operator::serve(links.clone(), stream)),
                 Ok(Ok((stream, peer, address))) => {
                     links.learn(peer, address);
                     let (room, reader) =

@@ -6,6 +6,7 @@ mod accept;
 mod dial;
 mod gather;
 mod inbox;
+mod operator;
 mod receiver;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{ClusterMap, Lane, Message, NodeId, Role, lock};
+use tokio::sync::broadcast;
 
+pub use operator::{OPERATOR, ask_coordinator};
 pub use receiver::Receiver;
 pub use thread::LinkThread;
 pub use tls::Tls;
@@ -70,6 +73,7 @@ pub struct Links {
     peers: Mutex<BTreeMap<NodeId, Peer>>,
     map_version: AtomicU64,
     inbox: Inbox,
+    to_operators: broadcast::Sender<Vec<u8>>,
     pub waker: Waker,
     pub gather: Arc<Gather>,
     stopping: AtomicBool,
@@ -108,6 +112,7 @@ impl Links {
             ),
             map_version: AtomicU64::new(NO_MAP),
             inbox: Inbox::default(),
+            to_operators: broadcast::Sender::new(16),
             waker: Waker::new()?,
             gather,
             stopping: AtomicBool::new(false),
@@ -211,6 +216,11 @@ impl Links {
 
     fn enqueue(self: &Arc<Self>, to: NodeId, encoded: Vec<u8>) {
         if !self.fits(to, &encoded, MAX_MESSAGE_BYTES) {
+            return;
+        }
+        if to == OPERATOR {
+            // It fails if none is waiting any more.
+            _ = self.to_operators.send(encoded);
             return;
         }
         let start = || Queue::start(self.clone(), to);

@@ -9,15 +9,24 @@ use serde::{Deserialize, Serialize};
 
 use super::certificates::{LinkAuthority, api_authority, api_certificate};
 use crate::config::{ElderKey, Key32, LinkGeneration, LinkSecrets};
+use crate::link::OPERATOR;
 use crate::{ApiTls, ClusterSpec, Secrets};
+
+const FORMER_TOKEN_KEYS: usize = 2;
+const FORMER_AUTHORITY_S: u64 = 86_400;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RootKeys {
+    /// What data folders call the cluster. A folder made by 0.2 has none until it is next written.
+    pub cluster: Option<String>,
     pub telemetry: Key32,
     pub control: Key32,
     pub command: Key32,
     pub token: Key32,
+    /// Newest first. New tokens are signed with these too, for the nodes that have not been restarted yet.
+    #[serde(default)]
+    pub former_tokens: Vec<Key32>,
     /// A folder made by 0.1.0 has none until it is next written.
     pub key_list: Option<ListKeys>,
     /// Every node ever provisioned, oldest first. The order decides how two nodes derive their key.
@@ -27,6 +36,9 @@ pub struct RootKeys {
     link_roots: Vec<LinkRoot>,
     pub api_authority: ApiTls,
     api_certificates: BTreeMap<String, ApiCertificate>,
+    /// The subcommands trust these for a while, since aggregators keep their certificates until they restart.
+    #[serde(default)]
+    former_api_authorities: Vec<FormerAuthority>,
 }
 
 /// What the list of command keys is made from, besides the command key itself.
@@ -54,6 +66,14 @@ struct ApiCertificate {
     tls: ApiTls,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FormerAuthority {
+    certificate: String,
+    /// In seconds since 1970.
+    until_s: u64,
+}
+
 /// Those at two neighbouring steps understand each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RotationStep {
@@ -68,6 +88,9 @@ pub enum RotationStep {
 impl RootKeys {
     pub fn generate() -> Result<Self> {
         Ok(Self {
+            cluster: None,
+            former_tokens: Vec::new(),
+            former_api_authorities: Vec::new(),
             telemetry: Key32::random(),
             control: Key32::random(),
             command: Key32::random(),
@@ -84,6 +107,9 @@ impl RootKeys {
     /// Notes the nodes that are new, and certifies the aggregators whose names are.
     pub fn admit(&mut self, spec: &ClusterSpec) -> Result<()> {
         self.list_keys();
+        if self.cluster.is_none() {
+            self.cluster = Some(self.link_secrets(OPERATOR)?.cluster_name());
+        }
         for node in &spec.nodes {
             let id = node.id.to_string();
             if !self.seniority.contains(&id) {
@@ -148,8 +174,22 @@ impl RootKeys {
         })
     }
 
+    pub fn rotate_tokens(&mut self) {
+        self.former_tokens.insert(0, std::mem::replace(&mut self.token, Key32::random()));
+        self.former_tokens.truncate(FORMER_TOKEN_KEYS);
+    }
+
+    /// In PEM: the authority, and those that it has lately replaced.
+    pub fn api_authorities(&self) -> String {
+        let former = self.former_api_authorities.iter().filter(|former| now_s() < former.until_s);
+        former.fold(self.api_authority.certificate.clone(), |pem, former| pem + &former.certificate)
+    }
+
     pub fn rotate_api(&mut self) -> Result<()> {
-        self.api_authority = api_authority()?;
+        let certificate = std::mem::replace(&mut self.api_authority, api_authority()?).certificate;
+        self.former_api_authorities.retain(|former| now_s() < former.until_s);
+        self.former_api_authorities
+            .push(FormerAuthority { certificate, until_s: now_s() + FORMER_AUTHORITY_S });
         self.api_certificates.clear();
         Ok(())
     }
@@ -159,6 +199,7 @@ impl RootKeys {
         let only = |roles: &[Role], key| roles.contains(&id.role).then_some(key);
         let rotated = self.signed_list().map(|(_, list)| list).filter(|list| list.number() > 1);
         Ok(Secrets {
+            cluster: self.cluster.clone(),
             telemetry_key: only(&[Role::Gateway], self.telemetry),
             control_key: only(&[Role::Relay], self.control),
             signing_key: only(&[Role::Controller], self.command),
@@ -170,7 +211,7 @@ impl RootKeys {
         })
     }
 
-    fn link_secrets(&self, id: NodeId) -> Result<LinkSecrets> {
+    pub fn link_secrets(&self, id: NodeId) -> Result<LinkSecrets> {
         let nodes: Vec<NodeId> = self.seniority.iter().map(|id| id.parse()).collect::<Result<_, _>>()?;
         let (mut accepts, mut identity) = (Vec::new(), None);
         for LinkRoot { generation, root } in &self.link_roots {
@@ -192,4 +233,8 @@ impl RootKeys {
         let (certificate, key) = identity.context("`link_speaks` is none of the `link_roots`")?;
         Ok(LinkSecrets { speaks: self.link_speaks, certificate, key, accepts })
     }
+}
+
+fn now_s() -> u64 {
+    crate::clock::wall_us() / 1_000_000
 }

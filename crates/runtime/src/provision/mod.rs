@@ -24,7 +24,7 @@ pub(crate) use certificates::dns_name;
 pub use keys::RotationStep;
 
 use self::keys::RootKeys;
-use crate::config::{Coordinator, read_private};
+use crate::config::{Coordinator, LinkSecrets, read_private};
 use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
 use crate::{ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets};
 
@@ -90,7 +90,7 @@ impl ClusterDir {
     /// Replaces the key that signs tokens, which ends every token.
     pub fn rotate_tokens(dir: &Path) -> Result<()> {
         Self::change_keys(dir, |keys| {
-            keys.token = crate::config::Key32::random();
+            keys.rotate_tokens();
             Ok(())
         })
     }
@@ -135,6 +135,11 @@ impl ClusterDir {
         &self.keys.api_authority.certificate
     }
 
+    /// The same, with the authorities that aggregators may still have after a rotation.
+    pub fn api_authorities_pem(&self) -> String {
+        self.keys.api_authorities()
+    }
+
     pub fn relay_addresses(&self) -> Vec<SocketAddr> {
         self.spec.with_role(Role::Relay).filter_map(|relay| relay.public).collect()
     }
@@ -159,6 +164,15 @@ impl ClusterDir {
 
     pub fn token_signing_key(&self) -> SigningKey {
         self.keys.token.signing_key()
+    }
+
+    /// The keys that nodes may still have after a rotation, newest first.
+    pub fn former_token_keys(&self) -> impl Iterator<Item = SigningKey> {
+        self.keys.former_tokens.iter().map(|key| key.signing_key())
+    }
+
+    pub(crate) fn link_secrets(&self, id: NodeId) -> Result<LinkSecrets> {
+        self.keys.link_secrets(id)
     }
 
     fn change_keys<T>(dir: &Path, change: impl FnOnce(&mut RootKeys) -> Result<T>) -> Result<T> {
@@ -199,10 +213,13 @@ impl ClusterDir {
         let (path, spec) = (self.path.join(INITIAL), &self.spec);
         if !path.exists() {
             // Under `data_root` the folders are on other machines, and the operator makes the file.
-            for coordinator in spec.with_role(Role::Coordinator).filter(|_| spec.data_root.is_none()) {
-                let data = self.data_path(coordinator.id);
+            for node in spec.nodes.iter().filter(|_| spec.data_root.is_none()) {
+                let (data, cluster) = (self.data_path(node.id), self.keys.secrets(node.id)?.cluster());
                 private_folder(&data)?;
-                replace(&data.join(FORM_CLUSTER), "", OWNER_ONLY)?;
+                replace(&data.join(crate::owner_file(&cluster, node.id)), "", OWNER_ONLY)?;
+                if node.id.role == Role::Coordinator {
+                    replace(&data.join(FORM_CLUSTER), "", OWNER_ONLY)?;
+                }
             }
             let first =
                 Initial { fleet: spec.fleet.clone(), droop: spec.droop, founders: spec.nodes.clone() };

@@ -1,0 +1,75 @@
+//! The operator's own way to a coordinator, for when no aggregator serves.
+//!
+//! Whoever has the root keys calls a coordinator's peer port as [`OPERATOR`], and is answered on the same connection.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use nordlicht_core::message::admin::AdminMessage;
+use nordlicht_core::{Message, NodeId, Role};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::tls::Incoming;
+use super::{Links, Tls, encode};
+use crate::ClusterDir;
+
+/// No node may have this name.
+pub const OPERATOR: NodeId = Role::Aggregator.node(u16::MAX);
+const MAX_BYTES: u32 = 1 << 16;
+const VISIT: Duration = Duration::from_secs(10);
+
+/// Passes on one request, and then every reply to an operator, until the caller has had its time.
+pub async fn serve(links: Arc<Links>, mut stream: Incoming) -> Result<()> {
+    let mut replies = links.to_operators.subscribe();
+    let visit = async {
+        let request @ Message::Admin(AdminMessage::Request { .. }) = read(&mut stream).await? else {
+            return Ok(());
+        };
+        links.inbox.push(OPERATOR, request, None);
+        links.waker.wake();
+        loop {
+            write(&mut stream, &replies.recv().await?).await?;
+        }
+    };
+    timeout(VISIT, visit).await?
+}
+
+/// Sends `request` to a coordinator, and returns the first message that `is_reply` picks.
+pub fn ask_coordinator<T>(
+    dir: &ClusterDir,
+    coordinator: NodeId,
+    request: AdminMessage,
+    patience: Duration,
+    is_reply: impl Fn(Message) -> Option<T>,
+) -> Result<T> {
+    let address = dir.spec.node(coordinator).context("the cluster file doesn't list it")?.peer;
+    let tls = Tls::new(OPERATOR, &dir.link_secrets(OPERATOR)?)?;
+    let ask = async {
+        let mut stream = tls.call(TcpStream::connect(address).await?, coordinator, 0).await?;
+        write(&mut stream, &encode(&Message::Admin(request))).await?;
+        loop {
+            if let Some(reply) = is_reply(read(&mut stream).await?) {
+                return Ok(reply);
+            }
+        }
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async { timeout(patience, ask).await.context("it doesn't answer")? })
+}
+
+async fn read(stream: &mut (impl AsyncRead + Unpin)) -> Result<Message> {
+    let len = stream.read_u32_le().await?;
+    anyhow::ensure!(len <= MAX_BYTES, "a message of {len} bytes is too large");
+    let mut bytes = vec![0; len as usize];
+    stream.read_exact(&mut bytes).await?;
+    Ok(postcard::from_bytes(&bytes)?)
+}
+
+async fn write(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> Result<()> {
+    stream.write_u32_le(bytes.len() as u32).await?;
+    stream.write_all(bytes).await?;
+    Ok(stream.flush().await?)
+}
