@@ -16,7 +16,7 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
         assert_eq!(Some(head.seat.feeder), Kind::Reading.seat(datagram).map(|seat| seat.feeder));
     }
     for (kind, frame) in frames(datagram).flatten().filter(|(kind, _)| *kind != Kind::Command) {
-        let _ = (kind.seat(frame), kind.device(frame), Sentinel::peek(frame));
+        let _ = (kind.seat(frame), kind.device(frame), Vote::peek(frame));
         if let Ok(hello) = Hello::peek(frame)
             && let Some(waited_ms) = hello.waited_ms()
         {
@@ -55,7 +55,7 @@ fn openers(frame: &[u8]) -> usize {
         Route::open(frame, &KEY).is_ok(),
         Hello::open(frame, &KEY).is_ok(),
         Welcome::open(frame, &KEY).is_ok(),
-        Sentinel::open(frame, &KEY).is_ok(),
+        Vote::open(frame, &KEY).is_ok(),
     ];
     opened.into_iter().filter(|&opened| opened).count()
 }

@@ -9,4 +9,5 @@ pub mod known;
 pub mod live;
 pub mod panel;
 pub mod relay;
+mod slowest;
 pub mod votes;

@@ -6,10 +6,7 @@
 use nordlicht_core::ClusterTime;
 
 /// A step is proven by about 60 votes, which so many meters give in 3 ms.
-const MEMBERS: u32 = 7_500;
-/// Up to this many meters, all vote in every window. Beyond it they take turns.
-const ALWAYS_VOTING: u32 = 5_100;
-const TURNS: u16 = 3;
+const MEMBERS: u32 = 5_100;
 /// Every meter has been on the panel once in this time.
 const ROTATION_S: u64 = 24 * 3600;
 
@@ -23,8 +20,12 @@ pub struct Panel {
 
 impl Panel {
     pub fn of(enrolled: u32) -> Self {
-        let every = if enrolled <= ALWAYS_VOTING { 1 } else { TURNS };
+        let every = 1;
         Self { share: (f64::from(MEMBERS) / f64::from(enrolled.max(1))).min(1.0), every }
+    }
+
+    pub fn rank(&self, lot: u32, time: ClusterTime) -> u8 {
+        if self.has(lot, time) { 0 } else { u8::MAX }
     }
 
     /// Members are those whose lots lie on an arc that creeps round the circle of all lots. So few join or leave
@@ -49,9 +50,9 @@ mod tests {
             lots.iter().map(|&lot| panel.has(lot, time)).collect::<Vec<_>>()
         };
         let mut has_served = vec![false; lots.len()];
-        for hour in 0..24 {
-            let (now, soon) = (members(100_000, hour * 3600), members(101_000, hour * 3600 + 30));
-            assert!((7_200..7_800).contains(&now.iter().filter(|it| **it).count()));
+        for hour in 0..48 {
+            let (now, soon) = (members(100_000, hour * 1800), members(101_000, hour * 1800 + 30));
+            assert!((4_800..5_400).contains(&now.iter().filter(|it| **it).count()));
             assert!(now.iter().zip(soon).filter(|(now, soon)| *now != soon).count() < 200);
             has_served.iter_mut().zip(now).for_each(|(served, now)| *served |= now);
         }

@@ -2,18 +2,18 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_control::relay::{Delivery, Dispatch, Reception};
-use nordlicht_core::message::control::{ControlMessage, Digest, Listener, Purpose};
+use nordlicht_control::relay::{Dispatch, Reception};
+use nordlicht_core::message::control::{Digest, Listener, Purpose};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
-    ClusterMap, ClusterTime, Lane, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster,
-    Settings,
+    ClusterMap, ClusterTime, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
 };
 use nordlicht_wire::{
-    Anchor, Command, CommandHead, Fence, Hello, Interval, MAX_DATAGRAM, MasterKey, ReadingHead, Seat,
-    Sentinel, SigningKey, Welcome, Window, phase_ms,
+    Anchor, Command, CommandHead, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat, SigningKey, VERSION, Vote,
+    Welcome, phase_ms,
 };
 use proptest::prelude::*;
 
@@ -29,7 +29,7 @@ fn at(ms: u64) -> Mono {
     Mono(10_000_000 + ms * 1000)
 }
 
-/// Relay `index` of three. Relays 0 and 1 serve the one feeder, in which each meter is a sentinel every third window.
+/// Relay `index` of three. Relays 0 and 1 serve the one feeder.
 fn reception(index: u16) -> Reception {
     let mut reception = Reception::new(Role::Relay.node(index), BOOT, KEY);
     place(&mut reception, 1, [0, 1], 6000);
@@ -60,9 +60,12 @@ fn greet(
     round_trip_ms: u8,
 ) -> Option<Welcome> {
     let (key, mut welcome) = (KEY.device_key(device), None);
-    let hello = Hello { device, boot: 1, counter, bundled: false, round_trip_ms, key_list: 0 }.seal(&key);
-    reception
-        .on_datagram(at(0), TIME, address(port), &hello, |frame| welcome = Welcome::open(frame, &key).ok());
+    let hello =
+        Hello { device, boot: 1, counter, version: VERSION, bundled: false, round_trip_ms, key_list: 0 }
+            .seal(&key);
+    reception.on_datagram(at(0), TIME, (address(port), Duration::ZERO, &hello), |frame| {
+        welcome = Welcome::open(frame, &key).ok()
+    });
     welcome
 }
 
@@ -102,18 +105,6 @@ fn hellos_are_shed_only_while_a_backlog_lasts() {
 }
 
 #[test]
-fn a_direct_device_gets_every_renewal_only_while_its_hellos_show_trouble() {
-    let (mut relay, key) = (reception(0), KEY.device_key(5));
-    let gets_all =
-        [(0, 2), (6000, 4), (12_000, 10), (18_000, 12), (21_000, 14), (51_000, 16)].map(|(ms, counter)| {
-            let hello = Hello { device: 5, boot: 1, counter, bundled: false, round_trip_ms: 10, key_list: 0 };
-            relay.on_datagram(at(ms), TIME, address(100), &hello.seal(&key), |_| {});
-            relay.relist(at(ms + 1100)).unwrap().1[0].turn.is_none()
-        });
-    assert_eq!(gets_all, [false, false, true, false, true, false]);
-}
-
-#[test]
 fn a_relay_soon_forgets_devices_that_it_only_pointed_the_way() {
     let mut relay = reception(2);
     greet(&mut relay, 5, 2, 100, 0).unwrap();
@@ -132,16 +123,6 @@ fn a_device_that_greeted_just_before_its_feeder_moved_stays_subscribed_and_so_do
 }
 
 #[test]
-fn a_welcome_states_as_many_turns_as_the_fleet_needs() {
-    let turns = [6000, 100_000, 4_000_000].map(|meters| {
-        let mut relay = Reception::new(Role::Relay.node(0), u64::MAX - 1, KEY);
-        place(&mut relay, 1, [0, 1], meters);
-        greet(&mut relay, 5, 2, 5, 10).unwrap().place.unwrap().turns.count()
-    });
-    assert_eq!(turns, [1, 5, 32]);
-}
-
-#[test]
 fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
     let [first, second] = [0, 1].map(|index| {
         let mut relay = reception(index);
@@ -155,76 +136,40 @@ fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
 }
 
 #[test]
-fn a_meter_has_one_vote_through_its_own_relay_and_out_of_turn_it_is_an_alarm() {
-    let (mut relay, window, mut out) = (reception(0), TIME.window(), Outbox::default());
-    let mut expected = [0; 2];
-    for index in 0..4000 {
-        let seat = Seat { feeder: 0, index };
-        let mut send = |window: Window, signer: u32| {
-            let head = ReadingHead {
-                seat,
-                time_ms: window.start_ms() + u64::from(phase_ms(seat)),
-                interval: Interval::Ms200,
-                boot: 1,
-            };
-            let frame = Sentinel { head, frequency_mhz: 40_000 }.seal(&KEY.device_key(signer));
-            relay.on_datagram(at(0), TIME, address(9), &frame, |_| panic!("sentinels get no answer"));
-        };
-        for (window, signer) in
-            [(window.minus(2), index), (window, index + 1), (window, index), (window, index)]
-        {
-            send(window, signer);
-        }
-        let is_alarm = !Sentinel::is_due(seat, window, 3);
-        expected[usize::from(is_alarm)] += usize::from(index % 2 == 0 && phase_ms(seat) <= 150);
-    }
-    relay.tick(at(0), TIME, &mut out);
-    let mut votes = [0; 2];
-    for (_, message) in out.0.iter().filter(|(to, _)| to.index == 0) {
-        assert!(postcard::to_stdvec(message).unwrap().len() <= Lane::URGENT_BYTES);
-        let Message::Control(ControlMessage::Sentinels(digest)) = message else { panic!("not a digest") };
-        digest.regions().flat_map(|(_, votes)| votes).for_each(|vote| votes[usize::from(vote.is_alarm)] += 1);
-    }
-    assert!(expected[0] > 400);
-    assert_eq!(votes, expected);
-}
-
-#[test]
 fn only_the_meters_that_it_asked_to_vote_have_a_say() {
     let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
-    place(&mut relay, 1, [0, 1], 75_000);
+    place(&mut relay, 1, [0, 1], 51_000);
     let mut asked = 0;
-    for seat in (0..20_000).step_by(2).map(|index| Seat { feeder: 0, index }).filter(|it| phase_ms(*it) < 100)
-    {
-        let every = greet(&mut relay, seat.index, 1, 100, 0).unwrap().place.unwrap().sentinel_every;
-        asked += u64::from(every != 0);
-        let head = ReadingHead { seat, time_ms: TIME.ms(), interval: Interval::Ms200, boot: 1 };
-        let frame = Sentinel { head, frequency_mhz: 49_000 }.seal(&KEY.device_key(seat.index));
-        relay.on_datagram(at(0), TIME, address(9), &frame, |_| {});
+    for seat in (0..10_000).map(|index| Seat { feeder: 0, index }).filter(|it| phase_ms(*it) < 100) {
+        let rank = greet(&mut relay, seat.index, 1, 100, 0).unwrap().place.unwrap().rank;
+        asked += u64::from(rank < Vote::NOMINAL_QUOTA);
+        let vote =
+            Vote { seat, boot: 1, counter: 1, is_news: true, window: TIME.window(), frequency_mhz: 49_000 };
+        for signer in [seat.index + 1, seat.index] {
+            let frame = vote.seal(&KEY.device_key(signer));
+            relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &frame), |_| {
+                panic!("votes get no answer")
+            });
+        }
         let mut report = Default::default();
         relay.add_counters(&mut report);
-        assert_eq!(report.counters["relay_sentinels"], asked);
+        assert_eq!(report.counters["relay_votes"], asked);
     }
     assert!((430..570).contains(&asked), "a tenth of 5,000, not {asked}");
 }
 
 #[test]
-fn a_relay_takes_a_lost_feeders_sentinels_until_its_devices_have_greeted() {
-    let mut relay = reception(0);
-    relay.tick(at(0), TIME, &mut Outbox::default());
-    place(&mut relay, 2, [2, 1], 6000);
-    for (after_s, counter) in [(30, "relay_sentinels"), (36, "relay_refused_stray_sentinels")] {
-        let time = ClusterTime(TIME.0 + after_s * 1_000_000);
-        let seats = (0..).step_by(2).map(|index| Seat { feeder: 0, index });
-        let mut due = seats.filter(|seat| Sentinel::is_due(*seat, time.window(), 3));
-        let seat = due.next().unwrap();
-        let head = ReadingHead { seat, time_ms: time.ms(), interval: Interval::Ms200, boot: 1 };
-        let frame = Sentinel { head, frequency_mhz: 50_000 }.seal(&KEY.device_key(seat.index));
-        relay.on_datagram(at(after_s * 1000), time, address(9), &frame, |_| {});
-        let mut report = Default::default();
+fn old_firmware_is_welcomed_and_counted_until_it_is_replaced() {
+    let (mut relay, key) = (reception(0), KEY.device_key(5));
+    let counted = [(1, 1), (2, 1), (3, VERSION)].map(|(boot, version)| {
+        let hello =
+            Hello { device: 5, boot, counter: 2, version, bundled: false, round_trip_ms: 0, key_list: 0 };
+        let (mut report, mut welcomes) = (Default::default(), 0);
+        relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello.seal(&key)), |_| welcomes += 1);
         relay.add_counters(&mut report);
-        assert_eq!(report.counters[counter], 1, "after {after_s} s");
-    }
+        (welcomes, report.gauges["devices_with_old_firmware"])
+    });
+    assert_eq!(counted, [(1, 1.0), (1, 1.0), (1, 0.0)]);
 }
 
 fn command(region: u16, epoch: u64, seq: u64, issued: Mono) -> Bytes {
@@ -234,15 +179,13 @@ fn command(region: u16, epoch: u64, seq: u64, issued: Mono) -> Bytes {
 fn activating(activation: i16, region: u16, fence: Fence, issued: Mono) -> Bytes {
     let head = CommandHead {
         region,
-        first_feeder: 0,
         last_feeder: 9,
         fence,
-        activation,
-        boost: 0,
-        classes: 1,
-        hold_ms: 2000,
+        response: activation,
+        accept_us: 400_000,
+        ..Default::default()
     };
-    let anchor = Anchor { relay_boot: BOOT, issued_us: issued.0, accept_us: 400_000 };
+    let anchor = Anchor { clock: BOOT, issued_us: issued.0, slack_us: 0 };
     Bytes::copy_from_slice(Command::sign(
         &head,
         &[anchor],
@@ -258,9 +201,7 @@ fn dispatch() -> Dispatch {
     for region in 0..2 {
         dispatch.set_deliveries(
             region,
-            (0..320)
-                .map(|port| Delivery { address: address(port), feeder: 0, urgency: 1, turn: None })
-                .collect(),
+            (0..320).map(|port| Listener { address: address(port), feeder: 0, urgency: 1 }).collect(),
         );
     }
     dispatch
@@ -284,36 +225,13 @@ fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
 }
 
 #[test]
-fn two_relays_share_a_renewal_except_for_concentrators_and_devices_that_miss_commands() {
-    for turn in [0, 1] {
-        let mut reached = Vec::new();
-        for index in [0, 1] {
-            let (mut relay, mut dispatch) = (reception(index), Dispatch::new(BOOT));
-            for device in 0..22 {
-                greet(&mut relay, device, 2, device.min(20) as u16, 10);
-            }
-            let again =
-                Hello { device: 7, boot: 1, counter: 3, bundled: false, round_trip_ms: 10, key_list: 0 };
-            relay.on_datagram(at(1000), TIME, address(7), &again.seal(&KEY.device_key(7)), |_| {});
-            dispatch.set_deliveries(0, relay.relist(at(1000)).unwrap().1);
-            dispatch.push(at(1000), command(0, 1, 1, at(1000)), Purpose::SharedRenewal { turn });
-            reached.extend(dispatch.next_batch(at(1000)).unwrap().addresses().map(|address| address.port()));
-        }
-        let mut expected: Vec<u16> = (0..=20).chain([7, 20]).collect();
-        reached.sort_unstable();
-        expected.sort_unstable();
-        assert_eq!(reached, expected);
-    }
-}
-
-#[test]
 fn borrowed_listeners_get_one_copy_each_until_the_loan_ends() {
     let mut dispatch = dispatch();
     let listener = |port| Listener { address: address(port), feeder: 0, urgency: 9 };
-    dispatch.borrow(0, &[5, 900, 900].map(listener), at(3000));
+    dispatch.borrow(at(0), 0, &[5, 900, 900].map(listener));
     dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change);
     assert_eq!((dispatch.backlog(), next(&mut dispatch, 0)), (321, Some((1, 900))));
-    dispatch.push(at(3000), command(0, 1, 2, at(3000)), Purpose::Change);
+    dispatch.push(at(23_000), command(0, 1, 2, at(23_000)), Purpose::Change);
     assert_eq!(dispatch.backlog(), 320);
 }
 
@@ -323,10 +241,10 @@ fn a_relay_lends_what_it_has_borrowed_and_whoever_has_greeted_it_since() {
     let lent = |dispatch: &mut Dispatch, ms| -> Vec<u16> {
         dispatch.deliveries(at(ms)).flat_map(|(_, all)| all.to_vec()).map(|it| it.address.port()).collect()
     };
-    dispatch.borrow(0, &[Listener { address: address(1), feeder: 0, urgency: 9 }], at(100));
+    dispatch.borrow(at(0), 0, &[Listener { address: address(1), feeder: 0, urgency: 9 }]);
     assert_eq!(lent(&mut dispatch, 0), [1]);
-    dispatch.set_deliveries(0, [Delivery { address: address(2), feeder: 0, urgency: 5, turn: None }].into());
-    assert_eq!([1, 100].map(|ms| lent(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
+    dispatch.set_deliveries(0, [Listener { address: address(2), feeder: 0, urgency: 5 }].into());
+    assert_eq!([1, 23_000].map(|ms| lent(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
 }
 
 #[test]
@@ -374,7 +292,7 @@ fn commands_that_come_faster_than_they_can_be_sent_still_reach_everyone() {
 /// ms, and the longest queue at an interface that passes a copy each `interface_ns`.
 fn fan_out(listeners: u16, interface_ns: u64) -> (u64, u64, u64) {
     let mut dispatch = Dispatch::new(BOOT);
-    let delivery = |port| Delivery { address: address(port), feeder: 0, urgency: 1, turn: None };
+    let delivery = |port| Listener { address: address(port), feeder: 0, urgency: 1 };
     dispatch.set_deliveries(0, (0..listeners).map(delivery).collect());
     assert_eq!(dispatch.senders(), usize::from(listeners).div_ceil(12_000));
     dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change);
@@ -407,7 +325,7 @@ proptest! {
     fn garbage_changes_nothing(kind in 0u8..16, rest in proptest::collection::vec(any::<u8>(), 0..200)) {
         let bytes = [&[kind << 4], &rest[..]].concat();
         let (mut relay, mut dispatch, mut out) = (reception(0), dispatch(), Outbox::default());
-        relay.on_datagram(at(0), TIME, address(9), &bytes, |_| panic!("garbage was answered"));
+        relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &bytes), |_| panic!("garbage was answered"));
         relay.tick(at(0), TIME, &mut out);
         let digest = Digest { has_news: false, time: TIME, votes: bytes.clone().into() };
         prop_assert!(digest.regions().flat_map(|(_, votes)| votes).count() <= bytes.len() / 3);

@@ -3,7 +3,8 @@
 pub mod catalogue;
 pub mod disk;
 pub mod frequency;
-pub mod map;
+pub mod homes;
+mod map;
 pub mod member;
 pub mod message;
 pub mod node;
@@ -15,6 +16,7 @@ pub mod token;
 pub mod totals;
 pub mod witnesses;
 
+pub use homes::Homes;
 pub use map::{ClusterMap, NodeInfo, NodeState, Placement, RELAY_PARTING};
 pub use message::{Lane, Message, Outbox};
 pub use node::{NodeId, Role};

@@ -7,7 +7,7 @@ mod runs;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Turns, Window};
+use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
 pub use page::{Assembly, Page, PageCursor};
@@ -113,10 +113,6 @@ impl Roster {
     /// Indexed by feeder.
     pub fn feeders(&self) -> &[Roll] {
         &self.feeders
-    }
-
-    pub fn turns(&self) -> Turns {
-        Turns::of_fleet(self.feeders().iter().map(|roll| u64::from(roll.runs.open())).sum())
     }
 
     pub fn roll(&self, feeder: FeederId) -> Option<&Roll> {

@@ -1,6 +1,7 @@
 //! The devices, each running the device library.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
 
 use nordlicht_core::Role;
 use nordlicht_device::{Device, DeviceTime, Event, Held, Host, Order, Path, Provision};
@@ -69,7 +70,6 @@ impl Home {
             id: self.id,
             telemetry_key: TELEMETRY.device_key(self.id),
             control_key: CONTROL.device_key(self.id),
-            relays: [0, 1].map(|index| End::Node(Role::Relay.node(index)).address()),
             has_concentrator,
         };
         let now = DeviceTime(self.clock.read(network.now + network.rng.random_range(0..200 * MS)));
@@ -82,7 +82,7 @@ impl Home {
 
     /// The frequency order that it acts on.
     pub fn response(&self, now: Micros) -> i16 {
-        self.order(now).map_or(0, |order| order.region_activation)
+        self.order(now).map_or(0, Order::response_acted_on)
     }
 
     pub fn tick(&mut self, around: &mut Surroundings<'_>) {
@@ -143,6 +143,10 @@ impl Host for Firmware<'_, '_> {
             (End::at(*path.server), Payload::Datagram(frame.to_vec()))
         };
         self.around.network.send(from, to, payload);
+    }
+
+    fn flashed_relay(&self, number: u32) -> SocketAddr {
+        End::Node(Role::Relay.node(number as u16 % 2)).address()
     }
 
     fn is_signed(&mut self, command: &Command<'_>) -> bool {

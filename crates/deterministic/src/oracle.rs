@@ -165,7 +165,7 @@ impl Oracle {
             Event::Refused(_, Refusal::TooOld | Refusal::FutureDated) if self.misdates => {}
             Event::Applied(order) => self.on_applied(now, device, feeder % REGIONS, clock, &order),
             Event::Refused(..) | Event::Rejected(_) => self.require(false, now, || format!("{event:?}")),
-            Event::Forgotten(_) | Event::Ignored(_) => {}
+            Event::Forgotten(_) | Event::Checked(_) | Event::Ignored(_) => {}
         }
     }
 
@@ -214,7 +214,7 @@ impl Oracle {
     pub fn on_issued(&mut self, now: Micros, head: &CommandHead, plan: &Plan) {
         self.issued.entry((head.region, head.fence)).or_insert(now);
         let calm = [now, now.saturating_sub(ALLOWED)].iter().all(|at| plan.frequency_mhz(*at) == 50_000);
-        if calm && head.activation != 0 {
+        if calm && head.response != 0 {
             self.tally.misled_commands += 1;
             self.require(self.heard.is_misled(head.region, now), now, || {
                 format!("a false activation: {head:?}")

@@ -186,7 +186,9 @@ impl Server {
                 {
                     reception.configure(map, roster);
                     let from = from.address();
-                    reception.on_datagram(now, time, from, &bytes, |frame| replies.reply(from, frame));
+                    reception.on_datagram(now, time, (from, Default::default(), &bytes), |frame| {
+                        replies.reply(from, frame)
+                    });
                 } else {
                     hearsay.on_datagram(now, &bytes);
                 }
@@ -208,7 +210,7 @@ impl Server {
                 aggregator.tick(now, out);
                 aggregator.take_chunks();
             }
-            Some(Machine::Controller(controller)) => controller.tick(now, out),
+            Some(Machine::Controller(controller)) => controller.tick(now, out, |_| {}),
             Some(Machine::Relay(parts)) => {
                 let (relay, reception, dispatch, hearsay) = &mut **parts;
                 relay.tick(now, out);

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_core::message::control::Purpose;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{CommandHead, Fence, RegionId};
 
-use crate::network::{End, Party};
-use crate::plan::{Fault, Plan, REGIONS};
+use crate::network::End;
+use crate::plan::{Plan, REGIONS};
 use crate::world::World;
 use crate::{MS, Micros};
 
@@ -25,16 +24,8 @@ pub struct Owed {
 }
 
 impl Owed {
-    pub fn of(issued: Micros, head: &CommandHead, purpose: Purpose, plan: &Plan) -> Option<Self> {
-        // A shared renewal comes from one relay only. If that is the faulty one, the next renewal makes up for it.
-        let cuts_devices = |fault: &Fault| matches!(fault, Fault::Cut { to: Some(Party::Devices), .. });
-        let excused = matches!(purpose, Purpose::SharedRenewal { .. })
-            && plan.faults.iter().any(|(_, fault)| cuts_devices(fault));
-        (issued >= plan.lone? + TAKEOVER && !excused).then_some(Self {
-            issued,
-            region: head.region,
-            fence: head.fence,
-        })
+    pub fn of(issued: Micros, head: &CommandHead, plan: &Plan) -> Option<Self> {
+        (issued >= plan.lone? + TAKEOVER).then_some(Self { issued, region: head.region, fence: head.fence })
     }
 }
 

@@ -195,10 +195,10 @@ impl World {
             coordinator.proposals.drain(..).for_each(|command| self.log.propose(server.id.index, &command));
         }
         for (to, message) in server.out.0.drain(..) {
-            if let Message::Control(ControlMessage::Command { signed, purpose }) = &message {
+            if let Message::Control(ControlMessage::Command { signed, .. }) = &message {
                 let head = Command::parse(signed).expect("a command").head;
                 self.oracle.on_issued(now, &head, &self.plan);
-                self.owed.extend(Owed::of(now, &head, *purpose, &self.plan));
+                self.owed.extend(Owed::of(now, &head, &self.plan));
             }
             if self.plan.hides_uptime && matches!(message, Message::Member(MemberMessage::Rebooted { .. })) {
                 continue;
@@ -273,8 +273,10 @@ impl World {
 
     fn demand_obedience(&mut self) {
         let now = self.network.now;
-        let idle =
-            self.homes.iter().find(|home| home.order(now).is_none_or(|it| it.activation != FULL_ACTIVATION));
+        let idle = self
+            .homes
+            .iter()
+            .find(|home| home.order(now).is_none_or(|it| it.activation() != FULL_ACTIVATION));
         self.oracle.require(idle.is_none(), now, || {
             format!("a device has {:?}", idle.map(|it| (it.id, it.order(now))))
         });

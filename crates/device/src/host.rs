@@ -38,6 +38,10 @@ pub trait Host {
     /// Sends one frame, from the socket on which the device hears everything.
     fn send(&mut self, path: Path<'_>, frame: &[u8]);
 
+    /// One of the relays that the device was flashed with. Rising numbers go round them all. Start anywhere, so that a
+    /// fleet doesn't ask one relay first.
+    fn flashed_relay(&self, number: u32) -> SocketAddr;
+
     /// Seals a reading and sends it. A host of many devices is faster if it seals several at once.
     #[inline]
     fn send_reading(&mut self, path: Path<'_>, reading: &Reading, key: &Key) {
@@ -69,6 +73,8 @@ pub enum Event {
     /// Unacked for 10 minutes, or pushed out of a full backlog.
     Forgotten(Reading),
     Applied(Order),
+    /// A sample has changed whether the order in force is overruled.
+    Checked(Order),
     Ignored(Ignored),
     Rejected(Rejected),
 }

@@ -9,17 +9,15 @@
 #[cfg(feature = "alloc")]
 extern crate alloc;
 
-mod alarm;
 mod backlog;
+mod clocks;
 mod command_keys;
 mod device;
+mod greeter;
 mod host;
 mod orders;
 mod schedule;
-mod session;
-mod turn;
 
-pub use alarm::Alarm;
 pub use backlog::{Backlog, Held};
 pub use command_keys::CommandKeys;
 pub use device::{Contacts, Device, Provision};

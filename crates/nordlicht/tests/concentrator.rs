@@ -30,6 +30,7 @@ fn start(role: &str, config: &FilePath) -> Running {
 
 /// The firmware around one device.
 struct Firmware {
+    relays: Vec<SocketAddr>,
     socket: UdpSocket,
     concentrator: SocketAddr,
     keys: CommandKeys,
@@ -50,6 +51,10 @@ impl Host for Firmware {
         } else if self.may_go_direct {
             self.socket.send_to(frame, path.server).unwrap();
         }
+    }
+
+    fn flashed_relay(&self, number: u32) -> SocketAddr {
+        self.relays[number as usize % self.relays.len()]
     }
 
     fn is_signed(&mut self, command: &Command<'_>) -> bool {
@@ -81,7 +86,6 @@ impl Street {
                 id,
                 telemetry_key: cluster.telemetry_key().device_key(id),
                 control_key: cluster.control_key().device_key(id),
-                relays: cluster.relay_addresses().try_into().unwrap(),
                 has_concentrator: true,
             };
             let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
@@ -89,6 +93,7 @@ impl Street {
             let (root, list) = cluster.key_list().unwrap();
             let keys = CommandKeys::new(root, &list).unwrap();
             let firmware = Firmware {
+                relays: cluster.relay_addresses(),
                 socket,
                 concentrator,
                 keys,
@@ -118,7 +123,7 @@ impl Street {
                     assert!(may_go_direct || from == firmware.concentrator);
                     device.receive(now(), &buffer[..len], firmware);
                 }
-                let obeys = device.order(now()).is_some_and(|order| order.activation == activation);
+                let obeys = device.order(now()).is_some_and(|order| order.activation() == activation);
                 done += u32::from(obeys && firmware.acked >= 10);
             }
             if done == DEVICES {

@@ -3,12 +3,15 @@
 use ed25519_dalek::{Signature, Signer};
 
 use crate::bytes::{Reader, Writer};
-use crate::{FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, RegionId, Rejected, SigningKey, VerifyingKey};
+use crate::{
+    FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, RegionId, Rejected, SigningKey, VERSION, VerifyingKey,
+};
 
 pub const MAX_ANCHORS: usize = 16;
 pub const MAX_LIMITS: usize = 128;
 
-const HEAD: usize = 32;
+const FIRST_BYTE: u8 = Kind::Command as u8 | VERSION;
+const HEAD: usize = 41;
 const ANCHOR: usize = 20;
 const LIMIT: usize = 6;
 const SIGNATURE: usize = 64;
@@ -22,38 +25,56 @@ pub struct Fence {
     pub seq: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CommandHead {
     pub region: RegionId,
     /// The command is for the region's feeders from this one to `last_feeder`, inclusive.
     pub first_feeder: FeederId,
     pub last_feeder: FeederId,
     pub fence: Fence,
-    /// What the control law asks, in thousandths of each device's headroom.
-    pub activation: i16,
-    /// Added to `activation`, to make up for what limited feeders can't give.
+    /// The frequency nearest to 50 Hz for which the control law asks `response`.
+    pub frequency_mhz: u16,
+    /// What the control law asks, in thousandths of each device's headroom. A device whose own meter contradicts
+    /// `frequency_mhz` drops it, and `boost` with it.
+    pub response: i16,
+    /// What an operator asks on top.
+    pub offset: i16,
+    /// Makes up for what limited feeders can't give.
     pub boost: i16,
     /// The [`crate::Class::bit`]s of the classes that act. The others keep to their own schedule.
     pub classes: u8,
-    /// How long after `Anchor::issued_us` the setpoint holds.
+    /// Devices of a lower rank vote.
+    pub quota: u8,
+    /// For how long after it was signed the setpoint holds.
     pub hold_ms: u16,
+    /// For how long after it was signed its issuer's lease lasts at least, on any clock.
+    pub accept_us: u32,
 }
 
-/// A command's lifetime on one relay's clock.
+impl CommandHead {
+    /// What the region is asked, before boost and limits.
+    #[inline]
+    pub fn activation(&self) -> i16 {
+        self.response.saturating_add(self.offset).clamp(-FULL_ACTIVATION, FULL_ACTIVATION)
+    }
+}
+
+/// When a command was signed, on one server's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Anchor {
-    pub relay_boot: u64,
-    /// The relay's clock had passed this when the command was signed.
+    /// The server's boot number, which names the clock.
+    pub clock: u64,
+    /// The clock had reached this,
     pub issued_us: u64,
-    /// The issuer's lease lasts at least until the relay's clock reads `issued_us + accept_us`.
-    pub accept_us: u32,
+    /// and was not past it by more than this.
+    pub slack_us: u32,
 }
 
 impl Anchor {
     #[inline(always)]
     fn read(bytes: &[u8; ANCHOR]) -> Self {
         let mut reader = Reader(bytes);
-        Self { relay_boot: reader.uint::<8>(), issued_us: reader.uint::<8>(), accept_us: reader.u32() }
+        Self { clock: reader.uint::<8>(), issued_us: reader.uint::<8>(), slack_us: reader.u32() }
     }
 }
 
@@ -87,14 +108,16 @@ impl<'a> Command<'a> {
     ) -> &'b [u8] {
         assert!(anchors.len() <= MAX_ANCHORS && limits.len() <= MAX_LIMITS);
         let mut writer = Writer(buffer);
-        writer.uint::<1>(Kind::Command as u8).uint::<2>(head.region);
+        writer.uint::<1>(FIRST_BYTE).uint::<2>(head.region);
         writer.uint::<2>(head.first_feeder).uint::<2>(head.last_feeder);
         writer.uint::<8>(head.fence.epoch).uint::<8>(head.fence.seq);
-        writer.uint::<2>(head.activation.cast_unsigned()).uint::<2>(head.boost.cast_unsigned());
-        writer.uint::<1>(head.classes).uint::<2>(head.hold_ms);
+        writer.uint::<2>(head.frequency_mhz).uint::<2>(head.response.cast_unsigned());
+        writer.uint::<2>(head.offset.cast_unsigned()).uint::<2>(head.boost.cast_unsigned());
+        writer.uint::<1>(head.classes).uint::<1>(head.quota);
+        writer.uint::<2>(head.hold_ms).uint::<4>(head.accept_us);
         writer.uint::<1>(anchors.len() as u8).uint::<1>(limits.len() as u8);
         for anchor in anchors {
-            writer.uint::<8>(anchor.relay_boot).uint::<8>(anchor.issued_us).uint::<4>(anchor.accept_us);
+            writer.uint::<8>(anchor.clock).uint::<8>(anchor.issued_us).uint::<4>(anchor.slack_us);
         }
         for limit in limits {
             writer.uint::<2>(limit.feeder);
@@ -116,13 +139,17 @@ impl<'a> Command<'a> {
             first_feeder: reader.u16(),
             last_feeder: reader.u16(),
             fence: Fence { epoch: reader.uint::<8>(), seq: reader.uint::<8>() },
-            activation: reader.u16().cast_signed(),
+            frequency_mhz: reader.u16(),
+            response: reader.u16().cast_signed(),
+            offset: reader.u16().cast_signed(),
             boost: reader.u16().cast_signed(),
             classes: reader.u8(),
+            quota: reader.u8(),
             hold_ms: reader.u16(),
+            accept_us: reader.u32(),
         };
         let (anchors, limits) = (usize::from(reader.u8()) * ANCHOR, usize::from(reader.u8()) * LIMIT);
-        if kind != Kind::Command as u8 || lists.len() != anchors + limits {
+        if kind != FIRST_BYTE || lists.len() != anchors + limits {
             return Err(Rejected::Malformed);
         }
         let (anchors, limits) = lists.split_at(anchors);
@@ -144,8 +171,8 @@ impl<'a> Command<'a> {
     }
 
     #[inline(always)]
-    pub fn anchor_of(&self, relay_boot: u64) -> Option<Anchor> {
-        self.anchors.iter().find(|bytes| Reader(&bytes[..]).uint::<8>() == relay_boot).map(Anchor::read)
+    pub fn anchor_of(&self, clock: u64) -> Option<Anchor> {
+        self.anchors.iter().find(|bytes| Reader(&bytes[..]).uint::<8>() == clock).map(Anchor::read)
     }
 
     #[inline]
@@ -159,7 +186,17 @@ impl<'a> Command<'a> {
     /// The activation for one feeder's devices, after boost and limits.
     #[inline(always)]
     pub fn order_for(&self, feeder: FeederId) -> i16 {
-        let wanted = self.head.activation.saturating_add(self.head.boost);
+        self.limited(feeder, self.head.activation().saturating_add(self.head.boost))
+    }
+
+    /// The same for a device that drops the response.
+    #[inline(always)]
+    pub fn overruled_order_for(&self, feeder: FeederId) -> i16 {
+        self.limited(feeder, self.head.offset)
+    }
+
+    #[inline(always)]
+    fn limited(&self, feeder: FeederId, wanted: i16) -> i16 {
         let limit = self.limits().find(|limit| limit.feeder == feeder);
         let limited = limit.map_or(wanted, |limit| wanted.max(limit.low).min(limit.high));
         limited.clamp(-FULL_ACTIVATION, FULL_ACTIVATION)

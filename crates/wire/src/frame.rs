@@ -3,7 +3,7 @@
 use aegis::aegis128l::Aegis128L;
 
 use crate::bytes::{Reader, Writer};
-use crate::{Ack, Hello, Join, Key, KeyList, Reading, Route, Seat, Sentinel, Welcome};
+use crate::{Ack, Hello, Join, Key, KeyList, Reading, Route, Seat, Vote, Welcome};
 
 pub const HEADER: usize = 16;
 pub const TAG: usize = 16;
@@ -18,11 +18,11 @@ pub enum Kind {
     Route = 0x40,
     Hello = 0x50,
     Welcome = 0x60,
-    Sentinel = 0x70,
-    /// Signed, not sealed. It fills the rest of its datagram.
-    Command = 0x80,
     /// Signed, not sealed.
     KeyList = 0x90,
+    /// Signed, not sealed. It fills the rest of its datagram.
+    Command = 0xA0,
+    Vote = 0xC0,
 }
 
 impl Kind {
@@ -36,14 +36,14 @@ impl Kind {
             4 => (Self::Route, Route::LEN),
             5 => (Self::Hello, Hello::LEN),
             6 => (Self::Welcome, Welcome::LEN),
-            7 => (Self::Sentinel, Sentinel::LEN),
-            8 => (Self::Command, bytes.len()),
             9 => (Self::KeyList, KeyList::FRAME),
+            10 => (Self::Command, bytes.len()),
+            12 => (Self::Vote, Vote::LEN),
             _ => return None,
         })
     }
 
-    /// The seat that a frame's clear header names. Only frames to and from gateways, and sentinels, name one.
+    /// The seat that a frame's clear header names. Only frames to and from gateways, and votes, name one.
     #[inline]
     pub fn seat(self, frame: &[u8]) -> Option<Seat> {
         match self {

@@ -15,17 +15,22 @@ mod route;
 mod session;
 mod slot;
 mod uplink;
+mod vote;
 
 pub use command::{Anchor, Command, CommandHead, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use frame::{Frames, HEADER, Kind, Rejected, TAG, frames};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey};
-pub use reading::{Ack, Class, Mode, Reading, ReadingHead, Refusal, Sentinel, State, Values, Verdict};
-pub use route::{Join, Route};
-pub use session::{Hello, Place, Turns, Welcome};
+pub use reading::{Ack, Class, Mode, Reading, ReadingHead, Refusal, State, Values, Verdict};
+pub use route::{Join, Route, Servers};
+pub use session::{Hello, Place, Welcome};
 pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};
 pub use uplink::{ENVELOPE, unwrap_envelope, wrap_envelope};
+pub use vote::Vote;
+
+/// The version of the device protocol, which hellos and commands state.
+pub const VERSION: u8 = 2;
 
 /// The largest datagram between a device or concentrator and a server.
 pub const MAX_DATAGRAM: usize = 1200;
@@ -39,5 +44,7 @@ pub const MAX_AHEAD_MS: u64 = 500;
 pub const MAX_HOLD_MS: u16 = 2000;
 /// Safety assumes that every monotonic clock runs within this of the right rate.
 pub const MAX_DRIFT_PPM: u64 = 1000;
+/// Two such clocks part by less than one part in this many.
+pub const DRIFT_PARTS: u64 = 1_000_000 / (2 * MAX_DRIFT_PPM) - 1;
 /// An activation of 1.0. Positive activations raise the frequency: less load, more injection.
 pub const FULL_ACTIVATION: i16 = 1000;

@@ -1,7 +1,7 @@
-//! Readings, their acks, and the sentinel's short form of a reading.
+//! Readings and their acks.
 
 use crate::bytes::{Reader, Writer};
-use crate::frame::{draft, open, open_body, seal, seal_draft, sized};
+use crate::frame::{draft, open, open_body, seal_draft, sized};
 use crate::{HEADER, Interval, Key, Kind, Rejected, Seat, TAG, WINDOW_MS, Window, phase_ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -108,7 +108,7 @@ impl Values {
     }
 }
 
-/// The clear header of a reading or sentinel.
+/// The clear header of a reading.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadingHead {
     pub seat: Seat,
@@ -220,40 +220,6 @@ impl Reading {
         let mut body = Reader(&body);
         let (frequency_mhz, state) = (body.u16(), State(body.u8()));
         Ok(Values { power_w: ((body.uint::<3>() as u32) << 8).cast_signed() >> 8, frequency_mhz, state })
-    }
-}
-
-/// Device to relay: the frequency of one reading, on a path that telemetry doesn't share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Sentinel {
-    pub head: ReadingHead,
-    pub frequency_mhz: u16,
-}
-
-impl Sentinel {
-    pub const LEN: usize = HEADER + 2 + TAG;
-
-    /// Whether a seat's vote in `window` also goes to a relay. Each seat's turn comes once in `every` windows.
-    #[inline]
-    pub const fn is_due(seat: Seat, window: Window, every: u16) -> bool {
-        let scattered = (seat.index ^ (seat.feeder as u32) << 16).wrapping_mul(0x85EB_CA6B) >> 12;
-        every != 0 && (window.0 as u32).wrapping_add(scattered).is_multiple_of(every as u32)
-    }
-
-    pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
-        seal(key, Kind::Sentinel as u8 | self.head.interval as u8, |writer| {
-            self.head.write(writer).uint::<2>(self.frequency_mhz);
-        })
-    }
-
-    /// The header, not yet authenticated.
-    pub fn peek(frame: &[u8]) -> Result<ReadingHead, Rejected> {
-        Ok(ReadingHead::read(sized::<{ Self::LEN }>(Kind::Sentinel, frame)?))
-    }
-
-    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
-        let plain = open::<{ Self::LEN }>(key, Kind::Sentinel, frame)?;
-        Ok(Self { head: ReadingHead::read(frame), frequency_mhz: Reader(&plain[HEADER..]).u16() })
     }
 }
 

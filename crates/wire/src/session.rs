@@ -14,6 +14,8 @@ pub struct Hello {
     pub boot: u32,
     /// Until the first welcome, it also tells the device's uptime: see [`Self::counter_after`].
     pub counter: u32,
+    /// The [`crate::VERSION`] that the firmware speaks, 1 to 8.
+    pub version: u8,
     /// It travels through a concentrator, which needs one copy of each command for all its devices.
     pub bundled: bool,
     /// The last round trip to a relay, or 0. Commands go out to the slowest links first.
@@ -36,7 +38,7 @@ impl Hello {
     }
 
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
-        seal(key, Kind::Hello as u8 | u8::from(self.bundled), |writer| {
+        seal(key, Kind::Hello as u8 | (self.version - 1) << 1 | u8::from(self.bundled), |writer| {
             writer.uint::<4>(self.device).uint::<4>(self.boot).uint::<4>(self.counter);
             writer.uint::<1>(self.round_trip_ms).uint::<2>(self.key_list);
         })
@@ -45,9 +47,18 @@ impl Hello {
     /// The fields, not yet authenticated.
     pub fn peek(frame: &[u8]) -> Result<Self, Rejected> {
         let mut reader = Reader(crate::frame::sized::<{ Self::LEN }>(Kind::Hello, frame)?);
-        let bundled = reader.u8() & 1 != 0;
+        let flags = reader.u8() & 15;
+        let (version, bundled) = (flags / 2 + 1, flags & 1 != 0);
         let (device, boot, counter) = (reader.u32(), reader.u32(), reader.u32());
-        Ok(Self { device, boot, counter, bundled, round_trip_ms: reader.u8(), key_list: reader.u16() })
+        Ok(Self {
+            device,
+            boot,
+            counter,
+            version,
+            bundled,
+            round_trip_ms: reader.u8(),
+            key_list: reader.u16(),
+        })
     }
 
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
@@ -56,38 +67,13 @@ impl Hello {
     }
 }
 
-/// Over how many windows a fleet spreads greetings that have a common cause.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Turns {
-    last: u8,
-}
-
-impl Turns {
-    const MOST: u8 = 32;
-    /// Two relays answer so many in a third of a window.
-    const DEVICES_EACH: u64 = 25_000;
-
-    pub fn of_fleet(devices: u64) -> Self {
-        Self { last: (devices / Self::DEVICES_EACH).min(u64::from(Self::MOST - 1)) as u8 }
-    }
-
-    pub fn count(self) -> u64 {
-        u64::from(self.last) + 1
-    }
-
-    pub fn longest_wait_ms(self) -> u64 {
-        u64::from(self.last) * WINDOW_MS
-    }
-}
-
 /// Where an enrolled device belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
     pub seat: Seat,
     pub region: RegionId,
-    /// See [`crate::Sentinel::is_due`].
-    pub sentinel_every: u16,
-    pub turns: Turns,
+    /// The device votes while this is below its region's quota.
+    pub rank: u8,
     /// The version of the cluster map that the addresses come from.
     pub version: u64,
     /// The owner, then the gateway that takes over from it.
@@ -120,12 +106,11 @@ impl Welcome {
     pub fn seal(&self, key: &Key, unique: u128) -> [u8; Self::LEN] {
         seal(key, Kind::Welcome as u8 | u8::from(self.place.is_some()), |writer| {
             writer.uint::<4>(self.device).bytes(&unique.to_le_bytes()[..10]);
-            // The plaintext has no room, and older firmware ignores this byte of the header.
-            writer.uint::<1>(self.place.map_or(0, |place| place.turns.last));
+            writer.uint::<1>(self.place.map_or(0, |place| place.rank));
             writer.uint::<4>(self.boot).uint::<4>(self.counter).uint::<8>(self.relay_boot);
             writer.uint::<8>(self.relay_clock_us).uint::<8>(self.cluster_time_us);
             if let Some(place) = &self.place {
-                writer.seat(place.seat).uint::<2>(place.region).uint::<2>(place.sentinel_every);
+                writer.seat(place.seat).uint::<2>(place.region).uint::<2>(0u16);
                 writer.uint::<8>(place.version);
                 for address in place.gateways.iter().chain(&place.relays) {
                     writer.address(*address);
@@ -146,9 +131,9 @@ impl Welcome {
             cluster_time_us: body.uint::<8>(),
             place: (frame[0] & 1 != 0).then(|| Place {
                 seat: body.seat(),
-                region: body.u16(),
-                sentinel_every: body.u16(),
-                turns: Turns { last: frame[HEADER - 1] % Turns::MOST },
+                // Two unused bytes follow it.
+                region: body.u32() as RegionId,
+                rank: frame[HEADER - 1],
                 version: body.uint::<8>(),
                 gateways: [body.address(), body.address()],
                 relays: [body.address(), body.address()],

@@ -23,13 +23,27 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let head = ReadingHead { seat: SEAT, time_ms, interval: Interval::Ms200, boot: 3 };
     let values = Values { power_w: -2500, frequency_mhz: 49_987, state: State::new(Class::Battery, true, 9) };
     let reading = Reading { head, values };
-    let sentinel = Sentinel { head, frequency_mhz: 49_987 };
-    let due = (0..).map(|step| head.window().plus(step)).find(|it| Sentinel::is_due(SEAT, *it, 100)).unwrap();
+    let vote = Vote {
+        seat: SEAT,
+        boot: 3,
+        counter: 2,
+        is_news: false,
+        window: head.window(),
+        frequency_mhz: 49_987,
+    };
     let ack =
         Ack { seat: SEAT, verdict: Verdict::Saved, first: head.window().minus(1), slots: 0x101, credit: 4 };
-    let join = Join { seat: SEAT, boot: 3, counter: 1 };
-    let route = Route { seat: SEAT, version: 12, gateways };
-    let hello = Hello { device: 70_000, boot: 3, counter: 2, bundled: false, round_trip_ms: 10, key_list: 0 };
+    let join = Join { seat: SEAT, servers: Servers::Gateways, boot: 3, counter: 1 };
+    let route = Route { seat: SEAT, version: 12, servers: Servers::Gateways, addresses: gateways };
+    let hello = Hello {
+        device: 70_000,
+        boot: 3,
+        counter: 2,
+        version: VERSION,
+        bundled: false,
+        round_trip_ms: 10,
+        key_list: 0,
+    };
     let waiting = Hello { counter: Hello::counter_after(5000), round_trip_ms: 0, ..hello };
     assert_eq!([waiting, hello].map(|it| it.waited_ms()), [Some(5000), None]);
     let relays = addresses("192.0.2.3:7003", "192.0.2.4:7004");
@@ -40,33 +54,29 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         relay_boot: 99,
         relay_clock_us: 5_000_000,
         cluster_time_us: 1_800_000_000_000_000,
-        place: Some(Place {
-            seat: SEAT,
-            region: 5,
-            sentinel_every: 100,
-            turns: Default::default(),
-            version: 12,
-            gateways,
-            relays,
-        }),
+        place: Some(Place { seat: SEAT, region: 5, rank: 9, version: 12, gateways, relays }),
     };
     let command_head = CommandHead {
         region: 5,
         first_feeder: 0,
         last_feeder: 2399,
         fence: Fence { epoch: 7, seq: 100 },
-        activation: -400,
+        frequency_mhz: 50_110,
+        response: -500,
+        offset: 100,
         boost: -50,
         classes: 1,
+        quota: 16,
         hold_ms: 2000,
+        accept_us: 200_000,
     };
-    let anchor = Anchor { relay_boot: 99, issued_us: 5_100_000, accept_us: 300_000 };
+    let anchor = Anchor { clock: 99, issued_us: 5_100_000, slack_us: 700 };
     let limit = Limit { feeder: 17, low: -200, high: 1000 };
     let command =
         Command::sign(&command_head, &[anchor], &[limit], &signing, &mut [0; MAX_DATAGRAM]).to_vec();
 
     assert_eq!(Reading::open(&reading.seal(&telemetry), &telemetry), Ok(reading));
-    assert_eq!(Sentinel::open(&sentinel.seal(&control), &control), Ok(sentinel));
+    assert_eq!(Vote::open(&vote.seal(&control), &control), Ok(vote));
     assert_eq!(Ack::open(&ack.seal(&telemetry), &telemetry), Ok(ack));
     assert_eq!(Join::open(&join.seal(&telemetry), &telemetry), Ok(join));
     assert_eq!(Route::open(&route.seal(&telemetry, 1), &telemetry), Ok(route));
@@ -74,32 +84,32 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     assert_eq!(Welcome::open(&welcome.seal(&control, 1), &control), Ok(welcome));
     let parsed = Command::parse(&command).unwrap();
     assert_eq!((parsed.head, parsed.order_for(17), parsed.order_for(18)), (command_head, -200, -450));
+    assert_eq!(parsed.overruled_order_for(17), 100);
 
     let [root, next] = [0x40, 0x60].map(|first| SigningKey::from_bytes(&bytes_from(first)));
     let keys = [next.verifying_key(), signing.verifying_key()];
     let list = KeyList::sign(2, keys, &root);
     assert_eq!(KeyList::parse(&list.frame(70_000)).and_then(|it| it.verify(&root.verifying_key())), Ok(keys));
 
-    let sentinel_text =
-        format!("sentinel for it; with sentinel_every 100, the next is due in window {}", due.0);
     vec![
         (format!("reading: phase {phase}, time {time_ms}, 49987 mHz, state 0x4c, -2500 W"), reading.seal(&telemetry).into()),
-        (sentinel_text, sentinel.seal(&control).into()),
+        ("vote for it: counter 2, no news".into(), vote.seal(&control).into()),
         ("ack: saved, slot 0 of windows 8999999999 and 9000000000, credit 4".into(), ack.seal(&telemetry).into()),
         ("join: counter 1".into(), join.seal(&telemetry).into()),
         ("route: version 12, 192.0.2.1:7001, [2001:db8::2]:7002".into(), route.seal(&telemetry, 1).into()),
         ("hello: direct, counter 2, round trip 10 ms".into(), hello.seal(&control).into()),
         ("hello: the same, 5 s after the boot and before any welcome; counter 52".into(), waiting.seal(&control).into()),
         (
-            "welcome: relay_boot 99, relay_clock 5000000, time 1800000000000000, sentinel_every 100,\n\
+            "welcome: relay_boot 99, relay_clock 5000000, time 1800000000000000, rank 9,\n\
              # the route's version and gateways, relays 192.0.2.3:7003 and 192.0.2.4:7004"
                 .into(),
             welcome.seal(&control, 1).into(),
         ),
         ("the command public key".into(), signing.verifying_key().to_bytes().into()),
         (
-            "command: feeders 0 to 2399, epoch 7, sequence 100, activation -400, boost -50, batteries, hold 2000,\n\
-             # anchor (99, 5100000, 300000), limit (17, -200, 1000); this device's order is -200"
+            "command: feeders 0 to 2399, epoch 7, sequence 100, 50110 mHz, response -500, offset 100, boost -50,\n\
+             # batteries, quota 16, hold 2000, accept 200000, anchor (99, 5100000, 700), limit (17, -200, 1000);\n\
+             # this device's order is -200, or 100 if it overrules"
                 .into(),
             command,
         ),
@@ -121,7 +131,7 @@ fn is_accepted(bytes: &[u8]) -> bool {
         || Route::open(bytes, &telemetry).is_ok()
         || Hello::open(bytes, &control).is_ok()
         || Welcome::open(bytes, &control).is_ok()
-        || Sentinel::open(bytes, &control).is_ok()
+        || Vote::open(bytes, &control).is_ok()
         || bytes.try_into().is_ok_and(|list| KeyList(list).verify(&root).is_ok())
         || Command::parse(bytes).is_ok_and(|command| command.verify(&public).is_ok())
 }

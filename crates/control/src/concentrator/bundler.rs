@@ -7,17 +7,12 @@ use nordlicht_core::Mono;
 use nordlicht_wire::{Kind, MAX_DATAGRAM};
 
 /// Full datagrams wait for this many in all. Sent back to back, they cost the kernel little more than one, at
-/// both ends. Sentinels lead the control loop, and they never wait.
+/// both ends. Votes lead the control loop, and they never wait.
 const TRAIN: usize = 16;
-/// A feeder of 1,700 devices fills five datagrams with readings in this time. It delays the gateways' votes.
+/// A feeder of 1,700 devices fills five datagrams with readings in this time.
 pub const READING_LINGER: Duration = Duration::from_millis(18);
 /// Enough for neighbours that greet together to fill a datagram. A hello's wait skews its device's clock by half as much.
 const HELLO_LINGER: Duration = Duration::from_millis(4);
-/// Hellos that keep coming for longer than a round of greetings wait this long, unless they fill a datagram. That
-/// bounds what a storm of them sends to the relays, whatever the firmware does.
-const STORM_LINGER: Duration = Duration::from_millis(30);
-/// The bundles that a round of greetings takes, with its retries.
-const ROUND_BUNDLES: u32 = 150;
 /// Bundles open at once. To open another, the one that is due first goes early.
 const MAX_BUNDLES: usize = 16;
 const NEVER: Mono = Mono(u64::MAX);
@@ -58,14 +53,12 @@ impl Bundle {
     }
 }
 
-/// Relays and gateways have different addresses, so sentinels and hellos never share a bundle with readings.
+/// Relays and gateways have different addresses, so hellos never share a bundle with readings.
 #[derive(Default)]
 pub struct Bundler {
     bundles: Vec<Bundle>,
     /// The bundle that took the last frame. It nearly always takes the next.
     last: usize,
-    /// When the bundles of hellos so far would have left, at one in each [`STORM_LINGER`].
-    hellos_clear: Mono,
 }
 
 impl Bundler {
@@ -73,7 +66,7 @@ impl Bundler {
         Self::default()
     }
 
-    /// Adds one frame. `send` gets the datagrams that are ready at once: a full train, or one with a sentinel.
+    /// Adds one frame. `send` gets the datagrams that are ready at once: a full train, or a vote.
     #[inline]
     pub fn push(&mut self, now: Mono, server: SocketAddr, frame: &[u8], send: impl FnMut(SocketAddr, &[u8])) {
         self.push_all(now, server, frame, frame.len(), send);
@@ -90,6 +83,10 @@ impl Bundler {
         mut send: impl FnMut(SocketAddr, &[u8]),
     ) {
         let (Some(first), 1..=MAX_DATAGRAM) = (frames.first(), len) else { return };
+        // In a large region a concentrator seldom sees a vote, so waiting would bundle nothing.
+        if first & 0xF0 == Kind::Vote as u8 {
+            return frames.chunks(len).for_each(|vote| send(server, vote));
+        }
         if self.bundles.get(self.last).is_none_or(|bundle| bundle.server != server) {
             self.last = self.find(server, &mut send);
         }
@@ -98,17 +95,15 @@ impl Bundler {
             let room = bundle.make_room(len, &mut send);
             if bundle.due == NEVER {
                 let is_hello = kind == Kind::Hello as u8;
-                bundle.due =
-                    now + if is_hello { hello_linger(&mut self.hellos_clear, now) } else { READING_LINGER };
+                bundle.due = now + if is_hello { HELLO_LINGER } else { READING_LINGER };
             }
             let (fitting, rest) =
                 frames.split_at(if frames.len() <= room { frames.len() } else { room / len * len });
             bundle.bytes.extend_from_slice(fitting);
             frames = rest;
         }
-        // In a large region a concentrator seldom sees a sentinel, so waiting would bundle nothing.
         let is_full = |bundle: &Bundle| bundle.bytes.len() + len > MAX_DATAGRAM;
-        if kind == Kind::Sentinel as u8 || (kind == Kind::Hello as u8 && is_full(bundle)) {
+        if kind == Kind::Hello as u8 && is_full(bundle) {
             bundle.send(&mut send);
         }
     }
@@ -150,15 +145,6 @@ impl Bundler {
     }
 }
 
-#[cold]
-fn hello_linger(clear: &mut Mono, now: Mono) -> Duration {
-    if clear.since(now) >= STORM_LINGER * ROUND_BUNDLES {
-        return STORM_LINGER;
-    }
-    *clear = now.max(*clear) + STORM_LINGER;
-    HELLO_LINGER
-}
-
 #[cfg(test)]
 mod tests {
     use nordlicht_wire::Reading;
@@ -170,37 +156,19 @@ mod tests {
     }
 
     #[test]
-    fn readings_wait_for_company_and_sentinels_do_not() {
+    fn readings_wait_for_company_and_votes_do_not() {
         let (mut bundler, mut sent) = (Bundler::new(), Vec::new());
         let mut send = |to: SocketAddr, bytes: &[u8]| sent.push((to.port(), bytes.len()));
         let readings = [Kind::Reading as u8; (31 * TRAIN + 1) * Reading::LEN];
         bundler.push(Mono(0), server(1), &readings[..Reading::LEN], &mut send);
         bundler.push_all(Mono(0), server(1), &readings, Reading::LEN, &mut send);
-        bundler.push(Mono(0), server(2), &[Kind::Sentinel as u8; 34], &mut send);
+        bundler.push(Mono(0), server(2), &[Kind::Vote as u8; 34], &mut send);
         bundler.flush(Mono(17_999), &mut send);
         assert_eq!(bundler.next_due(), Some(Mono(18_000)));
         bundler.flush(Mono(18_000), &mut send);
         assert_eq!(sent[..TRAIN], [(1, 31 * Reading::LEN); TRAIN]);
         assert_eq!(sent[TRAIN..], [(2, 34), (1, 2 * Reading::LEN)]);
         assert_eq!(bundler.next_due(), None);
-    }
-
-    #[test]
-    fn a_round_of_hellos_hardly_waits_and_a_storm_of_them_makes_few_datagrams() {
-        let mut bundler = Bundler::new();
-        let mut datagrams = |ms: std::ops::Range<u64>, each_ms: usize| {
-            let mut sent = 0;
-            for now in ms.map(|ms| Mono(ms * 1000)) {
-                bundler.flush(now, |_, _| sent += 1);
-                (0..each_ms)
-                    .for_each(|_| bundler.push(now, server(1), &[Kind::Hello as u8; 32], |_, _| sent += 1));
-            }
-            sent
-        };
-        assert_eq!(datagrams(0..201, 1), 50);
-        datagrams(201..1000, 1);
-        assert!(datagrams(1000..2000, 1) <= 2 * 1000 / 30 + 1);
-        assert!((1000..=1030).contains(&datagrams(2000..3000, 37)));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use super::{FanOut, MAX_DEVICES};
 
 /// A link that has been silent this long gives way to a new one, when there is no room for both.
 const IDLE: Duration = Duration::from_secs(2);
-/// One that has been silent this long gets no more commands. A healthy device greets every 30 s.
+/// One that has been silent this long gets no more commands. A healthy device greets every 20 s.
 const LIFETIME: Duration = Duration::from_secs(100);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -111,12 +111,13 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Join, Key};
+    use nordlicht_wire::{Join, Key, Servers};
 
     use super::*;
 
     fn join(directory: &mut Directory, ms: u64, port: u16, index: u32) -> (bool, Option<u16>) {
-        let frame = Join { seat: Seat { feeder: 0, index }, boot: 1, counter: 1 }.seal(&Key([0; 16]));
+        let frame = Join { seat: Seat { feeder: 0, index }, servers: Servers::Gateways, boot: 1, counter: 1 }
+            .seal(&Key([0; 16]));
         let taken = directory.on_frame(Mono(ms * 1000), ([127, 0, 0, 1], port).into(), Kind::Join, &frame);
         (taken, directory.route(Kind::Join, &frame).map(|address| address.port()))
     }

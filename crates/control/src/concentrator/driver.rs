@@ -6,7 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context;
 use nordlicht_core::{Mono, lock};
@@ -47,7 +47,6 @@ const _: () = assert!(MAX_DEVICES == 2000);
 
 struct Concentrator<'a> {
     config: &'a ConcentratorConfig,
-    started: Instant,
     devices: DeviceSocket,
     gateways: DeviceSocket,
     relays: DeviceSocket,
@@ -69,7 +68,6 @@ pub fn run(config: &ConcentratorConfig) -> anyhow::Result<()> {
     let upstream = SocketAddr::new(upstream_ip(config), 0);
     let concentrator = Concentrator {
         config,
-        started: Instant::now(),
         devices: bind(config.listen)?,
         gateways: bind(upstream)?,
         relays: bind(upstream)?,
@@ -99,7 +97,7 @@ fn upstream_ip(config: &ConcentratorConfig) -> IpAddr {
 
 impl Concentrator<'_> {
     fn now(&self) -> Mono {
-        Mono(0) + self.started.elapsed()
+        Mono(nordlicht_runtime::steady_us())
     }
 
     fn count(&self, cause: Cause) {
@@ -119,7 +117,7 @@ impl Concentrator<'_> {
             for (from, datagram) in arrived.iter() {
                 let outcome = self.take_up(&mut directory, now, from, datagram, |server, kind, frame| {
                     let (_, bundler, batch) =
-                        &mut uplinks[usize::from(matches!(kind, Kind::Hello | Kind::Sentinel))];
+                        &mut uplinks[usize::from(matches!(kind, Kind::Hello | Kind::Vote))];
                     bundler.push(now, server, frame, |to, bundle| batch.push(to, bundle));
                 });
                 outcome.unwrap_or_else(|cause| self.count(cause));
@@ -192,8 +190,7 @@ impl Concentrator<'_> {
             return Err(Cause::Stranger);
         }
         for frame in frames(contents) {
-            let Ok((kind @ (Kind::Reading | Kind::Join | Kind::Hello | Kind::Sentinel), frame)) = frame
-            else {
+            let Ok((kind @ (Kind::Reading | Kind::Join | Kind::Hello | Kind::Vote), frame)) = frame else {
                 return Err(Cause::Malformed);
             };
             if kind.seat(frame).is_some_and(|seat| !self.config.feeders.contains(&seat.feeder)) {

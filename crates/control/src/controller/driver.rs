@@ -7,10 +7,8 @@ use nordlicht_runtime::{Node, NodeConfig};
 
 use super::Controller;
 
-/// Digests come by the thousand each second. Taking them in rounds saves a wake-up for each. A step's first
-/// digest is never enough to act on, and those that follow it are taken at once.
-const HOLDER_ROUND: Duration = Duration::from_micros(2200);
-const STANDBY_ROUND: Duration = Duration::from_millis(4);
+/// The longest wait for a message. It adds to a takeover.
+const IDLE: Duration = Duration::from_millis(4);
 /// Messages in one round, so that no backlog holds up a tick.
 const ROUND_MESSAGES: usize = 1024;
 
@@ -29,7 +27,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             taken += 1;
         }
         let now = node.now();
-        controller.tick(now, &mut out);
+        controller.tick(now, &mut out, |out| node.flush(out));
         if let Some(map) = controller.member().map() {
             node.set_peers(map);
         }
@@ -39,12 +37,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             controller.member().report(now, report, &mut out);
         }
         node.flush(&mut out);
-        match taken {
-            ROUND_MESSAGES => {}
-            _ if !controller.holds_any(now) => std::thread::sleep(STANDBY_ROUND),
-            _ if controller.expects_news(now) => node.wait(HOLDER_ROUND, &[]),
-            _ => std::thread::sleep(HOLDER_ROUND),
-        }
+        node.wait(IDLE, &[]);
     }
     controller.member().leave(&mut out);
     node.flush(&mut out);

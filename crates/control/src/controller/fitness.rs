@@ -74,7 +74,7 @@ impl Fitness {
             };
             let points = region.limiter.feeders().map(worth).fold(0, u32::saturating_add);
             let reached = points > 0;
-            let sighted = region.estimator.is_sighted(time);
+            let sighted = region.is_mine && region.estimator.is_sighted(time);
             let reach = match self.coordinators {
                 Contact::Prompt if sighted => points,
                 // Slow renewals shorten a command's life, but don't delay it. So they only break a tie.

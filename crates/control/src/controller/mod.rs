@@ -1,5 +1,6 @@
-//! The controller. It estimates every region's frequency, and commands those whose lease it holds.
+//! The controller. It estimates the regions in whose line it is, and commands those whose lease it holds.
 
+mod clocks;
 pub(crate) mod driver;
 mod fitness;
 pub mod limits;
@@ -8,21 +9,22 @@ mod pace;
 mod region;
 mod relays;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::member::Member;
 use nordlicht_core::message::control::{ControlMessage, Digest};
+use nordlicht_core::message::lease::{LeaseMessage, Stamp};
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_lease::Holder;
 use nordlicht_wire::{RegionId, SigningKey};
 
+use self::clocks::Clocks;
 use self::fitness::Fitness;
 pub use self::logbook::Logbook;
 use self::region::{Context, Region};
 use self::relays::Relays;
-use crate::digester::AFTER_NEWS;
 use crate::votes::{MAX_LEAD_MS, region_sizes};
 
 /// How often limits and reach are brought up to date.
@@ -32,6 +34,7 @@ const STANDBY_SURVEYS: u64 = 2;
 
 pub struct Controller {
     me: NodeId,
+    boot: u64,
     member: Member,
     holder: Holder,
     key: SigningKey,
@@ -40,10 +43,10 @@ pub struct Controller {
     regions: Vec<Region>,
     fitness: Fitness,
     relays: Relays,
+    clocks: Clocks,
     logbook: Logbook,
     /// The time of each sender's last digest.
     digests: BTreeMap<NodeId, ClusterTime>,
-    news_until: Mono,
     survey_due: Mono,
     surveys: u64,
 }
@@ -52,16 +55,17 @@ impl Controller {
     pub fn new(me: NodeId, coordinators: Vec<NodeId>, boot: u64, key: SigningKey) -> Self {
         Self {
             me,
+            boot,
             member: Member::new(me, coordinators, boot),
             holder: Holder::new(me, boot),
             key,
             configured: None,
             regions: Vec::new(),
             fitness: Fitness::default(),
-            relays: Relays::new(boot),
+            relays: Relays::default(),
+            clocks: Clocks::default(),
             logbook: Logbook::default(),
             digests: BTreeMap::new(),
-            news_until: Mono(0),
             survey_due: Mono(0),
             surveys: 0,
         }
@@ -74,12 +78,25 @@ impl Controller {
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
         match (from.role, message) {
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
-            (Role::Coordinator, Message::Lease(message)) => self.holder.on_message(now, from, message, out),
+            (Role::Coordinator, Message::Lease(message)) => {
+                if let LeaseMessage::Reply(reply) = &message
+                    && reply.boot == self.boot
+                {
+                    self.clocks.on_answer(now, from, reply.sent, reply.stamp);
+                }
+                self.holder.on_message(now, from, message, out);
+            }
             (Role::Gateway, Message::Control(ControlMessage::Digest(digest)))
             | (Role::Relay, Message::Control(ControlMessage::Sentinels(digest))) => {
                 self.on_digest(now, from, &digest);
             }
-            (Role::Relay, Message::Control(message)) => self.relays.on_message(now, from.index, &message),
+            (
+                Role::Relay,
+                Message::Control(ControlMessage::Clock { probe_boot, probe_sent, relay_boot, clock }),
+            ) if probe_boot == self.boot => {
+                self.relays.on_answer(now, from.index, probe_sent);
+                self.clocks.on_answer(now, from, probe_sent, Stamp { boot: relay_boot, clock });
+            }
             (Role::Aggregator, Message::Control(ControlMessage::Loads(loads))) => {
                 for load in &loads {
                     let roll = self.member.roster().and_then(|roster| roster.roll(load.feeder));
@@ -96,9 +113,6 @@ impl Controller {
                     out.send(from, Message::Control(answer));
                 }
             }
-            (Role::Controller, Message::Control(ControlMessage::Unsettled(starts))) => {
-                self.relays.inherit(now, &starts);
-            }
             (Role::Controller, Message::Control(ControlMessage::Reach(reach))) => {
                 self.fitness.on_reach(now, from, reach);
             }
@@ -106,18 +120,23 @@ impl Controller {
         }
     }
 
-    /// Call it after each batch of messages, and at least every 5 ms.
-    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+    /// Call it after each batch of messages, and at least every 5 ms. `send` may empty the outbox, so that no command
+    /// waits for the next region's.
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox, mut send: impl FnMut(&mut Outbox)) {
         self.member.tick(now, out);
-        self.configure();
+        self.configure(now);
         // A tentative time lags, so resent readings would pass for fresh ones.
         let Some(time) = self.member.sure_time(now) else { return };
         let Some(map) = self.member.map().cloned() else { return };
         self.logbook.advance(time.window());
         let survey = now >= self.survey_due || self.holder.contact(now) != self.fitness.coordinators;
-        let context = Context { now, time, map: &map, relays: &self.relays, key: &self.key };
+        let context =
+            Context { now, time, map: &map, relays: &self.relays, clocks: &self.clocks, key: &self.key };
         for (id, region) in (0..=RegionId::MAX).zip(&mut self.regions) {
             let lease = self.holder.held(id, now);
+            if !region.is_mine && lease.is_none() {
+                continue;
+            }
             if lease.is_some()
                 || (survey && self.surveys % STANDBY_SURVEYS == u64::from(id) % STANDBY_SURVEYS)
             {
@@ -129,6 +148,7 @@ impl Controller {
             if let Some(lease) = lease {
                 let changes = region.changes;
                 region.command(&context, lease, &mut self.logbook, out);
+                send(out);
                 if region.changes > changes && lease.until.since(now) < pace::AMPLE_LEASE {
                     self.holder.postpone_handover(now);
                 }
@@ -138,18 +158,12 @@ impl Controller {
             (self.survey_due, self.surveys) = (now + SURVEY, self.surveys + 1);
             self.fitness.survey(self.me, &context, &self.regions, &self.holder, out);
         }
-        self.relays.probe(now, self.me, &map, out);
+        if self.relays.is_probe_due(now) {
+            let mine = self.regions.iter().filter(|region| region.is_mine);
+            let relays: BTreeSet<u16> = mine.flat_map(|region| region.relays(now)).collect();
+            self.relays.probe(now, self.boot, relays, out);
+        }
         self.holder.tick(now, &map, |region| self.fitness.is_able(region), out);
-    }
-
-    /// Whether a step may be under way.
-    pub fn expects_news(&self, now: Mono) -> bool {
-        now < self.news_until
-    }
-
-    /// Whether it commands any region, and so needs digests promptly.
-    pub fn holds_any(&self, now: Mono) -> bool {
-        (0..self.regions.len()).any(|region| self.holder.held(region as RegionId, now).is_some())
     }
 
     pub fn report(&self, now: Mono) -> Report {
@@ -184,9 +198,6 @@ impl Controller {
             return;
         }
         *last = digest.time;
-        if digest.has_news && from.role == Role::Relay {
-            self.news_until = now + AFTER_NEWS;
-        }
         for (id, votes) in digest.regions() {
             let Some(region) = self.regions.get_mut(usize::from(id)) else { continue };
             // Gateways bring most of the votes. A standby stays warm without them, while it has the sentinels.
@@ -199,18 +210,20 @@ impl Controller {
         }
     }
 
-    fn configure(&mut self) {
+    fn configure(&mut self, now: Mono) {
         let (Some(map), Some(roster)) = (self.member.map(), self.member.roster()) else { return };
         let versions = [map.version, map.settings.version, roster.version];
         if self.configured.replace(versions) == Some(versions) {
             return;
         }
-        self.relays.configure(roster.turns());
+        let homes = Homes::of(map);
         for id in (0..=RegionId::MAX).take(region_sizes(roster).len()) {
             if self.regions.len() == usize::from(id) {
                 self.regions.push(Region::new(id));
             }
-            self.regions[usize::from(id)].configure(roster, map);
+            let region = &mut self.regions[usize::from(id)];
+            region.is_mine = homes.controllers(id).contains(&self.me);
+            region.configure(now, roster, map);
         }
     }
 }

@@ -1,19 +1,20 @@
 //! One region's control: from its estimate to signed commands.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose};
-use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, Role, Roster, Settings};
-use nordlicht_lease::{Contact, Lease};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster, Settings};
+use nordlicht_lease::Lease;
 use nordlicht_wire::{
-    Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, Limit, MAX_ANCHORS, MAX_DATAGRAM,
-    MAX_HOLD_MS, MAX_LIMITS, RegionId, SigningKey,
+    Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS,
+    MAX_LIMITS, RegionId, SigningKey, Vote,
 };
 
+use super::clocks::{Clocks, at_least_us};
 use super::limits::Limiter;
 use super::logbook::Logbook;
-use super::pace::{Pace, Reason, Wanted};
+use super::pace::{Pace, Reason};
 use super::relays::Relays;
 use crate::estimator::Estimator;
 
@@ -23,16 +24,26 @@ pub struct Context<'a> {
     pub time: ClusterTime,
     pub map: &'a ClusterMap,
     pub relays: &'a Relays,
+    pub clocks: &'a Clocks,
     pub key: &'a SigningKey,
 }
 
-/// The feeders of one command.
-#[derive(Default)]
-struct Group {
-    first_feeder: FeederId,
-    last_feeder: FeederId,
-    limits: Vec<Limit>,
-    relays: BTreeSet<u16>,
+/// What the law and the operator ask of a region.
+#[derive(Clone, Copy)]
+struct Wanted {
+    basis: Basis,
+    response: i16,
+    /// The frequency nearest to 50 Hz for which the law gives `response`.
+    answers_mhz: u16,
+    offset: i16,
+}
+
+impl Wanted {
+    /// `None` if no class is to act.
+    fn activation(self) -> Option<i16> {
+        let is_armed = !matches!(self.basis, Basis::Disarmed | Basis::EmergencyStop);
+        is_armed.then(|| self.response.saturating_add(self.offset).clamp(-FULL_ACTIVATION, FULL_ACTIVATION))
+    }
 }
 
 pub struct Region {
@@ -40,6 +51,10 @@ pub struct Region {
     pub estimator: Estimator,
     pub limiter: Limiter,
     pace: Pace,
+    /// Each with the time until which it gets commands.
+    relays: BTreeMap<u16, Mono>,
+    /// This controller is in the region's line.
+    pub is_mine: bool,
     /// Never reset, so it rises within any epoch.
     seq: u64,
     binds: bool,
@@ -49,21 +64,41 @@ pub struct Region {
 
 impl Region {
     pub fn new(id: RegionId) -> Self {
-        let (limiter, pace) = Default::default();
-        Self { id, estimator: Estimator::new(), limiter, pace, seq: 0, binds: false, changes: 0, renewals: 0 }
+        let (limiter, pace, relays, seq, binds, changes, renewals) = Default::default();
+        Self {
+            id,
+            estimator: Estimator::new(),
+            limiter,
+            pace,
+            relays,
+            is_mine: false,
+            seq,
+            binds,
+            changes,
+            renewals,
+        }
     }
 
-    pub fn configure(&mut self, roster: &Roster, map: &ClusterMap) {
+    pub fn configure(&mut self, now: Mono, roster: &Roster, map: &ClusterMap) {
         self.limiter.configure(self.id, roster, &map.settings);
         self.estimator.configure(self.limiter.feeders(), map.with_role(Role::Relay).nth(1).is_some());
         self.pace.configure(self.limiter.feeders().map(|(_, enrolled)| enrolled).sum());
+        self.relays.retain(|_, until| now < *until);
+        self.relays.values_mut().for_each(|until| *until = (now + RELAY_PARTING).min(*until));
+        let placed = self.limiter.feeders().filter_map(|(feeder, _)| map.placement(feeder));
+        self.relays.extend(placed.flat_map(|placed| placed.relays).map(|relay| (relay, Mono(u64::MAX))));
+    }
+
+    /// Those of its feeders, and those that devices may not know to have left.
+    pub fn relays(&self, now: Mono) -> impl Iterator<Item = u16> {
+        self.relays.iter().filter(move |(_, until)| now < **until).map(|(relay, _)| *relay)
     }
 
     /// Keeps the limiter in step. A standby acts as if it gave the orders, so it can take over without a jolt.
     pub fn follow(&mut self, context: &Context<'_>, is_holder: bool) {
         self.limiter.follow(context.now);
         let Some(frequency_mhz) = self.estimator.frequency_mhz(context.time) else { return };
-        let (wanted, _) = self.wanted(&context.map.settings, context.time, frequency_mhz);
+        let wanted = self.wanted(&context.map.settings, context.time, frequency_mhz).activation();
         self.binds = wanted.is_some_and(|activation| self.limiter.binds(activation));
         if !is_holder {
             self.limiter.order(wanted);
@@ -74,7 +109,9 @@ impl Region {
     pub fn command(&mut self, context: &Context<'_>, lease: Lease, logbook: &mut Logbook, out: &mut Outbox) {
         let Context { now, time, map, .. } = *context;
         let Some(frequency_mhz) = self.estimator.frequency_mhz(time) else { return };
-        let (wanted, basis) = self.wanted(&map.settings, time, frequency_mhz);
+        let parts @ Wanted { basis, response, answers_mhz, offset } =
+            self.wanted(&map.settings, time, frequency_mhz);
+        let wanted = parts.activation();
         self.pace.advance(
             now,
             time,
@@ -86,36 +123,32 @@ impl Region {
         self.pace.on_sent(now, lease, wanted, !limits.is_empty(), reason);
         let changed = reason == Reason::Change;
         *(if changed { &mut self.changes } else { &mut self.renewals }) += 1;
-        let placed_are_prompt = |(feeder, _)| {
-            let pair = map.placement(feeder).map_or([0; 2], |placement| placement.relays);
-            pair[0] != pair[1]
-                && pair.iter().all(|&relay| context.relays.contact(now, relay) == Contact::Prompt)
-        };
-        let purpose = match reason {
-            Reason::Change => Purpose::Change,
-            _ if self.limiter.feeders().all(placed_are_prompt) => {
-                Purpose::SharedRenewal { turn: self.renewals as u8 & 1 }
-            }
-            _ => Purpose::Renewal,
-        };
+        let purpose = if changed { Purpose::Change } else { Purpose::Renewal };
+        let anchors = context.clocks.anchors(now, self.relays(now));
+        assert!(now < lease.until, "a command is signed only within its lease");
 
-        for Group { first_feeder, last_feeder, limits, relays } in self.groups(context, limits) {
+        for (first_feeder, last_feeder, limits) in split(&limits) {
             self.seq += 1;
             let (region, fence) = (self.id, Fence { epoch: lease.epoch, seq: self.seq });
-            let activation = wanted.unwrap_or(0);
             let classes = wanted.map_or(0, |_| Class::ALL.map(Class::bit).iter().sum());
-            let hold_ms = MAX_HOLD_MS;
-            let head =
-                CommandHead { region, first_feeder, last_feeder, fence, activation, boost, classes, hold_ms };
-            let anchors = context.relays.anchors(now, &relays, lease.until);
-            let signed = Bytes::copy_from_slice(Command::sign(
-                &head,
-                &anchors,
-                &limits,
-                context.key,
-                &mut [0; MAX_DATAGRAM],
-            ));
-            for &relay in &relays {
+            let head = CommandHead {
+                region,
+                first_feeder,
+                last_feeder,
+                fence,
+                frequency_mhz: answers_mhz,
+                response,
+                offset,
+                boost,
+                classes,
+                quota: Vote::NOMINAL_QUOTA,
+                hold_ms: MAX_HOLD_MS,
+                accept_us: at_least_us(lease.until.since(now)).try_into().expect("a lease is short"),
+            };
+            let mut buffer = [0; MAX_DATAGRAM];
+            let signed =
+                Bytes::copy_from_slice(Command::sign(&head, &anchors, limits, context.key, &mut buffer));
+            for relay in self.relays(now) {
                 let command = ControlMessage::Command { signed: signed.clone(), purpose };
                 out.send(Role::Relay.node(relay), Message::Control(command));
             }
@@ -126,10 +159,10 @@ impl Region {
                 fence,
                 time,
                 frequency_mhz,
-                activation,
+                activation: head.activation(),
                 boost,
                 classes,
-                limits,
+                limits: limits.to_vec(),
                 basis,
                 changed,
             };
@@ -137,51 +170,35 @@ impl Region {
         }
     }
 
-    fn wanted(&self, settings: &Settings, time: ClusterTime, frequency_mhz: u16) -> (Wanted, Basis) {
+    fn wanted(&self, settings: &Settings, time: ClusterTime, frequency_mhz: u16) -> Wanted {
+        let nothing = |basis| Wanted { basis, response: 0, answers_mhz: 50_000, offset: 0 };
         if settings.emergency_stop {
-            return (None, Basis::EmergencyStop);
+            return nothing(Basis::EmergencyStop);
         }
         let Some(region) = settings.regions.get(usize::from(self.id)).filter(|region| region.armed) else {
-            return (None, Basis::Disarmed);
+            return nothing(Basis::Disarmed);
         };
-        match region.manual.filter(|manual| time < manual.until) {
-            Some(manual) => (Some(manual.activation.clamp(-FULL_ACTIVATION, FULL_ACTIVATION)), Basis::Manual),
-            None => (Some(region.droop.activation(frequency_mhz)), Basis::Droop),
+        if let Some(manual) = region.manual.filter(|manual| time < manual.until) {
+            return Wanted { offset: manual.activation, ..nothing(Basis::Manual) };
         }
+        let full_mhz = region.droop.full_mhz;
+        let answers_mhz =
+            frequency_mhz.clamp(50_000u16.saturating_sub(full_mhz), full_mhz.saturating_add(50_000));
+        Wanted { response: region.droop.activation(frequency_mhz), answers_mhz, ..nothing(Basis::Droop) }
     }
+}
 
-    /// One group, unless the limits or the relays are too many for one datagram.
-    fn groups(&self, context: &Context<'_>, limits: Vec<Limit>) -> Vec<Group> {
-        let known: BTreeSet<u16> = context.relays.known().collect();
-        // Where they fit, all relays are named: one that has lost a feeder serves its devices until they move.
-        let always = if known.len() <= MAX_ANCHORS { known.clone() } else { BTreeSet::new() };
-        let new_group = |first_feeder| Group {
-            first_feeder,
-            last_feeder: FeederId::MAX,
-            limits: Vec::new(),
-            relays: always.clone(),
-        };
-        let (mut groups, mut group) = (Vec::new(), new_group(0));
-        let mut limits = limits.into_iter().peekable();
-        for (feeder, _) in self.limiter.feeders() {
-            let limit = limits.next_if(|limit| limit.feeder == feeder);
-            let placed = context.map.placement(feeder).into_iter().flat_map(|placement| placement.relays);
-            let relays = placed.filter(|relay| known.contains(relay));
-            let added = relays.clone().filter(|relay| !group.relays.contains(relay)).count();
-            if group.limits.len() + limit.iter().len() > MAX_LIMITS
-                || group.relays.len() + added > MAX_ANCHORS
-            {
-                groups.push(Group {
-                    last_feeder: feeder - 1,
-                    ..std::mem::replace(&mut group, new_group(feeder))
-                });
-            }
-            group.limits.extend(limit);
-            group.relays.extend(relays);
-        }
-        groups.push(group);
-        groups
-    }
+/// Ranges of feeders, each with as many of these sorted limits as one command holds. Together they have all feeders.
+fn split(limits: &[Limit]) -> impl Iterator<Item = (FeederId, FeederId, &[Limit])> {
+    (0..limits.len().max(1)).step_by(MAX_LIMITS).map(|start| {
+        let (first, next) =
+            (if start == 0 { 0 } else { limits[start].feeder }, limits.get(start + MAX_LIMITS));
+        (
+            first,
+            next.map_or(FeederId::MAX, |next| next.feeder - 1),
+            &limits[start..limits.len().min(start + MAX_LIMITS)],
+        )
+    })
 }
 
 #[cfg(test)]

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_core::Mono;
 use nordlicht_core::message::control::{Listener, Purpose};
 use nordlicht_core::message::member::Report;
+use nordlicht_core::{Mono, RELAY_PARTING};
 use nordlicht_wire::{Command, CommandHead, RegionId};
 use rustc_hash::FxHashSet;
 
-use super::subscriptions::Delivery;
 use super::throttle::Throttle;
+use crate::slowest::Slowest;
 
 /// About 0.1 ms of sending: the longest that a changed order waits for a busy thread.
 const BATCH: usize = 32;
@@ -26,6 +26,8 @@ const STARVED: Duration = Duration::from_millis(300);
 const CORRECTION: u16 = 4;
 /// Unfinished commands. Beyond it the oldest is dropped and counted.
 const MAX_JOBS: usize = 256;
+/// In one region. Any more wait for their own greeting.
+const MAX_BORROWED: usize = 250_000;
 
 struct Job {
     head: CommandHead,
@@ -36,7 +38,7 @@ struct Job {
     arrived: Mono,
     /// On this relay's clock. From then on no device would accept it.
     expires: Mono,
-    deliveries: Arc<[Delivery]>,
+    deliveries: Arc<[Listener]>,
     next: usize,
     left: usize,
     /// Since when some listener has waited for this command, or for those that it replaced.
@@ -56,36 +58,32 @@ impl Job {
 pub struct Batch {
     pub signed: Bytes,
     head: CommandHead,
-    purpose: Purpose,
-    deliveries: Arc<[Delivery]>,
+    deliveries: Arc<[Listener]>,
     range: Range<usize>,
 }
 
 impl Batch {
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
         let feeders = self.head.first_feeder..=self.head.last_feeder;
-        let is_due = move |delivery: &&Delivery| match (self.purpose, delivery.turn) {
-            (Purpose::SharedRenewal { turn }, Some(own)) if turn != own => false,
-            _ => feeders.contains(&delivery.feeder),
-        };
-        self.deliveries[self.range.clone()].iter().filter(is_due).map(|delivery| delivery.address)
+        let listeners = self.deliveries[self.range.clone()].iter();
+        listeners.filter(move |listener| feeders.contains(&listener.feeder)).map(|listener| listener.address)
     }
 }
 
 #[derive(Default)]
 struct Region {
-    deliveries: Arc<[Delivery]>,
+    deliveries: Arc<[Listener]>,
     /// Another relay's listeners, and until when they are served.
-    borrowed: (Vec<Delivery>, Mono),
+    borrowed: (Vec<Listener>, Mono),
     /// Both lists in one, until either changes.
-    merged: Option<Arc<[Delivery]>>,
+    merged: Option<Arc<[Listener]>>,
     epoch: u64,
     /// That of the last command.
     activation: i16,
 }
 
 impl Region {
-    fn all_deliveries(&mut self, now: Mono) -> Arc<[Delivery]> {
+    fn all_deliveries(&mut self, now: Mono) -> Arc<[Listener]> {
         let (borrowed, until) = &mut self.borrowed;
         if now >= *until {
             (*borrowed, self.merged) = (Vec::new(), None);
@@ -93,7 +91,7 @@ impl Region {
         }
         Arc::clone(self.merged.get_or_insert_with(|| {
             let mut seen = FxHashSet::default();
-            let mut all: Vec<Delivery> = self.deliveries.iter().chain(&*borrowed).copied().collect();
+            let mut all: Vec<Listener> = self.deliveries.iter().chain(&*borrowed).copied().collect();
             all.retain(|delivery| seen.insert((delivery.address, delivery.feeder)));
             all.sort_by_key(|delivery| Reverse(delivery.urgency));
             all.into()
@@ -110,8 +108,9 @@ pub struct Dispatch {
     finished: u64,
     replaced: u64,
     dropped: u64,
-    /// The longest fan-out that ended in the last second or so, and when it did.
-    slowest: (Duration, Mono),
+    /// From a command's signing to its arrival here, and from then to its last copy.
+    slowest_arrival: Slowest,
+    slowest_fan_out: Slowest,
 }
 
 impl Dispatch {
@@ -120,24 +119,23 @@ impl Dispatch {
     }
 
     /// Commands under way keep to the list with which they started.
-    pub fn set_deliveries(&mut self, region: RegionId, deliveries: Arc<[Delivery]>) {
+    pub fn set_deliveries(&mut self, region: RegionId, deliveries: Arc<[Listener]>) {
         let region = self.region(region);
         (region.deliveries, region.merged) = (deliveries, None);
         self.set_pace();
     }
 
     /// Everyone whom this relay serves, borrowed or not.
-    pub fn deliveries(&mut self, now: Mono) -> impl Iterator<Item = (RegionId, Arc<[Delivery]>)> {
+    pub fn deliveries(&mut self, now: Mono) -> impl Iterator<Item = (RegionId, Arc<[Listener]>)> {
         (0..=RegionId::MAX).zip(self.regions.iter_mut().map(move |region| region.all_deliveries(now)))
     }
 
-    /// Serves these listeners too, for a while. Nothing tells when they have greeted, so they get every renewal.
-    pub fn borrow(&mut self, region: RegionId, listeners: &[Listener], until: Mono) {
-        let delivery =
-            |&Listener { address, feeder, urgency }| Delivery { address, feeder, urgency, turn: None };
+    /// Serves another relay's listeners too, until they have had time to greet this one.
+    pub fn borrow(&mut self, now: Mono, region: RegionId, listeners: &[Listener]) {
         let region = self.region(region);
-        region.borrowed.0.extend(listeners.iter().map(delivery));
-        (region.borrowed.1, region.merged) = (until, None);
+        let room = MAX_BORROWED.saturating_sub(region.borrowed.0.len());
+        region.borrowed.0.extend(listeners.iter().take(room));
+        (region.borrowed.1, region.merged) = (now + RELAY_PARTING, None);
         self.set_pace();
     }
 
@@ -186,16 +184,12 @@ impl Dispatch {
         let batch = Batch {
             signed: job.signed.clone(),
             head: job.head,
-            purpose: job.purpose,
             deliveries: Arc::clone(&job.deliveries),
             range,
         };
-        self.throttle.on_sent(now, batch.purpose, batch.addresses().count());
+        self.throttle.on_sent(now, job.purpose, batch.addresses().count());
         if job.left == 0 {
-            let took = now.since(self.jobs.remove(index).arrived);
-            if took > self.slowest.0 || now.since(self.slowest.1) > Duration::from_secs(1) {
-                self.slowest = (took, now);
-            }
+            self.slowest_fan_out.note(now, now.since(self.jobs.remove(index).arrived));
             self.finished += 1;
         }
         Some(batch)
@@ -217,7 +211,8 @@ impl Dispatch {
     }
 
     pub fn add_counters(&self, report: &mut Report) {
-        report.gauges.insert("loop_fan_out_seconds".into(), self.slowest.0.as_secs_f64());
+        report.gauges.insert("loop_command_seconds".into(), self.slowest_arrival.seconds());
+        report.gauges.insert("loop_fan_out_seconds".into(), self.slowest_fan_out.seconds());
         report.counters.extend([
             ("relay_commands_sent".into(), self.finished),
             ("relay_commands_replaced".into(), self.replaced),
@@ -253,8 +248,9 @@ impl Dispatch {
     fn admit(&mut self, now: Mono, signed: Bytes, purpose: Purpose) -> Option<Job> {
         let command = Command::parse(&signed).ok()?;
         let head = command.head;
-        let anchor = command.anchors().find(|anchor| anchor.relay_boot == self.boot)?;
-        let expires = Mono(anchor.issued_us.saturating_add(anchor.accept_us.into()));
+        let issued = command.anchor_of(self.boot).map_or(now, |anchor| Mono(anchor.issued_us));
+        let expires = issued + Duration::from_micros(head.accept_us.into());
+        self.slowest_arrival.note(now, now.since(issued));
         let region = self.regions.get_mut(usize::from(head.region))?;
         region.epoch = region.epoch.max(head.fence.epoch);
         let superseded = self.jobs.iter().any(|job| job.covers(&head) && job.head.fence >= head.fence);
@@ -262,7 +258,7 @@ impl Dispatch {
         let left = deliveries.len();
         let is_live = head.fence.epoch == region.epoch && !superseded && now < expires && left > 0;
         is_live.then(|| Job {
-            step: std::mem::replace(&mut region.activation, head.activation).abs_diff(head.activation),
+            step: std::mem::replace(&mut region.activation, head.activation()).abs_diff(head.activation()),
             head,
             signed,
             purpose,

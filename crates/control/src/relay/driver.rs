@@ -3,7 +3,6 @@
 //! Each sender has a socket and send buffer of its own. They share the public address, because a device
 //! behind NAT hears only the address that it greeted.
 
-use std::os::fd::AsFd;
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::thread::{self, Builder};
 use std::time::Duration;
@@ -11,16 +10,19 @@ use std::time::Duration;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
+use nordlicht_wire::Vote;
 
 use super::{Dispatch, Hearsay, Reception, Relay};
 
 const MAX_SENDERS: usize = 4;
 /// A wake-up costs as much as ten copies, so a sender sleeps until this many may leave.
 const COPIES_PER_SENDER: usize = 256;
-/// Sentinels come by the thousand each second. Taking them in rounds saves a wake-up for each. A round is
-/// shorter than the time from a step's first alarm until there are enough, so it delays no command.
-const RECEPTION_ROUND: Duration = Duration::from_micros(1800);
-const RECEPTION_SLOTS: usize = 128;
+/// Votes and hellos come by the thousand each second. Taking them in rounds saves a wake-up for each. A vote that is
+/// news ends the round at once.
+const RECEPTION_ROUND: Duration = Duration::from_millis(4);
+/// Each of these has a socket of its own, so no storm of hellos holds up a vote.
+const LANES: &[u8] = &[Vote::NEWS, Vote::CALM];
+const RECEPTION_SLOTS: usize = 3 * 64;
 const IDLE: Duration = Duration::from_millis(10);
 const COUNTING: Duration = Duration::from_millis(200);
 
@@ -49,7 +51,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let mut node = Node::start(config)?;
     let shared = Shared {
         node: node.handle(),
-        socket: node.device_socket()?,
+        socket: node.device_socket()?.sorted(LANES)?,
         membership: Mutex::default(),
         hearsay: Mutex::new(Hearsay::new(config.secrets.control_key()?)),
         reception_counters: Mutex::default(),
@@ -158,8 +160,8 @@ impl Shared {
                 let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
                 reception.configure(&map, &roster);
                 reception.on_batch(now, arrived.is_full());
-                for (from, datagram) in arrived.iter() {
-                    reception.on_datagram(now, time, from, datagram, |frame| replies.bundle(from, frame));
+                for arrival in arrived.iter_with_age() {
+                    reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
                 }
                 reception.tick(now, time, &mut out);
                 self.node.flush(&mut out);
@@ -175,11 +177,9 @@ impl Shared {
                 let (now, mut hearsay) = (self.node.now(), lock(&self.hearsay));
                 arrived.iter().for_each(|(_, datagram)| hearsay.on_datagram(now, datagram));
             }
-            let urgency = reception.urgency(self.node.now());
-            if arrived.is_empty() {
-                wait_readable(&[self.socket.as_fd()], urgency.unwrap_or(IDLE));
-            } else if !arrived.is_full() {
-                thread::sleep(urgency.unwrap_or(RECEPTION_ROUND));
+            if !arrived.is_full() {
+                let news = self.socket.fds().next().expect("it has the first lane");
+                wait_readable(&[news], reception.urgency(self.node.now()).unwrap_or(RECEPTION_ROUND));
             }
         }
     }

@@ -1,76 +1,88 @@
-//! A relay that starts has no subscribers until devices hear of it and greet it, and their other relay may fail
-//! before that. So it borrows that relay's list, with whatever that has borrowed itself.
+//! A relay that starts, or gains a feeder, has no listeners there until devices greet it, and their other relay may
+//! fail before that. So it borrows that relay's list, with whatever that has borrowed itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::control::{ControlMessage, Listener};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::RegionId;
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, RELAY_PARTING, Role};
+use nordlicht_wire::{FeederId, RegionId};
 
-use super::Delivery;
-
-/// Commands may not tell of a restart while other relays keep failing, but every device greets once in 30 s.
-const LOAN: Duration = Duration::from_secs(35);
 const RETRY: Duration = Duration::from_millis(50);
 /// So many fit the urgent lane. The bulk lane would have to connect first.
-const PER_MESSAGE: usize = 50;
-/// Beyond it listeners are left out, and wait for their own greeting.
-const MAX_BORROWED: usize = 250_000;
+const LISTENERS_PER_MESSAGE: usize = 50;
+const FEEDERS_PER_MESSAGE: usize = 400;
 
 #[derive(Default)]
 pub struct Handover {
-    /// `None` until there is a map.
-    until: Option<Mono>,
-    /// The relays that share a feeder with this one, and have not answered.
-    silent: BTreeSet<u16>,
+    map_version: u64,
+    mine: BTreeSet<FeederId>,
+    /// For each relay that has not answered: the feeders gained beside it.
+    wanted: BTreeMap<u16, Vec<FeederId>>,
     ask_at: Mono,
-    borrowed: usize,
+    /// By then the devices have greeted.
+    give_up_at: Mono,
 }
 
 impl Handover {
     pub fn ask(&mut self, now: Mono, me: NodeId, map: &ClusterMap, out: &mut Outbox) {
-        let until = *self.until.get_or_insert_with(|| {
-            let pairs =
-                map.placements.iter().map(|placed| placed.relays).filter(|pair| pair.contains(&me.index));
-            self.silent = pairs.flatten().filter(|&relay| relay != me.index).collect();
-            now + LOAN
-        });
-        if (self.ask_at..until).contains(&now) {
+        if now >= self.give_up_at {
+            self.wanted.clear();
+        }
+        if std::mem::replace(&mut self.map_version, map.version) != map.version {
+            self.follow(now, me.index, map);
+        }
+        if now >= self.ask_at {
             self.ask_at = now + RETRY;
-            for &relay in &self.silent {
-                out.send(Role::Relay.node(relay), Message::Control(ControlMessage::AskListeners));
+            for (&relay, feeders) in &self.wanted {
+                for part in feeders.chunks(FEEDERS_PER_MESSAGE) {
+                    let ask = ControlMessage::AskListeners(part.to_vec());
+                    out.send(Role::Relay.node(relay), Message::Control(ask));
+                }
             }
         }
     }
 
-    /// Takes a part of an answer. Returns until when its listeners are to be served, if at all.
-    pub fn on_answer(&mut self, now: Mono, from: NodeId, listeners: usize) -> Option<Mono> {
-        self.silent.remove(&from.index);
-        self.borrowed += listeners;
-        self.until.filter(|&until| now < until && self.borrowed <= MAX_BORROWED)
+    pub fn on_answer(&mut self, from: NodeId) {
+        self.wanted.remove(&from.index);
+    }
+
+    fn follow(&mut self, now: Mono, me: u16, map: &ClusterMap) {
+        let before = std::mem::take(&mut self.mine);
+        for (feeder, placed) in
+            (0..=FeederId::MAX).zip(&map.placements).filter(|(_, it)| it.relays.contains(&me))
+        {
+            self.mine.insert(feeder);
+            for partner in placed.relays.into_iter().filter(|&relay| relay != me && !before.contains(&feeder))
+            {
+                self.wanted.entry(partner).or_default().push(feeder);
+                (self.ask_at, self.give_up_at) = (now, now + RELAY_PARTING);
+            }
+        }
     }
 }
 
-/// Tells `asker` who listens on the feeders that the map gives it.
+/// Tells `asker` who listens on these feeders. Even nobody is an answer.
 pub fn answer(
     asker: NodeId,
-    map: &ClusterMap,
-    regions: impl Iterator<Item = (RegionId, Arc<[Delivery]>)>,
+    feeders: &[FeederId],
+    regions: impl Iterator<Item = (RegionId, Arc<[Listener]>)>,
     out: &mut Outbox,
 ) {
-    let is_shared = |delivery: &&Delivery| {
-        map.placement(delivery.feeder).is_some_and(|placed| placed.relays.contains(&asker.index))
+    let feeders: BTreeSet<&FeederId> = feeders.iter().collect();
+    let mut send = |region, listeners: &[Listener]| {
+        out.send(
+            asker,
+            Message::Control(ControlMessage::Listeners { region, listeners: listeners.to_vec() }),
+        );
     };
-    let listener =
-        |&Delivery { address, feeder, urgency, .. }: &Delivery| Listener { address, feeder, urgency };
-    for (region, deliveries) in regions {
-        let shared: Vec<Listener> = deliveries.iter().filter(is_shared).map(listener).collect();
-        for part in shared.chunks(PER_MESSAGE) {
-            out.send(asker, Message::Control(ControlMessage::Listeners { region, listeners: part.to_vec() }));
-        }
+    for (region, listeners) in regions {
+        let shared: Vec<Listener> =
+            listeners.iter().filter(|it| feeders.contains(&it.feeder)).copied().collect();
+        shared.chunks(LISTENERS_PER_MESSAGE).for_each(|part| send(region, part));
     }
+    send(0, &[]);
 }
 
 #[cfg(test)]
@@ -82,43 +94,54 @@ mod tests {
 
     use super::*;
 
-    fn map() -> ClusterMap {
-        let placed = |relays| Placement { epoch: 1, owner: 0, copy: 1, relays };
-        ClusterMap {
-            version: 1,
+    fn asked(
+        handover: &mut Handover,
+        ms: u64,
+        version: u64,
+        pairs: &[[u16; 2]],
+    ) -> Vec<(u16, Vec<FeederId>)> {
+        let map = ClusterMap {
+            version,
             nodes: Default::default(),
-            placements: [[0, 1], [2, 0], [1, 3]].map(placed).into(),
+            placements: pairs
+                .iter()
+                .map(|&relays| Placement { epoch: 1, owner: 0, copy: 1, relays })
+                .collect(),
             roster_version: 1,
             settings: Settings::new(1, Droop::default()),
-        }
+        };
+        let mut out = Outbox::default();
+        handover.ask(Mono(ms * 1000), Role::Relay.node(0), &map, &mut out);
+        let ask = |(to, message): (NodeId, Message)| match message {
+            Message::Control(ControlMessage::AskListeners(feeders)) => (to.index, feeders),
+            _ => panic!("not a question"),
+        };
+        out.0.into_iter().map(ask).collect()
     }
 
     #[test]
-    fn only_partners_are_asked_until_they_answer_or_the_loan_would_be_over() {
-        let mut handover = Handover::default();
-        let asked = |handover: &mut Handover, ms: u64| {
-            let mut out = Outbox::default();
-            handover.ask(Mono(ms * 1000), Role::Relay.node(0), &map(), &mut out);
-            out.0.iter().map(|(to, _)| to.index).collect::<Vec<_>>()
-        };
-        assert_eq!(asked(&mut handover, 0), [1, 2]);
-        assert_eq!(handover.on_answer(Mono(1000), Role::Relay.node(1), 50), Some(Mono(35_000_000)));
-        assert!(asked(&mut handover, 10).is_empty());
-        assert_eq!(asked(&mut handover, 50), [2]);
-        assert!(asked(&mut handover, 35_000).is_empty());
-        assert_eq!(handover.on_answer(Mono(35_000_000), Role::Relay.node(2), 50), None);
+    fn the_partners_of_new_feeders_are_asked_until_they_answer_or_the_devices_have_greeted() {
+        let (mut handover, pairs) = (Handover::default(), [[0, 1], [2, 0], [1, 3]]);
+        assert_eq!(asked(&mut handover, 0, 1, &pairs), [(1, vec![0]), (2, vec![1])]);
+        handover.on_answer(Role::Relay.node(1));
+        assert!(asked(&mut handover, 10, 1, &pairs).is_empty());
+        assert_eq!(asked(&mut handover, 50, 1, &pairs), [(2, vec![1])]);
+        assert!(asked(&mut handover, 23_000, 1, &pairs).is_empty());
+        assert_eq!(asked(&mut handover, 23_001, 2, &[[0, 1], [2, 0], [0, 3]]), [(3, vec![2])]);
     }
 
     #[test]
     fn an_answer_has_only_the_askers_feeders_and_fits_the_urgent_lane() {
         let address = (Ipv6Addr::from_bits(u128::MAX), u16::MAX).into();
-        let deliveries: Vec<_> =
-            (0..240).map(|index| Delivery { address, feeder: index % 3, urgency: 255, turn: None }).collect();
+        let all: Vec<_> =
+            (0..240).map(|index| Listener { address, feeder: index % 3, urgency: 255 }).collect();
         let (mut out, mut feeders) = (Outbox::default(), Vec::new());
-        answer(Role::Relay.node(0), &map(), [(0, deliveries.into())].into_iter(), &mut out);
+        answer(Role::Relay.node(0), &[0, 1], [(0, all.into())].into_iter(), &mut out);
         for (_, message) in &out.0 {
             // High feeder numbers take two more bytes each.
-            assert!(postcard::to_stdvec(message).unwrap().len() + 2 * PER_MESSAGE <= Lane::URGENT_BYTES);
+            assert!(
+                postcard::to_stdvec(message).unwrap().len() + 2 * LISTENERS_PER_MESSAGE <= Lane::URGENT_BYTES
+            );
             let Message::Control(ControlMessage::Listeners { listeners, .. }) = message else { panic!() };
             feeders.extend(listeners.iter().map(|listener| listener.feeder));
         }

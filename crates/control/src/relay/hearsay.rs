@@ -1,6 +1,6 @@
 //! The time by the devices' clocks, which alone run through a power cut of all servers.
 //!
-//! While a relay has no sure cluster time, it reads it off sentinels, and tells the coordinators.
+//! While a relay has no sure cluster time, it reads it off their votes, and tells the coordinators.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use nordlicht_core::member::Word;
 use nordlicht_core::message::member::Waiting;
 use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterTime, Mono, Roster, Witnesses};
-use nordlicht_wire::{DeviceId, Hello, Kind, MasterKey, Seat, Sentinel, frames};
+use nordlicht_wire::{DeviceId, Hello, Kind, MasterKey, Seat, Vote, frames, phase_ms};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// One vote a seat, so that a few stolen keys can't outshout the fleet.
@@ -92,9 +92,7 @@ impl Hearsay {
         for (at, datagram) in std::mem::take(&mut self.unread) {
             for (kind, frame) in frames(&datagram).flatten().filter(|_| now.since(at) <= KEPT_FOR) {
                 match kind {
-                    Kind::Sentinel if self.offsets_us.len() < MAX_VOTES => {
-                        self.on_sentinel(at, roster, frame)
-                    }
+                    Kind::Vote if self.offsets_us.len() < MAX_VOTES => self.on_vote(at, roster, frame),
                     Kind::Hello if self.rebooted.len() < MAX_REBOOTED => self.on_hello(at, roster, frame),
                     _ => {}
                 }
@@ -112,13 +110,13 @@ impl Hearsay {
         Some(Duration::from_millis((now.0 / 1000).saturating_add_signed(-boot * BOOT_STEP_MS)))
     }
 
-    fn on_sentinel(&mut self, now: Mono, roster: &Roster, frame: &[u8]) {
-        if let Ok(head) = Sentinel::peek(frame)
-            && let Some(device) =
-                roster.device(head.seat).filter(|&device| roster.seat(device) == Some(head.seat))
-            && Sentinel::open(frame, &self.key.device_key(device)).is_ok()
+    fn on_vote(&mut self, now: Mono, roster: &Roster, frame: &[u8]) {
+        if let Ok(seat) = Vote::peek(frame)
+            && let Some(device) = roster.device(seat).filter(|&device| roster.seat(device) == Some(seat))
+            && let Ok(vote) = Vote::open(frame, &self.key.device_key(device))
         {
-            self.offsets_us.insert(head.seat, (head.time_ms * 1000).wrapping_sub(now.0).cast_signed());
+            let time_ms = vote.window.start_ms() + u64::from(phase_ms(seat));
+            self.offsets_us.insert(seat, (time_ms * 1000).wrapping_sub(now.0).cast_signed());
             self.first_vote.get_or_insert(now);
         }
     }
@@ -146,7 +144,7 @@ fn room(datagram: &[u8]) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Interval, ReadingHead};
+    use nordlicht_wire::Window;
 
     use super::*;
 
@@ -155,16 +153,15 @@ mod tests {
         let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
         let mut hearsay = Hearsay::new(key.clone());
         let vote = |hearsay: &mut Hearsay, index, time_ms, key: &MasterKey| {
-            let head =
-                ReadingHead { seat: Seat { feeder: 0, index }, time_ms, interval: Interval::Ms200, boot: 1 };
-            hearsay
-                .on_datagram(Mono(0), &Sentinel { head, frequency_mhz: 50_000 }.seal(&key.device_key(index)));
+            let (seat, window) = (Seat { feeder: 0, index }, Window::of_ms(time_ms));
+            let vote = Vote { seat, boot: 1, counter: 1, is_news: false, window, frequency_mhz: 50_000 };
+            hearsay.on_datagram(Mono(u64::from(phase_ms(seat)) * 1000), &vote.seal(&key.device_key(index)));
         };
         (0..500).for_each(|repeat| vote(&mut hearsay, repeat % 10, 9_000_000, &key));
         (50..200).for_each(|index| vote(&mut hearsay, index, 9_000_000, &MasterKey([2; 32])));
-        assert_eq!(hearsay.word(Mono(60_000), &roster), None);
+        assert_eq!(hearsay.word(Mono(260_000), &roster), None);
         (10..40).for_each(|index| vote(&mut hearsay, index, 5000, &key));
-        assert_eq!(hearsay.word(Mono(60_000), &roster), Some(Word::Time(ClusterTime(5_060_000))));
+        assert_eq!(hearsay.word(Mono(260_000), &roster), Some(Word::Time(ClusterTime(5_260_000))));
     }
 
     #[test]
@@ -174,7 +171,15 @@ mod tests {
         for (devices, uptime_ms) in [(0..2, 900_000), (0..2, 950_000), (2..10, 8000), (10..200, 400)] {
             for device in devices {
                 let counter = Hello::counter_after(uptime_ms) + device % 2;
-                let hello = Hello { device, boot: 1, counter, bundled: false, round_trip_ms: 0, key_list: 0 };
+                let hello = Hello {
+                    device,
+                    boot: 1,
+                    counter,
+                    version: 2,
+                    bundled: false,
+                    round_trip_ms: 0,
+                    key_list: 0,
+                };
                 hearsay.on_datagram(Mono(1_000_000), &hello.seal(&key.device_key(device)));
             }
         }
@@ -191,7 +196,15 @@ mod tests {
         let word = |devices: std::ops::Range<u32>, round_trip_ms, sealer: &MasterKey, now_s: u64| {
             let mut hearsay = Hearsay::new(key.clone());
             for device in devices {
-                let hello = Hello { device, boot: 1, counter: 1, bundled: false, round_trip_ms, key_list: 0 };
+                let hello = Hello {
+                    device,
+                    boot: 1,
+                    counter: 1,
+                    version: 2,
+                    bundled: false,
+                    round_trip_ms,
+                    key_list: 0,
+                };
                 hearsay.on_datagram(Mono(0), &hello.seal(&sealer.device_key(device)));
             }
             hearsay.word(Mono(0), &roster);

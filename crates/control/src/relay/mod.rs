@@ -3,10 +3,11 @@
 //! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
 
 mod dispatch;
-mod doorman;
 pub(crate) mod driver;
 mod handover;
 mod hearsay;
+mod hello_limiter;
+mod pacer;
 mod reception;
 mod subscriptions;
 mod throttle;
@@ -19,7 +20,6 @@ use nordlicht_core::member::Member;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 pub use reception::Reception;
-pub use subscriptions::Delivery;
 
 use self::handover::Handover;
 
@@ -68,14 +68,13 @@ impl Relay {
                 dispatch().push(now, signed, purpose);
                 return true;
             }
-            (Role::Relay, Message::Control(ControlMessage::AskListeners)) => {
-                if let Some(map) = self.member.map() {
-                    handover::answer(from, map, dispatch().deliveries(now), out);
-                }
+            (Role::Relay, Message::Control(ControlMessage::AskListeners(feeders))) => {
+                handover::answer(from, &feeders, dispatch().deliveries(now), out);
             }
             (Role::Relay, Message::Control(ControlMessage::Listeners { region, listeners })) => {
-                if let Some(until) = self.handover.on_answer(now, from, listeners.len()) {
-                    dispatch().borrow(region, &listeners, until);
+                self.handover.on_answer(from);
+                if !listeners.is_empty() {
+                    dispatch().borrow(now, region, &listeners);
                 }
             }
             _ => {}

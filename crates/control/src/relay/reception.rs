@@ -1,19 +1,20 @@
-//! Everything that comes up to a relay from devices: hellos and sentinels.
+//! Everything that comes up to a relay from devices: hellos and votes.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_core::message::control::Listener;
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, RELAY_PARTING, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
-    FeederId, Hello, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Sentinel, Turns, Values,
-    WINDOW_MS, Welcome, Window, frames,
+    FeederId, Hello, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Values, Vote, Welcome,
+    Window, frames,
 };
 use rustc_hash::FxHashSet;
 
-use super::doorman::Doorman;
-use super::subscriptions::{Delivery, Greeting, Subscriptions};
+use super::hello_limiter::HelloLimiter;
+use super::subscriptions::{Greeting, Subscriptions};
 use crate::digester::{Cadence, Digester};
 use crate::panel::Panel;
 use crate::votes::{is_fresh, region_sizes};
@@ -22,13 +23,10 @@ use crate::votes::{is_fresh, region_sizes};
 const RELIST: Duration = Duration::from_secs(1);
 /// Hellos of devices that are not enrolled leave no state, so they can be replayed. This bounds the answers.
 const REFUSALS_PER_S: u32 = 10_000;
-const PARTING_WINDOWS: u64 = RELAY_PARTING.as_millis() as u64 / WINDOW_MS;
 
 #[derive(Default)]
 struct Feeder {
     region: RegionId,
-    /// For even and odd seats: the first window whose sentinels don't come here.
-    sentinels_until: [Window; 2],
     /// Gateways, then relays.
     addresses: Option<([SocketAddr; 2], [SocketAddr; 2])>,
     subscriptions: Subscriptions,
@@ -49,12 +47,12 @@ struct Counters {
     shed_hellos: u64,
     old_key_hellos: u64,
     fixed_key_hellos: u64,
-    sentinels: u64,
+    votes: u64,
     malformed: u64,
     forged: u64,
     replayed: u64,
     not_enrolled: u64,
-    stray_sentinels: u64,
+    stray_votes: u64,
 }
 
 /// How many recent hellos stated each round trip, in milliseconds.
@@ -85,7 +83,6 @@ pub struct Reception {
     /// For devices that hold an older one.
     pub key_list: Option<KeyList>,
     roster: Arc<Roster>,
-    turns: Turns,
     map_version: Option<u64>,
     feeders: Vec<Feeder>,
     regions: Vec<Region>,
@@ -98,9 +95,7 @@ pub struct Reception {
     refusals: (u64, u32),
     counters: Counters,
     round_trips: RoundTrips,
-    doorman: Doorman,
-    /// As of the last tick.
-    window: Window,
+    hello_limiter: HelloLimiter,
 }
 
 impl Reception {
@@ -111,7 +106,6 @@ impl Reception {
             key,
             key_list: None,
             roster: Arc::default(),
-            turns: Turns::default(),
             map_version: None,
             feeders: Vec::new(),
             regions: Vec::new(),
@@ -121,8 +115,7 @@ impl Reception {
             refusals: (0, 0),
             counters: Counters::default(),
             round_trips: RoundTrips([0; 256]),
-            doorman: Doorman::default(),
-            window: Window(0),
+            hello_limiter: HelloLimiter::default(),
         }
     }
 
@@ -132,7 +125,7 @@ impl Reception {
         {
             return;
         }
-        (self.roster, self.turns) = (Arc::clone(roster), roster.turns());
+        self.roster = Arc::clone(roster);
         let sizes = region_sizes(roster);
         self.digester.configure(map, sizes.len());
         self.regions.resize_with(sizes.len(), Region::default);
@@ -147,9 +140,6 @@ impl Reception {
                 .placement(id)
                 .map_or([false; 2], |placed| placed.relays.map(|relay| relay == self.me.index));
             feeder.region = roll.region;
-            for (until, mine) in feeder.sentinels_until.iter_mut().zip(mine) {
-                *until = if mine { Window::NEVER } else { self.window.plus(PARTING_WINDOWS).min(*until) };
-            }
             feeder.subscriptions.set_rank((0..2).find(|&rank| mine[usize::from(rank)]));
             feeder.addresses = map.gateway_addresses(id).zip(map.relay_addresses(id));
             self.regions[usize::from(roll.region)].feeders.push(id);
@@ -158,20 +148,20 @@ impl Reception {
 
     /// Says whether more datagrams wait behind those that come next.
     pub fn on_batch(&mut self, now: Mono, more_waiting: bool) {
-        self.doorman.on_batch(now, more_waiting);
+        self.hello_limiter.on_batch(now, more_waiting);
     }
 
-    /// `now` must be read after the datagram arrived. `reply` gets each frame that goes back to `from`.
+    /// `now` must be read after the datagram arrived, which was `age` ago. `reply` gets each frame that goes back to
+    /// `from`.
     pub fn on_datagram(
         &mut self,
         now: Mono,
         time: ClusterTime,
-        from: SocketAddr,
-        datagram: &[u8],
+        (from, age, datagram): (SocketAddr, Duration, &[u8]),
         mut reply: impl FnMut(&[u8]),
     ) {
         let Some(version) = self.map_version else { return };
-        let sheds = !self.doorman.admits(now);
+        let sheds = !self.hello_limiter.admits(now);
         for frame in frames(datagram) {
             let outcome = frame.and_then(|(kind, frame)| match kind {
                 Kind::Hello if sheds => {
@@ -179,7 +169,7 @@ impl Reception {
                     Ok(())
                 }
                 Kind::Hello => self.on_hello(now, time, version, from, frame, &mut reply),
-                Kind::Sentinel => self.on_sentinel(time, frame),
+                Kind::Vote => self.on_vote(ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame),
                 _ => Err(Rejected::Malformed),
             });
             match outcome {
@@ -192,19 +182,18 @@ impl Reception {
 
     /// Sends the digest that is due. Call it after each batch of datagrams.
     pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
-        self.window = time.window();
         self.digester.tick(now, time, out);
     }
 
-    /// While sentinels show a step: how soon more datagrams should be taken.
+    /// While votes show a step: how soon more datagrams should be taken.
     pub fn urgency(&self, now: Mono) -> Option<Duration> {
         self.digester.urgency(now)
     }
 
     /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].
-    pub fn relist(&mut self, now: Mono) -> Option<(RegionId, Arc<[Delivery]>)> {
+    pub fn relist(&mut self, now: Mono) -> Option<(RegionId, Arc<[Listener]>)> {
         let (id, region) = (0..=RegionId::MAX).zip(&mut self.regions).find(|(_, region)| {
-            // Listing holds up sentinels, so a long list is made less often.
+            // Listing holds up votes, so a long list is made less often.
             let pause = Duration::from_millis(10) + Duration::from_micros(2) * region.listed as u32;
             now.since(region.listed_at) >= if region.changed { pause } else { RELIST + pause }
         })?;
@@ -223,24 +212,24 @@ impl Reception {
             shed_hellos,
             old_key_hellos,
             fixed_key_hellos,
-            sentinels,
+            votes,
             malformed,
             forged,
             replayed,
             not_enrolled,
-            stray_sentinels,
+            stray_votes,
         } = self.counters;
         let counters = [
             ("relay_hellos", hellos),
             ("relay_shed_hellos", shed_hellos),
             ("relay_hellos_with_old_keys", old_key_hellos),
             ("relay_hellos_with_fixed_key", fixed_key_hellos),
-            ("relay_sentinels", sentinels),
+            ("relay_votes", votes),
             ("relay_refused_malformed", malformed),
             ("relay_refused_forged", forged),
             ("relay_refused_replayed", replayed),
             ("relay_refused_not_enrolled", not_enrolled),
-            ("relay_refused_stray_sentinels", stray_sentinels),
+            ("relay_refused_stray_votes", stray_votes),
             ("votes_dropped", self.digester.dropped),
         ];
         report.counters.extend(counters.map(|(name, count)| (name.into(), count)));
@@ -248,6 +237,8 @@ impl Reception {
             report.gauges.insert("loop_downlink_seconds".into(), f64::from(ms) / 2000.0);
         }
         let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
+        let outdated: u32 = self.feeders.iter().map(|feeder| feeder.subscriptions.outdated()).sum();
+        report.gauges.insert("devices_with_old_firmware".into(), outdated.into());
         report.gauges.insert("relay_listeners".into(), listeners as f64);
     }
 
@@ -278,8 +269,7 @@ impl Reception {
             Some(Place {
                 seat,
                 region: feeder.region,
-                sentinel_every: if region.panel.has(lot, time) { region.panel.every } else { 0 },
-                turns: self.turns,
+                rank: region.panel.rank(lot, time),
                 version,
                 gateways,
                 relays,
@@ -305,7 +295,7 @@ impl Reception {
             place,
         };
         self.unique += 1;
-        self.doorman.on_welcome(now);
+        self.hello_limiter.on_welcome(now);
         reply(&welcome.seal(&key, self.unique));
         if hello.key_list == 0 {
             self.counters.fixed_key_hellos += u64::from(place.is_some());
@@ -318,37 +308,33 @@ impl Reception {
         Ok(())
     }
 
-    fn on_sentinel(&mut self, time: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
-        let head = Sentinel::peek(frame)?;
-        let (Seat { feeder, index }, window) = (head.seat, head.window());
-        let run = self.roster.roll(feeder).and_then(|roll| roll.run(index)).filter(|run| run.covers(window));
-        let Some(run) = run else {
+    fn on_vote(&mut self, arrived: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
+        let seat = Vote::peek(frame)?;
+        let run = self.roster.roll(seat.feeder).and_then(|roll| roll.run(seat.index));
+        let Some(run) = run.filter(|run| run.covers(arrived.window())) else {
             self.counters.not_enrolled += 1;
             return Ok(());
         };
-        let feeder = &self.feeders[usize::from(feeder)];
-        let panel = self.regions[usize::from(feeder.region)].panel;
-        let (key, lot) = self.key.key_and_lot(run.first_device + (index - run.first_seat));
-        // A meter that voted unasked, or through both relays, would count for more than the others.
-        if !panel.has(lot, time)
-            || window >= feeder.sentinels_until[index as usize & 1]
-            || !is_fresh(time, &head)
-        {
-            self.counters.stray_sentinels += 1;
-            return Ok(());
-        }
-        let Sentinel { frequency_mhz, .. } = Sentinel::open(frame, &key)?;
+        let region = self.feeders[usize::from(seat.feeder)].region;
+        let (key, lot) = self.key.key_and_lot(run.first_device + (seat.index - run.first_seat));
+        let Vote { window, frequency_mhz, .. } = Vote::open(frame, &key)?;
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);
+        }
+        let time_ms = window.start_ms() + u64::from(nordlicht_wire::phase_ms(seat));
+        let head = nordlicht_wire::ReadingHead { seat, time_ms, interval: Default::default(), boot: 0 };
+        // A meter that voted unasked would count for more than the others.
+        if !self.regions[usize::from(region)].panel.has(lot, arrived) || !is_fresh(arrived, &head) {
+            self.counters.stray_votes += 1;
+            return Ok(());
         }
         let (held, voted) = &mut self.voted[(window.0 % 3) as usize];
         if std::mem::replace(held, window) != window {
             voted.clear();
         }
-        if voted.insert(head.seat) {
-            self.counters.sentinels += 1;
-            let is_alarm = !Sentinel::is_due(head.seat, window, panel.every);
-            self.digester.vote(time, feeder.region, &head, frequency_mhz, is_alarm);
+        if voted.insert(seat) {
+            self.counters.votes += 1;
+            self.digester.vote(arrived, region, &head, frequency_mhz, false);
         } else {
             self.counters.replayed += 1;
         }

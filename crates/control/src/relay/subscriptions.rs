@@ -1,14 +1,14 @@
 //! Where each device of a feeder listens, and the order in which a region's listeners get a command.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_wire::{FeederId, Hello, SeatId};
+use nordlicht_core::message::control::Listener;
+use nordlicht_wire::{FeederId, Hello, SeatId, VERSION};
 use rustc_hash::FxHashMap;
 
-/// A device greets every 30 s, so it can miss two greetings.
+/// A device greets each of its relays at least every 40 s.
 const LIFETIME: Duration = Duration::from_secs(100);
 /// For a feeder that is not this relay's. The device moves on, unless it has a newer map than the relay.
 const GUEST_LIFETIME: Duration = Duration::from_secs(3);
@@ -17,9 +17,6 @@ const SLOWEST: u8 = 100;
 /// Of a feeder's two relays, one sends to a listener as if its round trip were this much shorter. So they
 /// start on different devices, yet each reaches all slow links before it turns to the fast ones.
 const SECOND_COPY_MS: u8 = 24;
-/// A device that greets again within this span misses commands or its other relay, and gets every renewal.
-/// Sooner, it is still attaching. A sentinel's routine greetings are 6 s apart.
-const OUT_OF_TURN: Range<Duration> = Duration::from_millis(800)..Duration::from_millis(5500);
 
 #[derive(Clone, Copy, Default)]
 struct Seat {
@@ -27,38 +24,29 @@ struct Seat {
     greeted: (u32, u32),
     /// One more than its index in `listeners`, or 0.
     listener: u32,
+    /// Its last hello stated an older version of the protocol.
+    is_outdated: bool,
 }
 
 /// A direct device, or a concentrator.
-struct Listener {
+struct Subscriber {
     address: SocketAddr,
     /// Free for reuse at 0, so there are never more listeners than seats.
     seats: u32,
     round_trip_ms: u8,
     heard: Mono,
     until: Mono,
-    is_needy: bool,
-}
-
-/// One copy of a command.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Delivery {
-    pub address: SocketAddr,
-    pub feeder: FeederId,
-    /// The higher, the sooner.
-    pub urgency: u8,
-    /// The turn on which this relay sends it shared renewals. With none it gets them all.
-    pub turn: Option<u8>,
 }
 
 #[derive(Default)]
 pub struct Subscriptions {
     seats: Vec<Seat>,
-    listeners: Vec<Listener>,
+    listeners: Vec<Subscriber>,
     by_address: FxHashMap<SocketAddr, u32>,
     free: Vec<u32>,
     /// Which of the feeder's two relays this is, if either.
     rank: Option<u8>,
+    outdated: u32,
 }
 
 /// What a hello did.
@@ -96,30 +84,28 @@ impl Subscriptions {
             });
         let listener = &mut self.listeners[slot as usize];
         news |= now >= listener.until || (listener.seats == 1 && listener.round_trip_ms == 0);
-        let gap = now.since(listener.heard);
-        // Each try raises the counter by two, also one that went only to a silent relay.
-        let has_retried = hello.boot == seat.greeted.0 && hello.counter - seat.greeted.1 > 2;
-        let is_needy = listener.seats == 1
-            && if gap < OUT_OF_TURN.start { listener.is_needy } else { gap < OUT_OF_TURN.end || has_retried };
-        news |= is_needy && !listener.is_needy;
-        listener.is_needy = is_needy;
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
         listener.until =
             listener.until.max(now + if self.rank.is_some() { LIFETIME } else { GUEST_LIFETIME });
-        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1 };
+        let is_outdated = hello.version < VERSION;
+        self.outdated = self.outdated + u32::from(is_outdated) - u32::from(seat.is_outdated);
+        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1, is_outdated };
         if news { Greeting::Subscribed } else { Greeting::Refreshed }
     }
 
+    /// The seats whose firmware can't follow commands. Only a feeder's first relay counts them.
+    pub fn outdated(&self) -> u32 {
+        if self.rank == Some(0) { self.outdated } else { 0 }
+    }
+
     /// Appends the live listeners.
-    pub fn deliveries(&self, now: Mono, feeder: FeederId, all: &mut Vec<Delivery>) {
+    pub fn deliveries(&self, now: Mono, feeder: FeederId, all: &mut Vec<Listener>) {
         for listener in self.listeners.iter().filter(|listener| listener.seats > 0 && now < listener.until) {
             let is_known = listener.seats == 1 && listener.round_trip_ms > 0;
             let round_trip_ms = if is_known { listener.round_trip_ms.min(SLOWEST) } else { SLOWEST };
-            let turn = self.rank.map(|rank| rank ^ half(listener.address));
-            let urgency = round_trip_ms + if turn == Some(0) { SECOND_COPY_MS } else { 0 };
-            // A concentrator's copy costs little and stands for many devices.
-            let turn = turn.filter(|_| listener.seats == 1 && !listener.is_needy);
-            all.push(Delivery { address: listener.address, feeder, urgency, turn });
+            let is_first = self.rank == Some(half(listener.address));
+            let urgency = round_trip_ms + if is_first { SECOND_COPY_MS } else { 0 };
+            all.push(Listener { address: listener.address, feeder, urgency });
         }
     }
 
@@ -143,8 +129,7 @@ impl Subscriptions {
 
     fn join(&mut self, now: Mono, address: SocketAddr) -> u32 {
         let slot = *self.by_address.entry(address).or_insert_with(|| {
-            let listener =
-                Listener { address, seats: 0, round_trip_ms: 0, heard: now, until: now, is_needy: false };
+            let listener = Subscriber { address, seats: 0, round_trip_ms: 0, heard: now, until: now };
             let slot = self.free.pop().unwrap_or(self.listeners.len() as u32);
             match self.listeners.get_mut(slot as usize) {
                 Some(freed) => *freed = listener,

@@ -6,6 +6,8 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::Purpose;
 
+use super::pacer::Pacer;
+
 /// The time in which a change reaches the half of the listeners that have this relay as their first. Slow links
 /// go first, and fast ones have this long to spare.
 const FIRST_COPIES: Duration = Duration::from_millis(24);
@@ -20,13 +22,12 @@ const RENEWAL_GAPS: u32 = 2;
 
 pub struct Throttle {
     gap: Duration,
-    /// When all that was sent would have left, at one copy in each gap. Gaps need a finer clock than [`Mono`].
-    clear: Duration,
+    copies: Pacer,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { gap: LONGEST_GAP, clear: Duration::ZERO }
+        Self { gap: LONGEST_GAP, copies: Pacer::default() }
     }
 }
 
@@ -43,11 +44,11 @@ impl Throttle {
     /// The time until so many copies may leave.
     pub fn wait(&self, now: Mono, purpose: Purpose, copies: usize) -> Duration {
         let burst = if purpose == Purpose::Change { BURST } else { RENEWAL_BURST };
-        self.clear.saturating_sub(now.since(Mono(0)) + self.gap * burst.saturating_sub(copies as u32))
+        self.copies.wait(now, self.gap * burst.saturating_sub(copies as u32))
     }
 
     pub fn on_sent(&mut self, now: Mono, purpose: Purpose, copies: usize) {
         let gaps = if purpose == Purpose::Change { 1 } else { RENEWAL_GAPS };
-        self.clear = self.clear.max(now.since(Mono(0))) + self.gap * gaps * copies as u32;
+        self.copies.spend(now, self.gap * gaps * copies as u32);
     }
 }

@@ -11,8 +11,7 @@ use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Settings,
 };
-use nordlicht_device::Alarm;
-use nordlicht_wire::{Interval, ReadingHead, Seat, Sentinel, phase_ms};
+use nordlicht_wire::{Interval, ReadingHead, Seat, phase_ms};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -148,14 +147,14 @@ impl World {
     ) {
         let (head, every) = (head(meter.seat, stamp_ms), meter.sentinel_every);
         let may_alarm = self.alarms && every != 0;
-        let has_turn = Sentinel::is_due(meter.seat, head.window(), every);
+        let has_turn = every != 0;
         let at = stamp_ms as f64 - meter.clock_error_ms;
         let mhz = match self.bad.filter(|bad| meter.is_bad && stamp_ms >= bad.from_ms) {
             Some(bad) if bad.is_frozen => bad.deviation_mhz,
             Some(bad) => bad.deviation_mhz + noise(rng).round() as i16,
             None => (((truth(at) + noise(rng)) / self.step_mhz).round() * self.step_mhz) as i16,
         };
-        let is_alarm = meter.alarm.on_vote(50_000_u16.wrapping_add_signed(mhz), activation) && may_alarm;
+        let is_alarm = may_alarm && !has_turn && activation == 0;
         if meter.goes_off && stamp_ms >= self.off.0 {
             return;
         }
@@ -209,20 +208,11 @@ impl World {
             let asymmetry_ms = jitter_ms * (rng.random::<f64>() - rng.random::<f64>()) / 2.0;
             let clock_error_ms = asymmetry_ms + self.clock_error_ms * rng.random_range(-1.0..1.0);
             let is_bad = rank < bad as u32;
-            let (goes_off, alarm) = (!is_bad && rng.random_bool(self.off.1), Alarm::default());
+            let goes_off = !is_bad && rng.random_bool(self.off.1);
             let sentinel_every = if panel.has(rng.random(), ClusterTime(0)) { panel.every } else { 0 };
             let clock_error_ms = clock_error_ms + if sentinel_every == 0 { self.drift_ms } else { 0.0 };
-            let meter = Meter {
-                seat,
-                delay_ms,
-                jitter_ms,
-                loss,
-                clock_error_ms,
-                is_bad,
-                goes_off,
-                alarm,
-                sentinel_every,
-            };
+            let meter =
+                Meter { seat, delay_ms, jitter_ms, loss, clock_error_ms, is_bad, goes_off, sentinel_every };
             meters[usize::from(phase_ms(seat))].push(meter);
         }
         meters
@@ -247,7 +237,6 @@ struct Meter {
     clock_error_ms: f64,
     is_bad: bool,
     goes_off: bool,
-    alarm: Alarm,
     sentinel_every: u16,
 }
 

@@ -30,24 +30,12 @@ pub enum ControlMessage {
     Recall { from: Window },
     /// The answer. `issued` has every command that the controller signed in `windows`.
     Recalled { windows: Range<Window>, issued: Vec<Issued> },
-    /// A relay that has just started, to those with which it shares feeders.
-    AskListeners,
+    /// A relay that has started or gained feeders, to their other relays.
+    AskListeners(Vec<FeederId>),
     /// A part of the answer.
     Listeners { region: RegionId, listeners: Vec<Listener> },
     /// Relay to controllers: the votes of the regions' panels.
     Sentinels(Digest),
-    /// Controller to controllers, while devices are greeting relays: the silent starts that its commands name.
-    Unsettled(Vec<SilentStart>),
-}
-
-/// The last reading of a relay's clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SilentStart {
-    pub relay: u16,
-    pub relay_boot: u64,
-    pub clock: Mono,
-    /// Since the reading, any clock has advanced by at least this.
-    pub age_us: u64,
 }
 
 impl ControlMessage {
@@ -64,10 +52,6 @@ pub enum Purpose {
     /// It goes out before any renewal.
     Change,
     Renewal,
-    /// A renewal while all relays are healthy. A direct device gets it from one of its two, by turns 0 and 1.
-    SharedRenewal {
-        turn: u8,
-    },
 }
 
 /// A device or concentrator that gets a feeder's commands.

@@ -1,86 +1,122 @@
 //! How a device finds its relays, its gateway, its seat and the time.
 
 use core::borrow::BorrowMut;
+use core::net::SocketAddr;
 
-use nordlicht_wire::{Hello, Join, KeyList, Place, Rejected, Route, Seat, Welcome, Window, phase_ms};
-
-use crate::backlog::Status;
-use crate::orders::Orders;
-use crate::schedule::FIRST_ROUND_TRIP_MS;
-use crate::session::Standing;
-use crate::turn::{is_scout, next_refresh, wait_ms};
-use crate::{Backlog, DeviceTime, Event, Host, Path};
-
-use super::{
-    ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LONGEST_PATIENCE_MS, LOST_MS, NOT_ENROLLED_RETRY_MS,
+use nordlicht_wire::{
+    Hello, Join, KeyList, Place, Rejected, Seat, Servers, VERSION, Welcome, Window, phase_ms,
 };
 
+use crate::backlog::Status;
+use crate::clocks::Clocks;
+use crate::greeter::{Attempt, BOTH, Need, Situation, next_routine};
+use crate::orders::Orders;
+use crate::schedule::FIRST_ROUND_TRIP_MS;
+use crate::{Backlog, DeviceTime, Event, Host, Path};
+
+use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS};
+
+/// A bound that rests on a longer round trip would cost commands.
+const SLOW_MS: u64 = 120;
+
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
-    /// Looks for a gateway or a relay, when one has gone silent or a greeting is due.
+    /// Looks for a gateway or a relay, when one has gone silent or a greeting may be due.
     #[cold]
     pub(super) fn seek(&mut self, now: DeviceTime, window: Window, host: &mut impl Host) {
-        let (no_ack_ms, no_hello_ms) =
-            (now.ms_since(self.last_ack), now.ms_since(self.contacts().session.last_sent()));
-        if self.schedule.synced && no_ack_ms >= ACK_SILENCE_MS && window.0.is_multiple_of(2) {
-            self.contacts_mut().joins = self.contacts().joins.wrapping_add(1);
-            let join = Join { seat: self.seat, boot: self.boot, counter: self.contacts().joins };
-            host.send(self.path(&self.contacts().fallback), &join.seal(&self.telemetry_key));
+        if self.schedule.synced && self.lacks_acks(now) && window.0.is_multiple_of(2) {
+            self.join(self.contacts().fallback, Servers::Gateways, host);
         }
-        // If the relays answer and still no command comes, the trouble is upstream, and asking often won't help.
-        let patience_ms =
-            (now.ms_since(self.last_command) / 3).clamp(COMMAND_SILENCE_MS, LONGEST_PATIENCE_MS);
-        let (standing, turn_ms) = (self.standing(now), self.wait_ms());
-        let patience_ms =
-            patience_ms + if self.follows() && standing != Standing::CutOff { turn_ms } else { 0 };
-        let no_commands = now.ms_since(self.last_command).min(no_hello_ms) >= patience_ms;
-        let lost =
-            no_ack_ms.min(no_hello_ms) >= (no_ack_ms / 3).clamp(LOST_MS, LONGEST_PATIENCE_MS) + turn_ms;
-        if now >= self.greet_at || (!self.contacts().turned_away && (no_commands || lost)) {
-            self.greet(now, standing, host);
+        let situation = self.situation(now);
+        let Contacts { greeter, next_routine, .. } = self.contacts_mut();
+        if greeter.is_due(now, window, &situation) || now >= *next_routine {
+            self.greet(now, host);
+        } else {
+            self.greet_at = if situation.need == Need::Routine { *next_routine } else { now };
         }
     }
 
-    /// While the other relay's clock still serves, the greeting can wait for its turn.
+    fn lacks_acks(&self, now: DeviceTime) -> bool {
+        now.ms_since(self.last_ack) >= ACK_SILENCE_MS
+    }
+
+    fn situation(&self, now: DeviceTime) -> Situation {
+        let Contacts { greeter, has_concentrator, turned_away, .. } = self.contacts();
+        let direct_answers = if *has_concentrator { greeter.direct_answers } else { 0 };
+        let is_active = self.is_active(now) || direct_answers > 0;
+        // While acks come and no command does, the trouble is upstream, or the neighbours' hellos will mend it.
+        let lacks_commands = now.ms_since(self.last_command) >= COMMAND_SILENCE_MS
+            && (is_active || self.lacks_acks(now) || self.hears_expired(now));
+        let unnamed = if is_active { self.orders.unnamed_relays } else { 0 };
+        let need = if *turned_away == BOTH {
+            Need::Unhurried
+        } else if greeter.pending != 0 || lacks_commands || unnamed == BOTH || direct_answers == 1 {
+            Need::Urgent
+        } else if now.ms_since(self.last_ack) >= LOST_MS || unnamed != 0 || direct_answers > 0 {
+            Need::Unhurried
+        } else {
+            Need::Routine
+        };
+        Situation {
+            need,
+            seat: self.schedule.synced.then_some(self.seat),
+            is_active,
+            has_concentrator: *has_concentrator,
+            lacks_acks: self.lacks_acks(now),
+            has_order: self.order(now).is_some(),
+        }
+    }
+
+    fn hears_expired(&self, now: DeviceTime) -> bool {
+        self.contacts().last_expired.is_some_and(|at| now.ms_since(at) < COMMAND_SILENCE_MS)
+    }
+
+    /// After a silence, a command that the device can't date says that the servers are back.
     #[cold]
-    pub(super) fn on_relay_changed(&mut self, now: DeviceTime, is_served: bool) {
-        self.greet_at = self.greet_at.min(now.plus_ms(if is_served { self.wait_ms() } else { 0 }));
-    }
-
-    fn wait_ms(&self) -> u64 {
-        wait_ms(self.seat, self.contacts().turns)
-    }
-
-    fn follows(&self) -> bool {
-        self.bundled && !is_scout(self.seat, self.contacts().turns)
-    }
-
-    fn standing(&self, now: DeviceTime) -> Standing {
-        let has_order = self.order(now).is_some();
-        let commanded = has_order && now.ms_since(self.last_command) < COMMAND_SILENCE_MS;
-        // Slow servers look the same as a dead concentrator. With no order to keep, most can wait and see.
-        let hurries = self.schedule.synced && (has_order || self.wait_ms() == 0);
-        match (now.ms_since(self.last_ack) < ACK_SILENCE_MS, commanded) {
-            (true, true) => Standing::Served,
-            (false, false) if hurries => Standing::CutOff,
-            _ => Standing::Wanting,
+    pub(super) fn on_expired(&mut self, now: DeviceTime) {
+        if !self.hears_expired(now) {
+            self.contacts_mut().greeter.hurry();
         }
+        self.contacts_mut().last_expired = Some(now);
     }
 
-    fn greet(&mut self, now: DeviceTime, standing: Standing, host: &mut impl Host) {
-        let (follows, contacts) = (self.follows(), self.contacts_mut());
-        let (attempt, next) = contacts.session.attempt(now, contacts.has_concentrator, standing, follows);
-        self.greet_at = next;
-        let relays = if attempt.stranded { &self.contacts().first_relays } else { &self.contacts().relays };
-        for (index, server) in relays.iter().enumerate().filter(|&(index, _)| attempt.asks(index)) {
+    /// A gateway's verdict says that the device's seat or time is out of date.
+    #[cold]
+    pub(super) fn ask_again(&mut self, now: DeviceTime, after_ms: u64) {
+        let contacts = self.contacts_mut();
+        contacts.next_routine = contacts.next_routine.min(contacts.greeter.last_sent().plus_ms(after_ms));
+        self.greet_at = now;
+    }
+
+    fn join(&mut self, gateway: SocketAddr, servers: Servers, host: &mut impl Host) {
+        let join = Join { seat: self.seat, servers, boot: self.boot, counter: self.next_counter() };
+        host.send(self.path(&gateway), &join.seal(&self.telemetry_key));
+    }
+
+    fn greet(&mut self, now: DeviceTime, host: &mut impl Host) {
+        let situation = self.situation(now);
+        let attempt = self.contacts_mut().greeter.attempt(now, &situation);
+        let Contacts { id, greeter, relays, control_key, .. } = self.contacts();
+        for relay in (0..2).filter(|relay| attempt.awaited & 1 << relay != 0) {
             let hello = Hello {
-                device: self.contacts().id,
+                device: *id,
                 boot: self.boot,
-                counter: self.contacts().session.counter(index),
+                counter: attempt.counter(relay),
+                version: VERSION,
                 bundled: attempt.bundled,
-                round_trip_ms: self.contacts().session.round_trip_ms,
+                round_trip_ms: greeter.round_trip_ms,
                 key_list: host.command_keys().map_or(0, |keys| keys.number()),
             };
-            host.send(Path { server, bundled: attempt.bundled }, &hello.seal(&self.contacts().control_key));
+            let flashed = greeter.tries.wrapping_add(u32::from(relay == 1 && attempt.awaited == BOTH));
+            let server = if attempt.elsewhere { host.flashed_relay(flashed) } else { relays[relay] };
+            host.send(Path { server: &server, bundled: attempt.bundled }, &hello.seal(control_key));
+        }
+        self.greet_at = now;
+        if let Some(seat) = situation.seat {
+            let routine = next_routine(seat, Window::of_ms(self.schedule.time_ms(now)));
+            self.contacts_mut().next_routine = self.schedule.local(routine.start_ms());
+            if attempt.elsewhere {
+                self.join(self.contacts().owner, Servers::Relays, host);
+            }
         }
     }
 
@@ -88,51 +124,85 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if welcome.boot != self.boot {
             return;
         }
-        let Some((relay, attempt)) = self.contacts_mut().session.answered_by(now, welcome.counter) else {
+        let Some((relay, attempt)) = self.contacts_mut().greeter.answered_by(now, welcome.counter) else {
             return;
         };
         let round_trip_ms = now.ms_since(attempt.at);
+        let Some(place) = &welcome.place else { return self.on_turned_away(relay, &attempt) };
         if !self.schedule.synced && round_trip_ms > FIRST_ROUND_TRIP_MS {
             return;
         }
-        // One relay's roster may be out of date, so its word alone takes nothing away.
-        self.contacts_mut().turned_away = welcome.place.is_none() && self.orders.disown(relay);
-        let Some(place) = &welcome.place else {
-            if self.contacts_mut().session.complete(welcome.counter) || self.contacts().turned_away {
-                self.greet_at = now.plus_ms(NOT_ENROLLED_RETRY_MS);
-            }
-            return;
-        };
-        let current = place.version >= self.contacts().route_version;
-        if current {
+        let is_current = place.version >= self.contacts().route_version;
+        if is_current {
             self.orders.join(place.region, place.seat.feeder);
         }
-        // A slow answer from a stranger must not push out what is known of the device's own relay.
-        let is_slow = self.contacts().session.is_slow(round_trip_ms);
-        let is_spurned = is_slow && attempt.stranded && self.schedule.synced;
-        if is_spurned || self.orders.learn(relay, welcome.relay_boot, welcome.relay_clock_us, attempt.at) {
-            self.contacts_mut().session.loose |= is_slow;
-        }
+        let usual_ms = u64::from(self.contacts().greeter.round_trip_ms);
         if self.schedule.synced {
-            let quick = round_trip_ms <= u64::from(self.contacts().session.round_trip_ms) + 5;
-            self.schedule.correct(now, attempt.at, welcome.cluster_time_us, quick);
-            if current {
+            self.schedule.correct(now, attempt.at, welcome.cluster_time_us, round_trip_ms <= usual_ms + 5);
+            if is_current {
                 self.change_seat_when_drained(place.seat);
             }
         } else {
             self.attach(now, attempt.at, welcome.cluster_time_us, place.seat, host);
         }
-        self.contacts_mut().session.on_round_trip(round_trip_ms);
-        self.sentinel_every = place.sentinel_every;
-        self.contacts_mut().turns = place.turns;
-        // One direct answer may only mean that the servers are back, and a fleet that then sent its readings
-        // direct would bury them again.
-        let blamed = self.contacts_mut().session.blames_concentrator(welcome.counter, attempt.bundled);
-        let failing = blamed && now.ms_since(self.last_ack) >= ACK_SILENCE_MS;
-        self.bundled = attempt.bundled || (self.bundled && !failing);
-        let is_own =
-            !attempt.stranded || self.contacts().first_relays[relay] == self.contacts().relays[relay];
-        self.settle(now, is_own.then_some(welcome.counter), place);
+        if !attempt.elsewhere {
+            let reading = (welcome.relay_boot, welcome.relay_clock_us);
+            let is_adopted = self.orders.clocks.on_round_trip(relay, reading, attempt.at, now);
+            // Commands go to the slowest links first, so the relays must hear when this one turns out to be quick.
+            let was_misstated = 2 * round_trip_ms + SLOW_MS / 3 < usual_ms;
+            if !(was_misstated || is_adopted && round_trip_ms > SLOW_MS) {
+                self.contacts_mut().greeter.pending &= !(1 << relay);
+            }
+        }
+        if !attempt.is_answered {
+            self.contacts_mut().greeter.on_round_trip(round_trip_ms);
+        }
+        (self.rank, self.contacts_mut().turned_away) = (place.rank, 0);
+        // One direct answer may only mean that the servers are back. Between two, the concentrator has failed.
+        let has_failed = self.contacts().greeter.direct_answers > 1 && self.lacks_acks(now);
+        self.bundled = attempt.bundled || (self.bundled && !has_failed);
+        let Place { version, gateways, relays, .. } = *place;
+        self.follow(now, version, Servers::Gateways, gateways, host);
+        self.follow(now, version, Servers::Relays, relays, host);
+    }
+
+    /// One relay's roster may be out of date, so its word alone takes nothing away. After that of both, the order
+    /// lapses by itself.
+    fn on_turned_away(&mut self, relay: usize, attempt: &Attempt) {
+        self.contacts_mut().turned_away |= match self.schedule.synced {
+            true => u8::from(!attempt.elsewhere) << relay,
+            false => BOTH,
+        };
+        if self.contacts().turned_away == BOTH {
+            self.orders.clocks = Clocks::default();
+        }
+    }
+
+    /// Takes the addresses of a route or a welcome, unless it knows a newer map.
+    #[inline(never)]
+    pub(super) fn follow(
+        &mut self,
+        now: DeviceTime,
+        version: u64,
+        servers: Servers,
+        addresses: [SocketAddr; 2],
+        host: &mut impl Host,
+    ) {
+        if version < self.contacts().route_version {
+            return;
+        }
+        self.contacts_mut().route_version = version;
+        if servers == Servers::Gateways {
+            return self.use_gateways(now, addresses);
+        }
+        let known = core::mem::replace(&mut self.contacts_mut().relays, addresses);
+        for relay in (0..2).filter(|&relay| known[relay] != addresses[relay]) {
+            self.orders.clocks.forget(relay);
+            self.contacts_mut().greeter.on_new_relay(relay);
+        }
+        if known != addresses {
+            self.greet(now, host);
+        }
     }
 
     #[cold]
@@ -147,30 +217,11 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         };
         // A thief may have raised the fence out of any controller's reach.
         if keys.take(list)? {
-            (self.orders, self.greet_at) = (Orders::default(), now);
+            self.orders = Orders::default();
+            self.ask_again(now, 0);
         }
         host.save_key_list(list);
         Ok(())
-    }
-
-    /// Takes the addresses of a welcome, and plans the next greeting. A stranger's has no `counter`, since it
-    /// can't stand for the relay in whose place it was asked.
-    fn settle(&mut self, now: DeviceTime, counter: Option<u32>, place: &Place) {
-        if place.version >= self.contacts().route_version
-            && (self.contacts().relays != place.relays || !self.contacts().session.introduced)
-        {
-            self.contacts_mut().relays = place.relays;
-            self.contacts_mut().session.restart();
-            self.greet_at = now;
-        } else if counter.is_some_and(|counter| self.contacts_mut().session.complete(counter)) {
-            let (turn_ms, contacts) = (self.wait_ms(), self.contacts_mut());
-            let loose_ms = contacts.session.loose_retry_ms().map(|ms| ms + turn_ms);
-            let retry_ms = contacts.session.concentrator_retry_ms(contacts.has_concentrator).or(loose_ms);
-            let refresh =
-                next_refresh(self.seat, Window::of_ms(self.schedule.time_ms(now)), self.sentinel_every != 0);
-            self.greet_at = retry_ms.map_or(self.schedule.local(refresh.start_ms()), |ms| now.plus_ms(ms));
-        }
-        self.on_route(now, &Route { seat: place.seat, version: place.version, gateways: place.gateways });
     }
 
     /// Takes the first seat and time since boot, and dates the readings taken without them.

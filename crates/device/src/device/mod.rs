@@ -6,31 +6,28 @@ mod retries;
 
 use core::borrow::BorrowMut;
 use core::mem::offset_of;
-use core::net::SocketAddr;
+use core::net::{Ipv4Addr, SocketAddr};
 use core::ops::Range;
 
 use nordlicht_wire::{
-    Ack, Command, DeviceId, Interval, Key, KeyList, Kind, Reading, ReadingHead, Rejected, Route, Seat, Turns,
+    Ack, Command, DeviceId, Interval, Key, KeyList, Kind, Reading, ReadingHead, Rejected, Route, Seat,
     Welcome, Window, frames,
 };
 
-use crate::alarm::Alarm;
 use crate::backlog::Status;
+use crate::greeter::Greeter;
 use crate::orders::Orders;
 use crate::schedule::Schedule;
-use crate::session::Session;
 use crate::{Backlog, DeviceTime, Event, Held, Host, Order, Path};
 
 /// A lost reading is sent again when it has gone unacked this long.
 const RESEND_MS: u32 = 1200;
 /// After this long without an ack, the device stops resending and asks the other gateway who the owner is.
 const ACK_SILENCE_MS: u64 = 1000;
-/// After this long without an ack it asks its relays too, at this interval.
+/// After this long without an ack it asks its relays too.
 const LOST_MS: u64 = 3000;
 /// Longer than a controller's takeover, and short enough to subscribe again before the setpoint lapses.
 const COMMAND_SILENCE_MS: u64 = 900;
-const LONGEST_PATIENCE_MS: u64 = 8000;
-const NOT_ENROLLED_RETRY_MS: u64 = 5000;
 
 /// What a factory or installer gives a device.
 #[derive(Clone, Copy)]
@@ -38,8 +35,6 @@ pub struct Provision {
     pub id: DeviceId,
     pub telemetry_key: Key,
     pub control_key: Key,
-    /// Any two relays. The first answer names the device's own two.
-    pub relays: [SocketAddr; 2],
     pub has_concentrator: bool,
 }
 
@@ -50,14 +45,17 @@ pub struct Contacts {
     route_version: u64,
     control_key: Key,
     relays: [SocketAddr; 2],
-    /// The relays of the provision, for when both of its own are gone.
-    first_relays: [SocketAddr; 2],
-    session: Session,
+    greeter: Greeter,
+    next_routine: DeviceTime,
+    /// When a signed command last came that the device could not apply.
+    last_expired: Option<DeviceTime>,
     id: DeviceId,
-    joins: u32,
-    turns: Turns,
+    /// Keeps the nonces of joins and votes apart.
+    counter: u32,
+    last_vote_mhz: u16,
     has_concentrator: bool,
-    turned_away: bool,
+    /// A bit for each relay whose last word was that the device is not enrolled.
+    turned_away: u8,
 }
 
 /// The fields are in the order of their use: commands, then sampling and acks.
@@ -65,17 +63,17 @@ pub struct Contacts {
 pub struct Device<B, C = Contacts> {
     orders: Orders,
     last_command: DeviceTime,
+    /// Until then no greeting is due, unless acks or commands stop.
     greet_at: DeviceTime,
-    telemetry_key: Key,
-    schedule: Schedule,
-    seat: Seat,
-    boot: u32,
-    sentinel_every: u16,
-    alarm: Alarm,
+    rank: u8,
     credit: u8,
     bundled: bool,
     /// The oldest reading or its ack was lost: a newer one has been acked, or the gateway has changed.
     overtaken: bool,
+    boot: u32,
+    telemetry_key: Key,
+    schedule: Schedule,
+    seat: Seat,
     /// A gateway has refused its seat, and has saved nothing since.
     unseated: bool,
     last_ack: DeviceTime,
@@ -94,8 +92,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// The bytes that a command usually touches, and a sample or an ack with [`Self::order`]. A host of many
     /// devices can prefetch them.
     pub const COMMAND_BYTES: Range<usize> = 0..offset_of!(Self, telemetry_key);
-    pub const SAMPLE_BYTES: Range<usize> =
-        offset_of!(Self, last_command) - size_of::<Order>()..size_of::<Self>();
+    pub const SAMPLE_BYTES: Range<usize> = offset_of!(Orders, order.hold_until)..size_of::<Self>();
 
     /// [`Device::boot`] for a host of many devices, which gains from keeping their [`Contacts`] elsewhere:
     /// `keep` may be `Box::new`.
@@ -106,19 +103,21 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         backlog: B,
         keep: impl FnOnce(Contacts) -> C,
     ) -> Self {
+        let nowhere = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
         let contacts = Contacts {
-            owner: provision.relays[0],
-            fallback: provision.relays[0],
+            owner: nowhere,
+            fallback: nowhere,
             route_version: 0,
             control_key: provision.control_key,
-            relays: provision.relays,
-            first_relays: provision.relays,
-            session: Session::new(now),
+            relays: [nowhere; 2],
+            greeter: Greeter::new(now),
+            next_routine: DeviceTime(u64::MAX),
+            last_expired: None,
             id: provision.id,
-            joins: 0,
-            turns: Turns::default(),
+            counter: 0,
+            last_vote_mhz: 0,
             has_concentrator: provision.has_concentrator,
-            turned_away: false,
+            turned_away: 0,
         };
         Self {
             orders: Orders::default(),
@@ -128,8 +127,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             schedule: Schedule::new(now),
             seat: Seat::default(),
             boot,
-            sentinel_every: 0,
-            alarm: Alarm::default(),
+            rank: u8::MAX,
             credit: 0,
             bundled: provision.has_concentrator,
             overtaken: false,
@@ -207,7 +205,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                     Ok(())
                 }
                 Kind::Route => {
-                    Route::open(frame, &self.telemetry_key).map(|route| self.on_route(now, &route))
+                    Route::open(frame, &self.telemetry_key).map(|route| self.on_route(now, &route, host))
                 }
                 Kind::Welcome => Welcome::open(frame, &self.contacts().control_key)
                     .map(|welcome| self.on_welcome(now, &welcome, host)),
@@ -242,18 +240,33 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if !host.is_signed(command) {
             return host.note(Event::Rejected(Rejected::Forged));
         }
-        let (outcome, relay_changed) = self.orders.apply(now, command, feeder);
-        if relay_changed {
-            self.on_relay_changed(now, outcome.is_ok());
-        }
+        let outcome = self.orders.apply(now, command, feeder);
         if outcome.is_ok() {
             self.last_command = now;
         } else {
-            // The bounds on the relays' clocks may have become too loose.
-            self.greet_at =
-                self.greet_at.min(self.contacts().session.last_sent().plus_ms(COMMAND_SILENCE_MS).max(now));
+            self.on_expired(now);
+        }
+        if self.orders.unnamed_relays != 0 && self.is_active(now) {
+            self.greet_at = now;
         }
         host.note(outcome.map_or_else(Event::Ignored, Event::Applied));
+    }
+
+    #[inline]
+    fn votes(&self, now: DeviceTime) -> bool {
+        self.rank < self.orders.quota(now)
+    }
+
+    /// Whether it needs to know both of its relays.
+    #[inline]
+    fn is_active(&self, now: DeviceTime) -> bool {
+        !self.bundled || self.votes(now)
+    }
+
+    fn next_counter(&mut self) -> u32 {
+        let counter = &mut self.contacts_mut().counter;
+        *counter = counter.checked_add(1).expect("a boot lasts under 18 years");
+        *counter
     }
 
     #[inline]

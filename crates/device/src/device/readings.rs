@@ -1,8 +1,9 @@
 //! A device's readings: sampled, sent and settled.
 
 use core::borrow::BorrowMut;
+use core::net::SocketAddr;
 
-use nordlicht_wire::{Ack, HORIZON_WINDOWS, Reading, Refusal, Route, Sentinel, Verdict, WINDOW_MS, Window};
+use nordlicht_wire::{Ack, HORIZON_WINDOWS, Mode, Refusal, Route, Verdict, Vote, WINDOW_MS, Window};
 
 use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
@@ -13,44 +14,42 @@ use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
     pub(super) fn sample(&mut self, now: DeviceTime, slot: &Slot, host: &mut impl Host) {
-        let Some(values) = host.measure() else { return };
-        let held = Held::new(slot.time_ms, slot.interval, values, now);
+        let Some(mut values) = host.measure() else { return };
+        if self.orders.on_sample(now, values.frequency_mhz) {
+            host.note(Event::Checked(self.orders.order));
+        }
+        if self.orders.order.is_overruled && values.state.mode() == Mode::Following {
+            values.state = values.state.with_mode(Mode::Overruling);
+        }
+        if slot.leads && self.votes(now) {
+            self.vote(Window::of_ms(slot.time_ms), values.frequency_mhz, host);
+        }
+        // After the clock was set back, the slot may have a reading.
         if !self.schedule.is_unused(slot) {
-            return self.only_vote(slot, &held, host);
+            return;
         }
         if self.backlog.is_full() {
             self.forget_oldest(host);
         }
+        let held = Held::new(slot.time_ms, slot.interval, values, now);
         self.backlog.push_newest(held);
         if !self.schedule.synced {
             return;
         }
         let reading = self.reading(&held);
         host.note(Event::Sampled(reading));
-        self.vote(slot, &reading, host);
         host.send_reading(self.path(&self.contacts().owner), &reading, &self.telemetry_key);
     }
 
-    /// The clock was set back, so the slot may have a reading. The region still needs the device's vote.
-    #[cold]
-    fn only_vote(&mut self, slot: &Slot, held: &Held, host: &mut impl Host) {
-        self.vote(slot, &self.reading(held), host);
-    }
-
-    #[inline(always)]
-    fn vote(&mut self, slot: &Slot, &Reading { head, values }: &Reading, host: &mut impl Host) {
-        if slot.leads && self.is_sentinel(head.window(), values.frequency_mhz) {
-            let sentinel = Sentinel { head, frequency_mhz: values.frequency_mhz };
-            let relay = &self.contacts().relays[(self.seat.index & 1) as usize];
-            host.send(self.path(relay), &sentinel.seal(&self.contacts().control_key));
-        }
-    }
-
-    /// Takes each window's vote, and says whether it also goes to a relay.
-    #[inline]
-    fn is_sentinel(&mut self, window: Window, frequency_mhz: u16) -> bool {
-        let is_alarm = self.alarm.on_vote(frequency_mhz, self.orders.region_activation());
-        Sentinel::is_due(self.seat, window, self.sentinel_every) || (is_alarm && self.sentinel_every != 0)
+    /// Half of the voters use each relay, so the loss of one leaves the other half.
+    #[inline(never)]
+    fn vote(&mut self, window: Window, frequency_mhz: u16, host: &mut impl Host) {
+        let last_mhz = core::mem::replace(&mut self.contacts_mut().last_vote_mhz, frequency_mhz);
+        let is_news = last_mhz.abs_diff(frequency_mhz) >= Vote::NEWS_MHZ;
+        let counter = self.next_counter();
+        let vote = Vote { seat: self.seat, boot: self.boot, counter, is_news, window, frequency_mhz };
+        let Contacts { relays, control_key, .. } = self.contacts();
+        host.send(self.path(&relays[(self.seat.index & 1) as usize]), &vote.seal(control_key));
     }
 
     #[cold]
@@ -108,13 +107,12 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                     host.note(Event::Refused(reading, refusal));
                     self.unseated |= refusal == Refusal::NotEnrolled;
                     if matches!(refusal, Refusal::FutureDated | Refusal::NotEnrolled) {
-                        self.greet_at =
-                            self.greet_at.min(self.contacts().session.last_sent().plus_ms(LOST_MS));
+                        self.ask_again(now, LOST_MS);
                     }
                 }
                 Verdict::Moved => {
                     self.backlog.at_mut(index).mark(Status::Moved);
-                    self.greet_at = now;
+                    self.ask_again(now, 0);
                 }
             }
         }
@@ -124,18 +122,20 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    #[inline(never)]
-    pub(super) fn on_route(&mut self, now: DeviceTime, route: &Route) {
-        if route.seat != self.seat || route.version < self.contacts().route_version {
-            return;
+    pub(super) fn on_route(&mut self, now: DeviceTime, route: &Route, host: &mut impl Host) {
+        if route.seat == self.seat && self.schedule.synced {
+            self.follow(now, route.version, route.servers, route.addresses, host);
         }
+    }
+
+    pub(super) fn use_gateways(&mut self, now: DeviceTime, gateways: [SocketAddr; 2]) {
         // A gateway that still acks is handing over, and will ack what it has been sent.
-        if route.gateways[0] != self.contacts().owner && now.ms_since(self.last_ack) >= ACK_SILENCE_MS {
+        if gateways[0] != self.contacts().owner && now.ms_since(self.last_ack) >= ACK_SILENCE_MS {
             self.resend_all();
             self.overtaken = true;
         }
         let contacts = self.contacts_mut();
-        (contacts.route_version, [contacts.owner, contacts.fallback]) = (route.version, route.gateways);
+        [contacts.owner, contacts.fallback] = gateways;
     }
 
     /// Makes every held reading due again. The credit still paces them.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_runtime::{prefetch_all, prefetch_at};
-use nordlicht_wire::{Key, Kind, Reading, Route, Seat, frames};
+use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
 use crate::crew;
@@ -133,7 +133,7 @@ impl Gateway {
             Some(Some(owned)) => {
                 owned.offered += 1;
                 if let Some(key) = owned.desk.admit_join(seat.index, frame, &mut self.counters) {
-                    self.route(from, seat, &key, replies);
+                    self.route(from, seat, Servers::of(frame), &key, replies);
                 }
             }
             _ => self.on_stray(from, Kind::Join, frame, seat, replies),
@@ -156,15 +156,19 @@ impl Gateway {
         if let Some(key) =
             self.strays.admit((kind, frame), seat, roll, &self.master, self.hurried, &mut self.counters)
         {
-            self.route(from, seat, &key, replies);
+            self.route(from, seat, Servers::of(frame), &key, replies);
         }
     }
 
-    fn route(&mut self, to: SocketAddr, seat: Seat, key: &Key, replies: &mut impl Replies) {
+    fn route(&mut self, to: SocketAddr, seat: Seat, servers: Servers, key: &Key, replies: &mut impl Replies) {
         let unique = self.next_unique();
         let Some((map, _)) = &self.view else { return };
-        if let Some(gateways) = map.gateway_addresses(seat.feeder) {
-            replies.reply(to, &Route { seat, version: map.version, gateways }.seal(key, unique));
+        let addresses = match servers {
+            Servers::Gateways => map.gateway_addresses(seat.feeder),
+            Servers::Relays => map.relay_addresses(seat.feeder),
+        };
+        if let Some(addresses) = addresses {
+            replies.reply(to, &Route { seat, version: map.version, servers, addresses }.seal(key, unique));
             self.counters.routes_sent += 1;
         }
     }

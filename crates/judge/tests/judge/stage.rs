@@ -90,10 +90,10 @@ fn command(region: RegionId, ms: i64) -> Option<CommandHead> {
         first_feeder: 0,
         last_feeder: 3,
         fence: Fence { epoch: 1, seq: (ms + 1000) as u64 },
-        activation: if hz(ms - 20) < 50.0 { 1000 } else { 0 },
-        boost: 0,
+        response: if hz(ms - 20) < 50.0 { 1000 } else { 0 },
         classes: 1,
         hold_ms: 2000,
+        ..CommandHead::default()
     })
 }
 
@@ -209,7 +209,7 @@ impl Stage {
                 if let Some(head) =
                     command(seat.feeder % 2, sent).filter(|_| !offline && !(self.silent)(sent))
                 {
-                    let (received_us, order) = (on_host(host, sent) as u64, head.activation);
+                    let (received_us, order) = (on_host(host, sent) as u64, head.response);
                     recorder.applied(
                         &[device as u32],
                         Applied { now_us, received_us, head: &head, order, was_following: following },
@@ -261,7 +261,7 @@ impl Stage {
 fn run() -> Run {
     let feeder = |id: u16| Feeder { region: id % 2, devices: SEATS, limit_w: 200_000, relays: [0, 1] };
     Run {
-        version: VERSION,
+        version: nordlicht_record::VERSION,
         name: "staged <b>.toml".into(),
         seed: 1,
         duration_s: DURATION_MS as f64 / 1000.0,

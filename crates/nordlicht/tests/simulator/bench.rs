@@ -183,12 +183,14 @@ impl Bench {
             first_feeder: 0,
             last_feeder: 1,
             fence: Fence { epoch: 1, seq: now_us },
-            activation: self.activation,
-            boost: 0,
+            frequency_mhz: 50_000,
+            response: self.activation,
             classes: Class::Battery.bit(),
             hold_ms: MAX_HOLD_MS,
+            accept_us: 1_000_000,
+            ..CommandHead::default()
         };
-        let anchors = [0, 1].map(|relay_boot| Anchor { relay_boot, issued_us: now_us, accept_us: 1_000_000 });
+        let anchors = [1, 2].map(|clock| Anchor { clock, issued_us: now_us, slack_us: 0 });
         let buffer = &mut [0; MAX_DATAGRAM];
         let signed = Command::sign(&head, &anchors, &[], &signing(), buffer);
         for relay in 0..2 {
@@ -224,18 +226,10 @@ impl Bench {
                     device,
                     boot: hello.boot,
                     counter: hello.counter,
-                    relay_boot: server as u64,
+                    relay_boot: server as u64 + 1,
                     relay_clock_us: true_monotonic_us(),
                     cluster_time_us: true_monotonic_us() + CLUSTER_US,
-                    place: Some(Place {
-                        seat,
-                        region: 0,
-                        sentinel_every: 0,
-                        turns: Default::default(),
-                        version: 1,
-                        gateways,
-                        relays,
-                    }),
+                    place: Some(Place { seat, region: 0, rank: u8::MAX, version: 1, gateways, relays }),
                 };
                 Ok(welcome.seal(&CONTROL.device_key(device), self.unique.into()).to_vec())
             }

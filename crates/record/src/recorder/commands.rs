@@ -139,7 +139,8 @@ impl Commands {
 
     #[inline(never)]
     fn look_up(&mut self, region: RegionId, applied: &Applied<'_>) -> u32 {
-        let CommandHead { fence, first_feeder, last_feeder, activation, boost, hold_ms, .. } = *applied.head;
+        let CommandHead { fence, first_feeder, last_feeder, response: activation, boost, hold_ms, .. } =
+            *applied.head;
         let key = (region, fence.epoch, fence.seq, first_feeder, last_feeder, activation, boost);
         let index = *self.index.entry(key).or_insert_with(|| {
             self.rows.push(Command {

@@ -313,7 +313,7 @@ impl Recorder {
             self.observe(first as usize, now, applied.was_following);
             let watch = &mut self.watches[first as usize];
             self.commands.applied(watch, &applied, 1 + others as u32);
-            self.steps.applied(watch, now, applied.head.activation, 1 + others as u32);
+            self.steps.applied(watch, now, applied.head.response, 1 + others as u32);
             let after = (watch.obedience, watch.pending, watch.edges_seen);
             self.trace(first as usize, now, Happening::Applied);
             for &device in &devices[1..=others] {

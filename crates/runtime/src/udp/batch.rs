@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
+use std::time::Duration;
 
 use nordlicht_wire::MAX_DATAGRAM;
 
@@ -17,8 +18,8 @@ const MAX_SEGMENTS: usize = 64;
 const KERNEL_OVERHEAD: usize = 1024;
 const MAX_RUN_BYTES: usize = 65_000;
 
-/// A source, a local address, and a place in a batch's bytes.
-type Datagram = (SocketAddr, Ipv4Addr, Range<usize>);
+/// A source, a local address, a place in a batch's bytes, and [`Arrival::stamp_us`].
+type Datagram = (SocketAddr, Ipv4Addr, Range<usize>, u32);
 
 pub struct RecvBatch {
     /// The kernel backs only the pages that datagrams have touched.
@@ -60,7 +61,7 @@ impl RecvBatch {
     /// Like [`Self::iter`], but a datagram that is a whole number of frames of this length is joined to the next,
     /// if the two arrived as one.
     pub fn joined(&self, frame_len: usize) -> impl Iterator<Item = (SocketAddr, &[u8])> {
-        let joins = move |(_, _, one): &Datagram, (_, _, next): &Datagram| {
+        let joins = move |(_, _, one, _): &Datagram, (_, _, next, _): &Datagram| {
             one.end == next.start && (one.len() as u32).is_multiple_of(frame_len as u32)
         };
         self.datagrams
@@ -70,12 +71,21 @@ impl RecvBatch {
 
     /// See [`super::DeviceSocket::with_local_ips`].
     pub fn iter_with_local_ip(&self) -> impl ExactSizeIterator<Item = (SocketAddr, Ipv4Addr, &[u8])> + Clone {
-        self.datagrams.iter().map(|(from, local, range)| (*from, *local, &self.bytes[range.clone()]))
+        self.datagrams.iter().map(|(from, local, range, _)| (*from, *local, &self.bytes[range.clone()]))
+    }
+
+    /// Each datagram with how long ago it arrived: see [`super::DeviceSocket::sorted`]. A step of the wall clock makes
+    /// that wrong for the datagrams that were waiting.
+    pub fn iter_with_age(&self) -> impl Iterator<Item = (SocketAddr, Duration, &[u8])> {
+        let now_us = crate::clock::wall_us() as u32;
+        let age =
+            move |stamp_us| Duration::from_micros(now_us.wrapping_sub(stamp_us).cast_signed().max(0) as u64);
+        self.datagrams.iter().map(move |(from, _, range, us)| (*from, age(*us), &self.bytes[range.clone()]))
     }
 
     /// Keeps the datagrams for which `keep` gives a source, and a count of bytes to cut off the front.
     pub(crate) fn rewrite(&mut self, mut keep: impl FnMut(SocketAddr, &[u8]) -> Option<(SocketAddr, usize)>) {
-        self.datagrams.retain_mut(|(from, _, range)| {
+        self.datagrams.retain_mut(|(from, _, range, _)| {
             let Some((source, skip)) = keep(*from, &self.bytes[range.clone()]) else { return false };
             (*from, range.start) = (source, range.start + skip);
             true
@@ -96,13 +106,17 @@ impl RecvBatch {
         let (mut start, mut bytes) = (place.start, 0);
         for slots in self.bytes[place.clone()].chunks_mut(sys::PER_CALL * SLOT) {
             let wanted = slots.len() / SLOT;
-            let filled =
-                sys::receive(socket, slots.chunks_mut(SLOT), |Arrival { from, local, len, segment }| {
+            let filled = sys::receive(
+                socket,
+                slots.chunks_mut(SLOT),
+                |Arrival { from, local, len, segment, stamp_us }| {
                     let end = start + len;
                     let starts = (start..end).step_by(segment.max(1));
-                    self.datagrams.extend(starts.map(|at| (from, local, at..end.min(at + segment))));
+                    self.datagrams
+                        .extend(starts.map(|at| (from, local, at..end.min(at + segment), stamp_us)));
                     (start, bytes) = (start + SLOT, bytes + len + KERNEL_OVERHEAD);
-                });
+                },
+            );
             if filled < wanted {
                 break;
             }

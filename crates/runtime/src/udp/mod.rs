@@ -82,6 +82,15 @@ impl DeviceSocket {
         Ok(self)
     }
 
+    /// [`Self::divided`] by the datagrams' first byte: a socket for each of these, and a last one for the rest. The
+    /// kernel also notes each arrival's time, for [`RecvBatch::iter_with_age`].
+    pub fn sorted(mut self, first_bytes: &'static [u8]) -> io::Result<Self> {
+        Arc::make_mut(&mut self.port).first_bytes = first_bytes;
+        let sorted = self.divided(first_bytes.len() + 1)?;
+        sorted.fds().try_for_each(|socket| setsockopt(&socket, sockopt::ReceiveTimestamp, &true))?;
+        Ok(sorted)
+    }
+
     pub fn fds(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         self.port.receivers.iter().map(|socket| socket.as_fd())
     }

@@ -13,6 +13,8 @@ pub struct Port {
     pub address: SocketAddr,
     /// They were bound first and are closed last, so they keep their places in the kernel's list.
     pub receivers: Vec<Arc<Socket>>,
+    /// If there are any: the first byte of what each receiver takes. The last one takes the rest.
+    pub first_bytes: &'static [u8],
 }
 
 impl Port {
@@ -21,7 +23,7 @@ impl Port {
         setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
         socket.bind(&address.into())?;
         let address = socket.local_addr()?.as_socket().expect("an IP socket has an IP address");
-        Ok(Self { address, receivers: vec![Arc::new(socket)] })
+        Ok(Self { address, receivers: vec![Arc::new(socket)], first_bytes: &[] })
     }
 
     /// Call it before there is any [`Self::deaf_socket`].
@@ -52,7 +54,7 @@ impl Port {
         Ok(socket)
     }
 
-    /// Has the kernel hand each arrival to a receiver, picked by a hash of its source address and port.
+    /// Has the kernel hand each arrival to a receiver, picked by its first byte or by a hash of its source.
     fn steer(&self) -> io::Result<()> {
         use libc::{BPF_A, BPF_ALU, BPF_B, BPF_H, BPF_JMP, BPF_RET, BPF_W, BPF_X};
         let step = |code: u32, k: u32| sock_filter { code: code as u16, jt: 0, jf: 0, k };
@@ -60,6 +62,20 @@ impl Port {
         let keep = step(libc::BPF_MISC | libc::BPF_TAX, 0);
         let mut program = match self.receivers.len() as u32 {
             1 => vec![step(BPF_RET, 0)],
+            count if !self.first_bytes.is_empty() => {
+                let pick = |(index, &byte): (u32, &u8)| {
+                    [
+                        sock_filter { jf: 1, ..step(BPF_JMP | libc::BPF_JEQ, byte.into()) },
+                        step(BPF_RET, index),
+                    ]
+                };
+                let picks = (0..).zip(self.first_bytes).flat_map(pick);
+                [step(libc::BPF_LD | libc::BPF_ABS | BPF_B, 0)]
+                    .into_iter()
+                    .chain(picks)
+                    .chain([step(BPF_RET, count - 1)])
+                    .collect()
+            }
             count => vec![
                 // Offsets count from the IP header, whose first byte tells its version.
                 load(BPF_B, 0),

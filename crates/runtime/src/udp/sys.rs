@@ -125,6 +125,8 @@ pub struct Arrival {
     pub len: usize,
     /// The length of all its datagrams but the last.
     pub segment: usize,
+    /// The low bits of the wall clock's microseconds, if the socket asked for it.
+    pub stamp_us: u32,
 }
 
 /// Fills a prefix of the slots, calls `arrived` for each, and returns how many there are.
@@ -157,11 +159,11 @@ pub fn receive<'a>(
 /// The header must come from [`prepare`] and have been filled by the kernel, and its parts must be alive.
 unsafe fn arrival(header: &libc::mmsghdr) -> Arrival {
     let (len, header) = (header.msg_len as usize, &header.msg_hdr);
-    // SAFETY: the `CMSG` functions stay within what the kernel wrote. The socket asks for no more than these
-    // two, which fit whole, and each has the type that its level and kind say.
+    // SAFETY: the `CMSG` functions stay within what the kernel wrote. The socket asks for no more than two
+    // of these, which fit whole, and each has the type that its level and kind say.
     unsafe {
         let from = read_address(&*header.msg_name.cast());
-        let mut arrival = Arrival { from, local: Ipv4Addr::UNSPECIFIED, len, segment: len };
+        let mut arrival = Arrival { from, local: Ipv4Addr::UNSPECIFIED, len, segment: len, stamp_us: 0 };
         let mut control = libc::CMSG_FIRSTHDR(header);
         while !control.is_null() {
             let data = libc::CMSG_DATA(control);
@@ -172,6 +174,10 @@ unsafe fn arrival(header: &libc::mmsghdr) -> Arrival {
                 (libc::SOL_IP, libc::IP_PKTINFO) => {
                     arrival.local =
                         data.cast::<libc::in_pktinfo>().read_unaligned().ipi_addr.s_addr.to_ne_bytes().into();
+                }
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMP) => {
+                    let libc::timeval { tv_sec, tv_usec } = data.cast::<libc::timeval>().read_unaligned();
+                    arrival.stamp_us = (tv_sec * 1_000_000 + tv_usec) as u32;
                 }
                 _ => {}
             }

@@ -1,7 +1,7 @@
 //! What broken firmware sends: floods and garbled frames.
 
 use nordlicht_device::Path;
-use nordlicht_wire::{HEADER, Join, Key, Kind, Reading, Seat, Values};
+use nordlicht_wire::{HEADER, Join, Key, Kind, Reading, Seat, Servers, Values};
 
 use super::{Home, Papers, World};
 use crate::network::{UP_BYTES, fault};
@@ -10,7 +10,7 @@ pub const ABSURD_MHZ: u16 = 1234;
 /// A flood's joins count from here, clear of those of the device library.
 const FLOOD_JOINS: u32 = 1 << 31;
 
-/// Sends a reading or sentinel cut short, under a wrong key, or from a seat that nobody holds.
+/// Sends a reading or vote cut short, under a wrong key, or from a seat that nobody holds.
 #[cold]
 pub fn send_garbled(world: &mut World, sent_us: u64, index: u32, path: Path<'_>, frame: &[u8]) {
     let mut garbled = [0; UP_BYTES];
@@ -18,14 +18,14 @@ pub fn send_garbled(world: &mut World, sent_us: u64, index: u32, path: Path<'_>,
     let (mut len, mut path, key) = (frame.len(), path, Key(world.rng.u128(..).to_le_bytes()));
     let values = Values { power_w: 0, frequency_mhz: 50_000, ..Values::default() };
     match (frame.as_array().map(Reading::head_of), world.rng.u8(..3)) {
-        (None, _) if frame[0] & 0xF0 != Kind::Sentinel as u8 => {}
+        (None, _) if frame[0] & 0xF0 != Kind::Vote as u8 => {}
         // A concentrator would drop it, and it is the servers that are on trial.
         (_, 0) => (len, path.bundled) = (world.rng.usize(1..frame.len()), false),
         (Some(mut head), 1) => {
             head.seat = Seat { index: head.seat.index | 1 << 23, ..head.seat };
-            garbled = Reading { head, values }.seal(&key);
+            garbled[..len].copy_from_slice(&Reading { head, values }.seal(&key));
         }
-        (Some(head), _) => garbled = Reading { head, values }.seal(&key),
+        (Some(head), _) => garbled[..len].copy_from_slice(&Reading { head, values }.seal(&key)),
         (None, _) => garbled[HEADER..].fill_with(|| world.rng.u8(..)),
     }
     world.network.send(sent_us, index, path, &garbled[..len]);
@@ -67,7 +67,8 @@ impl Home {
         let others =
             gateways.iter().cycle().skip(round as usize % gateways.len().max(1)).take(gateways.len());
         let other = *others.into_iter().find(|&gateway| gateway != path.server).unwrap_or(path.server);
-        let join = Join { seat, boot, counter: FLOOD_JOINS | round }.seal(&telemetry_key);
+        let join = Join { seat, servers: Servers::Gateways, boot, counter: FLOOD_JOINS | round }
+            .seal(&telemetry_key);
         let to_other = Path { server: &other, ..path };
         send(world, to_other, Flooded::Join(&join), frames.div_ceil(10));
 

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
-use nordlicht_device::{Contacts, Device, DeviceTime, Provision};
+use nordlicht_device::{Contacts, Device, DeviceTime, Order, Provision};
 use nordlicht_record::{Outcome, Recorder};
 use nordlicht_scenario::{Gaussian, Zone};
 use nordlicht_wire::{Class, DeviceId, Key, MasterKey, Reading};
@@ -49,12 +49,11 @@ pub struct Factory {
 }
 
 impl Factory {
-    fn provision(&self, id: DeviceId, feeder: u16, has_concentrator: bool) -> Provision {
+    fn provision(&self, id: DeviceId, has_concentrator: bool) -> Provision {
         Provision {
             id,
             telemetry_key: self.telemetry.device_key(id),
             control_key: self.control.device_key(id),
-            relays: [0, 1].map(|next| self.relays[(usize::from(feeder) + next) % self.relays.len()]),
             has_concentrator,
         }
     }
@@ -92,6 +91,12 @@ impl World {
             recorder.lag(late_us, count as u64);
         }
         count
+    }
+
+    /// Neighbours start at the same one, so that their first hellos share datagrams.
+    fn flashed_relay(&self, home: u32, number: u32) -> SocketAddr {
+        let (relays, feeder) = (&self.factory.relays, self.papers[home as usize].feeder);
+        relays[(usize::from(feeder) + number as usize) % relays.len()]
     }
 
     /// Changes the count of what a device holds.
@@ -156,6 +161,13 @@ impl Household {
         }
     }
 
+    /// The device's order has changed.
+    #[inline(always)]
+    fn obey(&mut self, world: &mut World, index: u32, now_us: u64, order: &Order) {
+        let acts = order.classes & self.appliance.class.bit() != 0;
+        self.activate(world, index, now_us, order.activation() * i16::from(acts));
+    }
+
     #[inline(never)]
     fn activate_now(&mut self, world: &mut World, index: u32, now_us: u64, activation: i16) {
         self.tell_appliance(world);
@@ -214,7 +226,7 @@ pub struct Home {
 type Firmware = Device<ShortBacklog, Box<Contacts>>;
 
 // Every cache line more is felt in a large fleet's cost.
-const _: () = assert!(size_of::<Household>() == 64 && size_of::<Home>() <= 6 * 64);
+const _: () = assert!(size_of::<Household>() == 64 && size_of::<Home>() <= 7 * 64);
 
 /// What to prefetch for one kind of visit.
 pub struct Footprint {
@@ -241,7 +253,7 @@ impl Home {
         appliance: Appliance,
         factory: &Factory,
     ) -> (Self, Papers) {
-        let provision = factory.provision(id, feeder.0, false);
+        let provision = factory.provision(id, false);
         let household = Household {
             appliance,
             clock: Clock::new(0, DeviceTime(0), 0),
@@ -266,8 +278,7 @@ impl Home {
             return;
         }
         line.set_gateway(None);
-        let provision =
-            world.factory.provision(papers.id, papers.feeder, line.concentrator != NO_CONCENTRATOR);
+        let provision = world.factory.provision(papers.id, line.concentrator != NO_CONCENTRATOR);
         let start = DeviceTime(world.rng.u64(..MAX_CLOCK_START_US));
         self.household.clock = Clock::new(now_us, start, self.household.clock.drift_ppm());
         self.household.appliance.at_us = now_us;

@@ -1,5 +1,7 @@
 //! Calls into the device library, and the firmware that it finds around itself.
 
+use std::net::SocketAddr;
+
 use nordlicht_device::{Event, Host, Order, Path};
 use nordlicht_record::{Applied, Outcome, Sample};
 use nordlicht_wire::{Command, Key, Reading, State, Values};
@@ -68,6 +70,10 @@ impl Host for Sampling<'_> {
         }
     }
 
+    fn flashed_relay(&self, number: u32) -> SocketAddr {
+        self.world.flashed_relay(self.index, number)
+    }
+
     #[inline(always)]
     fn send_reading(&mut self, path: Path<'_>, reading: &Reading, key: &Key) {
         let fresh = std::mem::take(&mut self.fresh);
@@ -99,6 +105,10 @@ impl Host for Sampling<'_> {
     fn note(&mut self, event: Event) {
         match event {
             Event::Sampled(_) => self.fresh = true,
+            Event::Checked(order) => {
+                self.household.obey(self.world, self.index, self.due_us, &order);
+                self.world.acts(self.index, self.due_us, order.response_acted_on());
+            }
             Event::Forgotten(reading) => {
                 self.world.settle(self.index, self.now_us, &reading, Outcome::Forgotten)
             }
@@ -107,7 +117,7 @@ impl Host for Sampling<'_> {
     }
 }
 
-/// A device while it receives. It sends nothing then.
+/// A device while it receives.
 struct Hearing<'a> {
     world: &'a mut World,
     index: u32,
@@ -132,6 +142,10 @@ impl Host for Hearing<'_> {
 
     fn send(&mut self, path: Path<'_>, frame: &[u8]) {
         self.world.network.send(self.now_us, self.index, path, frame);
+    }
+
+    fn flashed_relay(&self, number: u32) -> SocketAddr {
+        self.world.flashed_relay(self.index, number)
     }
 
     #[inline(always)]
@@ -177,7 +191,7 @@ impl World {
     ) {
         let (received_us, head) = (parsed.received.at_us, &parsed.command.head);
         if let Some(edge) = &mut self.status.edge {
-            edge.shift(now_us, head.region, asked_before.unwrap_or(0), head.activation, homes.len());
+            edge.shift(now_us, head.region, asked_before.unwrap_or(0), head.response, homes.len());
         }
         if let Some(recorder) = &mut self.recorder {
             recorder.applied(
@@ -319,23 +333,22 @@ impl Home {
             return None;
         }
         let now = household.clock.read(now_us);
-        let before =
-            device.order(now).map(|order| (order.activation, order.classes, order.region_activation));
+        let before = device.order(now).copied();
         let mut hearing = Hearing::new(world, index, now_us, Some(parsed));
         device.receive_command(now, &parsed.command, &mut hearing);
         let order = hearing.applied?;
         // A renewal changes nothing in the home.
-        if before.is_none_or(|before| (before.0, before.1) != (order.activation, order.classes)) {
+        if before
+            .is_none_or(|before| (before.activation(), before.classes) != (order.activation(), order.classes))
+        {
             if before.is_none() {
                 household.set_following(world, true);
             }
-            let activation =
-                order.activation * i16::from(order.classes & household.appliance.class.bit() != 0);
-            household.activate(world, index, now_us, activation);
+            household.obey(world, index, now_us, &order);
         }
-        if before.is_none_or(|before| before.2 != order.region_activation) {
-            world.acts(index, now_us, order.region_activation);
+        if before.is_none_or(|before| before.response_acted_on() != order.response_acted_on()) {
+            world.acts(index, now_us, order.response_acted_on());
         }
-        Some(Obeyed { order: order.activation, asked_before: before.map(|before| before.2) })
+        Some(Obeyed { order: order.activation(), asked_before: before.map(|before| before.response) })
     }
 }

@@ -124,16 +124,7 @@ mod tests {
     fn a_command_that_arrives_late_does_not_replace_its_successor() {
         let mut commands = Commands::default();
         let [newer, older] = [191, 190].map(|seq| {
-            let head = CommandHead {
-                region: 0,
-                first_feeder: 0,
-                last_feeder: 9,
-                fence: Fence { epoch: 1, seq },
-                activation: 0,
-                boost: 0,
-                classes: 1,
-                hold_ms: 2000,
-            };
+            let head = CommandHead { fence: Fence { epoch: 1, seq }, ..CommandHead::default() };
             let key = SigningKey::from_bytes(&[1; 32]);
             commands.add(0, Command::sign(&head, &[], &[], &key, &mut [0; MAX_DATAGRAM])).unwrap()
         });

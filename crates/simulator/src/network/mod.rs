@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::ensure;
-use nordlicht_wire::{Ack, Reading, Welcome};
+use nordlicht_wire::{Ack, Vote, Welcome};
 
 pub use self::commands::{CommandId, Commands, Parsed, Verifier};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
@@ -30,7 +30,7 @@ pub use self::up::{Offered, Uplinks};
 use crate::protocol::ConcentratorFault;
 
 /// The longest frame on the way up, and down.
-pub const UP_BYTES: usize = Reading::LEN;
+pub const UP_BYTES: usize = Vote::LEN;
 pub const DOWN_BYTES: usize = Welcome::LEN;
 pub const ACK_BYTES: usize = Ack::LEN;
 /// Packets that cuts may delay at once. Further ones are lost.

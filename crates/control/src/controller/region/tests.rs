@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use nordlicht_core::message::control::{Load, Vote};
+use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::settings::{Droop, Manual};
 use nordlicht_core::{Lane, Placement, Roster};
 
@@ -14,7 +15,7 @@ struct Bench {
     ms: u64,
     map: ClusterMap,
     relay_count: u16,
-    relays: Relays,
+    clocks: Clocks,
     region: Region,
 }
 
@@ -34,9 +35,8 @@ impl Bench {
             settings: Settings::new(1, Droop::default()),
         };
         let mut region = Region::new(0);
-        region.estimator.configure((0..FEEDERS).map(|feeder| (feeder, 10)), true);
-        region.limiter.configure(0, &Roster::numbered(&[10; FEEDERS as usize], 1), &map.settings);
-        Self { ms: START_MS, map, relay_count, relays: Relays::new(1), region }
+        region.configure(Mono(0), &Roster::numbered(&[10; FEEDERS as usize], 1), &map);
+        Self { ms: START_MS, map, relay_count, clocks: Clocks::default(), region }
     }
 
     /// Runs with every meter at `deviation_mhz`, or silent. Returns the commands, with the relay of each.
@@ -46,13 +46,12 @@ impl Bench {
             self.ms += 1;
             let (now, time) = (Mono(self.ms * 1000), ClusterTime(self.ms * 1000));
             for relay in 0..self.relay_count {
-                let clock = ControlMessage::Clock {
-                    probe_boot: 1,
-                    probe_sent: now,
-                    relay_boot: relay.into(),
-                    clock: now,
-                };
-                self.relays.on_message(now, relay, &clock);
+                self.clocks.on_answer(
+                    now,
+                    Role::Relay.node(relay),
+                    now,
+                    Stamp { boot: relay.into(), clock: now },
+                );
             }
             if let Some(deviation_mhz) = deviation_mhz {
                 self.region.estimator.on_votes(
@@ -69,7 +68,14 @@ impl Bench {
                 );
             }
             self.region.estimator.update(time);
-            let context = Context { now, time, map: &self.map, relays: &self.relays, key: &key };
+            let context = Context {
+                now,
+                time,
+                map: &self.map,
+                relays: &Relays::default(),
+                clocks: &self.clocks,
+                key: &key,
+            };
             self.region.follow(&context, true);
             self.region.command(
                 &context,
@@ -91,7 +97,7 @@ impl Bench {
     /// The (activation, classes) of the last command in this time, at 49.7 Hz.
     fn order_within(&mut self, duration_ms: u64) -> (i16, u8) {
         let head = Command::parse(&self.run(duration_ms, Some(-300)).last().unwrap().1).unwrap().head;
-        (head.activation, head.classes)
+        (head.activation(), head.classes)
     }
 }
 
@@ -112,6 +118,18 @@ fn operators_override_the_law_at_once() {
 }
 
 #[test]
+fn a_command_says_which_part_answers_which_frequency() {
+    let mut bench = Bench::new(2);
+    let parts = |bench: &mut Bench, mhz| {
+        let head = Command::parse(&bench.run(400, Some(mhz)).last().unwrap().1).unwrap().head;
+        (head.frequency_mhz, head.response, head.offset)
+    };
+    assert_eq!([-110, 300].map(|mhz| parts(&mut bench, mhz)), [(49_890, 500, 0), (50_200, -1000, 0)]);
+    bench.map.settings.regions[0].manual = Some(Manual { activation: 400, until: ClusterTime(u64::MAX) });
+    assert_eq!(parts(&mut bench, 300), (50_000, 0, 400));
+}
+
+#[test]
 fn renewals_stop_without_fresh_readings() {
     let mut bench = Bench::new(2);
     assert!(bench.run(100, None).is_empty());
@@ -122,7 +140,7 @@ fn renewals_stop_without_fresh_readings() {
 }
 
 #[test]
-fn many_limits_and_many_relays_are_split_over_commands_that_reach_each_feeder_once() {
+fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
     for relay_count in [2, 16, 40] {
         let mut bench = Bench::new(relay_count);
         for feeder in 0..FEEDERS {
@@ -142,7 +160,7 @@ fn many_limits_and_many_relays_are_split_over_commands_that_reach_each_feeder_on
                     panic!("feeder {feeder} did not get one command through relay {relay}");
                 };
                 assert_eq!(command.order_for(feeder), 1000);
-                assert!(command.anchors().any(|anchor| anchor.relay_boot == u64::from(relay)));
+                assert!(command.anchors().any(|anchor| anchor.clock == u64::from(relay)) || relay >= 16);
             }
         }
     }

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 
+use super::pacer::Pacer;
+
 /// After this long without an empty receive queue, hellos are shed until there is one. A hello that waits
-/// gives its device a loose clock, and makes the sentinels behind it stale.
+/// gives its device a loose clock.
 const BACKLOG: Duration = Duration::from_millis(40);
 /// The least time between two welcomes, on average. They are five times as long as hellos, and share a link with
 /// commands and digests. At this pace they fill half of a gigabit.
@@ -14,25 +16,24 @@ const GAP: Duration = Duration::from_nanos(2500);
 const BURST: u32 = 7000;
 
 #[derive(Default)]
-pub struct Doorman {
+pub struct HelloLimiter {
     behind_since: Option<Mono>,
-    /// When all welcomes so far would have left, at one in each gap.
-    clear: Duration,
+    welcomes: Pacer,
 }
 
-impl Doorman {
+impl HelloLimiter {
     pub fn on_batch(&mut self, now: Mono, more_waiting: bool) {
         self.behind_since = more_waiting.then(|| self.behind_since.unwrap_or(now));
     }
 
     pub fn admits(&self, now: Mono) -> bool {
         self.behind_since.is_none_or(|since| now.since(since) < BACKLOG)
-            && self.clear < now.since(Mono(0)) + GAP * BURST
+            && self.welcomes.wait(now, GAP * (BURST - 1)).is_zero()
     }
 
     /// Only answers count, so forged and replayed hellos take nothing from the others.
     pub fn on_welcome(&mut self, now: Mono) {
-        self.clear = self.clear.max(now.since(Mono(0))) + GAP;
+        self.welcomes.spend(now, GAP);
     }
 }
 
@@ -42,12 +43,12 @@ mod tests {
 
     #[test]
     fn a_storm_gets_a_burst_and_then_the_pace() {
-        let mut doorman = Doorman::default();
+        let mut limiter = HelloLimiter::default();
         let mut answered_in = |ms: std::ops::Range<u64>| {
             let mut answered = 0;
             for now in ms.flat_map(|ms| [Mono(ms * 1000); 8000]) {
-                if doorman.admits(now) {
-                    doorman.on_welcome(now);
+                if limiter.admits(now) {
+                    limiter.on_welcome(now);
                     answered += 1;
                 }
             }

@@ -1,0 +1,99 @@
+//! What a controller knows of other servers' clocks, on which it dates its commands.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_core::message::lease::Stamp;
+use nordlicht_core::{Mono, NodeId, Role};
+use nordlicht_wire::{Anchor, DRIFT_PARTS, MAX_ANCHORS};
+
+/// After this, commands no longer name a relay's clock, which tells its devices to ask for another relay.
+const RELAY_SILENCE: Duration = Duration::from_millis(200);
+/// A lease's majority has always answered within this.
+const COORDINATOR_SILENCE: Duration = nordlicht_lease::PROMISE;
+
+/// A server read its clock between two moments of ours.
+#[derive(Clone, Copy)]
+struct RoundTrip {
+    asked: Mono,
+    stamp: Stamp,
+    heard: Mono,
+}
+
+impl RoundTrip {
+    fn anchor(&self, now: Mono) -> Anchor {
+        let (least_us, most_us) = (at_least_us(now.since(self.heard)), at_most_us(now.since(self.asked)));
+        Anchor {
+            clock: self.stamp.boot,
+            issued_us: self.stamp.clock.0.saturating_add(least_us),
+            slack_us: (most_us - least_us).try_into().expect("a round trip that counts is short"),
+        }
+    }
+}
+
+/// The least that another clock advances while ours advances by `span`.
+pub fn at_least_us(span: Duration) -> u64 {
+    let us = span.as_micros() as u64;
+    us - us.div_ceil(DRIFT_PARTS)
+}
+
+fn at_most_us(span: Duration) -> u64 {
+    let us = span.as_micros() as u64;
+    us + us.div_ceil(DRIFT_PARTS) + 1
+}
+
+#[derive(Default)]
+pub struct Clocks(BTreeMap<NodeId, RoundTrip>);
+
+impl Clocks {
+    /// `now` must be read after the answer arrived, and `asked` in this boot before the question left.
+    pub fn on_answer(&mut self, now: Mono, from: NodeId, asked: Mono, stamp: Stamp) {
+        let is_newest = self.0.get(&from).is_none_or(|known| known.asked < asked);
+        if is_newest && asked <= now && now.since(asked) < Duration::from_secs(1) {
+            self.0.insert(from, RoundTrip { asked, stamp, heard: now });
+        }
+    }
+
+    /// The coordinators' come first, and devices learn those. They outlast any relay and any controller.
+    pub fn anchors(&self, now: Mono, relays: impl Iterator<Item = u16>) -> Vec<Anchor> {
+        let coordinators = self.0.range(Role::Coordinator.node(0)..=Role::Coordinator.node(u16::MAX));
+        let coordinators =
+            coordinators.map(|(_, it)| it).filter(|it| now.since(it.heard) < COORDINATOR_SILENCE);
+        let relays = relays.filter_map(|relay| self.0.get(&Role::Relay.node(relay)));
+        let heard = coordinators.chain(relays.filter(|it| now.since(it.heard) < RELAY_SILENCE));
+        heard.take(MAX_ANCHORS).map(|it| it.anchor(now)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_anchor_holds_the_clock_at_either_extreme_of_drift_and_delay() {
+        let mut clocks = Clocks::default();
+        clocks.on_answer(
+            Mono(7000),
+            Role::Relay.node(0),
+            Mono(1000),
+            Stamp { boot: 9, clock: Mono(5_000_000) },
+        );
+        let [anchor] = clocks.anchors(Mono(200_000), 0..1)[..] else { panic!() };
+        let (slowest, fastest) = (193_000.0 * 0.999 / 1.001, 199_000.0 * 1.001 / 0.999);
+        let issued_us = (anchor.issued_us - 5_000_000) as f64;
+        assert!(issued_us <= slowest && fastest <= issued_us + f64::from(anchor.slack_us));
+        assert!(anchor.slack_us < 7000);
+    }
+
+    #[test]
+    fn coordinators_come_first_and_silent_servers_go_unnamed() {
+        let mut clocks = Clocks::default();
+        let servers =
+            [Role::Relay.node(0), Role::Relay.node(1), Role::Coordinator.node(2), Role::Relay.node(2)];
+        for ((node, boot), at) in servers.into_iter().zip(1..).zip([0, 100_000, 100_000, 100_000].map(Mono)) {
+            clocks.on_answer(at, node, at, Stamp { boot, clock: at });
+        }
+        let named: Vec<u64> = clocks.anchors(Mono(200_000), 0..2).iter().map(|it| it.clock).collect();
+        assert_eq!(named, [3, 2]);
+    }
+}

@@ -1,0 +1,122 @@
+//! Upper bounds on servers' clocks, by which a device dates commands. `docs/safety.md` has the argument.
+//!
+//! A round trip bounds a relay's clock. A command that has been dated by one clock bounds all that it names. So no
+//! server's death or restart makes a device ask for anything.
+
+use nordlicht_wire::{Command, DRIFT_PARTS};
+
+use crate::DeviceTime;
+
+const RELAYS: usize = 2;
+/// Controllers name the coordinators first. A majority of them answers any holder of a lease.
+const TAUGHT: usize = 3;
+
+/// Runs at least as fast as any other clock.
+#[inline(always)]
+fn fastest(us: u64) -> u64 {
+    us + us / DRIFT_PARTS
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Bound {
+    /// The server's boot number, or 0 for no bound.
+    clock: u64,
+    /// The clock is never past the [`fastest`] of the device's time plus this, modulo 2^64.
+    offset: u64,
+}
+
+impl Bound {
+    /// At `at`, the clock was not past `reading_us`.
+    #[inline(always)]
+    fn new(clock: u64, reading_us: u64, at: DeviceTime) -> Self {
+        Self { clock, offset: reading_us.wrapping_sub(fastest(at.0)).wrapping_add(1) }
+    }
+
+    /// By how much the clock can be past a reading that it has reached. `None` disproves the bound.
+    #[inline(always)]
+    fn beyond(self, reading_us: u64, now: DeviceTime) -> Option<u64> {
+        fastest(now.0).wrapping_add(self.offset).wrapping_sub(reading_us).cast_signed().try_into().ok()
+    }
+
+    #[inline(always)]
+    fn is_tighter_than(self, other: Self) -> bool {
+        self.clock == other.clock && self.offset.wrapping_sub(other.offset).cast_signed() < 0
+    }
+}
+
+/// What a command's anchors tell a device.
+pub(crate) struct Dated {
+    /// The greatest age that the command can have, if the device knows one of its clocks.
+    pub age_us: Option<u64>,
+    /// A bit for each of the device's relays whose clock it names.
+    pub relays: u8,
+}
+
+#[derive(Clone, Debug, Default)]
+#[repr(C)]
+pub(crate) struct Clocks {
+    /// The first reading of each relay's clock. A command from before it may have been applied in an earlier boot.
+    first_us: [u64; RELAYS],
+    /// The relays', and then those that the last applied command taught.
+    bounds: [Bound; RELAYS + TAUGHT],
+}
+
+impl Clocks {
+    /// A relay read its clock between `asked` and `now`. Says whether the bound now rests on that round trip, and not
+    /// on an earlier and tighter one.
+    pub fn on_round_trip(
+        &mut self,
+        relay: usize,
+        (clock, reading_us): (u64, u64),
+        asked: DeviceTime,
+        now: DeviceTime,
+    ) -> bool {
+        if self.bounds.iter().any(|known| known.clock == clock && known.beyond(reading_us, now).is_none()) {
+            // That clock has run too fast, and what was taught may rest on it.
+            self.bounds[RELAYS..].fill(Bound::default());
+            self.forget(relay);
+        }
+        let (known, new) = (self.bounds[relay], Bound::new(clock, reading_us, asked));
+        if known.is_tighter_than(new) {
+            return false;
+        }
+        if known.clock != clock {
+            self.first_us[relay] = reading_us;
+        }
+        self.bounds[relay] = new;
+        true
+    }
+
+    pub fn forget(&mut self, relay: usize) {
+        self.bounds[relay] = Bound::default();
+    }
+
+    /// Takes a signed command, and drops the bounds that it disproves. `is_first` until one has been applied.
+    #[inline(always)]
+    pub fn date(&mut self, now: DeviceTime, command: &Command<'_>, is_first: bool) -> Dated {
+        let (mut least_us, mut relays) = (u64::MAX, 0);
+        for (index, bound) in self.bounds.iter_mut().enumerate().filter(|(_, bound)| bound.clock != 0) {
+            let Some(anchor) = command.anchor_of(bound.clock) else { continue };
+            let Some(age_us) = bound.beyond(anchor.issued_us, now) else {
+                *bound = Bound::default();
+                continue;
+            };
+            relays |= u8::from(index < RELAYS) << index;
+            if !is_first || self.first_us.get(index).is_some_and(|&first_us| anchor.issued_us >= first_us) {
+                least_us = least_us.min(age_us);
+            }
+        }
+        Dated { age_us: (least_us < u64::MAX).then_some(least_us), relays }
+    }
+
+    /// Learns the first clocks of a command that is at most `age_us` old.
+    #[inline(always)]
+    pub fn learn(&mut self, now: DeviceTime, command: &Command<'_>, age_us: u64) {
+        let known = self.bounds;
+        for (bound, anchor) in self.bounds[RELAYS..].iter_mut().zip(command.anchors()) {
+            let since_us = u64::from(anchor.slack_us) + fastest(age_us) + 1;
+            let new = Bound::new(anchor.clock, anchor.issued_us.wrapping_add(since_us), now);
+            *bound = known[RELAYS..].iter().copied().find(|known| known.is_tighter_than(new)).unwrap_or(new);
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! When a device sends a hello, to whom, and whether through its concentrator.
+
+use nordlicht_wire::{Hello, Seat, WINDOW_MS, Window, phase_ms};
+
+use crate::DeviceTime;
+
+/// The windows between two greetings. What a device knows of the servers' clocks loosens by 2 ms a second.
+const ROUTINE: u64 = 100;
+/// The same while something is amiss that costs no command, and the most that a back-off reaches.
+const UNHURRIED: u64 = 16;
+/// The most that the back-off of a device reaches on which its region or its own commands depend.
+const EAGER: u64 = 4;
+/// A slower answer proves too little about any clock.
+const LONGEST_ROUND_TRIP_MS: u64 = 1000;
+/// Of the tries that get no answer, one in this many goes to the relays of the provision,
+const ELSEWHERE: u8 = 5;
+/// and one in this many goes past the concentrator: with a seat, and without. A whole fleet that went direct would
+/// bury its relays.
+const DETOURS: [u8; 2] = [8, 32];
+pub(crate) const BOTH: u8 = 0b11;
+
+/// How much a device needs an answer from its relays.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    Routine,
+    Unhurried,
+    Urgent,
+}
+
+/// What the rules for greeting ask of the rest of the device.
+#[derive(Clone, Copy)]
+pub(crate) struct Situation {
+    pub need: Need,
+    /// `None` until the first welcome.
+    pub seat: Option<Seat>,
+    /// It votes or is direct. Any other device is served as long as one neighbour greets each relay.
+    pub is_active: bool,
+    pub has_concentrator: bool,
+    pub lacks_acks: bool,
+    pub has_order: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Attempt {
+    pub at: DeviceTime,
+    serial: u32,
+    pub bundled: bool,
+    /// It goes to relays of the provision, and not to the device's own.
+    pub elsewhere: bool,
+    /// A bit for each of the two relays whose answer is still awaited.
+    pub awaited: u8,
+    pub is_answered: bool,
+}
+
+impl Attempt {
+    pub fn counter(&self, relay: usize) -> u32 {
+        self.serial << 1 | relay as u32
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Greeter {
+    /// The newest attempt, then the one before.
+    sent: [Attempt; 2],
+    booted: DeviceTime,
+    urgent_since: Option<DeviceTime>,
+    pub tries: u32,
+    /// Tries since the last answer.
+    misses: u8,
+    /// A bit for each of its own relays whose answer it lacks.
+    pub pending: u8,
+    /// The relay that a try to only one of them asks.
+    next_relay: u8,
+    /// Tries that were answered directly, since one was answered through the concentrator.
+    pub direct_answers: u8,
+    /// The usual one. 0 until it has been measured.
+    pub round_trip_ms: u8,
+}
+
+/// Neighbours share a concentrator, so those that sample together greet together, and their hellos fill its
+/// datagrams. A tenth of them greets every 2 s, which keeps it subscribed.
+fn offset(seat: Seat) -> u64 {
+    u64::from(seat.feeder) * 61 + u64::from(seat.index / 2000) * 7 + u64::from(phase_ms(seat) / 20) * 10
+}
+
+/// The first window after `now` in which a seat greets for no other cause than time.
+pub(crate) fn next_routine(seat: Seat, now: Window) -> Window {
+    now.plus(ROUTINE - (now.0 + offset(seat)) % ROUTINE)
+}
+
+impl Greeter {
+    pub fn new(booted: DeviceTime) -> Self {
+        Self { booted, pending: BOTH, ..Self::default() }
+    }
+
+    pub fn last_sent(&self) -> DeviceTime {
+        self.sent[0].at
+    }
+
+    /// Starts the back-off again.
+    pub fn hurry(&mut self) {
+        self.urgent_since = None;
+    }
+
+    /// The one rule for pauses: half of the time for which the need has been urgent.
+    pub fn is_due(&mut self, now: DeviceTime, window: Window, situation: &Situation) -> bool {
+        self.urgent_since = self.urgent_since.or(Some(now)).filter(|_| situation.need == Need::Urgent);
+        let period = match (situation.need, self.urgent_since) {
+            (Need::Routine, _) => return false,
+            (_, None) => UNHURRIED,
+            (_, Some(since)) => {
+                let most = if situation.is_active || situation.seat.is_none() { EAGER } else { UNHURRIED };
+                1 << (now.ms_since(since) / WINDOW_MS / 2).clamp(1, most).ilog2()
+            }
+        };
+        (window.0 + situation.seat.map_or(0, offset)).is_multiple_of(period)
+    }
+
+    pub fn attempt(&mut self, now: DeviceTime, situation: &Situation) -> Attempt {
+        let Situation { seat, is_active, has_concentrator, lacks_acks, has_order, .. } = *situation;
+        let detour = DETOURS[usize::from(seat.is_none())];
+        let doubts_concentrator = self.direct_answers > 0
+            || lacks_acks && (has_order || is_active || self.misses % detour == detour - 1);
+        let bundled = has_concentrator && !(self.misses > 0 && self.sent[0].bundled && doubts_concentrator);
+        let asked = if is_active || !bundled { BOTH } else { 1 << self.next_relay };
+        // Until the first welcome, the counter keeps up with the uptime.
+        let uptime = seat.map_or(Hello::counter_after(now.ms_since(self.booted)) >> 1, |_| 0);
+        let attempt = Attempt {
+            at: now,
+            serial: uptime.max(self.sent[0].serial + 1),
+            bundled,
+            elsewhere: seat.is_none() || self.misses % ELSEWHERE == ELSEWHERE - 1,
+            awaited: asked,
+            is_answered: false,
+        };
+        (self.sent, self.pending, self.next_relay) = ([attempt, self.sent[0]], asked, 1 - self.next_relay);
+        self.misses = self.misses % (ELSEWHERE * DETOURS[1]) + 1;
+        self.tries = self.tries.wrapping_add(1);
+        attempt
+    }
+
+    /// The relay that a welcome is from, and the attempt as it was until then, unless it is a repeat or too old to be of use.
+    pub fn answered_by(&mut self, now: DeviceTime, counter: u32) -> Option<(usize, Attempt)> {
+        let relay = (counter & 1) as usize;
+        let attempt = self.sent.iter_mut().find(|attempt| attempt.counter(relay) == counter)?;
+        if attempt.awaited & 1 << relay == 0 || now.ms_since(attempt.at) > LONGEST_ROUND_TRIP_MS {
+            return None;
+        }
+        let before = *attempt;
+        attempt.awaited &= !(1 << relay);
+        if !core::mem::replace(&mut attempt.is_answered, true) {
+            self.direct_answers = if attempt.bundled { 0 } else { self.direct_answers.saturating_add(1) };
+        }
+        self.misses = 0;
+        Some((relay, before))
+    }
+
+    /// Another relay has taken this one's place. It is the next to be asked.
+    pub fn on_new_relay(&mut self, relay: usize) {
+        self.sent.iter_mut().for_each(|attempt| attempt.awaited &= !(1 << relay));
+        (self.pending, self.next_relay, self.misses) = (BOTH, relay as u8, 0);
+    }
+
+    /// A passing delay hardly raises the usual round trip. Otherwise the next slow welcome would set the clock, and
+    /// relays would serve the device before those that need it more.
+    pub fn on_round_trip(&mut self, round_trip_ms: u64) {
+        let usual_ms = u64::from(self.round_trip_ms);
+        let is_usual = usual_ms == 0 || round_trip_ms <= usual_ms * 3 / 2 + 5;
+        self.round_trip_ms =
+            if is_usual { round_trip_ms } else { usual_ms + usual_ms / 8 + 1 }.clamp(1, 255) as u8;
+    }
+}

@@ -1,0 +1,242 @@
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+pub use nordlicht_device::*;
+pub use nordlicht_wire::*;
+
+pub const TELEMETRY: Key = Key([1; 16]);
+pub const CONTROL: Key = Key([2; 16]);
+pub const SEAT: Seat = Seat { feeder: 4, index: 9 };
+/// Cluster time, less the test's.
+const CLUSTER_US: u64 = 1_800_000_000_000_000;
+pub const ACCEPT_MS: u64 = 200;
+
+pub fn address(port: u16) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], port))
+}
+
+pub fn signing() -> SigningKey {
+    SigningKey::from_bytes(&[3; 32])
+}
+
+#[derive(Default)]
+pub struct Wires {
+    pub sent: Vec<(SocketAddr, bool, Vec<u8>)>,
+    pub events: Vec<Event>,
+    pub keys: Option<CommandKeys>,
+    /// What the meter shows, above 50 Hz.
+    pub meter_mhz: i16,
+    hellos: Vec<(SocketAddr, bool, Hello)>,
+}
+
+impl Host for Wires {
+    fn measure(&mut self) -> Option<Values> {
+        let frequency_mhz = 50_000u16.wrapping_add_signed(self.meter_mhz);
+        Some(Values { power_w: 100, frequency_mhz, state: State::new(Class::Battery, true, 0) })
+    }
+
+    fn send(&mut self, path: Path<'_>, frame: &[u8]) {
+        self.sent.push((*path.server, path.bundled, frame.to_vec()));
+        self.hellos.extend(Hello::open(frame, &CONTROL).map(|hello| (*path.server, path.bundled, hello)));
+    }
+
+    fn flashed_relay(&self, number: u32) -> SocketAddr {
+        address(1 + number as u16 % 3)
+    }
+
+    fn is_signed(&mut self, command: &Command<'_>) -> bool {
+        match &mut self.keys {
+            Some(keys) => keys.is_signed(command),
+            None => command.verify(&signing().verifying_key()).is_ok(),
+        }
+    }
+
+    fn command_keys(&mut self) -> Option<&mut CommandKeys> {
+        self.keys.as_mut()
+    }
+
+    fn note(&mut self, event: Event) {
+        self.events.push(event);
+    }
+}
+
+pub struct Bench {
+    pub device: Device<VecDeque<Held>>,
+    pub wires: Wires,
+    pub now: DeviceTime,
+    pub seat: Seat,
+    pub rank: u8,
+    pub is_enrolled: bool,
+    /// Whether hellos are answered: direct, and through the concentrator.
+    pub answers: [bool; 2],
+    /// The ports of the relays that welcomes name, and of those that answer nothing. A relay's boot is its port.
+    pub relays: [u16; 2],
+    pub dead: Vec<u16>,
+    /// The clocks that commands name before those of the live relays.
+    pub coordinators: Vec<u64>,
+    /// By how much the first relay's clock has run ahead, and cluster time has been set.
+    pub slew_us: u64,
+    pub step_us: i64,
+    /// How long a hello takes to reach its relay, and those that are on their way.
+    pub delay_ms: u64,
+    under_way: VecDeque<(DeviceTime, SocketAddr, Hello)>,
+    /// The next command, but for its fence.
+    pub head: CommandHead,
+    seq: u64,
+}
+
+impl Bench {
+    pub fn boot(boot: u32, now: DeviceTime, has_concentrator: bool) -> Self {
+        let provision = Provision { id: 1, telemetry_key: TELEMETRY, control_key: CONTROL, has_concentrator };
+        let head = CommandHead {
+            last_feeder: u16::MAX,
+            offset: 500,
+            classes: 1,
+            quota: Vote::NOMINAL_QUOTA,
+            hold_ms: u16::MAX,
+            accept_us: ACCEPT_MS as u32 * 1000,
+            ..CommandHead::default()
+        };
+        Self {
+            device: Device::boot(&provision, boot, now, VecDeque::new()),
+            wires: Wires::default(),
+            now,
+            seat: SEAT,
+            rank: u8::MAX,
+            is_enrolled: true,
+            answers: [true; 2],
+            relays: [1, 2],
+            dead: Vec::new(),
+            coordinators: vec![101, 102, 103],
+            slew_us: 0,
+            step_us: 0,
+            delay_ms: 0,
+            under_way: VecDeque::new(),
+            head,
+            seq: 0,
+        }
+    }
+
+    pub fn attached() -> Self {
+        let mut bench = Self::boot(1, DeviceTime(0), false);
+        bench.run_ms(1000);
+        bench
+    }
+
+    /// A device behind a concentrator that has had acks and commands for a while.
+    pub fn served(seat: Seat, rank: u8) -> Self {
+        let mut bench = Self { seat, rank, ..Self::boot(1, DeviceTime(0), true) };
+        bench.hellos(10, [true; 2]);
+        bench.wires.events.clear();
+        bench
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        let end = DeviceTime(self.now.0 + ms * 1000);
+        while self.device.next_wake() <= end {
+            self.answer(self.device.next_wake());
+            self.now = self.now.max(self.device.next_wake());
+            self.device.wake(self.now, &mut self.wires);
+            self.answer(self.now);
+        }
+        self.answer(end);
+        self.now = end;
+    }
+
+    fn answer(&mut self, until: DeviceTime) {
+        loop {
+            for (to, bundled, hello) in self.wires.hellos.drain(..) {
+                if self.answers[usize::from(bundled)] && !self.dead.contains(&to.port()) {
+                    self.under_way.push_back((DeviceTime(self.now.0 + self.delay_ms * 1000), to, hello));
+                }
+            }
+            let Some((at, to, hello)) = self.under_way.pop_front_if(|(at, ..)| *at <= until) else { return };
+            self.now = self.now.max(at);
+            self.receive(&self.welcome(to, &hello));
+        }
+    }
+
+    /// Runs for so many windows, with acks and commands if they `come`, and counts each window's hellos.
+    pub fn hellos(&mut self, windows: usize, [acks_come, commands_come]: [bool; 2]) -> Vec<usize> {
+        let window = |_| {
+            self.wires.sent.clear();
+            if commands_come {
+                self.obeys_next();
+            }
+            for reading in self.device.unacked().filter(|_| acks_come).collect::<Vec<_>>() {
+                self.give(Verdict::Saved, &reading);
+            }
+            self.run_ms(200);
+            self.wires.sent.iter().filter(|sent| Hello::peek(&sent.2).is_ok()).count()
+        };
+        (0..windows).map(window).collect()
+    }
+
+    fn reading_us(&self, clock: u64) -> u64 {
+        self.now.0 + clock * 77_000_000 + if clock == 1 { self.slew_us } else { 0 }
+    }
+
+    pub fn welcome(&self, relay: SocketAddr, hello: &Hello) -> [u8; Welcome::LEN] {
+        let (gateways, relays) = ([address(10), address(11)], self.relays.map(address));
+        let place = Place { seat: self.seat, region: 0, rank: self.rank, version: 1, gateways, relays };
+        let welcome = Welcome {
+            device: 1,
+            boot: hello.boot,
+            counter: hello.counter,
+            relay_boot: relay.port().into(),
+            relay_clock_us: self.reading_us(relay.port().into()),
+            cluster_time_us: (self.now.0 + CLUSTER_US).wrapping_add_signed(self.step_us),
+            place: self.is_enrolled.then_some(place),
+        };
+        welcome.seal(&CONTROL, self.now.0.into())
+    }
+
+    pub fn receive(&mut self, datagram: &[u8]) {
+        self.device.receive(self.now, datagram, &mut self.wires);
+    }
+
+    pub fn command(&self, epoch: u64, seq: u64, key: &SigningKey) -> Vec<u8> {
+        let relays = self.relays.iter().filter(|port| !self.dead.contains(port)).map(|&port| port.into());
+        let anchor = |clock| Anchor { clock, issued_us: self.reading_us(clock), slack_us: 5000 };
+        let anchors: Vec<_> = self.coordinators.iter().copied().chain(relays).map(anchor).collect();
+        let head = CommandHead { fence: Fence { epoch, seq }, ..self.head };
+        Command::sign(&head, &anchors, &[], key, &mut [0; MAX_DATAGRAM]).to_vec()
+    }
+
+    pub fn next_command(&mut self) -> Vec<u8> {
+        self.seq += 1;
+        self.command(1, self.seq, &signing())
+    }
+
+    pub fn obeys(&mut self, command: &[u8]) -> bool {
+        self.receive(command);
+        matches!(self.wires.events.last(), Some(Event::Applied(_)))
+    }
+
+    pub fn obeys_next(&mut self) -> bool {
+        let command = self.next_command();
+        self.obeys(&command)
+    }
+
+    /// Whether it obeys a command that is held up for so long.
+    pub fn obeys_after(&mut self, ms: u64) -> bool {
+        let command = self.next_command();
+        self.run_ms(ms);
+        self.obeys(&command)
+    }
+
+    pub fn give(&mut self, verdict: Verdict, reading: &Reading) {
+        let (seat, first, slots) = (reading.head.seat, reading.head.window(), 1 << reading.head.slot());
+        self.receive(&Ack { seat, verdict, first, slots, credit: 4 }.seal(&TELEMETRY));
+    }
+
+    pub fn readings_sent(&self) -> Vec<(SocketAddr, Reading)> {
+        let sent = self.wires.sent.iter();
+        sent.filter_map(|(to, _, frame)| Some((*to, Reading::open(frame, &TELEMETRY).ok()?))).collect()
+    }
+
+    pub fn sampled(&self) -> Vec<Reading> {
+        let reading = |event: &Event| if let Event::Sampled(reading) = event { Some(*reading) } else { None };
+        self.wires.events.iter().filter_map(reading).collect()
+    }
+}

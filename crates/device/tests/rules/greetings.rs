@@ -1,0 +1,151 @@
+use crate::bench::*;
+
+#[test]
+fn goes_direct_when_its_concentrator_dies_and_returns_to_it() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    for (concentrator_works, windows) in [(true, 5), (false, 9), (true, 17)] {
+        bench.answers[1] = concentrator_works;
+        bench.hellos(windows, [concentrator_works; 2]);
+        assert_eq!(bench.device.attachment().unwrap().1.bundled, concentrator_works);
+    }
+}
+
+#[test]
+fn one_direct_answer_does_not_take_its_readings_off_the_concentrator() {
+    let mut bench = Bench::boot(1, DeviceTime(0), true);
+    bench.run_ms(1000);
+    // The servers are silent, and come back just as it tries the direct way.
+    bench.answers = [true, false];
+    while !bench.wires.sent.iter().any(|(_, bundled, _)| !bundled) {
+        bench.run_ms(100);
+    }
+    bench.answers = [true; 2];
+    bench.run_ms(5000);
+    let is_reading = |frame: &[u8]| frame[0] & 0xF0 == Kind::Reading as u8;
+    assert!(bench.wires.sent.iter().all(|(_, bundled, frame)| *bundled || !is_reading(frame)));
+}
+
+#[test]
+fn a_replayed_welcome_changes_nothing() {
+    let mut bench = Bench::attached();
+    let (relay, _, frame) =
+        bench.wires.sent.iter().rfind(|(.., it)| Hello::peek(it).is_ok()).unwrap().clone();
+    let (due, now) = (bench.device.next_wake(), bench.now);
+    // Its time is that of the original, so a device that believed it would set its clock back.
+    bench.now = DeviceTime(0);
+    let replay = bench.welcome(relay, &Hello::peek(&frame).unwrap());
+    bench.now = now;
+    bench.receive(&replay);
+    assert_eq!(bench.device.next_wake(), due);
+}
+
+#[test]
+fn a_run_of_slow_welcomes_leaves_the_clock_and_the_stated_round_trip_alone() {
+    let mut bench = Bench::attached();
+    let phase = |bench: &Bench| bench.device.next_wake().0 % 200_000;
+    let before = phase(&bench);
+    bench.delay_ms = 150;
+    bench.run_ms(4000);
+    assert_eq!(phase(&bench), before);
+    assert!(
+        bench.wires.sent.iter().filter_map(|sent| Hello::peek(&sent.2).ok()).all(|it| it.round_trip_ms < 20)
+    );
+}
+
+/// Each window's hellos, from one device that doesn't vote on each of 200 feeders.
+fn fleet_hellos(play: impl Fn(&mut Bench) -> Vec<usize>) -> Vec<usize> {
+    let devices: Vec<_> =
+        (0..200).map(|feeder| play(&mut Bench::served(Seat { feeder, index: 9 }, u8::MAX))).collect();
+    (0..devices[0].len()).map(|window| devices.iter().map(|hellos| hellos[window]).sum()).collect()
+}
+
+#[test]
+fn the_death_of_a_relay_or_a_silence_of_commands_is_no_event_for_a_fleet() {
+    let calm = fleet_hellos(|bench| bench.hellos(100, [true; 2]));
+    assert_eq!(calm.iter().sum::<usize>(), 200);
+    assert_eq!(fleet_hellos(|bench| bench.hellos(100, [true, false])), calm);
+    let replaced = fleet_hellos(|bench| {
+        (bench.dead, bench.relays) = (vec![1], [3, 2]);
+        let hellos = bench.hellos(102, [true; 2]);
+        assert!(bench.wires.events.iter().all(|event| !matches!(event, Event::Ignored(_))));
+        hellos
+    });
+    assert!(replaced.iter().max() <= Some(&(4 * calm.iter().max().unwrap())), "{replaced:?}");
+}
+
+#[test]
+fn a_concentrators_devices_greet_in_ten_groups_two_seconds_apart() {
+    let greets_at = |index| {
+        let mut bench = Bench::served(Seat { feeder: 7, index }, u8::MAX);
+        while bench.hellos(1, [true; 2]) == [0] {}
+        bench.sampled().pop().unwrap().head.window().0 % 100
+    };
+    let windows: std::collections::BTreeSet<u64> = (0..200).map(greets_at).collect();
+    assert!(windows.len() == 10 && windows.iter().all(|window| window % 10 == windows.first().unwrap() % 10));
+}
+
+#[test]
+fn pauses_grow_with_the_wait_and_less_far_for_a_voter() {
+    let tries = [u8::MAX, 0].map(|rank| {
+        let mut bench = Bench::served(SEAT, rank);
+        bench.answers = [false; 2];
+        let hellos = bench.hellos(200, [false; 2]);
+        [&hellos[..10], &hellos[40..]].map(|part| part.iter().filter(|&&hellos| hellos > 0).count())
+    });
+    assert!(tries.iter().all(|[early, _]| *early >= 4), "{tries:?}");
+    assert!((10..=12).contains(&tries[0][1]) && (40..=42).contains(&tries[1][1]), "{tries:?}");
+}
+
+#[test]
+fn after_a_long_silence_a_command_on_unknown_clocks_makes_it_greet_at_once() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.answers = [false; 2];
+    bench.hellos(100, [false; 2]);
+    (bench.answers, bench.coordinators, bench.dead) = ([true; 2], vec![201], vec![1]);
+    bench.relays = [3, 3];
+    bench.hellos(3, [false, true]);
+    assert!(bench.obeys_next());
+}
+
+#[test]
+fn a_device_whose_relays_are_both_gone_finds_others_through_its_provision_or_its_gateway() {
+    for dead in [vec![4, 5], vec![1, 2, 3, 4, 5]] {
+        let mut bench = Bench::boot(1, DeviceTime(0), false);
+        bench.relays = [4, 5];
+        bench.hellos(10, [true; 2]);
+        (bench.relays, bench.dead, bench.coordinators) = ([6, 7], dead, Vec::new());
+        for _ in 0..15 {
+            bench.hellos(1, [true, false]);
+            let asks =
+                |sent: &(_, _, Vec<u8>)| sent.0 == address(10) && Servers::of(&sent.2) == Servers::Relays;
+            if bench.dead.len() > 2 && bench.wires.sent.iter().any(asks) {
+                let route = Route {
+                    seat: SEAT,
+                    version: 1,
+                    servers: Servers::Relays,
+                    addresses: [6, 7].map(address),
+                };
+                bench.receive(&route.seal(&TELEMETRY, 1));
+            }
+        }
+        assert!(bench.obeys_next());
+    }
+}
+
+#[test]
+fn a_device_boots_while_any_flashed_relay_is_left() {
+    let mut bench = Bench::boot(1, DeviceTime(0), true);
+    (bench.dead, bench.relays) = (vec![2, 3], [2, 1]);
+    bench.hellos(8, [true; 2]);
+    assert!(bench.obeys_next());
+}
+
+#[test]
+fn a_bound_from_a_slow_welcome_is_tightened_before_it_costs_a_command() {
+    let mut bench = Bench::boot(1, DeviceTime(0), true);
+    bench.delay_ms = 180;
+    bench.hellos(8, [true; 2]);
+    bench.delay_ms = 0;
+    bench.hellos(5, [true; 2]);
+    assert!(bench.obeys_after(150));
+}

@@ -1,0 +1,7 @@
+//! One device against scripted servers.
+
+mod bench;
+mod greetings;
+mod nonces;
+mod orders;
+mod readings;

@@ -1,0 +1,151 @@
+use crate::bench::*;
+
+#[test]
+fn applies_only_signed_rising_pairs() {
+    let mut bench = Bench::attached();
+    assert_eq!(bench.device.order(bench.now), None);
+    assert!(!bench.obeys(&bench.command(1, 1, &SigningKey::from_bytes(&[9; 32]))));
+    for (epoch, seq, obeyed) in [(1, 5, true), (1, 5, false), (1, 4, false), (2, 0, true), (1, 6, false)] {
+        assert_eq!(bench.obeys(&bench.command(epoch, seq, &signing())), obeyed, "({epoch}, {seq})");
+    }
+}
+
+#[test]
+fn delay_shortens_the_hold_and_then_expires_the_command() {
+    let mut bench = Bench::attached();
+    let (first, second) = (bench.command(1, 1, &signing()), bench.command(1, 2, &signing()));
+    bench.run_ms(150);
+    assert!(bench.obeys(&first));
+    bench.run_ms(50);
+    assert!(!bench.obeys(&second));
+    bench.run_ms(1780);
+    assert!(bench.device.order(bench.now).is_some());
+    bench.run_ms(20);
+    assert_eq!(bench.device.order(bench.now), None);
+}
+
+#[test]
+fn a_command_from_before_a_reboot_is_not_applied_after_it() {
+    let bench = Bench::attached();
+    let old = bench.command(1, 1, &signing());
+    let mut bench = Bench::boot(2, DeviceTime(bench.now.0 + 1000), false);
+    assert!(!bench.obeys(&old));
+    bench.run_ms(10);
+    assert!(!bench.obeys(&old));
+    assert!(bench.obeys(&bench.command(1, 2, &signing())));
+}
+
+#[test]
+fn only_the_root_key_replaces_the_command_key_and_a_thiefs_fence_goes_with_his_key() {
+    let [root, old, new] = [4, 5, 6].map(|seed| SigningKey::from_bytes(&[seed; 32]));
+    let list =
+        |number, keys: [&SigningKey; 2], by| KeyList::sign(number, keys.map(SigningKey::verifying_key), by);
+    for (old_epoch, keeps_its_order) in [(1, true), (u64::MAX, false)] {
+        let mut bench = Bench::attached();
+        bench.wires.keys = CommandKeys::new(root.verifying_key(), &list(1, [&old, &old], &root)).ok();
+        bench.receive(&list(2, [&new, &old], &old).frame(1));
+        assert!(!bench.obeys(&bench.command(1, 1, &new)));
+
+        bench.receive(&list(2, [&new, &old], &root).frame(1));
+        assert!(bench.obeys(&bench.command(old_epoch, 1, &old)));
+        assert_eq!(bench.obeys(&bench.command(2, 1, &new)), keeps_its_order);
+
+        bench.receive(&list(3, [&new, &new], &root).frame(1));
+        assert_eq!(bench.device.order(bench.now).is_some(), keeps_its_order);
+        bench.receive(&list(2, [&new, &old], &root).frame(1));
+        bench.run_ms(300);
+        assert!(!bench.obeys(&bench.command(3, 1, &old)));
+        assert!(bench.obeys(&bench.command(2, 2, &new)));
+    }
+}
+
+#[test]
+fn commands_teach_clocks_until_none_is_left_that_a_round_trip_gave() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.dead = vec![1, 2, 3];
+    for restarted in 0..6 {
+        bench.coordinators[restarted % 3] += 10;
+        assert!(bench.obeys_next());
+        assert!(!bench.obeys_after(ACCEPT_MS) && bench.obeys_after(ACCEPT_MS - 60));
+    }
+    bench.coordinators = vec![201, 202, 203];
+    assert!(!bench.obeys_next());
+}
+
+#[test]
+fn a_relays_clock_outlasts_a_restart_of_all_coordinators() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    (bench.answers, bench.coordinators) = ([false; 2], vec![201, 202, 203]);
+    assert!(bench.obeys_next());
+}
+
+#[test]
+fn a_bound_that_a_welcome_or_a_command_disproves_is_dropped_at_once() {
+    for commands_come in [false, true] {
+        let mut bench = Bench::attached();
+        assert!(bench.obeys_next());
+        (bench.slew_us, bench.answers) = (1_000_000, [!commands_come; 2]);
+        bench.hellos(10, [true, commands_come]);
+        assert!(bench.obeys_next() && !bench.obeys_after(ACCEPT_MS));
+    }
+}
+
+#[test]
+fn a_later_sample_drops_a_response_that_it_contradicts_and_leaves_the_operators_part() {
+    for sign in [1, -1] {
+        let mut bench = Bench::attached();
+        let frequency_mhz = 50_000u16.wrapping_add_signed(-110 * sign);
+        bench.head =
+            CommandHead { frequency_mhz, response: 500 * sign, offset: 100, boost: 30, ..bench.head };
+        let activation = |bench: &Bench| bench.device.order(bench.now).unwrap().activation();
+        assert!(bench.obeys_next());
+        assert_eq!(activation(&bench), 500 * sign + 130, "the last sample is older than the event");
+        for (meter_mhz, is_overruled) in [(-59, true), (-60, false), (-900, false), (300, true)] {
+            bench.wires.meter_mhz = meter_mhz * sign;
+            bench.run_ms(200);
+            let expected =
+                if is_overruled { (100, Mode::Overruling) } else { (500 * sign + 130, Mode::Following) };
+            assert_eq!((activation(&bench), bench.sampled().pop().unwrap().values.state.mode()), expected);
+            assert!(bench.obeys_next());
+            assert_eq!(activation(&bench), expected.0, "a renewal changes nothing");
+        }
+        bench.head = CommandHead {
+            frequency_mhz: 50_000u16.wrapping_add_signed(200 * sign),
+            response: -1000 * sign,
+            offset: 0,
+            boost: 0,
+            ..bench.head
+        };
+        assert!(bench.obeys_next());
+        assert_eq!(
+            activation(&bench),
+            -1000 * sign,
+            "a command that agrees with the meter is followed at once"
+        );
+    }
+}
+
+#[test]
+fn it_votes_while_its_rank_is_below_the_quota_in_force() {
+    let mut bench = Bench::served(SEAT, 20);
+    let votes = |bench: &mut Bench, quota, commands_come| {
+        bench.head.quota = quota;
+        bench.hellos(11, [true, commands_come]);
+        bench.wires.sent.iter().filter(|sent| Vote::open(&sent.2, &CONTROL).is_ok()).count()
+    };
+    assert_eq!(
+        [(20, true), (21, true), (21, false)].map(|(quota, come)| votes(&mut bench, quota, come)),
+        [0, 1, 0]
+    );
+}
+
+#[test]
+fn a_device_that_both_relays_turn_away_stops_obeying() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    bench.is_enrolled = false;
+    bench.hellos(115, [true; 2]);
+    assert_eq!(bench.device.order(bench.now), None);
+    bench.is_enrolled = true;
+    bench.hellos(18, [true; 2]);
+    assert!(bench.device.order(bench.now).is_some());
+}
