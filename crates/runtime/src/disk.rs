@@ -76,6 +76,7 @@ impl Disk for RealDisk {
                 names.extend(entry.file_name().into_string());
             }
         }
+        names.retain(|name| self.owner.as_ref() != Some(name));
         names.sort_unstable();
         Ok(names)
     }

@@ -67,7 +67,7 @@ fn exposed_misplaced_or_damaged_secrets_are_refused_without_being_quoted() {
     let error = || format!("{:#}", NodeConfig::load(&cluster.dir.config_path(GATEWAY)).unwrap_err());
     let key = hex::encode(cluster.dir.telemetry_key().0);
     fs::write(&path, fs::read_to_string(&path).unwrap().replace(&key, &key[1..])).unwrap();
-    assert!(error().contains("secrets.toml:3: ") && !error().contains(&key[1..]), "{}", error());
+    assert!(error().contains("secrets.toml:4: ") && !error().contains(&key[1..]), "{}", error());
     fs::copy(cluster.config(OTHER_GATEWAY).secrets_file, &path).unwrap();
     assert!(error().contains("names another node"));
     fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
