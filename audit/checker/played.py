@@ -17,7 +17,8 @@ def micros(entry: Json, key: str, default: int = NEVER) -> int:
 def fleet_as_written(case: Case) -> Iterator[str]:
     run, scenario = case.record.run, case.record.scenario
     fleet = scenario["fleet"]
-    if run["cluster"] != scenario["cluster"] or len(run["feeders"]) != fleet["feeders"]:
+    counts = {role: scenario["cluster"][role] for role in run["cluster"]}
+    if run["cluster"] != counts or len(run["feeders"]) != fleet["feeders"]:
         yield f"it had {run['cluster']} and {len(run['feeders'])} feeders"
         return
     fixed = {f: entry["devices"] for entry in fleet.get("sizes", []) if "devices" in entry for f in entry["feeders"]}
@@ -72,7 +73,7 @@ def grid_as_written(case: Case) -> Iterator[str]:
     record = case.record
     grid = sorted(record.scenario.get("grid", []), key=lambda entry: entry["at"])
     for region in case.regions:
-        entries = [entry for entry in grid if region in entry.get("regions", [region])]
+        entries = [entry for entry in grid if "feeders" not in entry and region in entry.get("regions", [region])]
         for at_us in range(0, record.duration_us, 37 * MS):
             low, high = case.frequency_range(region, at_us - 3 * MS, at_us + 3 * MS)
             if (hz := scripted_hz(entries, at_us)) is not None and not low - 0.001 <= hz <= high + 0.001:

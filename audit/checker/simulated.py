@@ -28,7 +28,8 @@ def disturbs(fault: Fault) -> bool:
 
 
 def owed_as_written(case: Case) -> Iterator[str]:
-    """Only a fault of its own link, power or concentrator excuses a device, and for no more than 2 s after."""
+    """Only a fault of its own link, power or concentrator excuses a device, and for no more than 2 s after.
+    An island is owed no edges while it lasts."""
     record, slack = case.record, 50 * MS + case.stall_us + case.clock_error_us
     fleet = sum(part["devices"] for part in record.parts)
     spread = max((micros(entry, "spread_s", 0) for entry in record.scenario.get("fault", [])), default=0)
@@ -37,6 +38,9 @@ def owed_as_written(case: Case) -> Iterator[str]:
         for f in record.faults
         if disturbs(f)
     ]
+    for entry in record.scenario.get("grid", []):
+        devices = sum(record.run["feeders"][feeder]["devices"] for feeder in entry.get("feeders", []))
+        causes.append(((micros(entry, "at") - slack, micros(entry, "until") + slack), devices))
     shifts, owed = sorted(record.shifts, key=lambda shift: -shift.at_us), 0
     for now in range(0, record.duration_us, 50 * MS):
         while shifts and shifts[-1].at_us <= now:
@@ -76,10 +80,12 @@ def scattered_and_noisy(case: Case) -> Iterator[str]:
     if phases.total() >= ENOUGH // 4 and not faster and min(phases[n] for n in range(4)) < phases.total() / 8:
         yield f"the quarters of a window have {sorted(phases.values())} of the devices' samples"
     mhz, watts = [], []
+    stuck = any(fault.do == "stuck" for fault in case.record.faults)
+    usual_meters = not stuck and "meters" not in case.record.scenario["fleet"]
     for readings in devices:
         pairs = list(pairwise(readings))
         watts += [b.power_w - a.power_w for a, b in pairs]
-        if not any(fault.do == "stuck" for fault in case.record.faults):
+        if usual_meters:
             mhz += [b.frequency_mhz - a.frequency_mhz for a, b in pairs]
     for changes, least, unit in ((mhz, 5, "mHz"), (watts, 20, "W")):
         if len(changes) >= ENOUGH:

@@ -108,6 +108,25 @@ fn wait_for_line(log: &Path, line: &str) {
 }
 
 #[test]
+fn a_fleet_with_scattered_ids_real_meters_and_an_island_is_served() {
+    let folder = tempfile::tempdir().unwrap();
+    let fleet = "[fleet]\nids = 'scattered'\n\
+        meters = [{ share = 0.9, step_mhz = 10, bias_mhz = 10 }, { share = 0.1, average_ms = 200 }]";
+    let island = "[[grid]]\nat = 2.0\nuntil = 4.0\nhz = 50.3\nfeeders = [5]\n";
+    fs::write(folder.path().join("s.toml"), CLUSTER.replace("[fleet]", fleet) + island).unwrap();
+    let _turn = turn();
+    assert_safe_and_live(
+        folder.path(),
+        &nordlicht(folder.path(), "drill s.toml --out out").output().unwrap(),
+    );
+    let report = json(&folder.path().join("out/report.json"));
+    assert_eq!(
+        (report["grid"]["max_hz"].as_f64(), report["edges"][0]["owed"].as_u64()),
+        (Some(50.3), Some(900))
+    );
+}
+
+#[test]
 fn a_gateway_loses_its_disk_while_a_controller_is_paused() {
     let faults = play(&[
         fault(1.0, 3.0, "do = 'drop_acks'; devices = { node = 'gateway:feeder=0' }"),
