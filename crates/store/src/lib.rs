@@ -14,7 +14,7 @@ pub use block::{Block, Damage, Encoder, Plane};
 pub use log::{Location, Page, Reader, Retention, Store, Summary, locate_blocks, locate_blocks_after};
 pub use row::{Row, Span, fingerprint};
 pub use sealed::{
-    Check, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile, SealedWriter, Sealer, Verifier,
-    is_damage,
+    Archive, Bucket, Check, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile, SealedWriter, Sealer,
+    Verifier, is_damage,
 };
 pub use union::Union;

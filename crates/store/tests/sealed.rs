@@ -12,7 +12,7 @@ use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::{Mono, Placement};
 use nordlicht_store::{
-    Block, Check, Encoder, Retention, Scrub, Sealed, Span, Store, is_damage, locate_blocks, past,
+    Archive, Block, Check, Encoder, Retention, Scrub, Sealed, Span, Store, is_damage, locate_blocks, past,
 };
 use nordlicht_wire::{FeederId, Window};
 use rand::rngs::StdRng;
@@ -289,6 +289,29 @@ fn a_written_past_is_on_both_holders_and_in_the_catalogue() {
             readings(feeders, 2900..3050, 2)
         );
     }
+}
+
+#[test]
+fn the_archive_takes_only_sound_files_and_answers_as_a_gateway_does() {
+    let (all, bucket) = (readings(0..2, 100..250, 9), MemoryDisk::new());
+    let (archive, [gateway, partner]) =
+        (Archive(Arc::new(bucket.clone())), [1, 2].map(|seed| Gateway::with(&all, seed)));
+    let [seal, _] = [&gateway, &partner].map(|it| it.seal(FILE, &[0, 1]).unwrap().unwrap());
+    assert_eq!(archive.upload(&gateway.sealed, FILE).unwrap(), seal);
+    partner.disk.flip_bit(&partner.file(".sealed").0, 500);
+    assert!(archive.upload(&partner.sealed, FILE).is_err());
+    assert_eq!(partner.sealed.damaged(), 1);
+
+    let files = archive.list().unwrap();
+    assert_eq!(files, [(FILE, seal.bytes)].into());
+    let scan = |cursor| archive.scan(&files, &[1], Window(150)..Window::NEVER, cursor, 1);
+    let first = scan(0).unwrap();
+    let blocks = [first.blocks, scan(first.next.unwrap()).unwrap().blocks].concat();
+    let blocks: Vec<_> = blocks.into_iter().map(|bytes| Block::parse(bytes).unwrap()).collect();
+    assert_eq!(ids(&blocks), only(&all, |id| id.feeder == 1 && id.window.0 >= 150));
+
+    archive.remove(FILE, seal.bytes).unwrap();
+    assert!(scan(0).unwrap_err().to_string().contains(&gateway.file(".sealed").0));
 }
 
 /// Its checksum is good, and its last column is cut short.

@@ -13,9 +13,11 @@ use super::index::{Entry, FOOTER, Index};
 use crate::block::packed::Unpacker;
 use crate::{Damage, Row};
 
+pub(super) type ReadAt = Box<dyn Fn(Range<u64>) -> io::Result<Bytes> + Send + Sync>;
+
 /// An open file and its index, which takes 40 bytes for each feeder and span. Drop it after use.
 pub struct SealedFile {
-    file: Box<dyn DiskFile>,
+    source: ReadAt,
     seal: Seal,
     pub(super) index: Index,
 }
@@ -23,16 +25,20 @@ pub struct SealedFile {
 impl SealedFile {
     /// Reads and checks the index.
     pub fn open(file: Box<dyn DiskFile>, id: FileId) -> io::Result<Self> {
-        let (size, mut footer) = (file.size()?, [0; FOOTER]);
+        let size = file.size()?;
+        Self::read(Box::new(move |range| read(&*file, range)), size, id)
+    }
+
+    pub(super) fn read(source: ReadAt, size: u64, id: FileId) -> io::Result<Self> {
         let back = |len: u64| size.checked_sub(len).ok_or(Damage::Length);
-        file.read_exact_at(&mut footer, back(FOOTER as u64)?)?;
-        let encoded = read(&*file, back(Index::stated_len(footer)?)?..size)?;
+        let footer = *source(back(FOOTER as u64)?..size)?.first_chunk().ok_or(Damage::Length)?;
+        let encoded = source(back(Index::stated_len(footer)?)?..size)?;
         let index = Index::decode(&encoded)?;
         let seal = index.seal(encoded.len());
         if (index.id, seal.bytes) != (id, size) {
             return Err(Damage::Malformed.into());
         }
-        Ok(Self { file, seal, index })
+        Ok(Self { source, seal, index })
     }
 
     pub fn id(&self) -> FileId {
@@ -69,7 +75,7 @@ impl SealedFile {
     pub(super) fn blocks(&self, wanted: &[Entry]) -> io::Result<Vec<Bytes>> {
         let mut blocks = Vec::with_capacity(wanted.len());
         for run in wanted.chunk_by(|a, b| a.end() == b.offset) {
-            let mut bytes = read(&*self.file, run[0].offset..run[run.len() - 1].end())?;
+            let mut bytes = (self.source)(run[0].offset..run[run.len() - 1].end())?;
             for entry in run {
                 let block = bytes.split_to(entry.len as usize);
                 if crc32c::crc32c(&block) != entry.checksum {

@@ -3,6 +3,7 @@
 //! Equal sets of readings give equal bytes, so two holders seal on their own and then compare their seals.
 //! Every job that may take long is done in bounded steps, so that a caller can pace it, or interleave it with others.
 
+mod archive;
 mod draft;
 mod file;
 mod folder;
@@ -15,6 +16,7 @@ mod write;
 
 use std::io;
 
+pub use archive::{Archive, Bucket};
 pub use file::SealedFile;
 pub use folder::Sealed;
 pub(crate) use folder::locate;

@@ -14,8 +14,6 @@ use crate::{Reader, Span};
 
 /// Marks a cursor that has left the log. The rest of it is the key of the next block, which suits any copy.
 const IN_SEALED: u64 = 1 << 63;
-/// A page ends after about this many files, even if it is still empty.
-const FILES_IN_A_PAGE: usize = 64;
 
 /// Blocks as they are stored, with good checksums. [`crate::Block::parse`] reads them.
 #[derive(Clone, Debug, Default)]
@@ -62,12 +60,17 @@ impl Sealed {
 
 /// Where sealed files are.
 pub(super) trait Source {
+    /// A page ends after about this many files, even if it is still empty.
+    const FILES_IN_A_PAGE: usize;
+
     /// Does `read` on a file. `None` stands for damage that is known, and so need not fail a query.
     fn attempt<T>(&self, id: FileId, read: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>>;
     fn open(&self, id: FileId) -> io::Result<SealedFile>;
 }
 
 impl Source for Sealed {
+    const FILES_IN_A_PAGE: usize = 64;
+
     fn attempt<T>(&self, id: FileId, read: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
         let is_known = self.with_files(|files| Ok(files.get(&id).is_some_and(|held| held.damaged)))?;
         match self.watch(id, read()) {
@@ -105,7 +108,7 @@ impl<S: Source> Scan<'_, S> {
             let rest = || files.iter().filter(move |id| span < Span::of(id.until));
             let Some(first) = rest().next() else { return Ok(()) };
             from = from.max((Span::of(first.from), 0));
-            if opened >= FILES_IN_A_PAGE {
+            if opened >= S::FILES_IN_A_PAGE {
                 page.next = cursor(from);
                 return Ok(());
             }

@@ -1,0 +1,130 @@
+//! Sealed files in an object store.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nordlicht_core::catalogue::{FileId, Seal};
+use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk};
+use nordlicht_wire::{FeederId, Window};
+
+use super::file::{ReadAt, read};
+use super::folder::Held;
+use super::scan::{Scan, Source};
+use super::{Check, RawPage, Sealed, SealedFile, Verifier};
+use crate::Damage;
+use crate::log::{Feeders, unless_missing};
+
+/// A flat set of objects. Every call may block, and a missing object is [`io::ErrorKind::NotFound`].
+pub trait Bucket: Send + Sync {
+    /// The object appears whole and durable, or not at all.
+    fn put(&self, name: &str, bytes: u64, source: &dyn Fn(Range<u64>) -> io::Result<Bytes>)
+    -> io::Result<()>;
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
+    /// Each object's name and size.
+    fn objects(&self) -> io::Result<Vec<(String, u64)>>;
+    fn delete(&self, name: &str) -> io::Result<()>;
+}
+
+/// Objects have the names and the bytes that the files have on a gateway.
+#[derive(Clone)]
+pub struct Archive(pub Arc<dyn Bucket>);
+
+fn name(id: FileId, bytes: u64) -> String {
+    Held { bytes, damaged: false }.name(id)
+}
+
+impl Archive {
+    /// Succeeds only once the whole object has been read back and checked.
+    pub fn upload(&self, from: &Sealed, id: FileId) -> io::Result<Seal> {
+        // Another holder may have uploaded it meanwhile, and a damaged copy must not replace that.
+        let seal = from.verify(id, Check::Bytes)?;
+        let file = from.open(id)?;
+        self.0.put(&name(id, seal.bytes), seal.bytes, &|range| read(&*file, range))?;
+        let found = Verifier::new(self.file(id, seal.bytes)?, Check::Bytes).finish()?;
+        if found == seal { Ok(seal) } else { Err(Damage::Malformed.into()) }
+    }
+
+    pub fn file(&self, id: FileId, bytes: u64) -> io::Result<SealedFile> {
+        let (bucket, name) = (self.0.clone(), name(id, bytes));
+        let source: ReadAt = Box::new(move |range| {
+            let found = bucket.get(&name, range.clone())?;
+            if found.len() as u64 == range.end - range.start { Ok(found) } else { Err(Damage::Length.into()) }
+        });
+        SealedFile::read(source, bytes, id)
+    }
+
+    /// Each file and its size.
+    pub fn list(&self) -> io::Result<BTreeMap<FileId, u64>> {
+        let file = |(name, size): (String, u64)| {
+            Held::parse(&name)
+                .filter(|(_, held)| *held == Held { bytes: size, damaged: false })
+                .map(|(id, _)| (id, size))
+        };
+        Ok(self.0.objects()?.into_iter().filter_map(file).collect())
+    }
+
+    pub fn remove(&self, id: FileId, bytes: u64) -> io::Result<()> {
+        unless_missing(self.0.delete(&name(id, bytes)))
+    }
+
+    /// As [`Sealed::scan`], over `files`, which come with their sizes. Any damage fails it.
+    pub fn scan(
+        &self,
+        files: &BTreeMap<FileId, u64>,
+        feeders: &[FeederId],
+        windows: Range<Window>,
+        cursor: u64,
+        max_bytes: usize,
+    ) -> io::Result<RawPage> {
+        let (mut page, ids) = (RawPage::default(), Vec::from_iter(files.keys().copied()));
+        Scan { source: &(self, files), feeders: Feeders::new(feeders), windows }
+            .fill(&mut page, &ids, cursor, max_bytes)?;
+        Ok(page)
+    }
+}
+
+impl Source for (&Archive, &BTreeMap<FileId, u64>) {
+    const FILES_IN_A_PAGE: usize = 4;
+
+    fn attempt<T>(&self, id: FileId, read: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
+        read()
+            .map(Some)
+            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", name(id, self.1[&id]))))
+    }
+
+    fn open(&self, id: FileId) -> io::Result<SealedFile> {
+        self.0.file(id, self.1[&id])
+    }
+}
+
+/// For tests and the deterministic simulation.
+impl Bucket for MemoryDisk {
+    fn put(
+        &self,
+        name: &str,
+        bytes: u64,
+        source: &dyn Fn(Range<u64>) -> io::Result<Bytes>,
+    ) -> io::Result<()> {
+        let file: Box<dyn DiskFile> = self.create("upload")?;
+        file.write_all_at(&source(0..bytes)?, 0)?;
+        file.set_size(bytes)?;
+        file.sync()?;
+        self.rename("upload", name)?;
+        self.sync_folder()
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        read(&*self.open(name)?, range)
+    }
+
+    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.files())
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.remove(name).and_then(|()| self.sync_folder())
+    }
+}
