@@ -287,3 +287,20 @@ tests:
         eval_time: 19m
         exp_samples:
           - { labels: 'ALERTS{alertname="WallClockOff",alertstate="firing",node="coordinator:0",severity="warning"}', value: 1 }
+
+  # One disk is nearly full, one will be in 16 hours, and one has only just been started.
+  - interval: 1m
+    input_series:
+      - { series: 'nordlicht_disk_size_bytes{node="gateway:0"}', values: 1000x150 }
+      - { series: 'nordlicht_disk_free_bytes{node="gateway:0"}', values: 200x10 140x140 }
+      - { series: 'nordlicht_disk_size_bytes{node="gateway:1"}', values: 1000x150 }
+      - { series: 'nordlicht_disk_free_bytes{node="gateway:1"}', values: 1000-1x150 }
+      - { series: 'nordlicht_disk_size_bytes{node="gateway:2"}', values: _x120 1000x30 }
+      - { series: 'nordlicht_disk_free_bytes{node="gateway:2"}', values: _x120 1000-2x30 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="DiskFilling"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="DiskFilling"}'
+        eval_time: 140m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="DiskFilling",alertstate="firing",node="gateway:0",severity="warning"}', value: 1 }
+          - { labels: 'ALERTS{alertname="DiskFilling",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }

@@ -172,6 +172,17 @@ groups:
           summary: "{{ $labels.node }} found damaged data on its disk"
           runbook: docs/runbook.md#storagedamaged
 
+      - alert: DiskFilling
+        expr: >-
+          min by (node) (nordlicht_disk_free_bytes / nordlicht_disk_size_bytes) < 0.15 or
+          min by (node) (predict_linear(nordlicht_disk_free_bytes[2h], 86400) and
+          nordlicht_disk_free_bytes offset 2h) < 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.node }} is over 85% full, or will be full within a day"
+          runbook: docs/runbook.md#diskfilling
+
       - alert: HistoryNotSaved
         expr: max by (node) (rate(nordlicht_history_write_failures_total[1m])) > 0
         for: 1m

@@ -44,6 +44,9 @@ pub enum Config {
     Check {
         #[arg(required = true)]
         files: Vec<PathBuf>,
+        /// The size of the fleet, for how long the disks last [default: those of [fleet], or 1,700 a feeder]
+        #[arg(long)]
+        devices: Option<u64>,
     },
 }
 
@@ -66,7 +69,11 @@ impl Command {
                 let spec = ClusterSpec::load(&cluster_file)?;
                 let moved: Vec<_> = spec.nodes.iter().filter_map(|node| readdressed(&dir, node)).collect();
                 let cluster = provision(&spec, &dir)?;
-                moved.iter().for_each(|warning| eprintln!("warning: {warning}"));
+                let outlook = spec.outlook(None);
+                [moved, outlook.faults, outlook.warnings]
+                    .concat()
+                    .iter()
+                    .for_each(|it| eprintln!("warning: {it}"));
                 for node in &cluster.spec.nodes {
                     println!("{:<16}{}", node.id.to_string(), cluster.config_path(node.id).display());
                 }
@@ -75,9 +82,9 @@ impl Command {
                 }
                 println!("Back up {}, and keep it off the nodes.", cluster.path.join("admin").display());
             }
-            Self::Config(Config::Check { files }) => {
+            Self::Config(Config::Check { files, devices }) => {
                 for file in files {
-                    println!("{}: {}", file.display(), check(&file)?);
+                    println!("{}: {}", file.display(), check(&file, devices)?);
                 }
             }
             Self::Rotate { keys, dir } => println!("{}", rotate(keys, &dir)?),
@@ -105,7 +112,7 @@ fn place(info: &NodeInfo) -> String {
     format!("{}{public} in site {}", info.peer, info.site)
 }
 
-fn check(file: &Path) -> Result<String> {
+fn check(file: &Path, devices: Option<u64>) -> Result<String> {
     let keys: toml::Table = Source::read(file)?.parse()?;
     let has_any = |names: [&str; 2]| names.iter().any(|name| keys.contains_key(*name));
     Ok(if has_any(["id", "secrets_file"]) {
@@ -117,7 +124,17 @@ fn check(file: &Path) -> Result<String> {
     } else if has_any(["name", "servers"]) {
         format!("valid for concentrator {}", ConcentratorConfig::load(file)?.name)
     } else {
-        format!("a valid cluster of {} nodes", ClusterSpec::load(file)?.nodes.len())
+        let spec = ClusterSpec::load(file)?;
+        let outlook = spec.outlook(devices);
+        outlook.warnings.iter().for_each(|warning| eprintln!("warning: {}: {warning}", file.display()));
+        if !outlook.faults.is_empty() {
+            return Err(anyhow!(
+                "{}: {}; spread them over the sites",
+                file.display(),
+                outlook.faults.join("; ")
+            ));
+        }
+        format!("a valid cluster of {} nodes\n  {}", spec.nodes.len(), outlook.notes.join("\n  "))
     })
 }
 

@@ -16,13 +16,14 @@ mod logging;
 mod memory;
 mod node;
 mod provision;
+mod space;
 mod udp;
 mod wake;
 
 pub use clock::{steady_us, true_monotonic_us};
 pub use config::{
-    ApiTls, ClusterSpec, ConcentratorConfig, Counts, DrillConfig, Fleet, Initial, NodeConfig, NodeSpec,
-    Retention, Secrets, free_port,
+    ApiTls, ArchiveConfig, ArchiveKey, ClusterSpec, ConcentratorConfig, Counts, DrillConfig, Fleet, Initial,
+    NodeConfig, NodeSpec, Retention, Secrets, free_port,
 };
 pub use disk::RealDisk;
 pub use drill::{Cut, Direction, DrillControl, Faults, Party};

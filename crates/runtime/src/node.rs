@@ -15,6 +15,7 @@ use crate::clock::{steady_us, wall_us};
 use crate::drill::{Drill, VolatileDisk};
 use crate::folder;
 use crate::link::{LinkThread, Links, Receiver};
+use crate::space::SpaceGauge;
 use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, random, start_logging};
 
 /// The receiving side belongs to one thread. Everything else is on [`Handle`], to which it derefs.
@@ -34,6 +35,7 @@ pub struct Handle {
     pub boot: u64,
     links: Arc<Links>,
     disk: Arc<dyn Disk>,
+    space: SpaceGauge,
     drill: Option<Arc<Drill>>,
     clients: Option<std::net::SocketAddr>,
 }
@@ -54,8 +56,13 @@ impl Node {
         let (links, thread) = Links::start(config, drill.clone())?;
         tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
+        let space = SpaceGauge::start(&disk)?;
         let receiver = Receiver::new(links.clone());
-        Ok(Self { handle: Handle { id, boot, links, disk, drill, clients }, receiver, _thread: thread })
+        Ok(Self {
+            handle: Handle { id, boot, links, disk, space, drill, clients },
+            receiver,
+            _thread: thread,
+        })
     }
 
     pub fn handle(&self) -> Handle {
@@ -149,9 +156,10 @@ impl Handle {
         }
     }
 
-    /// Adds the links' counters, the process id and the state of its keys.
+    /// Adds the links' counters, the room on the disk, the process id and the state of its keys.
     pub fn add_counters(&self, report: &mut Report) {
         self.links.add_counters(report);
+        self.space.add_to(report);
         crate::counters::add_to(report, "log", "lines_dropped", crate::logging::lines_dropped());
         report.gauges.insert("pid".to_owned(), std::process::id().into());
     }

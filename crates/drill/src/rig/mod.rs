@@ -37,6 +37,7 @@ pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
         fleet: fleet(scenario),
         droop: Droop { deadband_mhz, full_mhz },
         retention: Retention { readings_age_s: scenario.retention_s, ..Retention::default() },
+        archive: None,
         nodes,
         concentrators: Vec::new(),
     }

@@ -27,6 +27,7 @@ pub enum Table {
     Fleet,
     Droop,
     Retention,
+    Archive,
     Node(usize),
     Concentrator(usize),
 }
@@ -46,6 +47,7 @@ impl Problem {
             fleet: Option<Spanned<IgnoredAny>>,
             droop: Option<Spanned<IgnoredAny>>,
             retention: Option<Spanned<IgnoredAny>>,
+            archive: Option<Spanned<IgnoredAny>>,
             node: Vec<Spanned<IgnoredAny>>,
             concentrator: Vec<Spanned<IgnoredAny>>,
         }
@@ -55,6 +57,7 @@ impl Problem {
             Table::Fleet => tables.fleet.as_ref(),
             Table::Droop => tables.droop.as_ref(),
             Table::Retention => tables.retention.as_ref(),
+            Table::Archive => tables.archive.as_ref(),
             Table::Node(index) => tables.node.get(index),
             Table::Concentrator(index) => tables.concentrator.get(index),
         };
@@ -71,12 +74,16 @@ impl ClusterSpec {
         Table::Fleet.blame(self.fleet.check())?;
         Table::Droop.blame(check_droop(self.droop))?;
         Table::Retention.blame(self.retention.check())?;
+        Table::Archive.blame(self.archive.as_ref().map_or(Ok(()), |archive| archive.place().map(drop)))?;
         let (mut ids, mut owners, mut sites) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
         for (index, node) in self.nodes.iter().enumerate() {
             let (id, here) = (node.id, Table::Node(index));
             here.blame(node.check())?;
             here.blame(require(ids.insert(id), || format!("{id} is listed twice")))?;
-            here.blame(require(id != crate::link::OPERATOR, || format!("the name {id} is reserved")))?;
+            here.blame(require(
+                ![crate::link::OPERATOR, Role::Gateway.node(u16::MAX)].contains(&id),
+                || format!("the name {id} is reserved"),
+            ))?;
             for address in [Some(node.peer), node.public].into_iter().flatten() {
                 if let Some(other) = owners.insert(address, id) {
                     return here.blame(Err(format!("{id} uses {address}, which {other} has already")));
@@ -175,6 +182,7 @@ impl Retention {
             ("windows_age_s", self.windows_age_s),
             ("seconds_age_s", self.seconds_age_s),
             ("minutes_age_s", self.minutes_age_s),
+            ("commands_age_s", self.commands_age_s),
         ];
         limits.into_iter().try_for_each(|(key, limit)| {
             let least = if key.ends_with("_s") { horizon_s } else { 1 };

@@ -9,7 +9,7 @@ use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Roster, Settings};
 use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
-use super::ConcentratorConfig;
+use super::{ArchiveConfig, ConcentratorConfig};
 use crate::files::{Source, node_id};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,7 @@ pub struct ClusterSpec {
     pub droop: Droop,
     #[serde(default)]
     pub retention: Retention,
+    pub archive: Option<ArchiveConfig>,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeSpec>,
     #[serde(default, rename = "concentrator", skip_serializing_if = "Vec::is_empty")]
@@ -123,7 +124,7 @@ pub struct Retention {
     pub readings_age_s: Option<u64>,
     /// For each gateway.
     pub readings_bytes: Option<u64>,
-    /// For each aggregator's windows of all lengths.
+    /// For each aggregator's windows of all lengths, and its commands.
     pub history_bytes: Option<u64>,
     /// For the 200 ms windows.
     pub windows_age_s: Option<u64>,
@@ -131,4 +132,5 @@ pub struct Retention {
     pub seconds_age_s: Option<u64>,
     /// For the windows of one minute.
     pub minutes_age_s: Option<u64>,
+    pub commands_age_s: Option<u64>,
 }

@@ -50,6 +50,7 @@ impl ClusterSpec {
             droop: Default::default(),
             repair_after_s: None,
             retention: Default::default(),
+            archive: None,
             nodes,
             concentrators: Vec::new(),
         })

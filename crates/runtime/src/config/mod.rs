@@ -1,12 +1,15 @@
 //! The cluster file, and the files of one node or concentrator that are made from it.
 
+mod archive;
 mod check;
 mod cluster;
 mod concentrator;
 mod loopback;
 mod node;
+mod outlook;
 mod secrets;
 
+pub use archive::{ArchiveConfig, ArchiveKey};
 pub use cluster::{ClusterSpec, Fleet, NodeSpec, Retention};
 pub use concentrator::ConcentratorConfig;
 pub use loopback::{Counts, free_port};

@@ -10,7 +10,7 @@ use nordlicht_core::{NodeId, NodeInfo, Role, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
 use super::check::{Problem, Table, require};
-use super::{Fleet, NodeSpec, Retention, Secrets};
+use super::{ArchiveConfig, Fleet, NodeSpec, Retention, Secrets};
 use crate::files::{Source, folder_of, node_id};
 
 /// Paths in the file are relative to its folder. [`NodeConfig::load`] resolves them.
@@ -30,6 +30,7 @@ pub struct NodeConfig {
     pub repair_after_s: Option<u64>,
     #[serde(default)]
     pub retention: Retention,
+    pub archive: Option<ArchiveConfig>,
     pub drill: Option<DrillConfig>,
     #[serde(rename = "coordinator")]
     pub coordinators: Vec<Coordinator>,
@@ -126,6 +127,7 @@ impl NodeConfig {
         Table::Retention.blame(self.retention.check())?;
         let check = || {
             self.spec().check()?;
+            self.archive.as_ref().map(ArchiveConfig::place).transpose()?;
             require(!self.coordinators.is_empty(), || "it names no coordinator".into())?;
             for Coordinator { id, .. } in &self.coordinators {
                 require(id.role == Role::Coordinator, || format!("{id} is not a coordinator"))?;

@@ -9,6 +9,7 @@ use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{KeyList, MasterKey, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use super::ArchiveKey;
 use crate::files::{Source, node_id};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -46,6 +47,7 @@ pub struct Secrets {
     pub(crate) key_list: Option<String>,
     pub(crate) token_public_key: Option<Key32>,
     pub(crate) api_tls: Option<ApiTls>,
+    pub(crate) archive_key: Option<ArchiveKey>,
     pub(crate) link: LinkSecrets,
 }
 
@@ -142,6 +144,12 @@ impl Secrets {
 
     pub fn api_tls(&self) -> Result<&ApiTls> {
         self.api_tls.as_ref().context("`api_tls` is missing")
+    }
+
+    pub fn archive_key(&self) -> Result<&ArchiveKey> {
+        self.archive_key
+            .as_ref()
+            .context("`archive_key` is missing; run `nordlicht init` again, and copy the secrets")
     }
 
     fn check(&self, id: NodeId) -> Result<()> {

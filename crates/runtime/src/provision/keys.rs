@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::certificates::{LinkAuthority, api_authority, api_certificate};
 use crate::config::{ElderKey, Key32, LinkGeneration, LinkSecrets};
 use crate::link::OPERATOR;
-use crate::{ApiTls, ClusterSpec, Secrets};
+use crate::{ApiTls, ArchiveKey, ClusterSpec, Secrets};
 
 const FORMER_TOKEN_KEYS: usize = 2;
 const FORMER_AUTHORITY_S: u64 = 86_400;
@@ -34,6 +34,7 @@ pub struct RootKeys {
     link_speaks: u16,
     /// Oldest first.
     link_roots: Vec<LinkRoot>,
+    pub archive: Option<ArchiveKey>,
     pub api_authority: ApiTls,
     api_certificates: BTreeMap<String, ApiCertificate>,
     /// The subcommands trust these for a while, since aggregators keep their certificates until they restart.
@@ -89,6 +90,7 @@ impl RootKeys {
     pub fn generate() -> Result<Self> {
         Ok(Self {
             cluster: None,
+            archive: None,
             former_tokens: Vec::new(),
             former_api_authorities: Vec::new(),
             telemetry: Key32::random(),
@@ -107,6 +109,9 @@ impl RootKeys {
     /// Notes the nodes that are new, and certifies the aggregators whose names are.
     pub fn admit(&mut self, spec: &ClusterSpec) -> Result<()> {
         self.list_keys();
+        if spec.archive.is_some() {
+            self.archive = Some(ArchiveKey::current(self.archive.take())?);
+        }
         if self.cluster.is_none() {
             self.cluster = Some(self.link_secrets(OPERATOR)?.cluster_name());
         }
@@ -200,6 +205,7 @@ impl RootKeys {
         let rotated = self.signed_list().map(|(_, list)| list).filter(|list| list.number() > 1);
         Ok(Secrets {
             cluster: self.cluster.clone(),
+            archive_key: self.archive.clone().filter(|_| matches!(id.role, Role::Gateway | Role::Aggregator)),
             telemetry_key: only(&[Role::Gateway], self.telemetry),
             control_key: only(&[Role::Relay], self.control),
             signing_key: only(&[Role::Controller], self.command),

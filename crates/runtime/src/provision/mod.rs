@@ -140,6 +140,11 @@ impl ClusterDir {
         self.keys.api_authorities()
     }
 
+    /// What this cluster's gateways know of the archive.
+    pub fn archive_secrets(&self) -> Result<Secrets> {
+        self.keys.secrets(self.spec.with_role(Role::Gateway).next().context("the cluster has no gateway")?.id)
+    }
+
     pub fn relay_addresses(&self) -> Vec<SocketAddr> {
         self.spec.with_role(Role::Relay).filter_map(|relay| relay.public).collect()
     }
@@ -247,6 +252,7 @@ impl ClusterDir {
             site: node.site(),
             repair_after_s: self.spec.repair_after_s.filter(|_| node.id.role == Role::Coordinator),
             retention: self.spec.retention,
+            archive: self.spec.archive.clone(),
             drill: self.spec.drill.then(|| DrillConfig { dir: "drill".into() }),
             coordinators: coordinators.map(|node| Coordinator { id: node.id, peer: node.peer }).collect(),
             initial: (node.id.role == Role::Coordinator).then(|| initial.clone()),

@@ -36,6 +36,34 @@ fn a_mistake_in_the_cluster_file_is_named_with_its_line() {
 }
 
 #[test]
+fn the_example_keeps_what_it_says_and_a_size_that_does_not_is_named() {
+    let outlook = load(EXAMPLE).unwrap().outlook(None);
+    assert_eq!([outlook.warnings, outlook.faults].concat(), [""; 0]);
+    assert!(outlook.notes[0].contains("7 days of readings take 14.5 TB"), "{:?}", outlook.notes);
+    let small = EXAMPLE.replace("22_000_000_000_000", "2_000_000_000_000\nhistory_bytes = 100_000_000_000");
+    let warnings = load(&small).unwrap().outlook(Some(4_000_000)).warnings;
+    assert!(warnings[0].starts_with("`readings_bytes` lasts 23.5 hours, not the 7 days"), "{warnings:?}");
+    assert!(warnings.last().unwrap().starts_with("`history_bytes` leaves 200 ms windows"), "{warnings:?}");
+}
+
+#[test]
+fn a_site_that_the_cluster_cannot_lose_is_named() {
+    for (node, harm) in
+        [("coordinator:1", "no lease"), ("gateway:1", "no reading"), ("controller:1", "no device")]
+    {
+        let moved =
+            EXAMPLE.replace(&format!("{node}\"\nsite = \"south"), &format!("{node}\"\nsite = \"north"));
+        let faults = load(&moved).unwrap().outlook(None).faults;
+        assert!(
+            faults.len() == 1 && faults[0].starts_with("site north") && faults[0].contains(harm),
+            "{faults:?}"
+        );
+    }
+    let two_sites = load(&EXAMPLE.replace("west", "north")).unwrap().outlook(None);
+    assert_eq!((two_sites.faults.len(), two_sites.warnings.len()), (0, 2));
+}
+
+#[test]
 fn each_node_gets_only_its_roles_secrets() {
     let cluster = Cluster::of(&load(EXAMPLE).unwrap());
     let token_key = hex::encode(cluster.dir.token_signing_key().to_bytes());

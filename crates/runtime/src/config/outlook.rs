@@ -1,0 +1,167 @@
+//! What a valid cluster file will come to: how long its disks last, and which site it can't lose.
+
+use std::collections::BTreeSet;
+
+use nordlicht_core::Role;
+
+use super::{ClusterSpec, Retention};
+
+// Measured on the simulator's fleet: see "Size and cost" in docs/storage.md.
+const SEALED_BYTES: f64 = 1.75;
+const LOG_BYTES: f64 = 2.9;
+const WINDOW_BYTES: [f64; 3] = [17.0, 19.0, 26.0];
+const COMMAND_BYTES_PER_REGION_S: f64 = 150.0;
+
+/// The horizon, a period that is filling, and the time to seal and trim.
+const LOG_S: f64 = 1500.0;
+const DEVICES_ON_A_FEEDER: u64 = 1700;
+const DAY_S: f64 = 86_400.0;
+
+#[derive(Default)]
+pub struct Outlook {
+    pub notes: Vec<String>,
+    /// Where the cluster will not do what its file seems to say.
+    pub warnings: Vec<String>,
+    /// The same, where losing one site would stop the cluster, and the file has enough sites to avoid that.
+    pub faults: Vec<String>,
+}
+
+impl ClusterSpec {
+    /// Without `devices` it takes those of `[fleet]`, or else a usual number for each feeder.
+    pub fn outlook(&self, devices: Option<u64>) -> Outlook {
+        let enrolled = self.fleet.feeder_sizes().into_iter().map(u64::from).sum();
+        let usual = u64::from(self.fleet.feeders) * DEVICES_ON_A_FEEDER;
+        let mut outlook = Outlook::default();
+        self.foresee_readings(
+            devices.unwrap_or(if enrolled > 0 { enrolled } else { usual }).max(1),
+            &mut outlook,
+        );
+        self.foresee_windows(&mut outlook);
+        self.foresee_sites(&mut outlook);
+        outlook
+    }
+
+    fn foresee_readings(&self, devices: u64, outlook: &mut Outlook) {
+        let gateways = self.with_role(Role::Gateway).count();
+        let readings_per_s = devices as f64 * 5.0 * 2.0 / gateways as f64;
+        let (rate, log) = (readings_per_s * SEALED_BYTES, readings_per_s * LOG_BYTES * LOG_S);
+        let note =
+            format!("{devices} devices fill each of {gateways} gateways with {} a day", size(rate * DAY_S));
+        let Retention { readings_age_s, readings_bytes, .. } = self.retention;
+        let wanted = match (&self.archive, readings_age_s) {
+            (Some(archive), age) if age.is_none_or(|age| archive.after_s < age) => {
+                Some(("after_s", archive.after_s))
+            }
+            (_, age) => age.map(|age| ("readings_age_s", age)),
+        };
+        let lasts = readings_bytes.map(|bytes| LOG_S + (bytes as f64 - log).max(0.0) / rate);
+        outlook.notes.push(match (wanted, lasts) {
+            (Some((key, age)), _) => {
+                let (age, needed) = (age as f64, log + age as f64 * rate);
+                if let Some(lasts) = lasts.filter(|lasts| *lasts < age) {
+                    outlook.warnings.push(format!(
+                        "`readings_bytes` lasts {}, not the {} of `{key}`; raise it to {}, or add gateways",
+                        time(lasts),
+                        time(age),
+                        size(needed)
+                    ));
+                }
+                let lasts = lasts.map(|lasts| format!(", and `readings_bytes` lasts {}", time(lasts)));
+                format!(
+                    "{note}: {} of readings take {}{}",
+                    time(age),
+                    size(needed),
+                    lasts.unwrap_or_default()
+                )
+            }
+            (None, Some(lasts)) => format!("{note}: `readings_bytes` lasts {}", time(lasts)),
+            (None, None) => format!("{note}, and nothing deletes readings"),
+        });
+        if self.archive.is_some() {
+            let rate = devices as f64 * 5.0 * SEALED_BYTES;
+            let most = readings_age_s.map(|age| format!(", up to {}", size(rate * age as f64)));
+            outlook.notes.push(format!(
+                "the archive grows by {} a day{}",
+                size(rate * DAY_S),
+                most.unwrap_or_default()
+            ));
+        }
+    }
+
+    fn foresee_windows(&self, outlook: &mut Outlook) {
+        let Retention { history_bytes, windows_age_s, seconds_age_s, minutes_age_s, commands_age_s, .. } =
+            self.retention;
+        let rate = |step: usize| f64::from(self.fleet.feeders) * WINDOW_BYTES[step] / [0.2, 1.0, 60.0][step];
+        // In the order in which `history_bytes` spares them.
+        let kinds = [
+            ("commands", commands_age_s, f64::from(self.fleet.regions) * COMMAND_BYTES_PER_REGION_S),
+            ("1 min windows", minutes_age_s, rate(2)),
+            ("1 s windows", seconds_age_s, rate(1)),
+            ("200 ms windows", windows_age_s, rate(0)),
+        ];
+        let (mut bounded, mut growth) = (0.0, 0.0);
+        for (kind, age, rate) in kinds {
+            let Some(age) = age.map(|age| age as f64) else {
+                growth += rate;
+                continue;
+            };
+            let lasts = history_bytes.map(|bytes| (bytes as f64 - bounded).max(0.0) / (rate + growth));
+            if let Some(lasts) = lasts.filter(|lasts| *lasts < age) {
+                outlook.warnings.push(format!(
+                    "`history_bytes` leaves {kind} {}, not {}",
+                    time(lasts),
+                    time(age)
+                ));
+            }
+            bounded += age * rate;
+        }
+        let mut note = format!("each aggregator needs {} for what has an age limit", size(bounded));
+        if growth > 0.0 {
+            note += &format!(", and {} a day for what has none", size(growth * DAY_S));
+            let lasts =
+                history_bytes.map(|bytes| (bytes as f64 - bounded) / growth).filter(|lasts| *lasts > 0.0);
+            note.extend(lasts.map(|lasts| format!(": `history_bytes` lasts {}", time(lasts))));
+        }
+        outlook.notes.push(note);
+    }
+
+    fn foresee_sites(&self, outlook: &mut Outlook) {
+        let sites = BTreeSet::from_iter(self.nodes.iter().map(|node| node.site()));
+        for site in sites.iter().filter(|_| sites.len() > 1) {
+            for role in Role::ALL {
+                let all = self.with_role(role).count();
+                let left = self.with_role(role).filter(|node| node.site() != *site).count();
+                let (needed, harm) = match role {
+                    Role::Coordinator => (all / 2 + 1, "no lease would be granted"),
+                    Role::Gateway if left == 0 => (2, "both copies of every reading would be gone"),
+                    Role::Gateway => (2, "no reading would be acked"),
+                    Role::Relay | Role::Controller => (1, "no device would get a command"),
+                    Role::Aggregator => (1, "the API and its history would be gone"),
+                };
+                // A role with no spare node claims nothing, and two sites can't share a majority.
+                let is_avoidable =
+                    all > needed && sites.len() > 2 && self.nodes.iter().all(|node| node.site.is_some());
+                let findings = if is_avoidable { &mut outlook.faults } else { &mut outlook.warnings };
+                findings.extend((left < needed).then(|| {
+                    format!("site {site} has {} of {all} {}s, so without it {harm}", all - left, role.name())
+                }));
+            }
+        }
+    }
+}
+
+fn size(bytes: f64) -> String {
+    amount(bytes, &[(1e15, "PB"), (1e12, "TB"), (1e9, "GB"), (1e6, "MB")])
+}
+
+fn time(seconds: f64) -> String {
+    amount(seconds, &[(365.0 * DAY_S, "years"), (DAY_S, "days"), (3600.0, "hours"), (60.0, "minutes")])
+}
+
+/// In the first unit of which it has two.
+fn amount(value: f64, units: &[(f64, &str)]) -> String {
+    let (unit, name) = units.iter().find(|(unit, _)| value >= 2.0 * unit).unwrap_or(&units[units.len() - 1]);
+    let digits =
+        if value / unit < 100.0 { format!("{:.1}", value / unit) } else { format!("{:.0}", value / unit) };
+    format!("{} {name}", digits.trim_end_matches(".0"))
+}
