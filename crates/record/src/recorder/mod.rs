@@ -263,7 +263,7 @@ impl Recorder {
     #[inline(always)]
     pub fn sampled(&mut self, device: usize, reading: &Reading, sample: Sample) {
         let (scheduled, now) = (sample.scheduled_us as Micros, sample.now_us as Micros);
-        self.observe(device, scheduled, reading.values.state.following());
+        self.observe(device, scheduled, reading.values.state.holds_command());
         let watch = &mut self.watches[device];
         let counted = scheduled >= self.zero;
         self.readings.sampled(watch, reading, scheduled, counted, sample.true_power_w);

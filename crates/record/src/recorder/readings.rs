@@ -61,7 +61,7 @@ impl Readings {
         }
         let state = reading.values.state;
         let battery = watch.owed() & (state.class() == Class::Battery);
-        let order = watch.obedience.order * i16::from(battery & state.following());
+        let order = watch.obedience.order * i16::from(battery & state.holds_command());
         let start = at - Micros::from(head.offset_ms()) * MILLISECOND;
         let sums = self.windows.sampled(watch.feeder, reading, start);
         sums.load_watt_eighths += i64::from(true_w) * i64::from(head.interval.eighths());
