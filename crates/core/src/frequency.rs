@@ -12,7 +12,7 @@ pub const AGREE_MHZ: u16 = 100;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spread {
     pub counts: [u32; 3],
-    /// The medians of the readings far below, of all, and of those far above. 0 for an empty group.
+    /// The median of each group, or 0 if it is empty.
     pub mhz: [u16; 3],
 }
 
@@ -52,6 +52,7 @@ impl Spread {
         self.counts.iter().copied().map(u64::from).sum()
     }
 
+    /// That of the middle group, so that readings far off don't even pull it to the edge of the honest noise.
     pub fn median_mhz(&self) -> Option<u16> {
         (self.readings() > 0).then_some(self.mhz[1])
     }
@@ -67,8 +68,10 @@ impl Spread {
         let below = if median - least > AGREE_MHZ { up_to(median - AGREE_MHZ - 1) } else { 0 };
         let above = if most - median > AGREE_MHZ { all - up_to(median + AGREE_MHZ) } else { 0 };
         let middle_of = |first: u32, count: u32| if count == 0 { 0 } else { ranked(first + (count - 1) / 2) };
+        let near = all - below - above;
+        let median = if below == above { median } else { middle_of(below, near) };
         Self {
-            counts: [below, all - below - above, above],
+            counts: [below, near, above],
             mhz: [middle_of(0, below), median, middle_of(all - above, above)],
         }
     }
@@ -122,7 +125,7 @@ mod tests {
     #[test]
     fn one_part_is_exact() {
         let spread = Spread::of(&[50_002, 45_000, 50_000, 60_000, 49_900, 45_010, 50_100, 45_020, 50_001]);
-        assert_eq!(spread, Spread { counts: [3, 5, 1], mhz: [45_010, 50_000, 60_000] });
+        assert_eq!(spread, Spread { counts: [3, 5, 1], mhz: [45_010, 50_001, 60_000] });
         assert_eq!(Spread::merged([spread, Spread::default()]), spread);
         assert_eq!(Spread::of(&[0, u16::MAX, u16::MAX]).counts, [1, 2, 0]);
         assert_eq!(Spread::of(&vec![50_000; 70_000]).counts, [0, 70_000, 0]);
@@ -137,7 +140,7 @@ mod tests {
             for liar in liars {
                 let share = |index| if index < feeders { stuck } else { 0 };
                 let median = region((0..100).map(|index| feeder(share(index), |_| 50_000, liar)));
-                assert!(median.abs_diff(50_000) <= 15, "{feeders} feeders with {stuck}%: {median}");
+                assert!(median.abs_diff(50_000) <= 3, "{feeders} feeders with {stuck}%: {median}");
             }
         }
     }

@@ -110,10 +110,8 @@ proptest! {
                 sum = sum.wrapping_add(fingerprint(row.window, row.slot(), row.seat));
                 *words.entry(row.seat as usize / 64).or_default() |= 1u64 << (row.seat % 64);
             }
-            let mut mhz: Vec<_> = rows.iter().map(|row| row.values.frequency_mhz).collect();
-            mhz.sort_unstable();
+            let mhz: Vec<_> = rows.iter().map(|row| row.values.frequency_mhz).collect();
             totals.breakdown.spread = Spread::of(&mhz);
-            prop_assert_eq!(plane.totals.breakdown.spread.median_mhz(), Some(mhz[(mhz.len() - 1) / 2]));
             prop_assert_eq!((plane.window, plane.slot), (rows[0].window, rows[0].slot()));
             prop_assert_eq!((plane.totals, plane.fingerprint), (totals, sum));
             prop_assert!(plane.words().eq(words));

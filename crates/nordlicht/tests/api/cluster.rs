@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -44,7 +44,8 @@ impl Drop for Paused {
 pub struct Cluster {
     pub client: Client,
     _up: Running,
-    dir: TempDir,
+    dir: PathBuf,
+    _folder: TempDir,
     /// One cluster at a time, since two cores can't carry more.
     _turn: MutexGuard<'static, ()>,
 }
@@ -52,12 +53,26 @@ pub struct Cluster {
 impl Cluster {
     /// Returns when every region is controlled and covered.
     pub fn start() -> Self {
+        Self::of(|_| format!("up --devices {DEVICES} --dir cluster"))
+    }
+
+    /// The same for the cluster of a drill, which is never judged.
+    pub fn playing(scenario: &str) -> Self {
+        Self::of(|folder| {
+            std::fs::write(folder.join("scenario.toml"), scenario).unwrap();
+            "drill scenario.toml --out drill".to_owned()
+        })
+    }
+
+    /// `line` gives the subcommand, which runs in the folder.
+    fn of(line: impl FnOnce(&Path) -> String) -> Self {
         static TURN: Mutex<()> = Mutex::new(());
-        let (turn, dir) = (TURN.lock().unwrap_or_else(PoisonError::into_inner), TempDir::new().unwrap());
-        let mut up = nordlicht();
-        up.args(["up", "--devices", &DEVICES.to_string(), "--dir"]).arg(dir.path()).stdout(Stdio::null());
-        let up = Running(up.spawn().unwrap());
-        let client = eventually("the cluster's files", || Client::open(dir.path()).ok());
+        let (turn, folder) = (TURN.lock().unwrap_or_else(PoisonError::into_inner), TempDir::new().unwrap());
+        let (mut up, line) = (nordlicht(), line(folder.path()));
+        let up =
+            Running(up.args(line.split(' ')).current_dir(&folder).stdout(Stdio::null()).spawn().unwrap());
+        let dir = folder.path().join(if line.starts_with("drill") { "drill/cluster" } else { "cluster" });
+        let client = eventually("the cluster's files", || Client::open(&dir).ok());
         for index in 0..client.urls().len() {
             eventually("a healthy cluster", || {
                 let status = client.only(index).status().ok()?;
@@ -65,11 +80,11 @@ impl Cluster {
                 (well && status.one_copy.is_empty()).then_some(())
             });
         }
-        Self { client, _up: up, dir, _turn: turn }
+        Self { client, _up: up, dir, _folder: folder, _turn: turn }
     }
 
     pub fn dir(&self) -> &Path {
-        self.dir.path()
+        &self.dir
     }
 
     pub fn try_run(&self, line: &str) -> Output {

@@ -7,4 +7,5 @@ mod cluster;
 mod common;
 mod crowds;
 mod orders;
+mod power;
 mod windows;

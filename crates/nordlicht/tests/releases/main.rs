@@ -74,6 +74,7 @@ fn gateways_hold_two_copies_of_every_exported_reading() {
             assert!(disk.list().unwrap().iter().any(|name| name.ends_with(".idx")));
             let store = Store::open(disk, Retention::FOREVER).unwrap();
             for block in store.reader().scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).unwrap().blocks {
+                assert!(block.planes().all(|plane| !plane.totals.has_breakdown()), "format 1 has none");
                 let mut rows = Vec::new();
                 block.rows(&mut rows).unwrap();
                 for row in rows.into_iter().filter(|row| row.window < release.until()) {
@@ -110,6 +111,7 @@ fn aggregators_hold_the_sums_of_those_readings_and_the_commands() {
                 {
                     commands += row.commands.len() as i64;
                     for cell in &row.cells {
+                        assert_eq!(cell.has_breakdown(), cell.readings == 0, "format 1 has none");
                         sums[0] += i64::from(cell.readings);
                         sums[1] += cell.watt_eighths / 8;
                         sums[2] += cell.frequency_sum_mhz as i64;
