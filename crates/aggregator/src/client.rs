@@ -14,7 +14,7 @@ use nordlicht_wire::{DeviceId, FeederId, Window};
 use serde::de::DeserializeOwned;
 use ureq::Body;
 use ureq::http::Response;
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use crate::failover::{self, Pulse};
 use crate::reply::*;
@@ -61,10 +61,16 @@ pub struct Client {
 }
 
 impl Client {
-    /// `urls` have no path. `https` ones are trusted if `ca_pem` signed their certificate.
+    /// `urls` have no path. `https` ones are trusted if an authority in `ca_pem` signed their certificate.
     pub fn new(urls: Vec<String>, token: &str, ca_pem: Option<&str>) -> anyhow::Result<Self> {
         anyhow::ensure!(!urls.is_empty(), "the cluster has no aggregator");
-        let roots = ca_pem.map(|pem| Certificate::from_pem(pem.as_bytes())).transpose()?;
+        let mut roots = Vec::new();
+        for item in parse_pem(ca_pem.unwrap_or_default().as_bytes()) {
+            if let PemItem::Certificate(certificate) = item? {
+                roots.push(certificate);
+            }
+        }
+        anyhow::ensure!(ca_pem.is_none() || !roots.is_empty(), "the authority's file holds no certificate");
         let tls = TlsConfig::builder()
             .unversioned_rustls_crypto_provider(crypto())
             .root_certs(RootCerts::from(roots));
@@ -94,7 +100,7 @@ impl Client {
         let reader = Self::new(
             dir.api_urls(),
             &mint(&dir, TokenRole::Analyst, local_user())?,
-            Some(dir.api_ca_pem()),
+            Some(&dir.api_authorities_pem()),
         )?;
         Ok(Self { order_bearer: format!("Bearer {}", mint(&dir, TokenRole::Admin, local_user())?), ..reader })
     }
@@ -315,7 +321,12 @@ impl Client {
 
 /// A new token, signed with the admin key in `dir`.
 pub fn mint(dir: &ClusterDir, role: TokenRole, name: String) -> anyhow::Result<String> {
-    Ok(Token { id: rand::random(), name, role, expires_ms: None }.mint(&dir.token_signing_key())?)
+    sign(dir, &Token { id: rand::random(), name, role, expires_ms: None })
+}
+
+/// Nodes accept it before and after they take up a new token key.
+pub fn sign(dir: &ClusterDir, token: &Token) -> anyhow::Result<String> {
+    Ok(token.mint_for_all([dir.token_signing_key()].into_iter().chain(dir.former_token_keys()))?)
 }
 
 /// The name for a token whose maker gives none.

@@ -12,6 +12,8 @@ use crate::ClusterTime;
 
 /// Names the format, and is signed with the claims, so that no other signed message passes for a token.
 const PREFIX: &str = "nl1.";
+/// Bounds the work that a stranger's token causes.
+const MAX_SIGNATURES: usize = 3;
 pub const MAX_NAME_BYTES: usize = 64;
 
 /// What a token allows. Tokens hold a role by its place in this list.
@@ -77,6 +79,14 @@ pub enum TokenError {
 
 impl Token {
     pub fn mint(&self, admin_key: &SigningKey) -> Result<String, TokenError> {
+        self.mint_for_all([admin_key.clone()])
+    }
+
+    /// A token that each of these keys accepts, for a cluster whose nodes don't all have the newest yet.
+    pub fn mint_for_all(
+        &self,
+        admin_keys: impl IntoIterator<Item = SigningKey>,
+    ) -> Result<String, TokenError> {
         if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) || self.name.contains(char::is_control) {
             return Err(TokenError::BadName);
         }
@@ -86,8 +96,8 @@ impl Token {
         };
         let claims = claims.expect("claims always encode");
         let signed = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(claims));
-        let signature = URL_SAFE_NO_PAD.encode(admin_key.sign(signed.as_bytes()).to_bytes());
-        Ok(format!("{signed}.{signature}"))
+        let signatures = admin_keys.into_iter().flat_map(|key| key.sign(signed.as_bytes()).to_bytes());
+        Ok(format!("{signed}.{}", URL_SAFE_NO_PAD.encode(signatures.collect::<Vec<_>>())))
     }
 
     /// The claims of `text`, if the admin key signed them and `revoked` says no of their id.
@@ -99,8 +109,13 @@ impl Token {
         let decode = |part| URL_SAFE_NO_PAD.decode(part).map_err(|_| TokenError::Malformed);
         let (signed, signature) = text.rsplit_once('.').ok_or(TokenError::Malformed)?;
         let claims = decode(signed.strip_prefix(PREFIX).ok_or(TokenError::Malformed)?)?;
-        let signature = Signature::from_slice(&decode(signature)?).map_err(|_| TokenError::Malformed)?;
-        admin_key.verify_strict(signed.as_bytes(), &signature).map_err(|_| TokenError::Forged)?;
+        let signatures = decode(signature)?;
+        let (signatures @ [_, ..], []) = signatures.as_chunks() else { return Err(TokenError::Malformed) };
+        let is_valid =
+            |bytes| admin_key.verify_strict(signed.as_bytes(), &Signature::from_bytes(bytes)).is_ok();
+        if !signatures.iter().take(MAX_SIGNATURES).any(is_valid) {
+            return Err(TokenError::Forged);
+        }
         let (mut token, rest): (Self, _) =
             postcard::take_from_bytes(&claims).map_err(|_| TokenError::Malformed)?;
         if !rest.is_empty() {

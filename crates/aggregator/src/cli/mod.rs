@@ -2,6 +2,7 @@
 
 mod orders;
 mod status;
+mod stop;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -110,7 +111,7 @@ impl Command {
                     role,
                     expires_ms,
                 };
-                token.mint(&ClusterDir::open(&dir)?.token_signing_key())?
+                client::sign(&ClusterDir::open(&dir)?, &token)?
             }
             Self::Order(order) => order.run()?,
         };

@@ -22,7 +22,7 @@ pub enum Command {
     Arm(Region),
     /// Return a region's devices to their own schedules.
     Disarm(Region),
-    /// Have every region behave as disarmed, until `resume`.
+    /// Have every region behave as disarmed, until `resume`. With --dir it needs no aggregator.
     EmergencyStop(Target),
     /// Lift the emergency stop.
     Resume(Target),
@@ -169,7 +169,11 @@ fn region(text: &str) -> Result<String, &'static str> {
 fn give(client: &Client, path: &str, body: &impl Serialize) -> Result<String, Error> {
     let body = serde_json::to_vec(body).expect("orders encode");
     let done: Done = client.post(&format!("/v1/{path}"), "application/json", &body)?;
-    Ok(format!("Done, from map version {}.", done.map_version))
+    Ok(in_words(done.map_version))
+}
+
+fn in_words(map_version: u64) -> String {
+    format!("Done, from map version {map_version}.")
 }
 
 impl Region {
@@ -189,7 +193,7 @@ impl Command {
             Self::Dispatch { region, dispatch } => region.give("dispatch", &dispatch)?,
             Self::ClearDispatch(region) => region.give("dispatch/clear", &())?,
             Self::Droop { region, droop, force } => region.give(&format!("droop{force}"), &droop)?,
-            Self::EmergencyStop(cluster) => give(&cluster.client()?, "emergency-stop", &())?,
+            Self::EmergencyStop(cluster) => in_words(super::stop::emergency_stop(cluster)?),
             Self::Resume(cluster) => give(&cluster.client()?, "resume", &())?,
             Self::FeederLimit { cluster, feeder, watts, force, .. } => give(
                 &cluster.client()?,

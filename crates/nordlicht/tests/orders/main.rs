@@ -1,0 +1,8 @@
+//! Orders under faults, the emergency stop, data folders and backups, on real processes.
+
+mod cluster;
+#[path = "../common/mod.rs"]
+mod common;
+mod defaults;
+mod linearizable;
+mod stop;

@@ -1,0 +1,58 @@
+//! The emergency stop is always there.
+
+use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use nordlicht_aggregator::reply::Basis;
+use nordlicht_core::Role;
+
+use crate::cluster::{Cluster, spec, turn};
+
+#[test]
+fn it_needs_no_aggregator() {
+    let (_turn, mut cluster) = (turn(), Cluster::with_devices());
+    let aggregators = [0, 1].map(|index| Role::Aggregator.node(index));
+    aggregators.iter().for_each(|node| cluster.signal(*node, SIGSTOP));
+    cluster.run("emergency-stop");
+    aggregators.iter().for_each(|node| cluster.signal(*node, SIGCONT));
+    cluster.await_status("the first stop", |status| status.emergency_stop);
+    cluster.run("resume");
+
+    let leader = cluster.leader();
+    aggregators.into_iter().chain([leader]).for_each(|node| cluster.kill(node));
+    cluster.run("rotate links");
+    cluster.run("rotate tokens");
+    cluster.run("emergency-stop");
+    cluster.start_all();
+    cluster.await_status("the second stop", |status| {
+        status.regions.iter().all(|it| it.basis == Some(Basis::EmergencyStop))
+    });
+}
+
+#[test]
+fn orders_work_in_every_step_of_a_rotation_of_tokens_and_certificates() {
+    let (_turn, mut spec) = (turn(), spec());
+    // Only an aggregator that listens beyond loopback uses TLS.
+    for node in spec.nodes.iter_mut().filter(|node| node.id.role == Role::Aggregator) {
+        node.listen = node.public.map(|public| ([0, 0, 0, 0], public.port()).into());
+    }
+    let mut cluster = Cluster::start(&spec);
+    let with_token = |cluster: &Cluster, token: &str| {
+        let apis = cluster.dir.api_urls().into_iter().map(|url| format!("--api {url}")).collect::<Vec<_>>();
+        let mut stop = cluster.command(&format!("emergency-stop --ca both.pem {}", apis.join(" ")));
+        stop.env("NORDLICHT_TOKEN", token).output().unwrap().status.success()
+    };
+    for roles in [[Role::Aggregator, Role::Coordinator], [Role::Coordinator, Role::Aggregator]] {
+        let authority = |cluster: &Cluster| std::fs::read_to_string(cluster.path("api-ca.pem")).unwrap();
+        let (old_token, old_authority) = (cluster.run("token --role operator"), authority(&cluster));
+        cluster.run("rotate tokens");
+        cluster.run("rotate api");
+        std::fs::write(cluster.path("both.pem"), old_authority + &authority(&cluster)).unwrap();
+        let (token, nodes) = (cluster.run("token --role operator"), cluster.nodes());
+        let restarts = roles.iter().flat_map(|role| nodes.iter().filter(|node| node.role == *role)).map(Some);
+        for node in [None].into_iter().chain(restarts) {
+            node.into_iter().for_each(|node| cluster.restart(*node));
+            assert!(with_token(&cluster, &token), "after {node:?}");
+            cluster.run("resume");
+        }
+        assert!(!with_token(&cluster, &old_token));
+    }
+}
