@@ -3,7 +3,7 @@
 use aegis::aegis128l::Aegis128L;
 
 use crate::bytes::{Reader, Writer};
-use crate::{Ack, Hello, Join, Key, KeyList, Reading, Route, Seat, Vote, Welcome};
+use crate::{Ack, HeadroomReport, Hello, Join, Key, KeyList, Reading, Route, Seat, Vote, Welcome};
 
 pub const HEADER: usize = 16;
 pub const TAG: usize = 16;
@@ -22,6 +22,7 @@ pub enum Kind {
     KeyList = 0x90,
     /// Signed, not sealed. It fills the rest of its datagram.
     Command = 0xA0,
+    Headroom = 0xB0,
     Vote = 0xC0,
 }
 
@@ -38,6 +39,7 @@ impl Kind {
             6 => (Self::Welcome, Welcome::LEN),
             9 => (Self::KeyList, KeyList::FRAME),
             10 => (Self::Command, bytes.len()),
+            11 => (Self::Headroom, HeadroomReport::LEN),
             12 => (Self::Vote, Vote::LEN),
             _ => return None,
         })

@@ -8,6 +8,7 @@
 mod bytes;
 mod command;
 mod frame;
+mod headroom;
 mod key_list;
 mod keys;
 mod reading;
@@ -20,6 +21,7 @@ mod vote;
 pub use command::{Anchor, Command, CommandHead, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use frame::{Frames, HEADER, Kind, Rejected, TAG, frames};
+pub use headroom::{Headroom, HeadroomReport, ScaledHeadroom};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey};
 pub use reading::{Ack, Class, Mode, Reading, ReadingHead, Refusal, State, Values, Verdict};

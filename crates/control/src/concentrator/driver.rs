@@ -190,7 +190,9 @@ impl Concentrator<'_> {
             return Err(Cause::Stranger);
         }
         for frame in frames(contents) {
-            let Ok((kind @ (Kind::Reading | Kind::Join | Kind::Hello | Kind::Vote), frame)) = frame else {
+            let Ok((kind @ (Kind::Reading | Kind::Headroom | Kind::Join | Kind::Hello | Kind::Vote), frame)) =
+                frame
+            else {
                 return Err(Cause::Malformed);
             };
             if kind.seat(frame).is_some_and(|seat| !self.config.feeders.contains(&seat.feeder)) {

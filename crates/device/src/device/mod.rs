@@ -1,6 +1,7 @@
 //! One device: it samples, sends, resends, finds its gateway and obeys.
 
 mod greetings;
+mod headroom;
 mod readings;
 mod retries;
 
@@ -50,8 +51,9 @@ pub struct Contacts {
     /// When a signed command last came that the device could not apply.
     last_expired: Option<DeviceTime>,
     id: DeviceId,
-    /// Keeps the nonces of joins and votes apart.
+    /// Keeps the nonces of joins, votes and headroom reports apart.
     counter: u32,
+    reporter: headroom::Reporter,
     last_vote_mhz: u16,
     has_concentrator: bool,
     /// A bit for each relay whose last word was that the device is not enrolled.
@@ -76,6 +78,8 @@ pub struct Device<B, C = Contacts> {
     seat: Seat,
     /// A gateway has refused its seat, and has saved nothing since.
     unseated: bool,
+    /// The windows until it reports its headroom.
+    report_in: u8,
     last_ack: DeviceTime,
     contacts: C,
     backlog: B,
@@ -115,6 +119,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             last_expired: None,
             id: provision.id,
             counter: 0,
+            reporter: headroom::Reporter::default(),
             last_vote_mhz: 0,
             has_concentrator: provision.has_concentrator,
             turned_away: 0,
@@ -132,6 +137,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             bundled: provision.has_concentrator,
             overtaken: false,
             unseated: false,
+            report_in: 0,
             last_ack: now,
             contacts: keep(contacts),
             backlog,
@@ -188,8 +194,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.schedule.may_sample(&slot) {
             self.sample(now, &slot, host);
         }
-        let silent = now.ms_since(self.last_ack) >= ACK_SILENCE_MS
-            || now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
+        let unacked = now.ms_since(self.last_ack) >= ACK_SILENCE_MS;
+        if unacked {
+            self.report_soon();
+        } else if slot.leads {
+            self.tend_headroom(now, Window::of_ms(slot.time_ms), host);
+        }
+        let silent = unacked || now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
         if slot.leads && (silent || now >= self.greet_at) {
             self.seek(now, Window::of_ms(slot.time_ms), host);
         }

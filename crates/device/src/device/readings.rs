@@ -134,6 +134,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.resend_all();
             self.overtaken = true;
         }
+        if gateways[0] != self.contacts().owner {
+            self.report_soon();
+        }
         let contacts = self.contacts_mut();
         [contacts.owner, contacts.fallback] = gateways;
     }

@@ -2,6 +2,7 @@
 
 mod bench;
 mod greetings;
+mod headroom;
 mod nonces;
 mod orders;
 mod readings;

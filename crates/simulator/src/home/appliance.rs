@@ -1,7 +1,7 @@
 //! The hardware behind a device: what it draws by itself, and how it answers an activation.
 
 use fastrand::Rng;
-use nordlicht_wire::{Class, FULL_ACTIVATION};
+use nordlicht_wire::{Class, FULL_ACTIVATION, Headroom};
 
 use super::WINDOW_US;
 
@@ -84,6 +84,12 @@ impl Appliance {
             self.shed_w = (f32::from(self.shed_w) * share) as u16;
             self.take_w = (f32::from(self.take_w) * share) as u16;
         }
+    }
+
+    /// `extra_w` is what its home draws on top.
+    pub fn headroom(&self, extra_w: f32) -> Headroom {
+        let baseline_w = (self.schedule_w + extra_w).round() as i32;
+        Headroom { baseline_w, up_w: self.shed_w.into(), down_w: self.take_w.into() }
     }
 
     #[inline(always)]

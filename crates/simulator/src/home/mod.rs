@@ -285,6 +285,7 @@ impl Home {
         self.household.powered = true;
         papers.boot = world.factory.boot;
         self.device = Device::boot_with(&provision, papers.boot, start, ShortBacklog::default(), Box::new);
+        self.device.set_headroom(start, self.household.appliance.headroom(0.0));
         world.unseated += 1;
         world.hold(index, 1);
         self.set_alarm(world, index, now_us);
@@ -318,6 +319,15 @@ impl Home {
             let reachable = world.network.lines[index as usize].faults & fault::UNREACHABLE == 0;
             self.give_up(world, index, now_us, if reachable { Outcome::Held } else { Outcome::Unreachable });
         }
+    }
+
+    /// An overload has raised its demand, or has ended.
+    #[inline(never)]
+    pub fn update_headroom(&mut self, world: &World, index: u32, now_us: u64) {
+        let is_overloaded = world.network.lines[index as usize].faults & fault::OVERLOAD != 0;
+        let extra_w = if is_overloaded { world.overload_w[usize::from(self.household.feeder)] } else { 0.0 };
+        self.device
+            .set_headroom(self.household.clock.read(now_us), self.household.appliance.headroom(extra_w));
     }
 
     pub fn set_drift(&mut self, world: &mut World, index: u32, now_us: u64, ppm: i32) {

@@ -227,6 +227,9 @@ impl Home {
             return;
         }
         self.read_mail(world, index, now_us);
+        if world.network.lines[index as usize].faults & fault::OVERLOAD != 0 {
+            self.update_headroom(world, index, now_us);
+        }
         let Self { household, device } = self;
         let (mut due, clock) = (device.next_wake(), household.clock);
         // Its drill is over. Commands stop with the readings, and the whole fleet would ask the relays why.

@@ -220,6 +220,9 @@ impl Shard {
                 _ => {}
             }
             world.set_faults(home, faults);
+            if matches!(effect, Some(DeviceEffect::Overload { .. })) {
+                self.homes[home as usize].update_headroom(world, home, now_us);
+            }
         }
     }
 

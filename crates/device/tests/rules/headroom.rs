@@ -1,0 +1,54 @@
+//! When a device reports its headroom.
+
+use crate::bench::*;
+
+fn battery(baseline_w: i32) -> Headroom {
+    Headroom { baseline_w, up_w: 3000, down_w: 4000 }
+}
+
+/// Runs with acks for so many windows, and returns each report with its window and its gateway's port.
+fn reports(
+    bench: &mut Bench,
+    windows: usize,
+    baseline_w: impl Fn(usize) -> i32,
+) -> Vec<(usize, u16, HeadroomReport)> {
+    let mut reports = Vec::new();
+    for window in 0..windows {
+        bench.device.set_headroom(bench.now, battery(baseline_w(window)));
+        bench.hellos(1, [true; 2]);
+        let opened = |(to, _, frame): &(std::net::SocketAddr, bool, Vec<u8>)| {
+            Some((window, to.port(), HeadroomReport::open(frame, &TELEMETRY).ok()?))
+        };
+        reports.extend(bench.wires.sent.iter().filter_map(opened));
+    }
+    reports
+}
+
+#[test]
+fn a_steady_device_reports_at_once_and_then_every_twenty_seconds() {
+    let sent = reports(&mut Bench::served(SEAT, u8::MAX), 500, |window| 500 + window as i32 % 2 * 40);
+    assert_eq!((sent[0].0, sent[0].2.seat, sent[0].2.headroom), (0, SEAT, battery(500).into()));
+    assert!(sent.len() >= 5 && sent[1..].windows(2).all(|pair| pair[1].0 - pair[0].0 == 100), "{sent:?}");
+    assert!(sent.is_sorted_by(|a, b| a.2.number < b.2.number));
+}
+
+#[test]
+fn a_change_is_reported_at_once_and_a_flicker_takes_one_frame_in_twenty() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    let sent = reports(&mut bench, 50, |window| if window < 40 { 500 } else { 2500 });
+    assert!(sent.iter().any(|(window, _, report)| (*window, report.headroom) == (40, battery(2500).into())));
+    let flickering = reports(&mut bench, 1000, |window| window as i32 % 3 * 1000).len();
+    assert!((30..=50).contains(&flickering), "{flickering}");
+}
+
+#[test]
+fn a_new_gateway_and_one_that_was_silent_hear_it_within_a_second() {
+    let mut bench = Bench::served(SEAT, u8::MAX);
+    reports(&mut bench, 110, |_| 500);
+    let route =
+        Route { seat: SEAT, version: 2, servers: Servers::Gateways, addresses: [address(11), address(12)] };
+    bench.receive(&route.seal(&TELEMETRY, 1));
+    assert!(matches!(reports(&mut bench, 6, |_| 500)[..], [(_, 11, _)]));
+    bench.hellos(8, [false, true]);
+    assert_eq!(reports(&mut bench, 6, |_| 500).len(), 1);
+}

@@ -1,0 +1,112 @@
+//! What a device could give and take, and what it would draw if left alone.
+
+use crate::bytes::Reader;
+use crate::frame::{open, seal};
+use crate::{HEADER, Key, Kind, Reading, Rejected, Seat, TAG, Values};
+
+/// Watts. At an activation `a` from 0 to 1 a device draws `baseline_w - a * up_w`, and at `-a`,
+/// `baseline_w + a * down_w`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Headroom {
+    pub baseline_w: i32,
+    pub up_w: u32,
+    pub down_w: u32,
+}
+
+/// A [`Headroom`] as it travels, in units of `2^scale` watts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScaledHeadroom {
+    baseline: i16,
+    up: u16,
+    down: u16,
+    scale: u8,
+}
+
+impl ScaledHeadroom {
+    /// Enough for [`Values::MAX_POWER_W`], and for headroom of twice that.
+    const MAX_SCALE: u8 = 5;
+}
+
+const _: () = assert!((i16::MAX as i32) << ScaledHeadroom::MAX_SCALE >= Values::MAX_POWER_W);
+
+impl From<Headroom> for ScaledHeadroom {
+    /// In the finest unit that fits. What fits none saturates.
+    fn from(Headroom { baseline_w, up_w, down_w }: Headroom) -> Self {
+        let largest = baseline_w.unsigned_abs().saturating_mul(2).max(up_w).max(down_w);
+        let scale = (16u32.saturating_sub(largest.leading_zeros()) as u8).min(Self::MAX_SCALE);
+        let side = |watts: u32| u16::try_from(watts >> scale).unwrap_or(u16::MAX);
+        let baseline = (baseline_w >> scale).clamp(i16::MIN.into(), i16::MAX.into()) as i16;
+        Self { baseline, up: side(up_w), down: side(down_w), scale }
+    }
+}
+
+impl From<ScaledHeadroom> for Headroom {
+    #[inline(always)]
+    fn from(ScaledHeadroom { baseline, up, down, scale }: ScaledHeadroom) -> Self {
+        Self {
+            baseline_w: i32::from(baseline) << scale,
+            up_w: u32::from(up) << scale,
+            down_w: u32::from(down) << scale,
+        }
+    }
+}
+
+/// Device to gateway. It is neither acked nor saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeadroomReport {
+    pub seat: Seat,
+    /// The boot count, and then a counter that rises within a boot. They are the nonce, so no clock can repeat it.
+    pub number: (u32, u32),
+    pub headroom: ScaledHeadroom,
+}
+
+impl HeadroomReport {
+    /// That of a reading, so that it leaves a concentrator's datagrams all of one size.
+    pub const LEN: usize = HEADER + 6 + TAG;
+
+    pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
+        let ScaledHeadroom { baseline, up, down, scale } = self.headroom;
+        seal(key, Kind::Headroom as u8 | scale, |writer| {
+            writer.seat(self.seat).uint::<4>(self.number.0).uint::<4>(self.number.1).uint::<2>(0u8);
+            writer.uint::<2>(baseline.cast_unsigned()).uint::<2>(up).uint::<2>(down);
+        })
+    }
+
+    pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
+        let plain = open::<{ Self::LEN }>(key, Kind::Headroom, frame)?;
+        let (mut head, mut body) = (Reader(&plain), Reader(&plain[HEADER..]));
+        let scale = Some(head.u8() & 15)
+            .filter(|scale| *scale <= ScaledHeadroom::MAX_SCALE)
+            .ok_or(Rejected::Malformed)?;
+        let headroom =
+            ScaledHeadroom { baseline: body.u16().cast_signed(), up: body.u16(), down: body.u16(), scale };
+        Ok(Self { seat: head.seat(), number: (head.u32(), head.u32()), headroom })
+    }
+}
+
+const _: () = assert!(HeadroomReport::LEN == Reading::LEN);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_home_is_exact_and_a_megawatt_is_within_32_w() {
+        let carried = |baseline_w, up_w, down_w| {
+            let (seat, key) = (Seat { feeder: 7, index: 70_000 }, Key([3; 16]));
+            let sent = HeadroomReport {
+                seat,
+                number: (2, 9),
+                headroom: Headroom { baseline_w, up_w, down_w }.into(),
+            };
+            assert_eq!(HeadroomReport::open(&sent.seal(&key), &key), Ok(sent));
+            assert_eq!(HeadroomReport::open(&sent.seal(&key), &Key([4; 16])), Err(Rejected::Forged));
+            let Headroom { baseline_w, up_w, down_w } = sent.headroom.into();
+            (baseline_w, up_w, down_w)
+        };
+        assert_eq!(carried(-32_767, 65_535, 1), (-32_767, 65_535, 1));
+        assert_eq!(carried(32_768, 5, 0), (32_768, 4, 0));
+        assert_eq!(carried(-1_000_000, 2_000_000, 63), (-1_000_000, 2_000_000, 32));
+        assert_eq!(carried(i32::MIN, u32::MAX, 0), (-1_048_576, 2_097_120, 0));
+    }
+}
