@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use nordlicht_wire::FULL_ACTIVATION;
 use rustc_hash::FxHashMap;
 
 use super::Watched;
@@ -24,10 +25,22 @@ struct Acting {
 
 const RIGHT: Micros = Micros::MAX;
 
+#[derive(Clone)]
+struct Zone {
+    /// The orders that are not the wrong way, from when.
+    bounds: Vec<(Micros, RangeInclusive<i16>)>,
+    /// By order, from the lowest: the place in `bounds` from which on all allow it.
+    right_since: Vec<u32>,
+}
+
+#[inline(always)]
+fn rank(order: i16) -> usize {
+    (order + FULL_ACTIVATION) as usize
+}
+
 pub struct WrongWays {
     devices: Vec<Acting>,
-    /// By zone: the orders that are not the wrong way, from when.
-    bounds: Vec<Vec<(Micros, RangeInclusive<i16>)>>,
+    zones: Vec<Zone>,
     /// By `settling_ms` and length: the first such stretch with its device, and how many there were.
     stretches: FxHashMap<(u32, Micros), (Micros, usize, u64)>,
     /// Devices stop sampling then, so nothing later counts.
@@ -45,9 +58,11 @@ impl WrongWays {
             settling_ms,
             honest: true,
         };
+        let bounds = vec![(Micros::MIN, -FULL_ACTIVATION..=FULL_ACTIVATION)];
+        let zone = Zone { bounds, right_since: vec![0; rank(FULL_ACTIVATION) + 1] };
         Self {
             devices: devices.iter().map(acting).collect(),
-            bounds: vec![vec![(Micros::MIN, i16::MIN..=i16::MAX)]; zones],
+            zones: vec![zone; zones],
             stretches: FxHashMap::default(),
             end: Micros::MAX,
         }
@@ -58,15 +73,25 @@ impl WrongWays {
     }
 
     pub fn allow(&mut self, zone: usize, at: Micros, orders: RangeInclusive<i16>) {
-        if self.bounds[zone].last().is_none_or(|last| last.1 != orders) {
-            self.bounds[zone].push((at, orders));
+        let Zone { bounds, right_since } = &mut self.zones[zone];
+        let before = bounds[bounds.len() - 1].1.clone();
+        if before == orders {
+            return;
         }
+        for (old, new) in [(*before.start(), *orders.start()), (*before.end(), *orders.end())] {
+            for order in (old.min(new)..=old.max(new)).filter(|it| before.contains(it) != orders.contains(it))
+            {
+                right_since[rank(order)] =
+                    if orders.contains(&order) { bounds.len() as u32 } else { u32::MAX };
+            }
+        }
+        bounds.push((at, orders));
     }
 
     #[inline]
     pub fn acts(&mut self, device: usize, at: Micros, order: i16) {
         self.catch_up(device, at);
-        self.devices[device].order = order;
+        self.devices[device].order = order.clamp(-FULL_ACTIVATION, FULL_ACTIVATION);
     }
 
     pub fn set_honest(&mut self, device: usize, at: Micros, honest: bool) {
@@ -75,35 +100,105 @@ impl WrongWays {
     }
 
     /// Goes through the time from the device's last change to `now`.
-    #[inline]
+    #[inline(always)]
     fn catch_up(&mut self, device: usize, now: Micros) {
         let acting = &mut self.devices[device];
-        let (now, bounds) = (now.min(self.end).max(acting.since), &self.bounds[usize::from(acting.zone)]);
-        let first = acting.bounds as usize;
-        for (place, (from, allowed)) in (first..).zip(&bounds[first..]).take_while(|row| row.1.0 <= now) {
-            let (at, wrong) = (acting.since.max(*from), acting.honest && !allowed.contains(&acting.order));
-            if wrong {
-                acting.wrong_from = acting.wrong_from.min(at);
-            } else if acting.wrong_from != RIGHT {
-                let from = std::mem::replace(&mut acting.wrong_from, RIGHT);
-                let key = (acting.settling_ms, (at - from + MILLISECOND - 1) / MILLISECOND * MILLISECOND);
-                self.stretches.entry(key).or_insert((from, device, 0)).2 += 1;
-            }
-            acting.bounds = place as u32;
+        let (now, zone) = (now.min(self.end).max(acting.since), &self.zones[usize::from(acting.zone)]);
+        // In a swing, every device changes its order every few milliseconds, and nearly all were right throughout.
+        let last = zone.bounds.len() - 1;
+        if acting.wrong_from == RIGHT
+            && zone.right_since[rank(acting.order)] <= acting.bounds
+            && zone.bounds[last].0 <= now
+        {
+            (acting.since, acting.bounds) = (now, last as u32);
+        } else {
+            self.go_through(device, now);
         }
-        acting.since = now;
+    }
+
+    #[inline(never)]
+    fn go_through(&mut self, device: usize, now: Micros) {
+        let Acting { mut since, order, honest, zone, .. } = self.devices[device];
+        while since < now {
+            let (acting, bounds) = (&mut self.devices[device], &self.zones[usize::from(zone)].bounds);
+            let later =
+                bounds[acting.bounds as usize + 1..].iter().take_while(|next| next.0 <= since).count();
+            acting.bounds += later as u32;
+            let place = acting.bounds as usize;
+            let until = bounds.get(place + 1).map_or(now, |next| next.0.min(now));
+            if honest && !bounds[place].1.contains(&order) {
+                acting.wrong_from = acting.wrong_from.min(since);
+            } else if acting.wrong_from != RIGHT {
+                self.end_stretch(device, since);
+            }
+            since = until;
+        }
+        self.devices[device].since = now;
+    }
+
+    fn end_stretch(&mut self, device: usize, at: Micros) {
+        let acting = &mut self.devices[device];
+        let from = std::mem::replace(&mut acting.wrong_from, RIGHT);
+        let key = (acting.settling_ms, (at - from + MILLISECOND - 1) / MILLISECOND * MILLISECOND);
+        self.stretches.entry(key).or_insert((from, device, 0)).2 += 1;
+    }
+
+    fn stop(&mut self, device: usize, now: Micros) {
+        self.catch_up(device, now);
+        if self.devices[device].wrong_from != RIGHT {
+            self.end_stretch(device, self.devices[device].since);
+        }
     }
 
     pub fn finish(mut self, part: &mut Part, watches: &[super::Watch]) {
-        for device in 0..self.devices.len() {
-            self.acts(device, part.summary.ended_us, 0);
-            self.catch_up(device, part.summary.ended_us);
-        }
+        (0..self.devices.len()).for_each(|device| self.stop(device, part.summary.ended_us));
         let row = |((settling_ms, lasted_us), (from_us, device, times)): (_, (_, usize, _))| {
             let seat = watches[device].seat;
             WrongWay { settling_ms, lasted_us, times, from_us, feeder: seat.feeder, seat: seat.index }
         };
-        part.wrong_ways = self.stretches.into_iter().map(row).filter(|row| row.lasted_us > 0).collect();
+        part.wrong_ways = self.stretches.into_iter().map(row).collect();
         part.wrong_ways.sort_unstable_by_key(|row| (row.settling_ms, row.lasted_us));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::Seat;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Law;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+        #[test]
+        fn finds_what_a_look_at_every_millisecond_does(
+            course in prop::collection::vec(
+                (prop::option::of(49_650..50_350), prop::option::weighted(0.2, -1000..=1000i16)),
+                1..200,
+            )
+        ) {
+            let mut watch = WrongWays::new(&[Watched { seat: Seat::default(), zone: 0, trip_us: 0, settling_ms: 0 }], 1);
+            let (mut allowed, mut order, mut wrong) = (-1000..=1000, 0, Vec::new());
+            for (at, &(mhz, acted)) in (0..).step_by(1000).zip(&course) {
+                if let Some(mhz) = mhz {
+                    allowed = Law::default().right_way(f64::from(mhz) / 1000.0);
+                    watch.allow(0, at, allowed.clone());
+                }
+                if let Some(acted) = acted {
+                    order = acted;
+                    watch.acts(0, at, order);
+                }
+                wrong.push(!allowed.contains(&order));
+            }
+            watch.stop(0, 1000 * course.len() as Micros);
+            let expected = wrong.split(|wrong| !wrong).map(|run| 1000 * run.len() as Micros).filter(|&us| us > 0);
+            let found = watch.stretches.iter().flat_map(|(key, row)| std::iter::repeat_n(key.1, row.2 as usize));
+            let sorted = |mut lengths: Vec<Micros>| {
+                lengths.sort_unstable();
+                lengths
+            };
+            prop_assert_eq!(sorted(found.collect()), sorted(expected.collect()));
+        }
     }
 }
