@@ -43,11 +43,13 @@ impl Heard {
         }
     }
 
-    pub fn count(&mut self, now: Micros) {
+    /// A meter that has just stuck counts as such before it is heard again.
+    pub fn count(&mut self, now: Micros, faults: &[Fault]) {
         self.meters.retain(|_, (at, _)| now < *at + HEARD_FOR);
         for region in 0..REGIONS {
             let heard = self.meters.iter().filter(|(seat, _)| seat.feeder % REGIONS == region);
-            if heard.map(|(_, &(_, stuck))| if stuck { 1 } else { -1 }).sum::<i32>() > 0 {
+            let lies = heard.map(|(seat, &(_, stuck))| stuck || faults.contains(&Fault::Stuck(seat.feeder)));
+            if lies.map(|lies| if lies { 1 } else { -1 }).sum::<i32>() > 0 {
                 self.misled.insert(region, now);
             }
         }
@@ -71,6 +73,17 @@ impl World {
             }
             let lasted = now - home.right_at;
             self.oracle.tally.wrong_way_us = self.oracle.tally.wrong_way_us.max(lasted);
+            self.oracle.require(
+                lasted <= ALLOWED + Micros::from(home.meter.kind.settling_ms()) * MS,
+                now,
+                || {
+                    format!(
+                        "device {} has acted the wrong way for {} ms, on {response}",
+                        home.id,
+                        lasted / MS
+                    )
+                },
+            );
         }
     }
 }

@@ -103,7 +103,7 @@ impl World {
                 self.servers.iter_mut().for_each(|server| server.old_disk = server.disk.snapshot());
             }
             self.step(now <= obeying);
-            self.oracle.heard.count(now);
+            self.oracle.heard.count(now, &self.network.faults);
             if now <= obeying {
                 self.demand_right_way();
             }
