@@ -34,6 +34,8 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
     let ack =
         Ack { seat: SEAT, verdict: Verdict::Saved, first: head.window().minus(1), slots: 0x101, credit: 4 };
     let join = Join { seat: SEAT, servers: Servers::Gateways, boot: 3, counter: 1 };
+    let headroom = Headroom { baseline_w: -400, up_w: 3000, down_w: 4500 }.into();
+    let report = HeadroomReport { seat: SEAT, number: (3, 3), headroom };
     let route = Route { seat: SEAT, version: 12, servers: Servers::Gateways, addresses: gateways };
     let hello = Hello {
         device: 70_000,
@@ -96,6 +98,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         ("vote for it: counter 2, no news".into(), vote.seal(&control).into()),
         ("ack: saved, slot 0 of windows 8999999999 and 9000000000, credit 4".into(), ack.seal(&telemetry).into()),
         ("join: counter 1".into(), join.seal(&telemetry).into()),
+        ("headroom: counter 3, scale 0, baseline -400 W, up 3000 W, down 4500 W".into(), report.seal(&telemetry).into()),
         ("route: version 12, 192.0.2.1:7001, [2001:db8::2]:7002".into(), route.seal(&telemetry, 1).into()),
         ("hello: direct, counter 2, round trip 10 ms".into(), hello.seal(&control).into()),
         ("hello: the same, 5 s after the boot and before any welcome; counter 52".into(), waiting.seal(&control).into()),
@@ -128,6 +131,7 @@ fn is_accepted(bytes: &[u8]) -> bool {
     Reading::open(bytes, &telemetry).is_ok()
         || Ack::open(bytes, &telemetry).is_ok()
         || Join::open(bytes, &telemetry).is_ok()
+        || HeadroomReport::open(bytes, &telemetry).is_ok()
         || Route::open(bytes, &telemetry).is_ok()
         || Hello::open(bytes, &control).is_ok()
         || Welcome::open(bytes, &control).is_ok()
