@@ -8,7 +8,7 @@ use std::sync::{Mutex, PoisonError};
 
 use nordlicht_control::live::Tally;
 use nordlicht_store::Encoder;
-use nordlicht_wire::{Ack, FeederId, Reading};
+use nordlicht_wire::{Ack, FeederId};
 
 use crate::counters::Counters;
 use crate::ledger::Ledger;
@@ -25,8 +25,7 @@ pub struct Hand {
     /// Frames opened that were not live readings.
     pub credit_spent: u32,
     pub tallies: Vec<Tally>,
-    /// The live readings that vote on the frequency.
-    pub votes: Vec<Reading>,
+
     pub refusals: Vec<(SocketAddr, [u8; Ack::LEN])>,
 }
 

@@ -120,7 +120,7 @@ impl Gateway {
         });
         for hand in &mut self.hands[..hands] {
             hand.tallies.drain(..).for_each(|tally| self.live.add(&tally));
-            hand.votes.drain(..).for_each(|reading| self.live.vote(time, &reading));
+
             hand.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
             self.credit.spent += std::mem::take(&mut hand.credit_spent);
         }

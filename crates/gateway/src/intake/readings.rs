@@ -111,8 +111,8 @@ impl Desk {
             if matches!(sort, Sort::Old) {
                 chair.quota.old = chair.quota.old.saturating_add(head.interval.eighths().into());
                 context.hand.credit_spent += 1;
-            } else if tally.add(&head, &values) {
-                context.hand.votes.push(Reading { head: Reading::head_of(frame), values });
+            } else {
+                tally.add(&head, &values);
             }
         }
         if !genuine {

@@ -67,10 +67,11 @@ fn opened(frame: &[u8]) -> Ack {
 }
 
 impl Bench {
-    fn take(&mut self, frames: &[[u8; Reading::LEN]]) {
+    /// Returns the load that they add.
+    fn take(&mut self, frames: &[[u8; Reading::LEN]]) -> Tally {
         let Self { desk, roll, ledger, hand, hurried, now_ms, steady_since, unsettled } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], 1).into());
-        let tally = &mut Tally::new(0, u32::MAX);
+        let tally = &mut Tally::new(0);
         desk.take(
             &intake::Run { feeder: 0, from, frames },
             &mut Context {
@@ -85,6 +86,7 @@ impl Bench {
                 hand,
             },
         );
+        *tally
     }
 
     fn refusals(&self) -> Vec<Verdict> {
@@ -124,7 +126,7 @@ fn forged_unknown_and_early_frames_change_nothing() {
     bench.take(&forged.chain([reading(12, 0), reading(0, -1000)].map(sealed)).collect::<Vec<_>>());
     let counters = &bench.hand.counters;
     assert_eq!((counters.rejected_forged, counters.rejected_unknown_seat, counters.shed_early), (20, 1, 1));
-    assert!(bench.desk.rows.is_empty() && bench.refusals().is_empty() && bench.hand.votes.is_empty());
+    assert!(bench.desk.rows.is_empty() && bench.refusals().is_empty());
 
     bench.take(&[reading(0, 0), reading(0, 1000)].map(sealed));
     assert_eq!(bench.desk.rows.len(), 2, "neither the slots nor the quota were spent");
@@ -138,8 +140,7 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
     assert_eq!(bench.desk.close(NOW, CREDIT).readings, 3);
     bench.desk.rows.clear();
 
-    bench.take(&frames);
-    assert_eq!(bench.hand.votes.len(), 1, "a replay has no second vote");
+    assert_eq!(bench.take(&frames), Tally::new(0), "a replay adds no load");
     let mut receipts = bench.desk.close(NOW, CREDIT);
     assert!(receipts.readings == 0 && receipts.fresh.frames.is_empty());
     receipts.confirm(|window| window == NOW.minus(15));
@@ -220,7 +221,7 @@ fn a_hurried_desk_opens_new_readings_and_only_a_few_overdue_duplicates() {
     bench.take(&[&overdue[..], &[sealed(reading(0, 600))]].concat());
     bench.hurried = true;
     bench.take(&[reading(0, 600), reading(0, 0), reading(1, 3000)].map(sealed));
-    overdue.iter().for_each(|frame| bench.take(&[*frame]));
+    overdue.iter().for_each(|frame| _ = bench.take(&[*frame]));
     let counters = &bench.hand.counters;
     assert_eq!((bench.desk.rows.len(), counters.duplicates_accepted, counters.shed_duplicates), (13, 8, 3));
 }
@@ -233,7 +234,7 @@ fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
     bench.take(&[&recent[..], &[overdue]].concat());
     bench.desk.close(NOW, CREDIT);
 
-    recent.iter().for_each(|frame| bench.take(&[*frame; 4]));
+    recent.iter().for_each(|frame| _ = bench.take(&[*frame; 4]));
     bench.take(&[overdue]);
     let repeats = bench.desk.close(NOW, CREDIT).repeats;
     let acked = |seat| repeats.iter().map(|(it, ..)| opened(&it.frame)).find(|ack| ack.seat.index == seat);
@@ -244,7 +245,7 @@ fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
 #[test]
 fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
     let mut bench = bench();
-    (2..100).for_each(|step| bench.take(&[sealed(reading(0, 200 * step))]));
+    (2..100).for_each(|step| _ = bench.take(&[sealed(reading(0, 200 * step))]));
     bench.take(&[reading(0, 0), reading(1, 5000)].map(sealed));
     let taken = usize::from(2 * CREDIT + 2);
     assert_eq!((bench.desk.rows.len(), bench.hand.counters.shed_over_credit), (taken + 2, 98 - taken as u64));
