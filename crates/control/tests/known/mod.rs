@@ -96,7 +96,9 @@ impl World {
         let (mut devices, mut servers) = (self.devices(&mut rng), Servers::new(self));
         let mut sizes = BTreeMap::new();
         devices.iter().flatten().for_each(|device| *sizes.entry(device.seat.feeder).or_default() += 1);
-        servers.estimator.configure(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id))));
+        servers
+            .estimator
+            .configure(&Vec::from_iter(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id)))));
         let mut quota = NOMINAL_QUOTA;
         let each_ms = |ms| {
             for device in

@@ -1,5 +1,7 @@
 //! The table of a region's members: what each said last, how long its votes take, and whether it is a suspect.
 
+use std::collections::BTreeSet;
+
 use nordlicht_core::message::digest::Vote;
 use nordlicht_wire::{FeederId, Seat};
 use rustc_hash::FxHashMap;
@@ -11,12 +13,25 @@ use crate::known::panel::MEMBERS;
 const MAX_MEMBERS: usize = 20 * MEMBERS as usize;
 /// A silent member's row is kept for this long.
 const MEMORY_US: u64 = 60_000_000;
+/// The step by which a member's usual delay follows its votes. It keeps up with any clock's drift.
+const DELAY_STEP_US: i32 = 400;
+/// More late votes in a row than this are no stall.
+const LATE_VOTES: u8 = 5;
 /// A member that repeats its value so often in a row looks frozen,
 const FROZEN_REPEATS: u8 = 3;
 /// and for this long after.
 const FROZEN_US: u64 = 5_000_000;
 /// A feeder dissents once so many of its votes in a row are far from the estimate, over at least so long.
 const FEEDER_DISSENT: (u32, u64) = (16, 20_000);
+
+/// Who has no say in a poll.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Suspects {
+    /// Members and feeders that keep disagreeing with the estimate.
+    Dissenters,
+    /// Also those that look frozen. They may be honest, so this poll is only ever taken beside the other.
+    AndFrozen,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Member {
@@ -27,11 +42,13 @@ pub struct Member {
     /// The rest is of its latest vote, and of those just before.
     pub relay: u16,
     pub mhz: u16,
+    pub earlier_mhz: u16,
     pub sampled_us: u64,
     /// Above the estimate, when it came.
     pub offset_mhz: i16,
-    /// From sample to relay, with its clock's error.
-    delays_us: [i32; 3],
+    /// The usual time from sample to relay, with its clock's error.
+    pub delay_us: i32,
+    late_votes: u8,
     repeats: u8,
     far_votes: u8,
     frozen_until_us: u64,
@@ -39,9 +56,13 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn usual_delay_us(&self) -> i32 {
-        let [a, b, c] = self.delays_us;
-        a.clamp(b.min(c), b.max(c))
+    /// The delay follows the median in small steps. It follows a clock that was set too, but not a passing stall.
+    fn follow(&mut self, delay_us: i32) {
+        let error_us = delay_us - self.delay_us;
+        self.late_votes = if error_us > DELAY_STEP_US { self.late_votes.saturating_add(1) } else { 0 };
+        let has_shifted = self.late_votes > LATE_VOTES || error_us < -10 * DELAY_STEP_US;
+        self.delay_us +=
+            if has_shifted { error_us * 3 / 4 } else { error_us.clamp(-DELAY_STEP_US, DELAY_STEP_US) };
     }
 
     fn is_far(&self) -> bool {
@@ -57,6 +78,7 @@ pub struct Feeder {
     pub id: FeederId,
     pub enrolled: u32,
     pub relays: [u16; 2],
+
     /// Its latest votes in a row that were far from the estimate, and when the first arrived.
     far: (u32, u64),
     is_dissenter: bool,
@@ -68,18 +90,25 @@ pub struct Members {
     places: FxHashMap<Seat, u32>,
     /// In the order of their ids.
     pub feeders: Vec<Feeder>,
-    /// Where most members repeat their values, that is the meters' way and no fault.
-    repeats_are_rare: bool,
+    /// Their pairs of relays, each once.
+    pub pairs: BTreeSet<[u16; 2]>,
+    /// Some members look frozen, but not most. Then it would be the meters' way, and no fault.
+    has_frozen: bool,
     pub dropped: u64,
 }
 
 impl Members {
-    pub fn configure(&mut self, feeders: impl Iterator<Item = (FeederId, u32, [u16; 2])>) {
+    /// `feeders` are in the order of their ids. Returns whether they have changed, which moves the rows.
+    pub fn configure(&mut self, feeders: impl Iterator<Item = (FeederId, u32, [u16; 2])> + Clone) -> bool {
+        if feeders.clone().eq(self.feeders.iter().map(|it| (it.id, it.enrolled, it.relays))) {
+            return false;
+        }
         let feeder =
             |(id, enrolled, relays)| Feeder { id, enrolled, relays, far: (0, 0), is_dissenter: false };
         self.feeders = feeders.map(feeder).collect();
-        self.feeders.sort_unstable_by_key(|feeder| feeder.id);
+        self.pairs = self.feeders.iter().map(|feeder| feeder.relays).collect();
         self.retain(|_| true);
+        true
     }
 
     /// Drops the rows of members that are long silent or no longer asked. That moves the other rows.
@@ -107,9 +136,10 @@ impl Members {
         if row.repeats >= FROZEN_REPEATS {
             row.frozen_until_us = sampled_us + FROZEN_US;
         }
+        row.earlier_mhz = row.mhz;
         (row.rank, row.relay, row.mhz, row.sampled_us) = (vote.rank, relay, mhz, sampled_us);
         row.offset_mhz = mhz.wrapping_sub(estimate_mhz) as i16;
-        row.delays_us = [delay_us, row.delays_us[0], row.delays_us[1]];
+        row.follow(delay_us);
         let feeder = &mut self.feeders[usize::from(row.feeder)];
         if row.is_far() {
             row.far_votes = row.far_votes.saturating_add(1);
@@ -123,10 +153,15 @@ impl Members {
         true
     }
 
+    /// The ways in which each poll is taken, the more suspicious first.
+    pub fn suspects(&self) -> &'static [Suspects] {
+        &[Suspects::AndFrozen, Suspects::Dissenters][usize::from(!self.has_frozen)..]
+    }
+
     /// A suspect has no say, except with a new value that backs the estimate. So it counts again once it mends.
     #[inline]
-    pub fn abstains(&self, row: &Member) -> bool {
-        let is_frozen = self.repeats_are_rare && row.looks_frozen();
+    pub fn abstains(&self, row: &Member, suspects: Suspects) -> bool {
+        let is_frozen = suspects == Suspects::AndFrozen && row.looks_frozen();
         if row.is_far() {
             is_frozen || row.is_dissenter || self.feeders[usize::from(row.feeder)].is_dissenter
         } else {
@@ -144,7 +179,7 @@ impl Members {
             sides[usize::from(row.offset_mhz > 0)] += u32::from(row.is_far());
         }
         // A little over half, since a minority of the meters can be that much of the panel.
-        self.repeats_are_rare = 100 * suspects <= 55 * heard;
+        self.has_frozen = (5 * heard..=55 * heard).contains(&(100 * suspects));
         if 2 * sides[0].max(sides[1]) >= heard {
             return;
         }
@@ -168,8 +203,9 @@ impl Members {
             self.dropped += 1;
             return None;
         }
-        let (seat, delays_us, place) = (vote.seat, [delay_us; 3], self.rows.len() as u32);
-        let (rank, relay, mhz, sampled_us, offset_mhz, repeats, far_votes, frozen_until_us, is_dissenter) =
+        let (seat, late_votes, place) = (vote.seat, 0, self.rows.len() as u32);
+        let (mhz, earlier_mhz) = (vote.frequency_mhz, vote.frequency_mhz);
+        let (rank, relay, sampled_us, offset_mhz, repeats, far_votes, frozen_until_us, is_dissenter) =
             Default::default();
         self.rows.push(Member {
             seat,
@@ -177,9 +213,11 @@ impl Members {
             rank,
             relay,
             mhz,
+            earlier_mhz,
             sampled_us,
             offset_mhz,
-            delays_us,
+            delay_us,
+            late_votes,
             repeats,
             far_votes,
             frozen_until_us,

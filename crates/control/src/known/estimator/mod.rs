@@ -14,7 +14,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_core::message::digest::Vote;
 use nordlicht_wire::{FeederId, WINDOW_MS};
 
-use self::members::Members;
+use self::members::{Member, Members};
 use self::rule::{Direction, Poll};
 use self::schedule::{Schedule, Voters};
 use crate::known::panel::{NOMINAL_QUOTA, Panel};
@@ -26,16 +26,17 @@ const WINDOW_US: u64 = WINDOW_MS * 1000;
 /// A member is heard while its latest sample is no older. No command rests on an older one.
 const HEARD_US: u64 = 270_000;
 /// How much later than the quick members' a vote may be. One that is missing for longer is not waited for.
-const STALL_US: u64 = 40_000;
+const STALL_US: u64 = 42_000;
 /// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
 const ALIVE_US: u64 = 700_000;
 /// The fewest meters that speak for a region, unless it has fewer than twice as many.
 const QUORUM: u32 = 16;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
 const SILENCE_US: u64 = 60_000;
-/// Between polls of all members. A census comes as often, and so much later for each member.
-const POLL_US: u64 = 4_000;
+/// All members are polled this often for each of them, so that the work grows no faster than the votes.
+const POLL_US_EACH: u64 = 1;
 const CENSUS_US_EACH: u64 = 8;
+const FEW_ROWS: usize = 500;
 const RESCHEDULE_US: u64 = 500_000;
 
 /// What the last census found.
@@ -96,9 +97,11 @@ impl Default for Estimator {
 }
 
 impl Estimator {
-    /// Takes the region's feeders, each with the devices enrolled on it and its two relays.
-    pub fn configure(&mut self, feeders: impl Iterator<Item = (FeederId, u32, [u16; 2])>) {
-        self.members.configure(feeders);
+    /// Takes the region's feeders in the order of their ids, each with the devices enrolled on it and its two relays.
+    pub fn configure(&mut self, feeders: &[(FeederId, u32, [u16; 2])]) {
+        if !self.members.configure(feeders.iter().copied()) {
+            return;
+        }
         self.panel = Panel::of(self.members.feeders.iter().map(|feeder| feeder.enrolled).sum());
         self.schedule.rebuild(&self.members, self.last_vote_us.saturating_sub(ALIVE_US));
     }
@@ -125,17 +128,20 @@ impl Estimator {
 
     /// Call it after new votes, and at least every 25 ms.
     pub fn update(&mut self, now: ClusterTime) {
-        let now_us = now.0;
-        if now_us.abs_diff(self.census.at_us) >= POLL_US + CENSUS_US_EACH * self.members.rows.len() as u64 {
+        let (now_us, rows) = (now.0, self.members.rows.len().max(FEW_ROWS) as u64);
+        if now_us.abs_diff(self.census.at_us) >= CENSUS_US_EACH * rows {
             self.take_census(now_us);
         }
         if std::mem::take(&mut self.has_news) {
             self.take_poll(Voters::Quick, now_us);
         }
-        if now_us.abs_diff(self.polled_us) >= POLL_US {
+        if now_us.abs_diff(self.polled_us) >= POLL_US_EACH * rows {
             self.polled_us = now_us;
             self.members.judge_feeders(now_us);
             self.take_poll(Voters::All, now_us);
+            if self.poll.misses_many() {
+                self.take_poll(Voters::Remaining, now_us);
+            }
         }
     }
 
@@ -176,24 +182,28 @@ impl Estimator {
     }
 
     fn take_poll(&mut self, voters: Voters, now_us: u64) {
-        self.poll.start(self.census.meters);
-        self.schedule.poll(voters, &self.members, now_us, &mut self.poll);
-        for direction in [Direction::Down, Direction::Up] {
-            let oldest_us = self.opposed_us(direction) + if voters == Voters::All { STALL_US } else { 0 };
-            if let Some((mhz, since_us)) = self.poll.furthest(self.estimate_mhz, direction, oldest_us) {
-                return self.move_to(mhz, direction, since_us, now_us);
+        for &suspects in self.members.suspects() {
+            self.poll.start(self.census.meters);
+            self.schedule.poll(voters, suspects, &self.members, &mut self.poll);
+            for direction in [Direction::Down, Direction::Up] {
+                let oldest_us =
+                    self.opposed_us(direction) + if voters != Voters::Quick { STALL_US } else { 0 };
+                if let Some((mhz, since_us)) = self.poll.furthest(self.estimate_mhz, direction, oldest_us) {
+                    self.move_to(mhz, direction, since_us, now_us);
+                }
             }
         }
     }
 
     fn take_census(&mut self, now_us: u64) {
         let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
+        let suspects = self.members.suspects()[0];
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
         for row in self.members.rows.iter().filter(|row| row.sampled_us >= alive_us) {
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
             heard += u32::from(row.sampled_us >= heard_us);
-            abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row));
+            abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects));
         }
         let asked = self.panel.members(self.quota);
         let quorum = QUORUM.min(asked.div_ceil(2)).max(1);
@@ -222,13 +232,20 @@ impl Estimator {
     fn count_all(&mut self, now_us: u64) {
         let heard_us = now_us.saturating_sub(HEARD_US);
         for direction in [Direction::Down, Direction::Up] {
-            self.poll_everyone(direction, heard_us, 0);
+            // Its last two votes must agree, since the minority of a moment ago may not be today's.
+            self.poll_everyone(direction, heard_us, 0, |row| {
+                if direction == Direction::Up {
+                    row.mhz.min(row.earlier_mhz)
+                } else {
+                    row.mhz.max(row.earlier_mhz)
+                }
+            });
             if let Some((mhz, _)) = self.poll.furthest(self.estimate_mhz, direction, 0) {
                 return self.move_to(mhz, direction, heard_us, now_us);
             }
             let deviation = i32::from(self.estimate_mhz) - i32::from(NOMINAL_MHZ);
             if -deviation * direction as i32 > NEAR_MHZ.into() {
-                self.poll_everyone(direction, heard_us, heard_us);
+                self.poll_everyone(direction, heard_us, heard_us, |row| row.mhz);
                 let halfway_mhz = i32::from(NOMINAL_MHZ) + deviation / 2 - 2 * direction as i32;
                 self.census.is_doubted = self.poll.proves(halfway_mhz, direction, 0).is_some();
             }
@@ -236,12 +253,19 @@ impl Estimator {
     }
 
     /// Polls the members that have voted since `listed_us`. Votes from before `heard_us` are missing.
-    fn poll_everyone(&mut self, direction: Direction, heard_us: u64, listed_us: u64) {
+    fn poll_everyone(
+        &mut self,
+        direction: Direction,
+        heard_us: u64,
+        listed_us: u64,
+        vote: impl Fn(&Member) -> u16,
+    ) {
         let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
         let rows = self.members.rows.iter().filter(|row| row.sampled_us >= listed_us);
-        self.poll.start(rows.clone().count() as f32 / self.panel.share(self.quota));
-        rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then_some(row.mhz)));
-        self.poll.end_span(0, 1.0);
+        let listed = rows.clone().count();
+        self.poll.start(listed as f32 / self.panel.share(self.quota));
+        rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then(|| vote(row))));
+        self.poll.end_span(0, listed, listed as f32);
     }
 
     /// The start of the span that last moved the estimate the other way.

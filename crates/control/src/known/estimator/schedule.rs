@@ -5,16 +5,27 @@ use std::hash::BuildHasher;
 use nordlicht_wire::phase_ms;
 use rustc_hash::FxBuildHasher;
 
-use super::members::Members;
+use super::members::{Members, Suspects};
 use super::rule::Poll;
-use super::{STALL_US, WINDOW_US};
+use super::{HEARD_US, STALL_US, WINDOW_US};
 
 /// A vote is missing once it is this much later than usual.
-const JITTER_US: u64 = 1000;
+const LATE_US: u64 = 1000;
+/// Votes that come up to this much early count at once, and make up for those that are a little late.
+const EARLY_US: u64 = 3000;
 /// Members up to this much slower than the region's median are equally quick, so that being first gains little.
 const TIE_US: i32 = 2000;
 /// The longest span of the quick members. Over a longer one, all members give more votes.
 const QUICK_VOTES: usize = 200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Voters {
+    /// The quicker half of each feeder's members. So no feeder has more say for its links.
+    Quick,
+    All,
+    /// All up to [`STALL_US`] ago, without those whose votes are missing still.
+    Remaining,
+}
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -24,17 +35,11 @@ struct Slot {
     row: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Voters {
-    /// The quicker half of each feeder's members. So no feeder has more say for its links.
-    Quick,
-    All,
-}
-
 #[derive(Default)]
 pub struct Schedule {
-    /// By [`Voters`], each in the order in which they are due.
-    slots: [Vec<Slot>; 2],
+    /// Each in the order in which they are due.
+    quick: Vec<Slot>,
+    all: Vec<Slot>,
     pub median_delay_us: i32,
     /// By relay: how far it has reported.
     reported_us: Vec<u64>,
@@ -42,84 +47,98 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn members(&self) -> usize {
-        self.slots[Voters::All as usize].len()
+        self.all.len()
     }
 
     pub fn on_report(&mut self, relay: u16, until_us: u64) {
         self.reported_us.resize(self.reported_us.len().max(usize::from(relay) + 1), 0);
-        self.reported_us[usize::from(relay)] = until_us;
+        let reported_us = &mut self.reported_us[usize::from(relay)];
+        // A report that is a little older was overtaken. After a much older one, cluster time was set back.
+        if !(until_us..until_us + HEARD_US).contains(reported_us) {
+            *reported_us = until_us;
+        }
     }
 
     /// Lists the members that were heard from `since_us` on. It must follow any move of the rows.
     pub fn rebuild(&mut self, members: &Members, since_us: u64) {
-        let [quick, all] = &mut self.slots;
+        let Self { quick, all, .. } = self;
+        let heard = (0..).zip(&members.rows).filter(|(_, member)| member.sampled_us >= since_us);
         all.clear();
-        all.extend((0..).zip(&members.rows).filter(|(_, it)| it.sampled_us >= since_us).map(
-            |(row, member)| {
-                let delay_us = member.usual_delay_us();
-                let due_us =
-                    (i32::from(phase_ms(member.seat)) * 1000 + delay_us).rem_euclid(WINDOW_US as i32) as u32;
-                Slot { due_us, delay_us, row }
-            },
-        ));
-        let middle = all.len() / 2;
-        if !all.is_empty() {
+        all.extend(heard.map(|(row, member)| {
+            let due_us = i32::from(phase_ms(member.seat)) * 1000 + member.delay_us;
+            Slot { due_us: due_us.rem_euclid(WINDOW_US as i32) as u32, delay_us: member.delay_us, row }
+        }));
+        if let Some(middle) = all.len().checked_sub(1).map(|last| last / 2) {
             self.median_delay_us = all.select_nth_unstable_by_key(middle, |slot| slot.delay_us).1.delay_us;
         }
+        let member = |slot: &Slot| &members.rows[slot.row as usize];
         all.sort_by_cached_key(|slot| {
-            let member = &members.rows[slot.row as usize];
-            let lot = FxBuildHasher.hash_one((member.seat, member.rank)) as u16;
-            (member.feeder, slot.delay_us.max(self.median_delay_us + TIE_US), lot)
+            let slower_us = (slot.delay_us - self.median_delay_us - TIE_US).max(0) as u64;
+            let lot = FxBuildHasher.hash_one((member(slot).seat, member(slot).rank)) as u16;
+            u64::from(member(slot).feeder) << 48 | slower_us << 16 | u64::from(lot)
         });
         quick.clear();
         let mut listed = 0;
-        let feeder = |slot: &Slot| members.rows[slot.row as usize].feeder;
-        for slots in all.chunk_by(|a, b| feeder(a) == feeder(b)) {
+        for slots in all.chunk_by(|a, b| member(a).feeder == member(b).feeder) {
             listed += slots.len();
-            quick.extend(&slots[..listed * crate::known::knob(1, 50) as usize / 100 - quick.len()]);
+            quick.extend(&slots[..listed / 2 - quick.len()]);
         }
-        self.slots.iter_mut().for_each(|slots| slots.sort_unstable_by_key(|slot| slot.due_us));
+        quick.sort_unstable_by_key(|slot| slot.due_us);
+        all.sort_unstable_by_key(|slot| slot.due_us);
     }
 
     /// Adds the votes that were due, from the newest back, for at most one window.
-    pub fn poll(&self, voters: Voters, members: &Members, now_us: u64, poll: &mut Poll) {
-        let slots = &self.slots[voters as usize];
-        let reported = |relay: u16| self.reported_us.get(usize::from(relay)).copied().unwrap_or(0);
-        // Every feeder has been reported by one of its relays up to `newest_us`, and by both up to `both_us`.
-        let (mut newest_us, mut both_us) = (now_us, now_us);
-        for [one, other] in members.feeders.iter().map(|feeder| feeder.relays.map(reported)) {
-            if one.max(other) + STALL_US > now_us {
-                (newest_us, both_us) = (newest_us.min(one.max(other)), both_us.min(one.min(other)));
-            }
-        }
-        let (start_us, phase_us) = (newest_us + JITTER_US, ((newest_us + JITTER_US) % WINDOW_US) as u32);
+    pub fn poll(&self, voters: Voters, suspects: Suspects, members: &Members, poll: &mut Poll) {
+        let slots = if voters == Voters::Quick { &self.quick } else { &self.all };
+        let (newest_us, both_us) = self.horizons(members);
+        let newest_us = newest_us.saturating_sub(if voters == Voters::Remaining { STALL_US } else { 0 });
+        let both_us = both_us.min(newest_us);
+        let phase_us = ((newest_us + EARLY_US) % WINDOW_US) as u32;
         let (earlier, later) = slots.split_at(slots.partition_point(|slot| slot.due_us <= phase_us));
-        let limit = if voters == Voters::Quick { QUICK_VOTES.min(slots.len()) } else { slots.len() };
-        let mut span_ends = 1;
-        for (listed, slot) in (1..=limit).zip(earlier.iter().rev().chain(later.iter().rev())) {
-            let age_us =
-                u64::from(phase_us + if slot.due_us > phase_us { WINDOW_US as u32 } else { 0 } - slot.due_us);
-            let (due_us, member) = (start_us.saturating_sub(age_us), &members.rows[slot.row as usize]);
-            let is_reported = due_us <= both_us + JITTER_US || {
-                let [one, other] = members.feeders[usize::from(member.feeder)].relays;
-                member.relay == if reported(one) >= reported(other) { one } else { other }
-            };
+        let (mut listed, mut span_ends) = (0, 1);
+        for (left, slot) in (0..slots.len()).rev().zip(earlier.iter().rev().chain(later.iter().rev())) {
+            let age_us = phase_us + if slot.due_us > phase_us { WINDOW_US as u32 } else { 0 } - slot.due_us;
+            let due_us = (newest_us + EARLY_US).saturating_sub(age_us.into());
+            let member = &members.rows[slot.row as usize];
             let behind_us =
                 due_us.saturating_sub(member.sampled_us.saturating_add_signed(slot.delay_us.into()));
-            if is_reported && !members.abstains(member) {
-                if behind_us < WINDOW_US / 2 {
-                    poll.add(Some(member.mhz));
-                } else if behind_us <= WINDOW_US
-                    && (2 * JITTER_US..2 * JITTER_US + STALL_US).contains(&age_us)
-                {
-                    poll.add(None);
+            let has_voted = behind_us < WINDOW_US / 2;
+            // Where a relay lags, each feeder has only the half of its members that use its other one.
+            let is_reported = due_us.min(newest_us) <= both_us || {
+                let [one, other] = members.feeders[usize::from(member.feeder)].relays;
+                member.relay == if self.reported(one) >= self.reported(other) { one } else { other }
+            };
+            if is_reported && (has_voted || due_us + LATE_US <= newest_us) {
+                listed += 1;
+                // A member that also missed its last vote is not waited for.
+                let is_awaited = behind_us <= WINDOW_US && voters != Voters::Remaining;
+                if (has_voted || is_awaited) && !members.abstains(member, suspects) {
+                    poll.add(has_voted.then_some(member.mhz));
                 }
             }
-            if listed == span_ends || listed == limit {
-                let usual = slots.len() as f32 * age_us as f32 / WINDOW_US as f32;
-                poll.end_span(due_us, listed as f32 / (usual + usual.sqrt() + 1.0));
-                span_ends += 1 + listed / 32;
+            if listed >= span_ends || (left == 0 && listed > 0) {
+                let length_us = (newest_us.saturating_sub(due_us) + both_us.saturating_sub(due_us)) / 2;
+                poll.end_span(due_us, listed, slots.len() as f32 * length_us as f32 / WINDOW_US as f32);
+                span_ends = listed + 1 + listed / 32;
+                if voters == Voters::Quick && listed >= QUICK_VOTES {
+                    return;
+                }
             }
         }
+    }
+
+    /// How far every feeder has been reported by one of its relays, and by both. A feeder with two silent relays is
+    /// not waited for.
+    fn horizons(&self, members: &Members) -> (u64, u64) {
+        let pairs = members.pairs.iter().map(|pair| pair.map(|relay| self.reported(relay)));
+        let latest_us = pairs.clone().flatten().max().unwrap_or(0);
+        let heard = pairs.filter(|[one, other]| one.max(other) + STALL_US > latest_us);
+        heard.fold((latest_us, latest_us), |(newest_us, both_us), [one, other]| {
+            (newest_us.min(one.max(other)), both_us.min(one.min(other)))
+        })
+    }
+
+    fn reported(&self, relay: u16) -> u64 {
+        self.reported_us.get(usize::from(relay)).copied().unwrap_or(0)
     }
 }
