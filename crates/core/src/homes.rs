@@ -36,7 +36,7 @@ impl<'a> Homes<'a> {
         let rounds = 0..self.sites.iter().map(|(_, nodes)| nodes.len()).max().unwrap_or(0);
         let in_order = rounds.flat_map(|round| {
             let with_more = self.sites_for(region).filter(move |(_, nodes)| round < nodes.len());
-            with_more.map(move |(_, nodes)| nodes[(first + round) % nodes.len()])
+            with_more.map(move |(_, nodes)| *pick(nodes, first, round))
         });
         let mut up = 0;
         let is_needed = |node: &NodeId| {
@@ -47,13 +47,17 @@ impl<'a> Homes<'a> {
         in_order.take_while(is_needed).collect()
     }
 
-    /// The regions of one home have their standbys in different sites, which then share them.
     fn sites_for(&self, region: RegionId) -> impl Iterator<Item = &(&'a str, Vec<NodeId>)> {
-        let (region, count) = (usize::from(region), self.sites.len());
-        let distance =
-            move |rank: usize| if rank == 0 { 0 } else { 1 + (region / count + rank - 1) % (count - 1) };
-        (0..count).map(move |rank| &self.sites[(region + distance(rank)) % count])
+        (0..self.sites.len()).map(move |rank| pick(&self.sites, region.into(), rank))
     }
+}
+
+/// The choice of this rank for a number. Numbers with the same first choice differ in their second, so the others
+/// share the work of one that fails.
+fn pick<T>(choices: &[T], number: usize, rank: usize) -> &T {
+    let count = choices.len();
+    let distance = if rank == 0 { 0 } else { 1 + (number / count + rank - 1) % (count - 1) };
+    &choices[(number + distance) % count]
 }
 
 #[cfg(test)]

@@ -1,4 +1,5 @@
-//! What one fault alone may cost control: one takeover, within 500 ms, and nothing else.
+//! What one fault alone may cost control: one takeover, within 500 ms, a return home that costs no command, and
+//! nothing else.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use crate::world::World;
 use crate::{MS, Micros};
 
 const TAKEOVER: Micros = 500 * MS;
+const SOONEST_RETURN: Micros = 3000 * MS;
 /// The loop takes 55 of its 100 ms on healthy links.
 const BEARABLE_DELAY: Micros = 40 * MS;
 /// The two hops down, at their slowest, and a relay's tick.
@@ -44,7 +46,15 @@ impl World {
         for region in 0..REGIONS {
             let reigns = self.oracle.reigns.get(&region).cloned().unwrap_or_default();
             let successions: Vec<_> = reigns.values().map(|it| it.1).filter(|at| *at > struck).collect();
-            let in_time = successions.len() <= 1 && successions.iter().all(|at| *at <= struck + TAKEOVER);
+            let holders: Vec<_> = reigns.values().map(|it| it.0).collect();
+            let in_time = match (&successions[..], &holders[..]) {
+                ([], _) => true,
+                ([at], _) => *at <= struck + TAKEOVER,
+                ([at, back], [.., home, _, last]) => {
+                    *at <= struck + TAKEOVER && *back >= at + SOONEST_RETURN && home == last
+                }
+                _ => false,
+            };
             self.oracle.require(in_time, now, || format!("region {region} changed hands: {reigns:?}"));
             if let Some(at) = successions.first() {
                 self.oracle.tally.takeover_us = self.oracle.tally.takeover_us.max(at - struck);

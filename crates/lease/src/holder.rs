@@ -1,10 +1,10 @@
 //! The controller's side of a lease.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_wire::RegionId;
 
 use crate::tenure::Tenure;
@@ -19,13 +19,12 @@ const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(32);
 const USABLE_AGE: Duration = Duration::from_millis(200);
 /// How long each standby gives the one before it in line.
 const TURN: Duration = Duration::from_millis(20);
-/// The same where no coordinator remembers a holder: controllers that start together become able a little apart,
-/// and a lease is never moved just to even the load, since that would leave a gap in control.
+/// The same where no coordinator remembers a holder: controllers that start together become able a little apart.
 const FIRST_TURN: Duration = Duration::from_millis(200);
-/// How long a draining controller waits after it has had to take its leases back, and for how long it keeps doing so.
+/// How long a controller waits after it has had to take its leases back, and for how long a draining one keeps doing so.
 const CALM: Duration = Duration::from_millis(50);
 const MOST_POSTPONED: Duration = Duration::from_secs(4);
-/// A draining controller gets a region back only if nobody else can take it. It tries again after this.
+/// A controller gets back a region that it has handed over only if nobody else can take it. It tries again after this.
 const HAND_OVER_AGAIN: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +32,15 @@ pub struct Lease {
     pub epoch: u64,
     /// No successor is granted before the holder's clock reads this.
     pub until: Mono,
+}
+
+/// An attempt to let leases run out while no command needs them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Handover {
+    began: Mono,
+    /// From then on they are not renewed.
+    from: Mono,
+    is_drain: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -50,8 +58,9 @@ pub struct Holder {
     last_sent: Option<Mono>,
     /// The version that it has shown the coordinators.
     settings: u64,
-    /// A draining controller's current attempt: when it began, and from when it lets its leases run out.
-    handing_over: Option<(Mono, Mono)>,
+    /// The regions that it should hand over, though it is not draining.
+    pub yields: BTreeSet<RegionId>,
+    handover: Option<Handover>,
 }
 
 impl Holder {
@@ -65,7 +74,8 @@ impl Holder {
             tenures: Vec::new(),
             last_sent: None,
             settings: 0,
-            handing_over: None,
+            yields: BTreeSet::new(),
+            handover: None,
         }
     }
 
@@ -109,8 +119,8 @@ impl Holder {
 
     /// Call it at least every 10 ms: its lateness adds to a takeover.
     ///
-    /// Where `able` is false, nothing is claimed or renewed. A draining controller lets its leases run out,
-    /// and should command until they do. From this call on, no command may rest on older settings than `map` has.
+    /// Where `able` is false, nothing is claimed or renewed. Leases that it hands over run out,
+    /// and it should command until they do. From this call on, no command may rest on older settings than `map` has.
     pub fn tick(&mut self, now: Mono, map: &ClusterMap, able: impl Fn(RegionId) -> bool, out: &mut Outbox) {
         // Coordinators order one holder's requests by `sent`, so no two may share it.
         if self.last_sent.is_some_and(|sent| now <= sent) {
@@ -119,8 +129,10 @@ impl Holder {
         if self.tenures.len() < map.settings.regions.len() {
             self.tenures.resize_with(map.settings.regions.len(), Tenure::default);
         }
-        let handing_over = self.is_handing_over(now, map);
-        let able = |region| !handing_over && able(region);
+        self.plan_handover(now, map);
+        let ending: Vec<bool> =
+            (0..self.tenures.len()).map(|region| self.is_handing_over(region as RegionId, now)).collect();
+        let able = |region| !ending[usize::from(region)] && able(region);
         assert!(map.settings.version >= self.settings, "the settings went back");
         // An order succeeds only when the coordinators have seen that the holder has it.
         let has_news = std::mem::replace(&mut self.settings, map.settings.version) < self.settings;
@@ -138,22 +150,27 @@ impl Holder {
         }
     }
 
-    /// A command needs more of the lease than is left. A draining controller renews after all, and tries later.
+    /// A command needs more of the lease than is left. The controller renews after all, and hands over later.
     pub fn postpone_handover(&mut self, now: Mono) {
-        if let Some((began, from)) = &mut self.handing_over
-            && now.since(*began) < MOST_POSTPONED
+        if let Some(handover) =
+            self.handover.as_mut().filter(|it| !it.is_drain || now.since(it.began) < MOST_POSTPONED)
         {
-            *from = now + CALM;
+            handover.from = now + CALM;
         }
     }
 
-    fn is_handing_over(&mut self, now: Mono, map: &ClusterMap) -> bool {
-        let draining = map.nodes.get(&self.me).is_some_and(|info| info.state == NodeState::Draining);
-        let has_heir = map.with_role(Role::Controller).any(|(_, info)| info.state == NodeState::Up);
-        self.handing_over.take_if(|(began, _)| now.since(*began) >= HAND_OVER_AGAIN);
-        draining && has_heir && {
-            let (_, from) = *self.handing_over.get_or_insert((now, now));
-            (from..from + TERM).contains(&now)
+    /// Whether it is letting the region's lease run out by choice.
+    pub fn is_handing_over(&self, region: RegionId, now: Mono) -> bool {
+        let handover = self.handover.filter(|it| (it.from..it.from + TERM).contains(&now));
+        handover.is_some_and(|it| it.is_drain || self.yields.contains(&region))
+    }
+
+    fn plan_handover(&mut self, now: Mono, map: &ClusterMap) {
+        let is_drain = map.nodes.get(&self.me).is_some_and(|info| info.state == NodeState::Draining)
+            && map.with_role(Role::Controller).any(|(_, info)| info.state == NodeState::Up);
+        self.handover.take_if(|it| now.since(it.began) >= HAND_OVER_AGAIN || it.is_drain != is_drain);
+        if is_drain || !self.yields.is_empty() {
+            self.handover.get_or_insert(Handover { began: now, from: now, is_drain });
         }
     }
 
@@ -174,18 +191,11 @@ impl Holder {
     }
 }
 
-/// Puts the controllers in a line that differs by region, which spreads the regions and avoids split votes.
+/// The region's controllers claim it in their order, which spreads the regions and avoids split votes.
 fn wait_in_line(me: NodeId, map: &ClusterMap, region: RegionId, last_holder: Option<u16>) -> Duration {
-    let controllers = map.with_role(Role::Controller);
-    let up =
-        controllers.filter(|(node, info)| info.state == NodeState::Up && Some(node.index) != last_holder);
-    let line: Vec<NodeId> = up.map(|(node, _)| node).collect();
-    // One controller's regions are congruent modulo the number of controllers.
-    let first = usize::from(region) / if last_holder.is_some() { line.len() + 1 } else { 1 };
-    let place = match line.iter().position(|node| *node == me) {
-        Some(position) => (position + line.len() - first % line.len()) % line.len(),
-        None => line.len(),
-    };
+    let line = Homes::of(map).controllers(region).into_iter();
+    let line = line.filter(|node| map.nodes[node].state == NodeState::Up && Some(node.index) != last_holder);
+    let place = line.take_while(|node| *node != me).count();
     let head_start = if last_holder.is_none() && place > 0 { FIRST_TURN } else { Duration::ZERO };
     head_start + TURN * place as u32
 }

@@ -1,20 +1,22 @@
 //! Which regions a controller should hold: those that it sees and reaches, unless a rival would serve more
-//! of the region on time.
+//! of the region on time, or as much from nearer its home.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::control::ControlMessage;
-use nordlicht_core::{Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_lease::{Contact, Holder};
 use nordlicht_wire::{FeederId, RegionId};
 
 use super::region::{Context, Region};
 
-const GOSSIP: Duration = Duration::from_millis(50);
-/// News of a rival outlasts the silence with which a delay begins, unless that delay rules out control anyway.
-/// That of a dead holder is forgotten before its lease ends.
-const NEWS_LIFE: Duration = Duration::from_millis(310);
+const GOSSIP: Duration = Duration::from_millis(25);
+/// Hardly longer than it takes to notice that a relay has gone. A rival that died with that relay must not seem to
+/// reach more than the survivors do.
+const NEWS_LIFE: Duration = Duration::from_millis(70);
+/// A region returns to a better site once a controller there has been as fit for this long.
+const HOMECOMING: Duration = Duration::from_secs(3);
 
 /// How well a device would be served through its two relays. The second counts too, since a controller can't
 /// tell whether the first still reaches the devices.
@@ -27,6 +29,28 @@ fn points([one, other]: [Contact; 2]) -> u32 {
     }
 }
 
+/// A controller's place among those of one region.
+#[derive(Default)]
+pub struct Line {
+    pub is_member: bool,
+    rivals: Vec<NodeId>,
+    /// The rivals in sites that the region prefers.
+    nearer_home: Vec<NodeId>,
+}
+
+impl Line {
+    pub fn of(me: NodeId, region: RegionId, map: &ClusterMap, homes: &Homes<'_>) -> Self {
+        let mut rivals = homes.controllers(region);
+        if !rivals.contains(&me) {
+            return Self::default();
+        }
+        rivals.retain(|node| *node != me);
+        let rank = |node: &NodeId| homes.site_rank(region, &map.nodes[node].site);
+        let nearer_home = rivals.iter().copied().filter(|rival| rank(rival) < rank(&me)).collect();
+        Self { is_member: true, rivals, nearer_home }
+    }
+}
+
 #[derive(Default)]
 pub struct Fitness {
     /// For each region: whether this controller should hold it.
@@ -36,6 +60,8 @@ pub struct Fitness {
     /// Each rival's reach: the [`points`] of all devices of each region.
     rivals: BTreeMap<NodeId, (Mono, Vec<u32>)>,
     told: (Mono, Vec<u32>),
+    /// Since when a rival in a better site has been as fit for each region that this controller holds.
+    homesick: BTreeMap<RegionId, Mono>,
 }
 
 impl Fitness {
@@ -45,6 +71,15 @@ impl Fitness {
 
     pub fn regions_unable(&self) -> usize {
         self.able.iter().filter(|able| !**able).count()
+    }
+
+    /// The regions that it should hand over when that costs no command.
+    pub fn yields(&self, now: Mono) -> BTreeSet<RegionId> {
+        self.homesick
+            .iter()
+            .filter(|(_, since)| now.since(**since) >= HOMECOMING)
+            .map(|(region, _)| *region)
+            .collect()
     }
 
     pub fn on_reach(&mut self, now: Mono, rival: NodeId, reach: Vec<u32>) {
@@ -72,9 +107,14 @@ impl Fitness {
                 map.placement(feeder)
                     .map_or(0, |placed| enrolled.saturating_mul(points(placed.relays.map(contact))))
             };
-            let points = region.limiter.feeders().map(worth).fold(0, u32::saturating_add);
+            let points = region
+                .limiter
+                .feeders()
+                .filter(|_| region.line.is_member)
+                .map(worth)
+                .fold(0, u32::saturating_add);
             let reached = points > 0;
-            let sighted = region.is_mine && region.estimator.is_sighted(time);
+            let sighted = region.line.is_member && region.estimator.is_sighted(time);
             let reach = match self.coordinators {
                 Contact::Prompt if sighted => points,
                 // Slow renewals shorten a command's life, but don't delay it. So they only break a tie.
@@ -90,20 +130,37 @@ impl Fitness {
                 let coordinators = self.coordinators;
                 tracing::info!(region = index, sighted, reached, outdone, ?coordinators, "{change}");
             }
+            let is_as_fit =
+                |rival| self.rivals.get(rival).is_some_and(|(_, theirs)| theirs.get(index) >= Some(&reach));
+            if holder.held(index as RegionId, now).is_some()
+                && reach > 0
+                && region.line.nearer_home.iter().any(is_as_fit)
+            {
+                self.homesick.entry(index as RegionId).or_insert(now);
+            } else {
+                self.homesick.remove(&(index as RegionId));
+            }
             reaches.push(reach);
         }
-        self.gossip(me, context, reaches, out);
+        self.gossip(me, context, regions, reaches, out);
     }
 
     /// A change goes at once: if the fault is common to all, the holder must not wait to hear so.
-    fn gossip(&mut self, me: NodeId, context: &Context<'_>, mut reaches: Vec<u32>, out: &mut Outbox) {
+    fn gossip(
+        &mut self,
+        me: NodeId,
+        context: &Context<'_>,
+        regions: &[Region],
+        mut reaches: Vec<u32>,
+        out: &mut Outbox,
+    ) {
         let Context { now, map, .. } = *context;
         // A controller that would not take a lease must not make another give it up.
         if map.nodes.get(&me).is_none_or(|info| info.state != NodeState::Up) {
             reaches.fill(0);
         }
         if now.since(self.told.0) >= GOSSIP || reaches != self.told.1 {
-            for (rival, _) in map.with_role(Role::Controller).filter(|(node, _)| *node != me) {
+            for &rival in regions.iter().flat_map(|region| &region.line.rivals).collect::<BTreeSet<_>>() {
                 out.send(rival, Message::Control(ControlMessage::Reach(reaches.clone())));
             }
             self.told = (now, reaches);

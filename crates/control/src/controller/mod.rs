@@ -21,7 +21,7 @@ use nordlicht_lease::Holder;
 use nordlicht_wire::{RegionId, SigningKey};
 
 use self::clocks::Clocks;
-use self::fitness::Fitness;
+use self::fitness::{Fitness, Line};
 pub use self::logbook::Logbook;
 use self::region::{Context, Region};
 use self::relays::Relays;
@@ -134,7 +134,7 @@ impl Controller {
             Context { now, time, map: &map, relays: &self.relays, clocks: &self.clocks, key: &self.key };
         for (id, region) in (0..=RegionId::MAX).zip(&mut self.regions) {
             let lease = self.holder.held(id, now);
-            if !region.is_mine && lease.is_none() {
+            if !region.line.is_member && lease.is_none() {
                 continue;
             }
             if lease.is_some()
@@ -147,9 +147,11 @@ impl Controller {
             }
             if let Some(lease) = lease {
                 let changes = region.changes;
+                let is_short = lease.until.since(now) < pace::AMPLE_LEASE;
+                region.renews = !(is_short && self.holder.is_handing_over(id, now));
                 region.command(&context, lease, &mut self.logbook, out);
                 send(out);
-                if region.changes > changes && lease.until.since(now) < pace::AMPLE_LEASE {
+                if region.changes > changes && is_short {
                     self.holder.postpone_handover(now);
                 }
             }
@@ -157,9 +159,10 @@ impl Controller {
         if survey {
             (self.survey_due, self.surveys) = (now + SURVEY, self.surveys + 1);
             self.fitness.survey(self.me, &context, &self.regions, &self.holder, out);
+            self.holder.yields = self.fitness.yields(now);
         }
         if self.relays.is_probe_due(now) {
-            let mine = self.regions.iter().filter(|region| region.is_mine);
+            let mine = self.regions.iter().filter(|region| region.line.is_member);
             let relays: BTreeSet<u16> = mine.flat_map(|region| region.relays(now)).collect();
             self.relays.probe(now, self.boot, relays, out);
         }
@@ -222,7 +225,7 @@ impl Controller {
                 self.regions.push(Region::new(id));
             }
             let region = &mut self.regions[usize::from(id)];
-            region.is_mine = homes.controllers(id).contains(&self.me);
+            region.line = Line::of(self.me, id, map, &homes);
             region.configure(now, roster, map);
         }
     }

@@ -12,6 +12,7 @@ use nordlicht_wire::{
 };
 
 use super::clocks::{Clocks, at_least_us};
+use super::fitness::Line;
 use super::limits::Limiter;
 use super::logbook::Logbook;
 use super::pace::{Pace, Reason};
@@ -53,8 +54,9 @@ pub struct Region {
     pace: Pace,
     /// Each with the time until which it gets commands.
     relays: BTreeMap<u16, Mono>,
-    /// This controller is in the region's line.
-    pub is_mine: bool,
+    pub line: Line,
+    /// False at the end of a handover, when a renewal would expire on its way and the successor's is near.
+    pub renews: bool,
     /// Never reset, so it rises within any epoch.
     seq: u64,
     binds: bool,
@@ -71,7 +73,8 @@ impl Region {
             limiter,
             pace,
             relays,
-            is_mine: false,
+            line: Line::default(),
+            renews: true,
             seq,
             binds,
             changes,
@@ -119,6 +122,9 @@ impl Region {
             frequency_mhz,
         );
         let Some(reason) = self.pace.due(now, lease, wanted, self.binds) else { return };
+        if reason == Reason::Renewal && !self.renews {
+            return;
+        }
         let (boost, limits) = self.limiter.order(wanted);
         self.pace.on_sent(now, lease, wanted, !limits.is_empty(), reason);
         let changed = reason == Reason::Change;

@@ -121,6 +121,13 @@ pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster) {
     map.placements = placements;
 }
 
+/// Gives every feeder two relays, whichever it had.
+pub fn place_relays_anew(map: &mut ClusterMap, roster: &Roster) {
+    let mut fresh = ClusterMap { placements: Vec::new(), ..map.clone() };
+    place_new_feeders(&mut fresh, roster);
+    map.placements.iter_mut().zip(fresh.placements).for_each(|(placed, fresh)| placed.relays = fresh.relays);
+}
+
 /// The changes that conditions call for. Repairs come at once. Moves by choice are made only if `by_choice`
 /// and nothing needs repair, a few at a time.
 pub fn replan(

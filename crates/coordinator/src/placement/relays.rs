@@ -1,6 +1,8 @@
 //! Each feeder's two relays. Only one of them changes at a time, so devices always hear the other.
+//!
+//! One is in the region's home site, beside its lease holder, and the other beside its first standby.
 
-use nordlicht_core::{ClusterMap, Placement, Role, Roster};
+use nordlicht_core::{ClusterMap, Homes, Placement, Role, Roster};
 use nordlicht_wire::RegionId;
 use rustc_hash::FxHashMap;
 
@@ -13,6 +15,9 @@ pub struct Relays<'a> {
     map: &'a ClusterMap,
     roster: &'a Roster,
     conditions: &'a Conditions,
+    homes: Homes<'a>,
+    /// A relay with more seats than this gets no more for its site's sake.
+    most_for_a_home: u64,
     /// The seats that each relay serves.
     loads: FxHashMap<u16, u64>,
     /// For each region, the relays that it uses and for how many feeders.
@@ -21,8 +26,12 @@ pub struct Relays<'a> {
 
 impl<'a> Relays<'a> {
     pub fn new(map: &'a ClusterMap, roster: &'a Roster, conditions: &'a Conditions) -> Self {
-        let mut relays =
-            Self { map, roster, conditions, loads: FxHashMap::default(), regions: FxHashMap::default() };
+        let seats: u64 = roster.feeders().iter().map(|roll| u64::from(roll.seats().max(1))).sum();
+        let running = conditions.relays.values().filter(|fitness| **fitness != Fitness::Gone).count().max(1);
+        // A quarter over the mean, since each seat has two relays.
+        let (homes, most_for_a_home) = (Homes::of(map), 5 * seats / (2 * running as u64));
+        let (loads, regions) = Default::default();
+        let mut relays = Self { map, roster, conditions, homes, most_for_a_home, loads, regions };
         for (feeder, placement) in map.placements.iter().enumerate() {
             placement.relays.into_iter().for_each(|relay| relays.count(feeder, relay, 1));
         }
@@ -62,7 +71,8 @@ impl<'a> Relays<'a> {
                 self.fitness(relay) == Fitness::Draining
                     || worth_moving(self.load(relay), lightest, self.seats(feeder))
             };
-            if !(pair.iter().any(burdens) || several_sites && same_site(self.map, Role::Relay, pair)) {
+            let [one, other] = pair.map(|relay| self.site_rank(feeder, relay));
+            if !(pair.iter().any(burdens) || several_sites && one + other != 1) {
                 continue;
             }
             let better =
@@ -83,10 +93,10 @@ impl<'a> Relays<'a> {
             _ if self.fitness(partner) > Fitness::Draining => None,
             Fitness::Draining => new,
             _ => new.filter(|&new| {
-                let together = [old, new].map(|relay| same_site(self.map, Role::Relay, [partner, relay]));
-                together == [true, false]
-                    || together[0] == together[1]
-                        && worth_moving(self.load(old), self.load(new), self.seats(feeder))
+                let [here, there] =
+                    [old, new].map(|relay| self.site_cost(feeder, Some(partner), relay, relay == new));
+                there < here
+                    || there == here && worth_moving(self.load(old), self.load(new), self.seats(feeder))
             }),
         }
     }
@@ -102,10 +112,32 @@ impl<'a> Relays<'a> {
                 && (!full || used.is_some_and(|used| used.contains_key(&relay)))
         });
         let rank = |(&relay, &fitness): (&u16, &Fitness)| {
-            let together = partner.is_some_and(|partner| same_site(self.map, Role::Relay, [partner, relay]));
-            (fitness, together, self.load(relay), relay)
+            (fitness, self.site_cost(feeder, partner, relay, true), self.load(relay), relay)
         };
         able.map(rank).min().map(|rank| rank.3)
+    }
+
+    /// Lower is better: apart from its partner, then not overloaded, then near the region's home.
+    fn site_cost(
+        &self,
+        feeder: usize,
+        partner: Option<u16>,
+        relay: u16,
+        is_new: bool,
+    ) -> (bool, bool, usize) {
+        let together = partner.is_some_and(|partner| same_site(self.map, Role::Relay, [partner, relay]));
+        // A relay gains feeders only well short of the load at which it loses them.
+        let load = if is_new { (self.load(relay) + self.seats(feeder)) * 9 / 8 } else { self.load(relay) };
+        if load > self.most_for_a_home {
+            (together, true, 0)
+        } else {
+            (together, false, self.site_rank(feeder, relay))
+        }
+    }
+
+    fn site_rank(&self, feeder: usize, relay: u16) -> usize {
+        let site = self.map.nodes.get(&Role::Relay.node(relay)).map_or("", |info| &info.site);
+        self.homes.site_rank(self.roster.feeders()[feeder].region, site)
     }
 
     fn fitness(&self, relay: u16) -> Fitness {
