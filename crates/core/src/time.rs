@@ -1,8 +1,11 @@
 //! The two clocks of a server. Mixing them fails to compile.
 
+mod ageing;
+
 use std::ops::Add;
 use std::time::Duration;
 
+pub use ageing::Ageing;
 use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
