@@ -135,9 +135,7 @@ impl Sums {
 }
 
 fn total(classes: [Headroom; 4]) -> Headroom {
-    let mut total = Headroom::default();
-    classes.into_iter().for_each(|class| total += class);
-    total
+    classes.into_iter().sum()
 }
 
 fn regions(

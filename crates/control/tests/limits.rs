@@ -20,7 +20,7 @@ fn limiter(feeders: usize, limit_w: f64) -> Limiter {
 }
 
 fn load(feeder: u16, power_w: f64) -> Load {
-    Load { feeder, devices: DEVICES, batteries: BATTERIES, power_w: power_w as i64 }
+    Load { feeder, devices: DEVICES, batteries: BATTERIES, power_w: power_w as i64, headroom_kw: 0 }
 }
 
 /// One feeder's load over its limit, and its order, at every 10 ms.
@@ -36,7 +36,9 @@ fn run_within(limit_w: f64, battery_w: f64, activation: i16, demand: impl Fn(f64
         limiter.follow(now);
         if step % 10 == 0 && step >= 26 {
             let mean = trace[step - 26..step - 6].iter().map(|(load, _)| load).sum::<f64>() / 20.0;
-            limiter.on_load(now, &load(0, mean * limit_w));
+            // Up to 8 kW, batteries need not say what they can give.
+            let headroom_kw = if battery_w > 8000.0 { BATTERIES * battery_w as u32 / 1000 } else { 0 };
+            limiter.on_load(now, &Load { headroom_kw, ..load(0, mean * limit_w) });
         }
         let mut order = orders[orders.len() - 1];
         if step % 15 == 0 {
@@ -75,7 +77,7 @@ fn a_feeder_settles_under_its_limit_in_both_directions_whatever_its_batteries_gi
 fn a_steady_demand_gets_a_steady_order_under_any_limit() {
     let mut unsteady = Vec::new();
     for limit_w in [4e3, 2e4, 1e5, 2e5, 4e5, 6e5, 8e5, 1.2e6, 2e6, 4e6] {
-        for battery_w in [0.0, 1000.0, 3000.0, 5000.0, 8000.0] {
+        for battery_w in [0.0, 1000.0, 3000.0, 5000.0, 8000.0, 20_000.0] {
             for (excess_w, activation) in
                 [5e4, 2e5, 5e5, 3e6].into_iter().flat_map(|w| [(w, 0), (w, -700), (w, 700)])
             {

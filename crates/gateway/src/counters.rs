@@ -22,6 +22,7 @@ counters! {
     readings_accepted,
     readings_acked,
     duplicates_accepted,
+    headroom_reports,
     routes_sent,
     refused_too_old,
     refused_future_dated,
@@ -41,6 +42,8 @@ counters! {
     shed_over_credit,
     shed_duplicates,
     shed_joins,
+    /// Repeated, overtaken, for another gateway's feeder, or part of a flood.
+    shed_headroom_reports,
     /// From before this gateway's start, in a window that it has yet to compare with its copy.
     shed_uncompared,
     /// Dated a little ahead. The device's retry will be in time.

@@ -14,6 +14,7 @@ mod doubt;
 mod driver;
 mod flights;
 mod gateway;
+mod headroom;
 mod intake;
 mod ledger;
 mod log;

@@ -12,6 +12,8 @@ pub const TARGET: f32 = 0.97;
 /// What full activation is taken to give. A high guess only slows the approach; a low one rings.
 const BATTERY_W: f32 = 5000.0;
 const OTHER_DEVICE_W: f32 = 300.0;
+/// The loop is calm while devices give this much more than is assumed. Beyond that it goes by their own word.
+const GAIN_MARGIN: f32 = 1.2;
 /// From a command to its effect in a reported load: links, the batteries' lag, and a window of readings.
 /// It is taken as two lags of this length in a row, since much of it is dead time.
 const LAG: Duration = Duration::from_millis(160);
@@ -101,8 +103,8 @@ impl Limiter {
         let scale = (feeder.enrolled as f32 / load.devices as f32).min(10.0);
         let load_w = load.power_w as f32 * scale;
         let others = load.devices.saturating_sub(load.batteries);
-        feeder.swing_w =
-            ((load.batteries as f32 * BATTERY_W + others as f32 * OTHER_DEVICE_W) * scale).max(1.0);
+        let guess_w = load.batteries as f32 * BATTERY_W + others as f32 * OTHER_DEVICE_W;
+        feeder.swing_w = (guess_w.max(load.headroom_kw as f32 * 1000.0 / GAIN_MARGIN) * scale).max(1.0);
         feeder.reported = Some((now, load.devices));
 
         let order_for =

@@ -8,8 +8,8 @@ use nordlicht_core::message::control::{ControlMessage, Load};
 use nordlicht_core::{Message, NodeId, Outbox};
 pub use view::{LiveView, Tally};
 
-/// A load takes at most 19 bytes, so this many fit the urgent lane.
-const LOADS_PER_MESSAGE: usize = 70;
+/// A load takes at most 24 bytes, so this many fit the urgent lane.
+const LOADS_PER_MESSAGE: usize = 55;
 
 fn send_loads(loads: &[Load], to: impl Iterator<Item = NodeId>, out: &mut Outbox) {
     for node in to {

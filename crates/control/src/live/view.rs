@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use nordlicht_core::message::control::Load;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_core::message::power::{FeederPower, Headroom, PowerMessage};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{Class, FeederId, ReadingHead, Values, WINDOW_MS};
 
 /// Half a window. Each load covers two of these, and so every device once.
@@ -43,14 +44,20 @@ pub struct LiveView {
     feeders: Vec<Sums>,
     /// Each feeder's sums of the half window before this one.
     earlier: Vec<Sums>,
-
+    headroom_kw: Vec<u32>,
     aggregators: Vec<NodeId>,
     loads_due: Mono,
 }
 
 impl LiveView {
     pub fn new(_me: NodeId) -> Self {
-        Self { feeders: Vec::new(), earlier: Vec::new(), aggregators: Vec::new(), loads_due: Mono(0) }
+        Self {
+            feeders: Vec::new(),
+            earlier: Vec::new(),
+            headroom_kw: Vec::new(),
+            aggregators: Vec::new(),
+            loads_due: Mono(0),
+        }
     }
 
     /// Call it whenever the map or the roster changes.
@@ -58,6 +65,7 @@ impl LiveView {
         self.aggregators = map.with_role(Role::Aggregator).map(|(id, _)| id).collect();
         self.feeders.resize(roster.feeders().len(), Sums::default());
         self.earlier.resize(roster.feeders().len(), Sums::default());
+        self.headroom_kw.resize(roster.feeders().len(), 0);
     }
 
     /// An empty tally for some of a feeder's readings, which any thread may fill.
@@ -72,6 +80,19 @@ impl LiveView {
         sums.watt_eighths += tally.sums.watt_eighths;
         sums.eighths += tally.sums.eighths;
         sums.battery_eighths += tally.sums.battery_eighths;
+    }
+
+    /// Passes windows on to the aggregators, and notes their headroom for the loads.
+    pub fn send_power(&mut self, feeders: Vec<FeederPower>, out: &mut Outbox) {
+        for feeder in &feeders {
+            let Headroom { up_w, down_w } = feeder.classes.iter().map(|class| class.following).sum();
+            if let Some(known) = self.headroom_kw.get_mut(usize::from(feeder.feeder)) {
+                *known = u32::try_from(up_w.max(down_w) / 1000).unwrap_or(u32::MAX);
+            }
+        }
+        for &aggregator in self.aggregators.iter().filter(|_| !feeders.is_empty()) {
+            out.send(aggregator, Message::Power(PowerMessage::Feeders(feeders.clone())));
+        }
     }
 
     /// Call it about every millisecond.
@@ -90,7 +111,8 @@ impl LiveView {
             if devices > 0 {
                 let batteries = (latest.battery_eighths + earlier.battery_eighths + 4) / 8;
                 let power_w = (latest.watt_eighths + earlier.watt_eighths) / 8;
-                loads.push(Load { feeder, devices, batteries, power_w });
+                let headroom_kw = self.headroom_kw[usize::from(feeder)];
+                loads.push(Load { feeder, devices, batteries, power_w, headroom_kw });
             }
         }
         super::send_loads(&loads, self.aggregators.iter().copied(), out);

@@ -148,6 +148,8 @@ pub struct Load {
     pub batteries: u32,
     /// What they draw together.
     pub power_w: i64,
+    /// What those that follow have said they can give, or take if that is more.
+    pub headroom_kw: u32,
 }
 
 /// A command that a controller has signed and sent.

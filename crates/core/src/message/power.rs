@@ -76,6 +76,14 @@ impl std::ops::AddAssign for Headroom {
     }
 }
 
+impl std::iter::Sum for Headroom {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut sum = Self::default();
+        parts.for_each(|part| sum += part);
+        sum
+    }
+}
+
 /// What a dispatch needs to know of its region's window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegionPower {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_core::{ClusterTime, Mono};
+use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
@@ -45,6 +45,7 @@ impl Gateway {
                         size_of_val(frames)
                     }
                     Ok((Kind::Join, frame)) => self.on_join(from, frame, replies),
+                    Ok((Kind::Headroom, frame)) => self.on_headroom(frame),
                     Ok((_, frame)) => self.malformed(frame),
                     Err(_) => self.malformed(rest),
                 };
@@ -124,6 +125,27 @@ impl Gateway {
             hand.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
             self.credit.spent += std::mem::take(&mut hand.credit_spent);
         }
+    }
+
+    fn on_headroom(&mut self, frame: &[u8]) -> usize {
+        let Some(seat) = Kind::Headroom.seat(frame) else { return self.malformed(frame) };
+        match self.owned.get_mut(usize::from(seat.feeder)) {
+            Some(Some(owned)) if owned.roster_version.is_some() => {
+                owned.desk.take_headroom(seat.index, frame, &mut self.counters);
+            }
+            _ => self.counters.shed_headroom_reports += 1,
+        }
+        frame.len()
+    }
+
+    /// Tells the aggregators what the feeders' devices could give and gave. It waits for no disk.
+    pub(super) fn send_power(&mut self, time: ClusterTime, out: &mut Outbox) {
+        let mut due = Vec::new();
+        self.owned
+            .iter_mut()
+            .flatten()
+            .for_each(|owned| owned.desk.headrooms.send(owned.feeder, time, &mut due));
+        self.live.send_power(due, out);
     }
 
     fn on_join(&mut self, from: SocketAddr, frame: &[u8], replies: &mut impl Replies) -> usize {

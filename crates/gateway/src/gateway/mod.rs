@@ -251,6 +251,7 @@ impl Gateway {
         self.busy += (busy - self.busy) / 6.0;
         self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.desk.seats()).sum(), self.busy);
         self.strays.tick();
+        self.send_power(time, out);
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
         }

@@ -13,13 +13,15 @@ use nordlicht_core::ClusterTime;
 use nordlicht_core::roster::Roll;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    FeederId, HORIZON_WINDOWS, Join, Key, MasterKey, Reading, ReadingHead, SeatId, Values, Window,
+    FeederId, HORIZON_WINDOWS, HeadroomReport, Join, Key, MasterKey, Reading, ReadingHead, Rejected, SeatId,
+    Values, Window,
 };
 
 use self::acks::Note;
 use crate::admission::{Quota, shed};
 use crate::counters::Counters;
 use crate::crew::Hand;
+use crate::headroom::Headrooms;
 use crate::ledger::Ledger;
 use crate::vetting::{Suspect, Trust};
 
@@ -94,6 +96,7 @@ pub struct Desk {
     /// Those that turned out to be other readings.
     rivals: Vec<Note>,
     joins: usize,
+    pub headrooms: Headrooms,
 }
 
 impl Desk {
@@ -111,6 +114,7 @@ impl Desk {
             suspects,
             rivals,
             joins,
+            headrooms: Headrooms::default(),
         }
     }
 
@@ -150,6 +154,20 @@ impl Desk {
         }
         chair.quota.joined = Join::open(frame, &chair.key).is_ok();
         if chair.quota.joined { Some(chair.key) } else { shed(&mut counters.rejected_forged) }
+    }
+
+    pub fn take_headroom(&mut self, seat: SeatId, frame: &[u8], counters: &mut Counters) {
+        let seats = self.chairs.len();
+        *match self.chairs.get(seat as usize) {
+            None => &mut counters.rejected_unknown_seat,
+            Some(_) if !self.headrooms.admit(seats) => &mut counters.shed_headroom_reports,
+            Some(chair) => match HeadroomReport::open(frame, &chair.key) {
+                Ok(report) if self.headrooms.on_report(&report, seats) => &mut counters.headroom_reports,
+                Ok(_) => &mut counters.shed_headroom_reports,
+                Err(Rejected::Forged) => &mut counters.rejected_forged,
+                Err(Rejected::Malformed) => &mut counters.rejected_malformed,
+            },
+        } += 1;
     }
 
     fn source(&mut self, from: SocketAddr, bundled: bool) -> u32 {

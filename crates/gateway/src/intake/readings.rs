@@ -119,6 +119,7 @@ impl Desk {
             self.sources.truncate(sources_before);
         }
         *context.tally = tally;
+        self.headrooms.count(&self.rows[rows_before..], context.time.window());
         self.accepted += (self.rows.len() - rows_before) as u32;
     }
 }

@@ -1,0 +1,219 @@
+//! The headroom that a feeder's devices last reported, and its sums over the devices heard in each window.
+//!
+//! None of it is saved. Devices report again to a new owner.
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::power::{self, ClassPower, FeederPower};
+use nordlicht_store::Row;
+use nordlicht_wire::{Class, FeederId, Headroom, HeadroomReport, Mode, ScaledHeadroom, Window};
+
+/// A window is first sent this long after its end, when nearly all its readings are in,
+const SEND_AFTER_MS: u64 = 100;
+/// and again as it grows, while it is among the last so many.
+const WINDOWS: u64 = 4;
+/// A report is forgotten after 60 to 70 s, in which its device has sent three more.
+const SWEEP_WINDOWS: u64 = 50;
+const SWEEPS_KEPT: u8 = 7;
+const EMPTY: u8 = 0;
+const FULL: u8 = 15;
+
+/// Each is weighted by the eighths of a window that its reading covers.
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    eighths: i64,
+    up: i64,
+    down: i64,
+    delivered: i64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Open {
+    window: Window,
+    eighths: u32,
+    watt_eighths: i64,
+    /// What `eighths` was when it was last sent.
+    sent: u32,
+    /// By mode and class, of the devices with a report.
+    sums: [[Sums; 4]; 4],
+}
+
+#[derive(Default)]
+pub struct Headrooms {
+    /// By seat. Every reading looks here, so it holds nothing else.
+    reported: Vec<Option<ScaledHeadroom>>,
+    /// By seat: the number of its report, and the sweeps that this has left.
+    ages: Vec<((u32, u32), u8)>,
+    open: Box<[Open; WINDOWS as usize]>,
+    next_sweep: Window,
+    /// Frames opened since windows were last sent.
+    opened: usize,
+}
+
+impl Headrooms {
+    /// Whether to open another frame. More than one for each seat in 50 ms are a flood.
+    pub fn admit(&mut self, seats: usize) -> bool {
+        self.opened += 1;
+        self.opened <= seats
+    }
+
+    /// Takes an authentic report, unless it has a later one. The feeder has so many `seats`.
+    pub fn on_report(&mut self, report: &HeadroomReport, seats: usize) -> bool {
+        let seat = report.seat.index as usize;
+        if self.reported.len() <= seat {
+            self.reported.resize(seats, None);
+            self.ages.resize(seats, Default::default());
+        }
+        let is_news = self.reported[seat].is_none() || self.ages[seat].0 < report.number;
+        if is_news {
+            (self.reported[seat], self.ages[seat]) = (Some(report.headroom), (report.number, SWEEPS_KEPT));
+        }
+        is_news
+    }
+
+    /// Takes new readings.
+    #[inline(never)]
+    pub fn count(&mut self, rows: &[Row], now: Window) {
+        // One window ahead, since a device's clock may be.
+        let first = now.plus(2).minus(WINDOWS);
+        for Row { window, seat, interval, values, .. } in rows {
+            if window.0.wrapping_sub(first.0) >= WINDOWS {
+                continue;
+            }
+            let open = &mut self.open[(window.0 % WINDOWS) as usize];
+            if open.window != *window {
+                *open = Open { window: *window, ..Open::default() };
+            }
+            let (eighths, state) = (i64::from(interval.eighths()), values.state);
+            open.eighths += eighths as u32;
+            open.watt_eighths += eighths * i64::from(values.power_w);
+            let Some(&Some(reported)) = self.reported.get(*seat as usize) else { continue };
+            let Headroom { baseline_w, up_w, down_w } = reported.into();
+            // A report may be older than the charge.
+            let is_battery_at = |charge| (state.class() == Class::Battery) & (state.charge() == charge);
+            let sums = &mut open.sums[state.mode() as usize][state.class() as usize];
+            sums.eighths += eighths;
+            sums.up += eighths * i64::from(up_w) * i64::from(!is_battery_at(EMPTY));
+            sums.down += eighths * i64::from(down_w) * i64::from(!is_battery_at(FULL));
+            sums.delivered += eighths * (i64::from(baseline_w) - i64::from(values.power_w));
+        }
+    }
+
+    /// Adds the windows that are due. Call it about every 50 ms.
+    pub fn send(&mut self, feeder: FeederId, time: ClusterTime, due: &mut Vec<FeederPower>) {
+        self.opened = 0;
+        for open in self.open.iter_mut().filter(|open| open.window.end_ms() + SEND_AFTER_MS <= time.ms()) {
+            if std::mem::replace(&mut open.sent, open.eighths) < open.eighths {
+                due.push(open.close(feeder));
+            }
+        }
+        if time.window() >= self.next_sweep {
+            self.next_sweep = time.window().plus(SWEEP_WINDOWS);
+            for (reported, (_, sweeps)) in self.reported.iter_mut().zip(&mut self.ages) {
+                *sweeps = sweeps.saturating_sub(1);
+                reported.take_if(|_| *sweeps == 0);
+            }
+        }
+    }
+}
+
+impl Open {
+    fn close(&self, feeder: FeederId) -> FeederPower {
+        let class = |class: Class| {
+            let of = |modes: &[Mode], figure: fn(Sums) -> i64| {
+                modes.iter().map(|mode| figure(self.sums[*mode as usize][class as usize])).sum::<i64>() / 8
+            };
+            let headroom =
+                |modes| power::Headroom { up_w: of(modes, |it| it.up), down_w: of(modes, |it| it.down) };
+            ClassPower {
+                offered: headroom(&[Mode::Scheduled, Mode::Following, Mode::Overruling]),
+                following: headroom(&[Mode::Following]),
+                delivered_w: of(&[Mode::Following, Mode::Overruling], |it| it.delivered),
+            }
+        };
+        FeederPower {
+            feeder,
+            window: self.window,
+            heard_eighths: self.eighths,
+            known_eighths: self.sums.as_flattened().iter().map(|sums| sums.eighths as u32).sum(),
+            load_w: self.watt_eighths / 8,
+            classes: Class::ALL.map(class),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::{Interval, Seat, State, Values};
+
+    use super::*;
+
+    const NOW: Window = Window(9_000_000_000);
+
+    fn report(headrooms: &mut Headrooms, index: u32, number: (u32, u32), up_w: u32) -> bool {
+        let headroom = Headroom { baseline_w: 500, up_w, down_w: 2000 }.into();
+        headrooms.on_report(&HeadroomReport { seat: Seat { feeder: 0, index }, number, headroom }, 10)
+    }
+
+    /// A battery that feeds in 1 kW.
+    fn row(window: Window, seat: u32, mode: Mode, charge: u8) -> Row {
+        let state = State::new(Class::Battery, false, charge).with_mode(mode);
+        Row {
+            window,
+            seat,
+            values: Values { power_w: -1000, frequency_mhz: 50_000, state },
+            ..Row::default()
+        }
+    }
+
+    fn sums(headrooms: &mut Headrooms, rows: &[Row], now: Window) -> Vec<FeederPower> {
+        let mut due = Vec::new();
+        headrooms.count(rows, now);
+        headrooms.send(0, ClusterTime((now.end_ms() + SEND_AFTER_MS) * 1000), &mut due);
+        due
+    }
+
+    #[test]
+    fn only_devices_that_are_heard_follow_and_have_charge_are_reserve() {
+        let mut headrooms = Headrooms::default();
+        (0..8).for_each(|seat| assert!(report(&mut headrooms, seat, (1, 1), 3000)));
+        let following = |seat, charge| row(NOW, seat, Mode::Following, charge);
+        let fast = Row { interval: Interval::Ms100, ..following(0, 7) };
+        let rows = [
+            fast,
+            Row { offset_ms: 100, ..fast },
+            following(1, EMPTY),
+            following(2, FULL),
+            row(NOW, 3, Mode::Overruling, 7),
+            row(NOW, 4, Mode::Scheduled, 7),
+            row(NOW, 5, Mode::Fault, 7),
+            row(NOW.minus(100), 6, Mode::Following, 7),
+            following(9, 7),
+        ];
+        let [feeder] = sums(&mut headrooms, &rows, NOW)[..] else { panic!("not one window") };
+        assert_eq!((feeder.heard_eighths, feeder.known_eighths, feeder.load_w), (7 * 8, 6 * 8, -7000));
+        let devices = |count: i64| power::Headroom { up_w: 3000 * count, down_w: 2000 * count };
+        assert_eq!(
+            feeder.classes[0],
+            ClassPower { offered: devices(4), following: devices(2), delivered_w: 4 * 1500 }
+        );
+
+        assert_eq!(sums(&mut headrooms, &[], NOW.plus(1)), []);
+        assert_eq!(sums(&mut headrooms, &[following(7, 7)], NOW.plus(1))[0].classes[0].following, devices(3));
+    }
+
+    #[test]
+    fn a_replayed_report_changes_nothing_and_an_old_one_is_forgotten() {
+        let mut headrooms = Headrooms::default();
+        let taken = [((1, 5), 10), ((1, 5), 20), ((1, 4), 30), ((2, 0), 40), ((1, 6), 50)];
+        assert_eq!(
+            taken.map(|(number, up_w)| report(&mut headrooms, 0, number, up_w)),
+            [true, false, false, true, false]
+        );
+        let up_w = |step| {
+            let now = NOW.plus(step);
+            sums(&mut headrooms, &[row(now, 0, Mode::Following, 7)], now)[0].classes[0].following.up_w
+        };
+        let up_w: Vec<_> = (0..400).map(up_w).collect();
+        assert!(up_w[..300].iter().all(|up_w| *up_w == 40) && up_w[350..].iter().all(|up_w| *up_w == 0));
+    }
+}
