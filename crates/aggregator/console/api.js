@@ -1,4 +1,4 @@
-// Calls to the aggregator that served this page.
+// Calls to the aggregators, starting with the one that served this page.
 
 export class ApiError extends Error {
   /** @param {number} status @param {string} message */
@@ -23,19 +23,64 @@ export const token = () => sessionStorage.getItem("token") ?? "";
 /** @param {string} text */
 export const setToken = (text) => sessionStorage.setItem("token", text.trim());
 
-/** @param {string} method @param {string} path @param {AbortSignal} signal */
-async function call(method, path, signal) {
-  const headers = { authorization: `Bearer ${encodeURIComponent(token())}` };
-  const response = await fetch(`/v1/${path}`, { method, headers, signal, cache: "no-store" });
+/** Every aggregator's URL, from the last status. It outlives a reload. @type {string[]} */
+let known = JSON.parse(sessionStorage.getItem("aggregators") ?? "[]");
+let current = location.origin;
+
+/** The one that reads go to. */
+export const aggregator = () => current;
+const aggregators = () => [...new Set([location.origin, ...known])];
+
+/** @param {Status} status */
+export function learnAggregators({ nodes }) {
+  known = nodes
+    .filter((node) => node.role === "aggregator")
+    .map((node) => `${location.protocol}//${node.public}`);
+  sessionStorage.setItem("aggregators", JSON.stringify(known));
+}
+
+export function tryNextAggregator() {
+  const all = aggregators();
+  current = all[(all.indexOf(current) + 1) % all.length];
+}
+
+/** @param {string} origin @param {string} path @param {RequestInit} request */
+async function call(origin, path, request) {
+  const headers = { authorization: `Bearer ${encodeURIComponent(token())}`, ...request.headers };
+  const response = await fetch(`${origin}/v1/${path}`, { ...request, headers, cache: "no-store" }).catch(
+    () => {
+      throw new ApiError(0, "the aggregator does not answer");
+    },
+  );
   if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
   return response;
 }
 
 /** @param {string} path */
-export const get = async (path) => (await call("GET", path, AbortSignal.timeout(3000))).json();
+export const get = async (path, patienceMs = 2000) =>
+  (await call(current, path, { signal: AbortSignal.timeout(patienceMs) })).json();
 
 /** @param {string} path */
-export const post = async (path) => (await call("POST", path, AbortSignal.timeout(15000))).json();
+export const post = (path) => postTo([current], path);
+
+/** To every aggregator at once. It takes effect once, and the first to confirm it ends the wait. @param {string} path */
+export const postEverywhere = (path) => postTo(aggregators(), path);
+
+/** @param {string[]} origins @param {string} path */
+async function postTo(origins, path) {
+  const over = new AbortController();
+  const signal = AbortSignal.any([over.signal, AbortSignal.timeout(12_000)]);
+  const request = { method: "POST", headers: { "idempotency-key": crypto.randomUUID() }, signal };
+  try {
+    await Promise.any(origins.map((origin) => call(origin, path, request)));
+  } catch (failure) {
+    const { errors } = /** @type {AggregateError} */ (failure);
+    const fallback = origins.length > 1 ? new ApiError(0, "no aggregator answers") : errors[0];
+    throw errors.find((error) => error.status) ?? fallback;
+  } finally {
+    over.abort();
+  }
+}
 
 /**
  * Passes on server-sent events until the stream ends or stalls. EventSource can't send a token.
@@ -47,10 +92,15 @@ export async function stream(path, onEvent) {
   const watch = () => setTimeout(() => abort.abort(new Error("the aggregator has gone silent")), 3000);
   let watchdog = watch();
   try {
-    const { body } = await call("GET", path, abort.signal);
+    const origin = current;
+    const { body } = await call(current, path, { signal: abort.signal });
     const reader = body?.pipeThrough(new TextDecoderStream()).getReader();
     let rest = "";
-    for (let read = await reader?.read(); read && !read.done; read = await reader?.read()) {
+    for (
+      let read = await reader?.read();
+      read && !read.done && origin === current;
+      read = await reader?.read()
+    ) {
       clearTimeout(watchdog);
       watchdog = watch();
       const lines = (rest + read.value).split("\n");

@@ -1,89 +1,190 @@
-// Frequency, order, power and loop time, on one time axis.
+// The charts, on one time axis and with one cursor.
 
-import { byId, clock, doubt, hatching } from "./dom.js";
-import { PROMISED_MS, WINDOW_MS } from "./timeline.js";
+import { byId, clock, coverage, date, doubt, fill, hatching, make, signed } from "./dom.js";
+import { PROMISED_MS } from "./timeline.js";
+
+/** @typedef {{ name: string, colour: string, value: (point: Point) => number | null | undefined, dash?: number[] }} Line */
+/** @typedef {{ id: string, height: number, least: [number, number], guide?: number, format: (value: number) => string, ofWindows: boolean, lines: Line[] }} Chart */
+
+/** @param {number | null | undefined} watts */
+const mega = (watts) => watts && watts / 1e6;
+const DASH = [4, 3];
+
+/** @type {Chart[]} */
+const CHARTS = [
+  {
+    id: "frequency",
+    height: 140,
+    least: [49.9, 50.1],
+    guide: 50,
+    format: (hertz) => hertz.toFixed(3),
+    ofWindows: true,
+    lines: [
+      { name: "median", colour: "#4fd8a4", value: ({ window }) => window?.median_hz },
+      // Old history has no median.
+      {
+        name: "mean",
+        colour: "#93a4b8",
+        value: ({ window }) => (window?.median_hz ? null : window?.frequency_hz),
+      },
+    ],
+  },
+  {
+    id: "response",
+    height: 125,
+    least: [-0.01, 0.01],
+    format: (mw) => signed(mw, 2),
+    ofWindows: true,
+    lines: [
+      { name: "asked", colour: "#c39bff", value: ({ window }) => mega(window?.asked_w) },
+      { name: "delivered", colour: "#ff9a3d", value: ({ window }) => mega(window?.delivered_w) },
+      { name: "↑", colour: "#93a4b8", dash: DASH, value: ({ window }) => mega(window?.reserve_up_w) },
+      {
+        name: "↓",
+        colour: "#93a4b8",
+        dash: DASH,
+        value: ({ window }) => mega(window?.reserve_down_w && -window.reserve_down_w),
+      },
+    ],
+  },
+  {
+    id: "activation",
+    height: 70,
+    least: [-100, 100],
+    format: (share) => signed(share, 0),
+    ofWindows: false,
+    lines: [{ name: "", colour: "#c39bff", value: ({ activation }) => activation && activation * 100 }],
+  },
+  {
+    id: "power",
+    height: 80,
+    least: [Infinity, -Infinity],
+    format: (mw) => signed(mw, 2),
+    ofWindows: true,
+    lines: [
+      {
+        name: "",
+        colour: "#4aa8ff",
+        value: ({ window }) => (window?.revision ? mega(window.power_w) : null),
+      },
+    ],
+  },
+  {
+    id: "loop",
+    height: 90,
+    least: [0, PROMISED_MS],
+    guide: PROMISED_MS,
+    format: (ms) => ms.toFixed(0),
+    ofWindows: false,
+    lines: [{ name: "", colour: "#e6edf3", value: ({ loop }) => loop }],
+  },
+];
 
 export class Charts {
+  /** @type {Point[]} */
+  #points = [];
   /** Why each window is doubtful, or "". @type {string[]} */
   #doubts = [];
+  /** @type {import("uplot")[]} */
+  #plots = [];
 
-  constructor() {
-    /** @type {(least: number, most: number) => import("uplot").Range.Function} */
-    const atLeast = (least, most) => (_, low, high) => {
-      const margin = (most - least) / 10;
-      return [Math.min(least, (low ?? most) - margin), Math.max(most, (high ?? least) + margin)];
-    };
-    /** @type {import("uplot").Range.Function} */
-    const padded = (_, low, high) => {
-      const margin = Math.max((high - low) / 8, Math.abs(high) / 20, 0.001);
-      return low === null ? [0, 1] : [low - margin, high + margin];
-    };
-    this.frequency = this.#plot("frequency", "#4fd8a4", 150, atLeast(49.9, 50.1), 50, true);
-    this.activation = this.#plot("activation", "#c39bff", 100, () => [-110, 110], 0, false);
-    this.power = this.#plot("power", "#4aa8ff", 115, padded, null, true);
-    this.loop = this.#plot(
-      "loop",
-      "#e6edf3",
-      110,
-      (_, _low, high) => [0, Math.max(120, high * 1.1)],
-      PROMISED_MS,
-      false,
-    );
+  /** @param {(from: number, to: number) => void} zoom called with the time that was dragged over */
+  constructor(zoom) {
+    this.#plots = CHARTS.map((chart) => this.#plot(chart, zoom));
   }
 
-  /** @param {ReturnType<import("./timeline.js").Timeline["series"]>} series */
-  draw(series) {
-    const times = series.map(({ end }) => end / 1000);
-    this.#doubts = series.map(({ window }) => (window ? doubt(window) : ""));
-    // A doubtful window is left out of the solid line, and drawn as loose dots.
-    /** @param {(window: Aggregate) => number | null} value */
-    const split = (value) =>
-      [false, true].map((dotted) =>
-        series.map(({ window }) =>
-          window?.revision && Boolean(doubt(window)) === dotted ? value(window) : null,
+  /** @param {Point[]} points */
+  draw(points) {
+    this.#points = points;
+    this.#doubts = points.map(({ window }) => (window ? doubt(window) : ""));
+    const times = points.map(({ end }) => end / 1000);
+    CHARTS.forEach(({ lines, ofWindows }, index) => {
+      // A doubtful window is left out of the solid line, and drawn as loose dots.
+      const columns = lines.flatMap(({ value }) =>
+        [false, true].map((dotted) =>
+          points.map((point, at) =>
+            Boolean(ofWindows && this.#doubts[at]) === dotted ? (value(point) ?? null) : null,
+          ),
         ),
       );
-    const none = series.map(() => null);
-    this.frequency.setData([times, ...split((window) => window.frequency_hz)]);
-    this.power.setData([times, ...split((window) => window.power_w / 1e6)]);
-    this.activation.setData([times, series.map(({ activation }) => activation && activation * 100), none]);
-    this.loop.setData([times, series.map(({ loop }) => loop), none]);
+      this.#plots[index].setData([times, ...columns]);
+    });
+    this.#readOut();
   }
 
-  /**
-   * @param {string} id @param {string} colour @param {number} height @param {import("uplot").Range.Function} range
-   * @param {number | null} guide a value to mark with a dashed line @param {boolean} ofWindows
-   */
-  #plot(id, colour, height, range, guide, ofWindows) {
+  /** The values under the cursor, or else the newest. */
+  #readOut() {
+    const point = this.#points.at(this.#plots[0]?.cursor.idx ?? -1);
+    if (!point) return;
+    const { start, end, window } = point;
+    const heard = window ? `coverage ${coverage(window)} ${doubt(window).toUpperCase()}` : "no window";
+    byId("cursor").textContent = `${date(start).slice(0, 10)} ${clock(start)} to ${clock(end)}, ${heard}`;
+    for (const { id, lines, format } of CHARTS) {
+      const values = lines.flatMap(({ name, colour, value }) => {
+        const number = value(point) ?? null;
+        const text = make("span", "", `${name} ${number === null ? "" : format(number)}`);
+        text.style.color = colour;
+        return number === null ? [] : [text];
+      });
+      fill(byId(`${id}-values`), ...values);
+    }
+  }
+
+  /** @param {Chart} chart @param {(from: number, to: number) => void} zoom */
+  #plot({ id, height, least, guide, ofWindows, lines }, zoom) {
     const axis = { stroke: "#93a4b8", grid: { stroke: "#1f2b3a", width: 1 }, ticks: { show: false } };
-    const isLast = id === "loop";
+    const hasTimes = id === CHARTS[0].id || id === CHARTS.at(-1)?.id;
+    /** @type {import("uplot").Range.Function} */
+    const range = (_, low, high) => {
+      const [from, to] = [Math.min(least[0], low ?? least[0]), Math.max(least[1], high ?? least[1])];
+      const margin = Math.max((to - from) / 12, 0.001);
+      return from > to ? [0, 1] : [from - margin, to + margin];
+    };
+    /** @param {import("uplot")} plot */
+    const onSelect = (plot) => {
+      const { left, width } = plot.select;
+      if (width > 4 && plot.cursor.event)
+        zoom(plot.posToVal(left, "x") * 1000, plot.posToVal(left + width, "x") * 1000);
+      plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+    };
     /** @type {import("uplot").Options} */
     const options = {
-      width: 600,
+      width: 400,
       height,
-      padding: [6, 8, isLast ? 0 : 8, 0],
+      padding: [4, 8, hasTimes ? 0 : 4, 0],
       legend: { show: false },
-      cursor: { show: false },
+      tzDate: (seconds) => window.uPlot.tzDate(new Date(seconds * 1000), "UTC"),
+      cursor: {
+        y: false,
+        points: { show: false },
+        sync: { key: "time", scales: ["x", null] },
+        drag: { setScale: false },
+      },
       scales: { y: { range } },
       axes: [
         {
           ...axis,
-          size: isLast ? 26 : 0,
-          space: 90,
-          values: (_, times) => times.map((time) => (isLast ? clock(time * 1000).slice(0, 8) : "")),
+          size: hasTimes ? 26 : 0,
+          space: 80,
+          values: (_, times, _axis, _space, step) =>
+            times.map((time) => (hasTimes ? clock(time * 1000).slice(0, step < 1 ? 10 : 8) : "")),
         },
-        { ...axis, size: 58, space: 20 },
+        { ...axis, size: 52, space: 20 },
       ],
       series: [
         {},
-        { stroke: colour, width: 2, points: { show: false } },
-        { stroke: colour, paths: () => null, points: { show: true, size: 3, fill: colour } },
+        ...lines.flatMap(({ colour, dash }) => [
+          { stroke: colour, width: dash ? 1 : 2, dash, points: { show: false } },
+          { stroke: colour, paths: () => null, points: { show: true, size: 3, fill: colour } },
+        ]),
       ],
       hooks: {
-        drawAxes: [(plot) => ofWindows && this.#hatch(plot), (plot) => guide !== null && dashes(plot, guide)],
+        drawAxes: [(plot) => ofWindows && this.#hatch(plot), (plot) => guide && dashes(plot, guide)],
+        setCursor: [() => this.#readOut()],
+        setSelect: [onSelect],
       },
     };
-    const plot = new window.uPlot(options, [[], [], []], byId(id));
+    const plot = new window.uPlot(options, [[], ...lines.flatMap(() => [[], []])], byId(id));
     new ResizeObserver(([{ contentRect }]) => plot.setSize({ width: contentRect.width, height })).observe(
       byId(id),
     );
@@ -93,9 +194,8 @@ export class Charts {
   /** @param {import("uplot")} plot */
   #hatch(plot) {
     const { ctx, bbox } = plot;
-    /** @param {number} index */
-    const left = (index) =>
-      Math.max(bbox.left, plot.valToPos(plot.data[0][0] + ((index - 1) * WINDOW_MS) / 1000, "x", true));
+    /** @param {number} ms */
+    const place = (ms) => Math.max(bbox.left, plot.valToPos(ms / 1000, "x", true));
     ctx.save();
     ctx.font = `bold ${11 * devicePixelRatio}px system-ui`;
     [ctx.textAlign, ctx.textBaseline] = ["left", "top"];
@@ -103,7 +203,8 @@ export class Charts {
       const kind = this.#doubts[from];
       while (this.#doubts[to] === kind) to++;
       if (!kind) continue;
-      const [x, width] = [left(from), left(to) - left(from)];
+      const x = place(this.#points[from].start);
+      const width = place(this.#points[to - 1].end) - x;
       [ctx.fillStyle, ctx.globalAlpha] = [hatching(ctx, kind), 0.4];
       ctx.fillRect(x, bbox.top, width, bbox.height);
       [ctx.fillStyle, ctx.globalAlpha] = ["#fff", 1];

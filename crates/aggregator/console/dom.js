@@ -20,8 +20,22 @@ export function fill(parent, ...children) {
   if (draft.innerHTML !== parent.innerHTML) parent.replaceChildren(...draft.childNodes);
 }
 
+/** @param {HTMLElement} element a table's body @param {{ className: string, cells: (Node | string)[] }[]} rows */
+export function fillTable(element, rows) {
+  const body = /** @type {HTMLTableSectionElement} */ (element);
+  while (body.rows.length > rows.length) body.deleteRow(-1);
+  rows.forEach(({ className, cells }, index) => {
+    const row = body.rows[index] ?? body.insertRow();
+    row.className = className;
+    for (const [column, cell] of cells.entries()) fill(row.cells[column] ?? row.insertCell(), cell);
+  });
+}
+
 /** @param {number} ms */
 export const clock = (ms) => new Date(ms).toISOString().slice(11, 21);
+
+/** @param {number} ms */
+export const date = (ms) => new Date(ms).toISOString().slice(0, 19).replace("T", " ");
 
 /** @param {number} number */
 export const count = (number) => number.toLocaleString("en");
@@ -32,9 +46,15 @@ export function signed(number, digits) {
   return Number(size) === 0 ? size : `${number < 0 ? "−" : "+"}${size}`;
 }
 
-/** Never rounded up. @param {Aggregate} window */
-export const coverage = ({ devices, enrolled }) =>
-  `${(enrolled ? Math.min(1000, Math.floor((devices * 1000) / enrolled)) / 10 : 0).toFixed(1)}%`;
+/** @param {number | null} watts */
+export const megawatts = (watts) => (watts === null ? "–" : signed(watts / 1e6, 2));
+
+/** Never rounded up. @param {number | null} share */
+export const percent = (share) =>
+  share === null ? "–" : `${(Math.floor(Math.min(1, share) * 1000 + 1e-9) / 10).toFixed(1)}%`;
+
+/** @param {Aggregate} window */
+export const coverage = ({ devices, enrolled }) => percent(enrolled && devices / enrolled);
 
 /** Why a window is not to be taken at face value, or "". Also its CSS class. @param {Aggregate} window */
 export const doubt = (window) => (window.stale ? "stale" : window.partial ? "partial" : "");

@@ -3,9 +3,7 @@
 import { byId, clock, count, coverage, doubt, hatching, signed } from "./dom.js";
 
 const LABEL = 28;
-const NARROWEST = 5;
-/** Up to this many feeders, the map fits beside the charts. */
-const FEW = 240;
+const NARROWEST = 4;
 const [EXPORT, IDLE, IMPORT] = [
   [74, 168, 255],
   [34, 48, 63],
@@ -34,8 +32,6 @@ export class Heat {
     const regions = [...Map.groupBy(placed, (feeder) => placements[feeder.id].region)].sort(
       ([a], [b]) => a - b,
     );
-    const home = placed.length <= FEW ? byId("side") : byId("side").parentElement;
-    if (byId("feeders").parentElement !== home) home?.append(byId("feeders"));
     const room = this.#canvas.clientWidth - LABEL;
     const longest = Math.max(1, ...regions.map(([, row]) => row.length));
     const columns = Math.max(1, Math.min(longest, Math.floor(room / NARROWEST)));
@@ -64,13 +60,13 @@ export class Heat {
       top += Math.ceil(row.length / columns) * height;
     }
     for (const { x, y, window, placement } of this.#cells) {
-      const [load, kind] = [share(window, placement), doubt(window)];
-      const over = Math.abs(load) > 1;
+      const [share, kind] = [load(window, placement), doubt(window)];
+      const over = Math.abs(share) > 1;
       // A doubtful load gets no colour, which would pass for a measurement of the whole feeder.
-      pen.fillStyle = over ? "#fff" : kind ? patterns[window.stale ? "stale" : "partial"] : colour(load);
+      pen.fillStyle = over ? "#fff" : kind ? patterns[window.stale ? "stale" : "partial"] : colour(share);
       pen.fillRect(Math.round(x), y, Math.round(x + width) - Math.round(x) - 1, height - 1);
-      const label = width > 110 ? `${window.id}: ${kind.toUpperCase() || `${signed(load * 100, 0)}%`}` : "";
-      pen.fillStyle = over || (!kind && Math.abs(load) > 0.6) ? "#000" : "#fff";
+      const label = width > 110 ? `${window.id}: ${kind.toUpperCase() || `${signed(share * 100, 0)}%`}` : "";
+      pen.fillStyle = over || (!kind && Math.abs(share) > 0.6) ? "#000" : "#fff";
       pen.fillText(over ? `! ${label}`.trim() : label, x + (width - 1) / 2, y + height / 2);
     }
     this.#describe();
@@ -90,6 +86,7 @@ export class Heat {
       ? [
           `Feeder ${window.id}`,
           `${signed(window.power_w / 1e6, 3)} of ${(placement.limit_w / 1e6).toFixed(3)} MW`,
+          `${window.median_hz?.toFixed(3) ?? "no"} Hz`,
           `coverage ${coverage(window)} ${doubt(window).toUpperCase()}`,
           when,
           `revision ${count(window.revision)}`,
@@ -105,8 +102,8 @@ export class Heat {
   }
 }
 
-/** @param {Aggregate} window @param {Placement} placement */
-const share = (window, placement) => window.power_w / Math.max(1, placement.limit_w);
+/** A share of the limit. @param {Aggregate} window @param {Placement} placement */
+export const load = (window, placement) => window.power_w / Math.max(1, placement.limit_w);
 
 /** @param {number} load from -1 to 1 */
 function colour(load) {

@@ -1,62 +1,91 @@
 // Keeps the page's state up to date, and draws it.
 
-import { ApiError, adoptLinkedToken, get, post, setToken, stream, token } from "./api.js";
+import { Alarms } from "./alarms.js";
+import {
+  ApiError,
+  adoptLinkedToken,
+  aggregator,
+  get,
+  learnAggregators,
+  setToken,
+  stream,
+  token,
+  tryNextAggregator,
+} from "./api.js";
 import { Charts } from "./charts.js";
 import { byId, clock } from "./dom.js";
 import { Heat } from "./heat.js";
-import { drawAlarms, drawNodes, drawRegions, drawTiles } from "./panels.js";
-import { SPAN_MS, Timeline } from "./timeline.js";
+import { Orders } from "./orders.js";
+import { drawNodes, drawRegions, drawTiles } from "./panels.js";
+import { Past } from "./past.js";
+import { LIVE_MS, Timeline, WINDOW_MS } from "./timeline.js";
+import { drawWorst } from "./worst.js";
 
 /** Anything on the page that is older than this freezes all of it. */
 const FRESH_MS = 2500;
 const SOURCES = ["stream", "status", "feeders"];
-/** What each order does, for the question before it. */
-const ORDERS = {
-  arm: ["Arm", "Its devices will follow the grid's frequency."],
-  disarm: ["Disarm", "Its devices will return to their own schedules, and stop supporting the frequency."],
-  "emergency-stop": ["Stop", "Every device will return to its own schedule, until an operator resumes."],
-  resume: ["Resume", "Armed regions will follow the grid's frequency again."],
-};
+/** An aggregator gets this long before the next is tried. */
+const TRIAL_MS = 5000;
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
-const [timeline, charts, heat] = [new Timeline(), new Charts(), new Heat()];
+const [timeline, heat, alarms, orders] = [
+  new Timeline(LIVE_MS, WINDOW_MS, 0),
+  new Heat(),
+  new Alarms(),
+  new Orders(),
+];
+const past = new Past(timeline);
+const charts = new Charts((from, to) => past.show(from, to));
+/** @type {Picture} */
+const picture = { status: null, settings: [], feeders: [], placements: [] };
 const state = {
-  /** @type {Status | null} */
-  status: null,
-  /** @type {Placement[]} */
-  placements: [],
   /** @type {number | null} */
   chosen: null,
+  worstBy: "load",
   /** When each source last answered. @type {Record<string, number>} */
   heard: {},
   /** Why each source last failed. @type {Record<string, string>} */
   failures: {},
-  failedOrder: "",
+  /** When the aggregator in use was taken, or last seemed well. */
+  trusted: 0,
+  /** The past that the charts show. @type {Timeline | null} */
+  charted: null,
   mayOrder: false,
   signedIn: true,
 };
 
 function draw() {
   if (!state.signedIn) return;
-  const { status, chosen } = state;
-  const late = SOURCES.find((source) => performance.now() - (state.heard[source] ?? 0) > FRESH_MS);
-  const frozen = late ? (state.failures[late] ?? "the aggregator has gone silent") : "";
-  main.classList.toggle("frozen", Boolean(frozen));
-  drawAlarms(status, frozen, state.failedOrder);
+  const [{ status }, { chosen, mayOrder }, now] = [picture, state, performance.now()];
+  const late = SOURCES.find((source) => now - (state.heard[source] ?? 0) > FRESH_MS);
+  if (!late && !status?.regions.some((region) => region.stale)) state.trusted = now;
+  else if (now - state.trusted > TRIAL_MS) moveOn();
+  main.classList.toggle("frozen", Boolean(late));
+  const frozen = late ? [`NOT LIVE: ${state.failures[late] ?? "the aggregator has gone silent"}.`] : [];
+  alarms.draw(picture, [...orders.unconfirmed(late ? null : status), ...frozen]);
+  byId("stop").hidden = !mayOrder;
+  byId("resume").hidden = !(mayOrder && status?.emergency_stop);
   if (!status) return;
   const { window_start, window_end } = status.regions[0];
   main.hidden = false;
-  byId("clock").textContent = `Window ${clock(window_start)} to ${clock(window_end)} UTC`;
+  byId("clock").textContent =
+    `${clock(window_start)} to ${clock(window_end)} UTC, from ${new URL(aggregator()).host}`;
   byId("subject").textContent = chosen === null ? "Whole fleet" : `Region ${chosen}`;
-  Object.assign(byId("stop"), {
-    hidden: !state.mayOrder,
-    textContent: status.emergency_stop ? "Resume" : "Emergency stop",
-  });
-  byId("stop").dataset.order = status.emergency_stop ? "resume" : "emergency-stop";
+  byId("note").textContent = past.timeline ? `PAST: ${past.note}` : "live; drag to zoom";
+  byId("note").title = past.note;
+  byId("charts").classList.toggle("past", Boolean(past.timeline));
   drawTiles(status, chosen);
-  drawRegions(status, chosen, state.mayOrder);
+  drawRegions(status, chosen, mayOrder);
+  drawWorst(picture, chosen, state.worstBy);
   drawNodes(status);
-  if (timeline.end) charts.draw(timeline.series(chosen));
+  if (past.timeline ? past.timeline !== state.charted : timeline.end)
+    charts.draw((past.timeline ?? timeline).series(chosen));
+  state.charted = past.timeline;
+}
+
+function moveOn() {
+  tryNextAggregator();
+  state.trusted = performance.now();
 }
 
 /** @param {string} cause */
@@ -64,15 +93,16 @@ function signOut(cause) {
   if (!state.signedIn) return;
   state.signedIn = false;
   setToken("");
-  main.hidden = byId("stop").hidden = true;
+  main.hidden = byId("stop").hidden = byId("resume").hidden = byId("banner").hidden = true;
   byId("login").hidden = false;
   byId("login-error").textContent = cause;
-  for (const id of ["alarms", "clock", "caller"]) byId(id).replaceChildren();
+  for (const id of ["clock", "caller"]) byId(id).replaceChildren();
 }
 
 /** Runs `work` again and again, one call at a time. @param {string} source @param {number} pauseMs @param {() => Promise<void>} work */
 async function keep(source, pauseMs, work) {
   while (state.signedIn) {
+    const asked = aggregator();
     try {
       await work();
       state.heard[source] = performance.now();
@@ -80,6 +110,7 @@ async function keep(source, pauseMs, work) {
     } catch (error) {
       if (error instanceof ApiError && error.status === 401) signOut(error.message);
       state.failures[source] = error instanceof ApiError ? error.message : "the aggregator does not answer";
+      if (source === "status" && asked === aggregator()) moveOn();
     }
     await new Promise((wake) => setTimeout(wake, source in state.failures ? 500 : pauseMs));
   }
@@ -87,7 +118,7 @@ async function keep(source, pauseMs, work) {
 
 /** Fills the charts' past. An aggregator that has just started knows only part of it. */
 async function backfill() {
-  const page = await get(`regions/windows?from=-${SPAN_MS + 2000}ms&limit=100000`).catch(() => ({
+  const page = await get(`regions/windows?from=-${LIVE_MS + 2000}ms&limit=100000`, 10_000).catch(() => ({
     windows: [],
   }));
   timeline.addWindows(page.windows);
@@ -96,11 +127,11 @@ async function backfill() {
 function watch() {
   keep("caller", 60_000, async () => {
     const caller = await get("token");
-    state.mayOrder = caller.role !== "viewer";
+    state.mayOrder = ["operator", "admin"].includes(caller.role);
     byId("caller").textContent = `${caller.name} (${caller.role})`;
   });
   keep("stream", 0, async () => {
-    await backfill();
+    backfill();
     await stream("regions/live", (event) => {
       timeline.addWindows(event.windows);
       timeline.advance(event.window_end);
@@ -112,49 +143,40 @@ function watch() {
     /** @type {Status} */
     const status = await get("status");
     timeline.addLoop(status.regions[0].window_end, status.loop_time?.total_ms ?? null);
-    state.status = status;
+    learnAggregators(status);
+    picture.status = status;
   });
-  let from = `-${SPAN_MS}ms`;
+  let from = `-${LIVE_MS}ms`;
   keep("commands", 300, async () => {
     const page = await get(`commands?from=${from}`);
     timeline.addCommands(page.commands);
     // The overlap takes in commands that reached the aggregator out of order.
     from = timeline.end
-      ? String(Math.max(page.next ?? timeline.end, timeline.end - SPAN_MS) - (page.next ? 0 : 1000))
+      ? String(Math.max(page.next ?? timeline.end, timeline.end - LIVE_MS) - (page.next ? 0 : 1000))
       : from;
   });
   keep("placement", 3000, async () => {
-    state.placements = (await get("placement")).feeders;
+    picture.placements = (await get("placement")).feeders;
   });
-  keep("feeders", 600, async () => heat.draw((await get("feeders")).feeders, state.placements));
+  keep("settings", 1000, async () => {
+    picture.settings = (await get("settings")).regions;
+  });
+  keep("feeders", 600, async () => {
+    picture.feeders = (await get("feeders")).feeders;
+    heat.draw(picture.feeders, picture.placements);
+  });
   setInterval(draw, 200);
-}
-
-/** @param {keyof typeof ORDERS} order @param {string | undefined} region */
-async function give(order, region) {
-  const dialog = /** @type {HTMLDialogElement} */ (byId("confirm"));
-  const [verb, consequence] = ORDERS[order];
-  const what = `${verb} ${region ? `region ${region}` : "the whole fleet"}`;
-  [byId("question").textContent, byId("consequence").textContent, byId("yes").textContent] = [
-    `${what}?`,
-    consequence,
-    verb,
-  ];
-  dialog.returnValue = "";
-  dialog.showModal();
-  await new Promise((closed) => dialog.addEventListener("close", closed, { once: true }));
-  if (dialog.returnValue !== "yes") return;
-  state.failedOrder = "";
-  await post(region ? `regions/${region}/${order}` : order).catch((error) => {
-    state.failedOrder = `NOT CONFIRMED: ${what}: ${error.message}.`;
-  });
 }
 
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
-  const { choose, order, region } = target.dataset;
-  if (choose) state.chosen = state.chosen === Number(choose) ? null : Number(choose);
-  if (order) give(/** @type {keyof typeof ORDERS} */ (order), region);
+  const { choose, order, region, by } = target.dataset;
+  if (choose) {
+    state.chosen = state.chosen === Number(choose) ? null : Number(choose);
+    past.choose(state.chosen);
+  }
+  if (order) orders.give(order, region);
+  state.worstBy = by ?? state.worstBy;
   draw();
 });
 byId("login").addEventListener("submit", (event) => {

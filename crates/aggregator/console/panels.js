@@ -1,80 +1,110 @@
-// The tiles, the table of regions, the nodes and the alarms.
+// The tiles, the table of regions and the nodes.
 
-import { token } from "./api.js";
-import { byId, clock, count, coverage, doubt, fill, make, mark, signed } from "./dom.js";
+import {
+  byId,
+  count,
+  coverage,
+  doubt,
+  fill,
+  fillTable,
+  make,
+  mark,
+  megawatts,
+  percent,
+  signed,
+} from "./dom.js";
 import { PROMISED_MS, total } from "./timeline.js";
 
 const ROLES = ["gateway", "aggregator", "controller", "relay", "coordinator"];
 
-/** @param {Status} status @param {number | null} chosen */
+/** Every large figure but the loop time is of one window. @param {Status} status @param {number | null} chosen */
 export function drawTiles(status, chosen) {
   const regions = status.regions.filter((region) => chosen === null || region.id === chosen);
   const [now, loop] = [total(regions), status.loop_time];
-  /** @param {string} title @param {string} value @param {string} note @param {string} kind */
-  const tile = (title, value, note, kind) =>
+  /** @param {string} title @param {string} value @param {string} note */
+  const tile = (title, value, note, kind = doubt(now)) =>
     make(
       "div",
       `tile ${kind}`,
-      make("h3", "", title, mark(kind)),
+      make("h3", "", title),
       make("strong", "", value),
-      make("p", "", note),
+      make("p", "", mark(kind), note),
     );
-  const hertz = now.frequency_hz;
-  const acting = regions.filter((region) => region.armed && region.controller !== null).length;
-  const orders = regions.flatMap((region) => region.activation ?? []);
-  const order = orders.reduce((sum, activation) => sum + activation, 0) / orders.length;
+  const hertz = regions.flatMap((region) => region.median_hz ?? []);
+  const [low, high] = [Math.min(...hertz), Math.max(...hertz)];
+  const spread = high - low > 0.05 ? `from ${low.toFixed(2)} to ${high.toFixed(2)}` : "";
+  /** @param {number | null} watts */
+  const size = (watts) => (watts === null ? "–" : (watts / 1e6).toFixed(Math.abs(watts) < 1e8 ? 1 : 0));
   fill(
     byId("tiles"),
-    hertz === null
-      ? tile("Frequency", "no readings", "", doubt(now))
-      : tile("Frequency", `${hertz.toFixed(3)} Hz`, `${signed((hertz - 50) * 1000, 0)} mHz`, doubt(now)),
+    now.median_hz === null
+      ? tile("Frequency, Hz", "–", "no readings")
+      : tile(
+          "Frequency, Hz",
+          now.median_hz.toFixed(3),
+          spread || `median, ${signed((now.median_hz - 50) * 1000, 0)} mHz`,
+        ),
+    tile("Asked, MW", megawatts(now.asked_w), newestOrder(regions)),
+    tile("Delivered, MW", megawatts(now.delivered_w), `${percent(now.following)} following`),
     tile(
-      "Activation ordered",
-      orders.length ? `${signed(order * 100, 0)}%` : "none",
-      `${acting} of ${regions.length} regions armed and leased`,
-      "",
+      "Reserve, MW",
+      `↑${size(now.reserve_up_w)} ↓${size(now.reserve_down_w)}`,
+      `known for ${percent(now.headroom_coverage)}`,
     ),
-    tile("Power drawn", `${signed(now.power_w / 1e6, 2)} MW`, `revision ${count(now.revision)}`, doubt(now)),
-    tile("Coverage", coverage(now), `${count(now.devices)} of ${count(now.enrolled)} devices`, doubt(now)),
+    tile("Coverage", coverage(now), `${count(now.devices)} of ${count(now.enrolled)}`),
     loop
       ? tile(
-          "Loop time, estimated",
-          `${loop.total_ms.toFixed(0)} ms`,
-          `sense ${loop.sense_ms.toFixed(0)} + fan-out ${loop.fan_out_ms.toFixed(0)} + link ${loop.downlink_ms.toFixed(0)}`,
+          "Loop, ms",
+          loop.total_ms.toFixed(0),
+          `sense ${loop.sense_ms.toFixed(0)}, send ${loop.fan_out_ms.toFixed(0)}, link ${loop.downlink_ms.toFixed(0)}`,
           loop.total_ms > PROMISED_MS ? "late" : "",
         )
-      : tile("Loop time, estimated", "unknown", "no command has been timed", ""),
+      : tile("Loop, ms", "–", "no command timed", ""),
   );
+}
+
+/** An order is newer than the window, so it goes with the frequency that it answers. @param {Region[]} regions */
+function newestOrder(regions) {
+  const ordering = regions.filter((region) => region.armed && region.activation !== null);
+  const region = ordering.sort((a, b) => (a.activation ?? 0) - (b.activation ?? 0))[ordering.length >> 1];
+  if (!region) return "no order";
+  const cause = region.basis === "manual" ? "by hand" : `at ${region.command_frequency_hz?.toFixed(3)} Hz`;
+  return `now ${signed((region.activation ?? 0) * 100, 0)}% ${cause}`;
+}
+
+/** The first of whatever keeps a region from plain control. @param {Region} region */
+function condition(region) {
+  if (region.controller === null) return make("span", "mark grave", "NO LEASE");
+  if (!region.armed) return mark("disarmed");
+  if (region.not_following) return make("span", "mark grave", "IGNORED");
+  const other = region.basis === "manual" ? "manual" : region.limited_feeders.length ? "limited" : "";
+  return mark(doubt(region) || other) || `ctl ${region.controller} · ${region.epoch}`;
 }
 
 /** The buttons carry `data-choose` or `data-order`. @param {Status} status @param {number | null} chosen @param {boolean} mayOrder */
 export function drawRegions(status, chosen, mayOrder) {
-  const body = /** @type {HTMLTableSectionElement} */ (byId("regions"));
-  status.regions.forEach((region, index) => {
+  const rows = status.regions.map((region) => {
     const choose = make("button", "", String(region.id));
     choose.dataset.choose = String(region.id);
     choose.setAttribute("aria-pressed", String(region.id === chosen));
     const order = make("button", "", region.armed ? "Disarm" : "Arm");
     Object.assign(order.dataset, { order: region.armed ? "disarm" : "arm", region: region.id });
     order.setAttribute("aria-label", `${order.textContent} region ${region.id}`);
-    const ordered = region.activation === null ? "none" : `${signed(region.activation * 100, 0)}%`;
+    const { asked_w, delivered_w, reserve_up_w, reserve_down_w } = total([region]);
     const cells = [
-      [choose, mark(doubt(region))],
-      [region.frequency_hz?.toFixed(3) ?? "none"],
-      [signed(region.power_w / 1e6, 2)],
-      [coverage(region)],
-      [count(region.revision)],
-      region.armed ? [ordered, mark(region.basis === "manual" ? "manual" : "")] : [mark("disarmed")],
-      [region.controller === null ? make("span", "mark grave", "NONE") : `ctl ${region.controller}`],
-      [String(region.epoch)],
-      [mayOrder && !status.emergency_stop ? order : ""],
+      choose,
+      region.median_hz?.toFixed(3) ?? "–",
+      megawatts(asked_w),
+      megawatts(delivered_w),
+      ...[reserve_up_w, reserve_down_w].map((watts) => megawatts(watts).replace("+", "")),
+      percent(region.following),
+      coverage(region),
+      condition(region),
+      mayOrder && !status.emergency_stop ? order : "",
     ];
-    const row = body.rows[index] ?? body.insertRow();
-    row.className = doubt(region);
-    cells.forEach((children, column) => {
-      fill(row.cells[column] ?? row.insertCell(), ...children);
-    });
+    return { className: doubt(region), cells };
   });
+  fillTable(byId("regions"), rows);
 }
 
 /** @param {Status} status */
@@ -105,39 +135,4 @@ export function drawNodes(status) {
     make("dd", "", ...status.nodes.filter((node) => node.role === role).map(chip)),
   ]);
   fill(byId("nodes"), ...rows);
-}
-
-/** @param {Status | null} status @param {string} frozen why the page is not live, or "" @param {string} failedOrder */
-export function drawAlarms(status, frozen, failedOrder) {
-  /** @param {number[]} ids */
-  const some = (ids) =>
-    ids.slice(0, 12).join(", ") + (ids.length > 12 ? ` and ${count(ids.length - 12)} more` : "");
-  const alarms = [];
-  const stale = status?.regions.some((region) => region.stale);
-  const others = (status?.nodes ?? [])
-    .filter((node) => node.role === "aggregator" && node.public !== location.host)
-    .map((node) => {
-      const link = make("a", "", `Open aggregator ${node.id}`);
-      link.setAttribute("href", `${location.protocol}//${node.public}/#token=${encodeURIComponent(token())}`);
-      return link;
-    });
-  if (frozen) alarms.push(make("p", "grave", `NOT LIVE: ${frozen}.`, ...others));
-  else if (stale)
-    alarms.push(make("p", "grave", "STALE: this aggregator is out of touch with a gateway.", ...others));
-  if (failedOrder) alarms.push(make("p", "grave", failedOrder));
-  if (status?.emergency_stop)
-    alarms.push(make("p", "grave", "EMERGENCY STOP: no device is following the grid."));
-  for (const loss of status?.losses ?? []) {
-    const day = new Date(loss.at).toISOString().slice(0, 10);
-    alarms.push(
-      make(
-        "p",
-        "grave",
-        `BOTH COPIES LOST on ${day} at ${clock(loss.at)} UTC: feeders ${some(loss.feeders)}.`,
-      ),
-    );
-  }
-  if (status?.one_copy.length && !frozen)
-    alarms.push(make("p", "", `ONE COPY ONLY: feeders ${some(status.one_copy)}.`));
-  fill(byId("alarms"), ...alarms);
 }

@@ -1,40 +1,62 @@
-// The last minute of windows, commands and loop times.
+// Windows, commands and loop times over one span of time.
 
-export const SPAN_MS = 60_000;
+export const LIVE_MS = 60_000;
 export const WINDOW_MS = 200;
 /** The loop time that the system promises. */
 export const PROMISED_MS = 100;
 /** A command holds this long unless it is renewed. */
-const HOLD_MS = 2000;
+export const HOLD_MS = 2000;
 
-/** The sum of several regions' windows. @param {Aggregate[]} parts @returns {Aggregate} */
+/** Several regions' windows as one. Its frequency is that of the median region. @param {Aggregate[]} parts @returns {Aggregate} */
 export function total(parts) {
-  /** @param {(part: Aggregate) => number} field */
-  const sum = (field) => parts.reduce((sum, part) => sum + field(part), 0);
-  const [devices, enrolled] = [sum((part) => part.devices), sum((part) => part.enrolled)];
-  const [revision, frequency_sum_mhz] = [sum((part) => part.revision), sum((part) => part.frequency_sum_mhz)];
+  /** @param {(part: Aggregate) => number | null} field */
+  const known = (field) => parts.flatMap((part) => field(part) ?? []);
+  /** @param {(part: Aggregate) => number | null} field */
+  const sum = (field) => (known(field).length ? known(field).reduce((sum, value) => sum + value) : null);
+  /** @param {(part: Aggregate) => number | null} field */
+  const middle = (field) => known(field).sort((a, b) => a - b)[known(field).length >> 1] ?? null;
+  const [devices, enrolled] = [sum((part) => part.devices) ?? 0, sum((part) => part.enrolled) ?? 0];
+  /** @param {(part: Aggregate) => number | null} field */
+  const share = (field) => sum(field) && (sum((part) => (field(part) ?? 0) * part.enrolled) ?? 0) / enrolled;
+  /** Where no device has told its headroom, these are unknown and not 0. @param {(part: Aggregate) => number | null} field */
+  const balance = (field) => sum((part) => (part.headroom_coverage ? field(part) : null));
   return {
     ...parts[0],
     devices,
     enrolled,
-    revision,
-    frequency_sum_mhz,
-    frequency_hz: revision ? frequency_sum_mhz / revision / 1000 : null,
-    power_w: sum((part) => part.power_w),
+    revision: sum((part) => part.revision) ?? 0,
+    median_hz: middle((part) => part.median_hz),
+    frequency_hz: middle((part) => part.frequency_hz),
+    power_w: sum((part) => part.power_w) ?? 0,
+    following: share((part) => part.following),
+    headroom_coverage: share((part) => part.headroom_coverage),
+    reserve_up_w: balance((part) => part.reserve_up_w),
+    reserve_down_w: balance((part) => part.reserve_down_w),
+    asked_w: balance((part) => part.asked_w),
+    delivered_w: balance((part) => part.delivered_w),
     partial: enrolled === 0 || devices * 10 < enrolled * 9,
     stale: parts.some((part) => part.stale),
   };
 }
 
 export class Timeline {
-  /** The end of the current window. */
-  end = 0;
   /** By their start, then by region. @type {Map<number, Aggregate[]>} */
   #windows = new Map();
   /** Each window's last command, likewise. @type {Map<number, LoggedCommand[]>} */
   #commands = new Map();
   /** @type {[number, number | null][]} */
   #loops = [];
+
+  /** All in milliseconds. @param {number} span @param {number} step @param {number} end */
+  constructor(span, step, end) {
+    this.span = span;
+    this.step = step;
+    this.end = end;
+  }
+
+  get start() {
+    return this.end - Math.ceil(this.span / this.step) * this.step;
+  }
 
   /** @param {Aggregate[]} windows */
   addWindows(windows) {
@@ -47,13 +69,13 @@ export class Timeline {
   /** @param {LoggedCommand[]} commands */
   addCommands(commands) {
     for (const command of commands) {
-      this.#row(this.#commands, command.time - (command.time % WINDOW_MS))[command.region] = command;
+      this.#row(this.#commands, command.time - (command.time % this.step))[command.region] = command;
     }
   }
 
   /** @param {number} time @param {number | null} ms */
   addLoop(time, ms) {
-    this.#loops = this.#loops.filter(([at]) => at > time - SPAN_MS && at < time);
+    this.#loops = this.#loops.filter(([at]) => at > time - this.span && at < time);
     this.#loops.push([time, ms]);
   }
 
@@ -61,30 +83,33 @@ export class Timeline {
   advance(end) {
     this.end = end;
     for (const rows of [this.#windows, this.#commands]) {
-      for (const start of rows.keys()) if (start < end - SPAN_MS - HOLD_MS) rows.delete(start);
+      for (const start of rows.keys()) if (start < this.start - HOLD_MS) rows.delete(start);
     }
   }
 
-  /** One entry for each window of the span. @param {number | null} region null for the whole fleet */
+  /** One entry for each window of the span. @param {number | null} region null for the whole fleet @returns {Point[]} */
   series(region) {
     /** @template T @param {T[]} row */
     const chosen = (row) => row.filter((_, id) => region === null || id === region);
     /** @type {LoggedCommand[]} */
     const newest = [];
+    const before = Math.ceil(HOLD_MS / this.step);
     const series = [];
-    for (let start = this.end - SPAN_MS - HOLD_MS; start < this.end; start += WINDOW_MS) {
+    for (let start = this.start - before * this.step; start < this.end; start += this.step) {
       for (const command of chosen(this.#commands.get(start) ?? [])) newest[command.region] = command;
       const held = newest.filter((command) => command.time > start - HOLD_MS);
       const parts = chosen(this.#windows.get(start) ?? []);
       const ordered = held.reduce((sum, command) => sum + command.activation, 0);
+      const end = start + this.step;
       series.push({
-        end: start + WINDOW_MS,
+        start,
+        end,
         window: parts.length ? total(parts) : null,
         activation: held.length ? ordered / held.length : null,
-        loop: this.#loops.findLast(([at]) => at <= start + WINDOW_MS && at > start - 1000)?.[1] ?? null,
+        loop: this.#loops.findLast(([at]) => at <= end && at > start - 1000)?.[1] ?? null,
       });
     }
-    return series.slice(HOLD_MS / WINDOW_MS);
+    return series.slice(before);
   }
 
   /** @template T @param {Map<number, T[]>} rows @param {number} start */

@@ -11,7 +11,13 @@ interface Aggregate {
   power_w: number;
   devices: number;
   enrolled: number;
-  frequency_sum_mhz: number;
+  median_hz: number | null;
+  following: number | null;
+  headroom_coverage: number | null;
+  reserve_up_w: number | null;
+  reserve_down_w: number | null;
+  asked_w: number | null;
+  delivered_w: number | null;
 }
 
 interface Region extends Aggregate {
@@ -20,6 +26,10 @@ interface Region extends Aggregate {
   activation: number | null;
   basis: string | null;
   armed: boolean;
+  command_frequency_hz: number | null;
+  not_following: boolean;
+  disagreeing_feeders: { feeder: number; median_hz: number }[];
+  limited_feeders: { feeder: number }[];
 }
 
 interface ClusterNode {
@@ -32,6 +42,7 @@ interface ClusterNode {
   leader: boolean;
   regions: number[];
   feeders: number;
+  gauges: Record<string, number>;
 }
 
 interface Status {
@@ -48,10 +59,28 @@ interface Placement {
   limit_w: number;
   owner: number;
   copy: number;
+  relays: number[];
 }
 
 interface LoggedCommand {
   time: number;
   region: number;
   activation: number;
+}
+
+/** All that the page knows of the present. */
+interface Picture {
+  status: Status | null;
+  settings: { id: number; armed: boolean; dispatch: { power_w: number } | null }[];
+  feeders: Aggregate[];
+  placements: Placement[];
+}
+
+/** One step of the charts. */
+interface Point {
+  start: number;
+  end: number;
+  window: Aggregate | null;
+  activation: number | null;
+  loop: number | null;
 }

@@ -1,29 +1,21 @@
-// Drives the console in Chromium, on a cluster from `nordlicht up`.
+// Drives the console in Chromium, at 1024 by 768.
 // NORDLICHT names the binary, CHROMIUM the browser, and SCREENSHOTS a folder for pictures.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { existsSync, mkdtempSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { delimiter, join, resolve } from "node:path";
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
 import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
+import { run, start, status, stop, whilePaused } from "./cluster.js";
 
-const binary = resolve(process.env.NORDLICHT ?? "../../../target/debug/nordlicht");
 const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
-const dir = mkdtempSync(join(tmpdir(), "nordlicht-console-"));
-const run = (...args) =>
-  execFileSync(binary, [...args, "--dir", dir], { stdio: "pipe" })
-    .toString()
-    .trim();
-const status = () => JSON.parse(run("status", "--json"));
 const errors = [];
-let up, browser, api;
+let browser, api;
 
 async function open(fragment) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 960 } });
+  const viewport = { width: 1024, height: 768 };
+  const page = await browser.newPage({ viewport, ignoreHTTPSErrors: true, timezoneId: "Asia/Kolkata" });
+  page.setDefaultTimeout(60_000);
   page.on("pageerror", (error) => errors.push(error));
   await page.goto(`${api}/${fragment}`);
   return page;
@@ -31,48 +23,35 @@ async function open(fragment) {
 
 async function openAs(role, name = role) {
   const page = await open(`#token=${run("token", "--role", role, "--name", name)}`);
-  await page
-    .locator("main:not(.frozen) .tile:not(.partial, .stale)", { hasText: "of 2,000 devices" })
-    .waitFor();
+  await page.locator("main:not(.frozen) .tile:not(.partial, .stale)", { hasText: "Coverage" }).waitFor();
+  await alarm(page, /^(NO |NOT |DOWN)/).waitFor({ state: "detached" });
   return page;
 }
 
+const alarm = (page, hasText, kind = "p") => page.locator(`#alarms ${kind}`, { hasText }).first();
+
+async function click(page, ...names) {
+  for (const name of names) await page.getByRole("button", { name, exact: true }).last().click();
+}
+
+async function picture(page, name) {
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+}
+
 async function finish(page, name) {
-  if (process.env.SCREENSHOTS)
-    await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`), fullPage: true });
+  await picture(page, name);
   await page.close();
   assert.deepEqual(errors, []);
 }
 
-/** Runs `body` while the nodes that `which` picks are stopped. */
-async function whilePaused(which, body) {
-  const pids = status()
-    .nodes.filter(which)
-    .map((node) => node.pid);
-  for (const pid of pids) process.kill(pid, "SIGSTOP");
-  try {
-    await body();
-  } finally {
-    for (const pid of pids) process.kill(pid, "SIGCONT");
-  }
-}
-
 before(async () => {
-  up = spawn(binary, ["up", "--dir", dir, "--devices", "2000"], { stdio: ["ignore", "ignore", "inherit"] });
   browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
-  for (const deadline = Date.now() + 60_000; !api; await sleep(200)) {
-    try {
-      api = status().api;
-    } catch (error) {
-      if (Date.now() > deadline) throw error;
-    }
-  }
+  api = await start();
 });
 
 after(async () => {
   await browser?.close();
-  if (up.kill("SIGINT")) await once(up, "exit");
-  rmSync(dir, { recursive: true });
+  await stop();
 });
 
 test("it asks for a token, and names what is wrong with a bad one", async () => {
@@ -83,63 +62,161 @@ test("it asks for a token, and names what is wrong with a bad one", async () => 
   await finish(page, "login");
 });
 
-test("a viewer sees live data, no orders, and its name as text", async () => {
-  const page = await openAs("viewer", "<b>Ada</b>");
-  await page.getByText("<b>Ada</b> (viewer)").waitFor();
+test("a reader sees live data, no orders, and its name as text", async () => {
+  const page = await openAs("analyst", "<b>Ada</b>");
+  await page.getByText("<b>Ada</b> (analyst)").waitFor();
   assert.equal(new URL(page.url()).hash, "");
-  await page.getByText("12 feeders · 0 partial · 0 stale").waitFor();
+  await page.getByText(/2,400 feeders · \d+ partial · 0 stale/).waitFor();
   await page.locator(".node", { hasText: "leader" }).waitFor();
-  await page.getByRole("button", { name: "2", exact: true }).click();
-  await page.getByText("Region 2").waitFor();
+  await page.locator(".tile", { hasText: /Reserve, MW↑.* ↓/ }).waitFor();
+  await page.locator(".tile", { hasText: /Asked, MW.*now \+\d+% at 49\./ }).waitFor();
+  await click(page, "2");
+  await page.getByRole("heading", { name: "Region 2" }).waitFor();
   assert.equal(await page.locator("[data-order]:visible").count(), 0);
-  await finish(page, "viewer");
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 1024);
+  await finish(page, "reader");
 });
 
-test("an operator's orders take a confirmation, and enter the audit log", async () => {
+test("an operator's orders take a confirmation, enter the audit log, and move nothing", async () => {
   const page = await openAs("operator", "Grace");
-  const click = (name) => page.getByRole("button", { name, exact: true }).last().click();
-  for (const name of ["Disarm region 0", "Cancel", "Disarm region 1", "Disarm"]) await click(name);
-  await page.getByText("DISARMED").first().waitFor();
+  const places = () =>
+    Promise.all(["#regions tr >> nth=0", "#stop"].map((it) => page.locator(it).boundingBox()));
+  const before = await places();
+  await click(page, "Disarm region 0", "Cancel", "Disarm region 1", "Disarm");
+  await alarm(page, "DISARMED: region 1.").waitFor();
   assert.deepEqual(
-    status().regions.map((region) => region.armed),
-    [true, false, true, true],
+    status().regions.flatMap((region) => (region.armed ? [] : region.id)),
+    [1],
   );
-  for (const name of ["Arm region 1", "Arm", "Emergency stop", "Stop"]) await click(name);
-  await page.getByText("EMERGENCY STOP: no device").waitFor();
-  for (const name of ["Resume", "Resume"]) await click(name);
-  await page.getByText("EMERGENCY STOP: no device").waitFor({ state: "detached" });
+  await click(page, "Arm region 1", "Arm", "Emergency stop", "Stop");
+  await alarm(page, "EMERGENCY STOP", ".grave").waitFor();
+  assert.deepEqual(await places(), before);
+  const colour = (id) => page.locator(id).evaluate((it) => getComputedStyle(it).backgroundColor);
+  assert.notEqual(await colour("#resume"), await colour("#stop"));
+  await picture(page, "stopped");
+  await click(page, "Resume", "Resume");
+  await alarm(page, "EMERGENCY STOP").waitFor({ state: "detached" });
   const orders = JSON.parse(run("audit", "--json")).map(({ who, order }) => `${who}: ${order}`);
   assert.deepEqual(orders.slice(0, 3), [
     "Grace: disarm region 1",
     "Grace: arm region 1",
     "Grace: emergency stop",
   ]);
+  assert.equal(orders.length, 4);
   await finish(page, "operator");
 });
 
-test("windows that the aggregator can't vouch for are marked in words", async () => {
+test("it looks back, zooms, and gives the values under the cursor", async () => {
   const page = await openAs("viewer");
-  await whilePaused(
-    (node) => node.role === "gateway",
-    async () => {
-      await page.locator(".tile.stale", { hasText: /STALE.*0 of 2,000/ }).waitFor();
-      await page.getByText("12 feeders · 0 partial · 12 stale").waitFor();
-      await finish(page, "stale");
-    },
-  );
+  const chart = await page.locator("#frequency .u-over").boundingBox();
+  const point = (share) => page.mouse.move(chart.x + chart.width * share, chart.y + 20);
+  const end = status().regions[0].window_start - 1000;
+  const until = new Date(end - (end % 1000) - (end % 60_000 < 1000 ? 1000 : 0)).toISOString().slice(0, 19);
+  await page.getByLabel("Until, in UTC").fill(until);
+  await page.getByText("PAST: by 200ms").waitFor();
+  await point(0.95);
+  await page.locator("#frequency-values", { hasText: /median (49|50)\.\d{3}/ }).waitFor();
+  const cursorIsAt = (ms) =>
+    page.waitForFunction(
+      (ms) => {
+        return (
+          Math.abs(Date.parse(`${document.getElementById("cursor").textContent.slice(0, 21)}Z`) - ms) < 700
+        );
+      },
+      Date.parse(`${until}Z`) + ms,
+    );
+  await cursorIsAt(-3200);
+  await page.mouse.down();
+  await point(0.75);
+  await page.mouse.up();
+  // Three quarters into the 12 s that were dragged over.
+  await cursorIsAt(-6200);
+  await picture(page, "zoomed");
+  await page.getByLabel("Span").selectOption("20 min");
+  await page.getByText("PAST: by 1s").waitFor();
+  await page.getByLabel("Until, in UTC").fill("2020-02-02T02:02:02");
+  await page.getByText("PAST: nothing is recorded").waitFor();
+  await click(page, "Live");
+  await page.getByText("live; drag to zoom").waitFor();
+  await finish(page, "past");
 });
 
-test("a silent aggregator freezes the page, which offers another", async () => {
+test("operators' settings and an overloaded feeder are flagged", async () => {
   const page = await openAs("viewer");
+  run("setpoint", "3", "--activation", "0.5", "--for-s", "600");
+  await alarm(page, "MANUAL SETPOINT: region 3.").waitFor();
+  run("disarm", "all");
+  await alarm(page, "DISARMED: every region.", ".grave").waitFor();
+  run("feeder-limit", "1234", "--watts", "1", "--force");
+  await alarm(page, /OVER LIMIT: feeders? 1234 at/, ".grave").waitFor();
+  await page.locator("#worst tr:first-child td:first-child", { hasText: "1234" }).waitFor();
+  await picture(page, "settings");
+  for (const line of ["feeder-limit 1234 --default", "clear-setpoint 3", "arm all"]) run(...line.split(" "));
+  await page.close();
+});
+
+test("a feeder that disagrees is named, and a routine move is not", async () => {
+  const page = await openAs("viewer");
+  const reply = status();
+  reply.regions[5].disagreeing_feeders = [{ feeder: 17, median_hz: 50.3 }];
+  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...reply, one_copy: [7] } }));
+  await alarm(page, "FREQUENCY DISAGREES: feeder 17 at 50.30 Hz.").waitFor();
+  assert.equal(await alarm(page, "ONE COPY").count(), 0);
+  await click(page, "frequency");
+  await page.locator("#worst tr:first-child", { hasText: /^17.*DISAGREES/ }).waitFor();
+  await finish(page, "disagreeing");
+});
+
+for (const [name, which, text] of [
+  ["controllers", (node) => node.role === "controller", "NO CONTROLLER: every region"],
+  ["relays", (node) => node.role === "relay", "NO RELAY"],
+  ["coordinators", (node) => node.role === "coordinator" && node.id < 2, "NO MAJORITY: 1 of 3"],
+  ["gateways", (node) => node.role === "gateway", "STALE DATA: every region"],
+]) {
+  test(`losing the ${name} shows in red on the first screen`, async () => {
+    const page = await openAs("viewer");
+    await whilePaused(which, async () => {
+      await alarm(page, text, ".grave").waitFor();
+      const box = await alarm(page, text).boundingBox();
+      assert.ok(box.y + box.height <= (await page.locator("main").boundingBox()).y);
+      await finish(page, name);
+    });
+  });
+}
+
+test("the page and its emergency stop outlive their aggregator", async () => {
+  const page = await openAs("operator");
+  await page.route(`${api}/v1/emergency-stop`, (route) => route.abort());
   await whilePaused(
     (node) => api.endsWith(node.public),
     async () => {
-      await page.getByText("NOT LIVE:").waitFor();
-      await page.getByRole("link", { name: "Open aggregator" }).waitFor();
-      await page.locator("main.frozen").waitFor();
+      await click(page, "Emergency stop", "Stop");
+      await alarm(page, "EMERGENCY STOP").waitFor();
+      await page.locator("main:not(.frozen)").waitFor();
+      assert.equal(await alarm(page, "NOT CONFIRMED").count(), 0);
+    },
+  );
+  run("resume");
+  await finish(page, "failover");
+});
+
+test("without any aggregator it freezes, and a failed stop is flagged until the fleet is stopped", async () => {
+  const page = await openAs("operator");
+  await page.route("**/v1/emergency-stop", (route) => route.abort());
+  await whilePaused(
+    (node) => node.role === "aggregator",
+    async () => {
+      await alarm(page, "NOT LIVE").waitFor();
+      await click(page, "Emergency stop", "Stop");
+      await alarm(page, "NOT CONFIRMED: Stop the whole fleet: no aggregator answers").waitFor();
+      await picture(page, "frozen");
     },
   );
   await page.locator("main:not(.frozen)").waitFor();
+  await alarm(page, "NOT CONFIRMED").waitFor();
+  run("emergency-stop");
+  await alarm(page, "NOT CONFIRMED").waitFor({ state: "detached" });
+  run("resume");
   await finish(page, "thawed");
 });
 

@@ -4,15 +4,28 @@ use axum::Router;
 use axum::http::header;
 use axum::routing::get;
 
-/// The page may load and call nothing but this aggregator, and no other page may frame its buttons.
-const POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'";
+/// The page loads code only from this aggregator, though it calls the others too. And no other page may frame its buttons.
+const POLICY: &str =
+    "default-src 'self'; connect-src *; img-src data:; frame-ancestors 'none'; form-action 'none'";
 
 macro_rules! files {
     ($($name:literal),*) => { [$((concat!("/console/", $name), include_str!(concat!("../../console/", $name)))),*] };
 }
 
 pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    let scripts = files!("main.js", "api.js", "charts.js", "dom.js", "heat.js", "panels.js", "timeline.js");
+    let scripts = files!(
+        "main.js",
+        "alarms.js",
+        "api.js",
+        "charts.js",
+        "dom.js",
+        "heat.js",
+        "orders.js",
+        "panels.js",
+        "past.js",
+        "timeline.js",
+        "worst.js"
+    );
     let others = files!("console.css", "vendor/uPlot.min.css", "vendor/uPlot.iife.min.js");
     let page = ("/", include_str!("../../console/index.html"));
     scripts.into_iter().chain(others).chain([page]).fold(Router::new(), |router, (path, text)| {

@@ -5,6 +5,7 @@ use std::net::TcpStream;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::socket::{setsockopt, sockopt};
+use nordlicht_aggregator::reply::LiveEvent;
 
 use crate::cluster::{Cluster, eventually};
 
@@ -51,15 +52,19 @@ fn a_live_stream_that_is_read_slowly_skips_ahead_or_ends() {
     let mut stream = cluster.send("GET /v1/feeders/live", &cluster.token("viewer"));
     setsockopt(&stream, sockopt::RcvBuf, &(16 << 10)).unwrap();
     let (mut text, mut piece) = (String::new(), [0; 512]);
-    let ends = |text: &str| -> Vec<u64> {
-        let events = text.split("data: {\"window_end\":").skip(1);
-        events.filter_map(|event| event.split_once(',')?.0.parse().ok()).collect()
+    // Of each whole event: when its window ended, and whether it holds no earlier one.
+    let events = |text: &str| -> Vec<(u64, bool)> {
+        let lines = text.lines().filter_map(|line| line.strip_prefix("data: "));
+        let events = lines.filter_map(|line| serde_json::from_str::<LiveEvent>(line).ok());
+        events
+            .map(|it| (it.window_end, it.windows.iter().all(|one| one.window_end == it.window_end)))
+            .collect()
     };
     // About a quarter of what is sent.
     eventually("the stream to give up on what has passed", || {
         let count = stream.read(&mut piece).unwrap_or(0);
         text += std::str::from_utf8(&piece[..count]).unwrap();
-        let has_skipped = ends(&text).windows(2).any(|pair| pair[1] - pair[0] > 2000);
+        let has_skipped = events(&text).windows(2).any(|pair| pair[1].0 - pair[0].0 > 2000 && pair[1].1);
         (count == 0 || has_skipped).then_some(())
     });
 }

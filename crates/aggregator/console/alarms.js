@@ -1,0 +1,141 @@
+// What needs an operator's attention, the gravest first.
+
+import { byId, count, date, fill, make, signed } from "./dom.js";
+import { load } from "./heat.js";
+import { PROMISED_MS } from "./timeline.js";
+
+/** A takeover or an election is over sooner. */
+const BRIEF_MS = 1000;
+/** A feeder that is held at its limit strays this far beyond it. */
+const OVERLOAD = 1.05;
+/** A routine move is over sooner. */
+const MOVE_MS = 30_000;
+
+/** @param {string} noun @param {(number | string)[]} items */
+function some(noun, items) {
+  const rest = items.length > 4 ? ` and ${count(items.length - 4)} more` : "";
+  return `${noun}${items.length > 1 ? "s" : ""} ${items.slice(0, 4).join(", ")}${rest}`;
+}
+
+export class Alarms {
+  /** When each condition began, and those that still hold. @type {Map<string, number>} */
+  #since = new Map();
+  /** @type {Map<string, number>} */
+  #holding = new Map();
+  /** @type {HTMLElement[]} */
+  #raised = [];
+
+  /** @param {Picture} picture @param {string[]} urgent what is wrong with the page itself, or with an order */
+  draw(picture, urgent) {
+    [this.#since, this.#holding, this.#raised] = [this.#holding, new Map(), []];
+    for (const text of urgent) this.#raise("grave", text);
+    const { status } = picture;
+    if (status) {
+      this.#control(status, picture);
+      this.#data(status);
+      this.#orders(status, picture);
+      this.#feeders(status, picture);
+    }
+    const raised = this.#raised.toSorted((a, b) => a.className.localeCompare(b.className));
+    const calm = status ? "No alarms." : "Connecting…";
+    fill(byId("alarms"), ...(raised.length ? raised : [make("p", "calm", calm)]));
+    byId("alarm-count").textContent = raised.length ? `${raised.length} raised` : "";
+    document.title = raised.some((it) => it.className === "grave") ? "⚠ Nordlicht" : "Nordlicht";
+  }
+
+  /** Whatever stops control. @param {Status} status @param {Picture} picture */
+  #control(status, { placements }) {
+    if (status.emergency_stop) this.#raise("grave", "EMERGENCY STOP: devices keep their own schedules.");
+    /** @param {string} role */
+    const running = (role) =>
+      status.nodes
+        .filter((it) => it.role === role && it.state !== "down" && it.pid !== null)
+        .map(({ id }) => id);
+    const [heard, all] = [
+      running("coordinator").length,
+      status.nodes.filter((it) => it.role === "coordinator"),
+    ];
+    if (this.#lasts("majority", heard * 2 <= all.length))
+      this.#raise("grave", `NO MAJORITY: ${heard} of ${all.length} coordinators heard.`);
+    else if (this.#lasts("leader", !all.some((node) => node.leader), 3 * BRIEF_MS))
+      this.#raise("grave", "NO LEADER: the coordinators take no orders.");
+    if (all.some((node) => node.gauges.cluster_time_tentative))
+      this.#raise("grave", "NO CLUSTER TIME: no device has been heard since a power cut.");
+    const relays = running("relay");
+    const cut = placements.filter((it) => !it.relays.some((relay) => relays.includes(relay)));
+    if (this.#lasts("relays", cut.length > 0))
+      this.#raise("grave", `NO RELAY: commands can't reach ${count(cut.length)} feeders.`);
+    this.#regions(status, "grave", "NO CONTROLLER", (it) => it.controller === null);
+    this.#regions(
+      status,
+      "grave",
+      "NO COMMANDS",
+      (it) => it.controller !== null && it.enrolled > 0 && !it.basis,
+    );
+    this.#regions(status, "grave", "NOT FOLLOWING", (it) => it.not_following, 0);
+    if (this.#lasts("loop", (status.loop_time?.total_ms ?? 0) > PROMISED_MS, 5 * BRIEF_MS))
+      this.#raise("warning", `LOOP SLOW: commands take over ${PROMISED_MS} ms.`);
+    const down = status.nodes.filter((it) => this.#lasts(it.role + it.id, !running(it.role).includes(it.id)));
+    const names = down.map((node) => `${node.role}:${node.id}`);
+    if (down.length) this.#raise("warning", `DOWN: ${some("node", names)}.`);
+  }
+
+  /** @param {Status} status */
+  #data(status) {
+    this.#regions(status, "grave", "STALE DATA", (it) => it.stale);
+    this.#regions(status, "warning", "UNDER 90% HEARD", (it) => it.partial && !it.stale && it.enrolled > 0);
+    for (const { at, feeders } of status.losses)
+      this.#raise("grave", `BOTH COPIES LOST at ${date(at)} UTC: ${some("feeder", feeders)}.`);
+    const single = status.one_copy.filter((feeder) => this.#lasts(`copy ${feeder}`, true, MOVE_MS));
+    if (single.length) this.#raise("warning", `ONE COPY ONLY: ${some("feeder", single)}.`);
+  }
+
+  /** What operators have set. @param {Status} status @param {Picture} picture */
+  #orders(status, { settings }) {
+    /** @param {Region} region */
+    const set = (region) => settings[region.id];
+    const disarmed = (/** @type {Region} */ it) =>
+      status.emergency_stop ? set(it)?.armed === false : !it.armed;
+    this.#regions(status, status.regions.every(disarmed) ? "grave" : "warning", "DISARMED", disarmed, 0);
+    this.#regions(status, "warning", "MANUAL SETPOINT", (it) => it.basis === "manual", 0);
+    const dispatched = settings.flatMap(({ id, dispatch }) =>
+      dispatch ? `${id} (${signed(dispatch.power_w / 1e6, 2)} MW)` : [],
+    );
+    if (dispatched.length) this.#raise("warning", `DISPATCH: ${some("region", dispatched)}.`);
+  }
+
+  /** @param {Status} status @param {Picture} picture */
+  #feeders(status, { feeders, placements }) {
+    const over = feeders
+      .map((it) => ({ id: it.id, share: placements[it.id] ? Math.abs(load(it, placements[it.id])) : 0 }))
+      .filter(({ id, share }) => share > OVERLOAD && this.#lasts(`over ${id}`, true, 2 * BRIEF_MS))
+      .sort((a, b) => b.share - a.share)
+      .map(({ id, share }) => `${id} at ${(share * 100).toFixed(0)}%`);
+    if (over.length) this.#raise("grave", `OVER LIMIT: ${some("feeder", over)}.`);
+    const apart = status.regions.flatMap((region) => region.disagreeing_feeders);
+    const hertz = apart.map((it) => `${it.feeder} at ${it.median_hz.toFixed(2)} Hz`);
+    if (apart.length) this.#raise("warning", `FREQUENCY DISAGREES: ${some("feeder", hertz)}.`);
+    const limited = status.regions.flatMap((region) => region.limited_feeders.map((it) => it.feeder));
+    if (this.#lasts("limited", limited.length > 0))
+      this.#raise("warning", `HELD WITHIN LIMIT: ${some("feeder", limited)}.`);
+  }
+
+  /** @param {Status} status @param {string} kind @param {string} title @param {(region: Region) => boolean} test */
+  #regions({ regions }, kind, title, test, afterMs = BRIEF_MS) {
+    const ids = regions.filter((it) => this.#lasts(title + it.id, test(it), afterMs)).map(({ id }) => id);
+    if (ids.length)
+      this.#raise(kind, `${title}: ${ids.length === regions.length ? "every region" : some("region", ids)}.`);
+  }
+
+  /** Whether a condition has held at every look for some time. @param {string} key @param {boolean} holds */
+  #lasts(key, holds, afterMs = BRIEF_MS) {
+    const since = this.#since.get(key) ?? performance.now();
+    if (holds) this.#holding.set(key, since);
+    return holds && performance.now() - since >= afterMs;
+  }
+
+  /** @param {string} kind @param {string} text */
+  #raise(kind, text) {
+    this.#raised.push(make("p", kind, text));
+  }
+}
