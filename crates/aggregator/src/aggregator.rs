@@ -9,6 +9,7 @@ use nordlicht_core::message::admin::AdminMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::message::power::PowerMessage;
+use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
@@ -109,7 +110,10 @@ impl Aggregator {
             (_, Message::Member(MemberMessage::Report(report))) => self.on_report(now, from, report),
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Coordinator, Message::Admin(AdminMessage::Overview(overview))) => {
-                self.cluster.on_overview(now, from, overview);
+                self.cluster.on_overview(now, from, overview, out);
+            }
+            (Role::Coordinator, Message::Sealed(SealedMessage::Catalogue(update))) => {
+                self.cluster.on_catalogue(now, from, *update, out);
             }
             (Role::Controller, Message::Control(ControlMessage::Issued(issued))) => {
                 let command = Logged::new(from, &issued);
@@ -138,6 +142,9 @@ impl Aggregator {
                 let head = Head { boot, seq, refilled };
                 self.counters.gaps +=
                     u64::from(feeds.on_publish(now, time, from.index, head, standing, all_kept));
+                if let Some(catalogue) = self.cluster.catalogue() {
+                    feeds.settle(from.index, catalogue, now, time.window());
+                }
             }
             _ => {}
         }
@@ -235,6 +242,7 @@ impl Aggregator {
             known_from: serving.known_from,
             current: serving.current,
             cluster: self.cluster.clone(),
+            copies: self.cluster.copies(now, serving.feeds.map()),
             tokens_until: self.access.tokens_until(self.me, serving.feeds.map()),
         })
     }

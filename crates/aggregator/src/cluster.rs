@@ -1,23 +1,28 @@
 //! What the other nodes last said of themselves, and the replies made from it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::admin::{HeldLease, Loss, Overview};
+use nordlicht_core::catalogue::{Catalogue, Holdings, Replica, Update};
+use nordlicht_core::message::admin::{HeldLease, Overview};
 use nordlicht_core::message::member::{FeederReport, Report};
-use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Role};
-use nordlicht_wire::{FeederId, RegionId};
+use nordlicht_core::message::sealed::SealedMessage;
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::chunk::Logged;
+use crate::copies::Copies;
 use crate::reply::{self, Aggregate, FeederPlacement, LoopTime, Placements, Region, Status};
 use crate::view::View;
 
 /// What a node said longer ago than this is no longer believed.
 const FRESH: Duration = Duration::from_secs(2);
 const FRESH_OVERVIEW: Duration = Duration::from_millis(700);
-/// A gateway that is back gets this long to hand over what only it has.
-const HAND_OVER: Duration = Duration::from_secs(5);
+/// For how long the copies of a gateway count after its last report.
+const FRESH_COPIES: Duration = Duration::from_secs(1);
+const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Default)]
 pub struct Cluster {
@@ -25,8 +30,9 @@ pub struct Cluster {
     overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
     /// Each region's command with the highest fence.
     commands: BTreeMap<RegionId, (Mono, Logged)>,
-    /// When a coordinator last said that a feeder's only good copy is away.
-    out_of_reach: BTreeMap<FeederId, Mono>,
+    catalogue: Replica,
+    /// No page of it is asked for before this.
+    next_fetch: Mono,
 }
 
 impl Cluster {
@@ -34,10 +40,39 @@ impl Cluster {
         self.reports.insert(from, (now, Arc::new(report)));
     }
 
-    pub fn on_overview(&mut self, now: Mono, from: NodeId, overview: Overview) {
-        self.out_of_reach.retain(|_, said| now.since(*said) < HAND_OVER);
-        self.out_of_reach.extend(overview.out_of_reach.iter().map(|feeder| (*feeder, now)));
+    pub fn on_overview(&mut self, now: Mono, from: NodeId, overview: Overview, out: &mut Outbox) {
+        if now >= self.next_fetch && self.catalogue().is_none_or(|it| it.version < overview.catalogue_version)
+        {
+            self.fetch_catalogue(now, from, out);
+        }
         self.overviews.insert(from, (now, Arc::new(overview)));
+    }
+
+    pub fn on_catalogue(&mut self, now: Mono, from: NodeId, update: Update, out: &mut Outbox) {
+        let is_last = update.is_last();
+        match (self.catalogue.on_update(update), is_last) {
+            (true, true) => self.next_fetch = now,
+            (true, false) => self.fetch_catalogue(now, from, out),
+            (false, _) => {}
+        }
+    }
+
+    fn fetch_catalogue(&mut self, now: Mono, from: NodeId, out: &mut Outbox) {
+        self.next_fetch = now + FETCH_AGAIN_AFTER;
+        out.send(from, Message::Sealed(SealedMessage::FetchCatalogue(self.catalogue.cursor())));
+    }
+
+    pub fn catalogue(&self) -> Option<&Catalogue> {
+        self.catalogue.catalogue()
+    }
+
+    pub fn copies(&self, now: Mono, map: &Arc<ClusterMap>) -> Copies {
+        let running = map.with_role(Role::Gateway).filter(|(_, info)| info.state != NodeState::Down);
+        let reports = running.filter_map(|(node, _)| {
+            let (heard, report) = self.reports.get(&node)?;
+            (now.since(*heard) < FRESH_COPIES).then(|| (node.index, report.clone()))
+        });
+        Copies::new(map.clone(), self.catalogue.clone(), reports)
     }
 
     pub fn on_command(&mut self, now: Mono, command: Logged) {
@@ -70,13 +105,6 @@ impl View {
         (self.now.since(*heard) < FRESH).then_some(report)
     }
 
-    /// Whether the feeder's gateways may hold less than was published before this aggregator started.
-    pub(crate) fn may_lack_readings(&self, feeder: FeederId) -> bool {
-        let lost = |loss: &Loss| loss.at.window() >= self.started && loss.feeders.contains(&feeder);
-        self.cluster.out_of_reach.contains_key(&feeder)
-            || self.cluster.overviews.values().any(|(_, overview)| overview.losses.iter().any(lost))
-    }
-
     fn overviews(&self) -> impl Iterator<Item = (NodeId, &Overview)> {
         self.cluster.fresh_overviews(self.now)
     }
@@ -96,12 +124,6 @@ impl View {
     fn lease(&self, region: RegionId) -> Option<&HeldLease> {
         let leases = self.overviews().flat_map(|(_, overview)| &overview.leases);
         leases.filter(|lease| lease.region == region).max_by_key(|lease| lease.epoch)
-    }
-
-    pub fn losses(&self) -> Vec<reply::Loss> {
-        let all = self.cluster.overviews.values().map(|(_, overview)| &overview.losses);
-        let newest = all.max_by_key(|losses| losses.last().map(|loss| loss.at)).into_iter().flatten();
-        newest.map(|loss| reply::Loss { at: loss.at.ms(), feeders: loss.feeders.clone() }).collect()
     }
 
     pub fn region(&self, window: Aggregate) -> Region {
@@ -160,7 +182,10 @@ impl View {
         nodes.collect()
     }
 
-    pub fn placements(&self) -> Placements {
+    /// `read_from` is for `windows`, or else for all time.
+    pub fn placements(&self, copies: &Copies, windows: Option<Range<Window>>) -> Placements {
+        let within = windows.zip(copies.catalogue()).map(|(windows, it)| Holdings::new(it, &windows));
+        let (holdings, one_copy) = (within.as_ref().or(copies.holdings()), copies.one_copy());
         let mut said = vec![FeederReport::default(); self.map.placements.len()];
         for (gateway, _) in self.map.with_role(Role::Gateway) {
             for entry in self.report(gateway).iter().flat_map(|report| &report.gateway).flat_map(|g| &g.owned)
@@ -171,21 +196,9 @@ impl View {
                 }
             }
         }
-        let is_up = |gateway: &u16| {
-            self.map
-                .nodes
-                .get(&Role::Gateway.node(*gateway))
-                .is_some_and(|info| info.state != NodeState::Down)
-        };
         let rolls = self.census.roster.feeders();
         let feeders = (0..=FeederId::MAX).zip(&self.map.placements).zip(rolls.iter().zip(said));
         let feeders = feeders.map(|((feeder, placement), (roll, said))| {
-            let two_copies = said.two_copies && is_up(&placement.owner) && is_up(&placement.copy);
-            let mut read_from: Vec<_> = [placement.owner, placement.copy].into_iter().filter(is_up).collect();
-            // With neither holder up, asking the owner gives the reader an error, not an empty answer.
-            if two_copies || read_from.is_empty() {
-                read_from = vec![placement.owner];
-            }
             let enrolled = self.census.enrolled(feeder.into(), self.current);
             FeederPlacement {
                 feeder,
@@ -195,17 +208,13 @@ impl View {
                 owner: placement.owner,
                 copy: placement.copy,
                 relays: placement.relays,
-                two_copies,
-                read_from,
+                two_copies: !one_copy.contains(&feeder),
+                read_from: copies.read_from(feeder, holdings.iter().flat_map(|it| it.sets_of(feeder))),
                 offered_per_s: said.offered_per_s,
                 accepted_per_s: said.accepted_per_s,
             }
         });
         Placements { map_version: self.map.version, feeders: feeders.collect() }
-    }
-
-    pub fn one_copy(&self) -> Vec<FeederId> {
-        self.placements().feeders.iter().filter(|feeder| !feeder.two_copies).map(|one| one.feeder).collect()
     }
 
     pub fn loop_time(&self) -> Option<LoopTime> {
@@ -219,14 +228,17 @@ impl View {
         Some(LoopTime { total_ms: sense_ms + fan_out_ms + downlink_ms, sense_ms, fan_out_ms, downlink_ms })
     }
 
-    pub fn status(&self, api: String, regions: Vec<Region>) -> Status {
+    pub fn status(&self, copies: &Copies, api: String, regions: Vec<Region>) -> Status {
         Status {
             api,
             nodes: self.nodes(),
             regions,
-            one_copy: self.one_copy(),
+            one_copy: Vec::from_iter(copies.one_copy()),
+            no_copy: Vec::from_iter(copies.no_copy()),
+            one_copy_bytes: copies.one_copy_bytes(),
+            site_losses: self.site_losses(copies),
             emergency_stop: self.map.settings.emergency_stop,
-            losses: self.losses(),
+            losses: copies.losses(),
             loop_time: self.loop_time(),
         }
     }

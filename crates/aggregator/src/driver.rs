@@ -135,7 +135,7 @@ fn keep(mut keeper: Keeper, jobs: &Receiver<Job>, views: &Views, handle: &Handle
         if let Some(view) = view {
             let others = view.map.with_role(Role::Aggregator).map(|(node, _)| node);
             let others: Vec<_> = others.filter(|node| *node != view.me).collect();
-            keeper.follow(&view.map);
+            keeper.follow(view.copies.clone());
             busy = keeper.tick(handle.now(), view.time.window(), &others, &mut out);
         }
         handle.flush(&mut out);

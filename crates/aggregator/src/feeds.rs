@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::message::windows::{Copied, Standing};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
@@ -23,9 +24,9 @@ struct Debt {
     until: Window,
     /// Former owners. Nothing is lacking for as long as their streams go on.
     formers: BTreeSet<u16>,
-    /// Two of these have each reading that is lacking.
-    keepers: BTreeSet<u16>,
-    /// By then all of them but one had passed on what they have.
+    /// Pairs that may have saved more since the catalogue ended their tenure.
+    pairs: BTreeSet<[u16; 2]>,
+    /// By then one of each pair, and one holder of each tenure, had passed on what it has.
     gathered: Option<ClusterTime>,
 }
 
@@ -33,7 +34,7 @@ struct Debt {
 #[derive(Default)]
 struct Parting {
     formers: BTreeSet<u16>,
-    keepers: BTreeSet<u16>,
+    pairs: BTreeSet<[u16; 2]>,
 }
 
 pub struct Feeds {
@@ -67,8 +68,7 @@ impl Feeds {
         };
         for feeder in (0..=FeederId::MAX).take(map.placements.len()) {
             feeds.restoring.insert(feeder, Window::NEVER);
-            let anyone = map.with_role(Role::Gateway).map(|(node, _)| node.index);
-            feeds.owe(feeder, window, anyone).from = window.minus(HORIZON_WINDOWS);
+            feeds.owe(feeder, window, []).from = window.minus(HORIZON_WINDOWS);
         }
         feeds
     }
@@ -89,12 +89,11 @@ impl Feeds {
         for (feeder, (was, is)) in pairs.filter(|(_, (was, is))| was.epoch != is.epoch) {
             // An epoch is the version of the map that made it. In a map that was skipped, anyone may have held it.
             let unseen = up.iter().copied().filter(|_| is.epoch > old.version + 1);
-            let keepers = unseen.clone().chain([was.owner, was.copy, is.owner, is.copy]);
-            let formers = unseen.chain([was.owner]);
-            self.owe(feeder, window, keepers.clone()).formers.extend(formers.clone());
+            let (formers, pair) = (unseen.chain([was.owner]), [was.owner, was.copy]);
+            self.owe(feeder, window, [pair]).formers.extend(formers.clone());
             let parting = self.partings.entry(feeder).or_default();
             parting.formers.extend(formers);
-            parting.keepers.extend(keepers);
+            parting.pairs.insert(pair);
             self.unheard.on_move(feeder, was, is.epoch);
         }
         let is_member = |gateway| map.nodes.contains_key(&Role::Gateway.node(gateway));
@@ -136,7 +135,6 @@ impl Feeds {
             placed.owner == gateway
                 && (former == gateway || feed.is_none_or(|it| !it.is_parting(feeder, placed.epoch, now)))
         });
-        self.settle(gateway, now, window);
         gap
     }
 
@@ -196,19 +194,24 @@ impl Feeds {
         self.unpaid.retain(|_, until| until.plus(KEPT_WINDOWS) > window);
     }
 
-    fn owe(&mut self, feeder: FeederId, window: Window, keepers: impl IntoIterator<Item = u16>) -> &mut Debt {
+    fn owe(
+        &mut self,
+        feeder: FeederId,
+        window: Window,
+        pairs: impl IntoIterator<Item = [u16; 2]>,
+    ) -> &mut Debt {
         let (formers, none) = Default::default();
-        let debt = Debt { from: Window::NEVER, until: window, formers, keepers: none, gathered: None };
+        let debt = Debt { from: Window::NEVER, until: window, formers, pairs: none, gathered: None };
         let debt = self.debts.entry(feeder).or_insert(debt);
         (debt.until, debt.gathered) = (debt.until.max(window.plus(1)), None);
-        debt.keepers.extend(keepers);
+        debt.pairs.extend(pairs);
         debt
     }
 
     /// A `former` owner may have saved windows up to `newest` with its `copy`, and published them.
     fn owe_from(&mut self, feeder: FeederId, newest: Window, former: u16, copy: u16) {
-        if let Some(&placed) = self.map.placement(feeder) {
-            self.owe(feeder, newest, [former, copy, placed.owner, placed.copy]).formers.insert(former);
+        if self.map.placement(feeder).is_some() {
+            self.owe(feeder, newest, [[former, copy]]).formers.insert(former);
         }
     }
 
@@ -219,12 +222,12 @@ impl Feeds {
         ended: impl Fn(FeederId, &Placement, u16, Option<&Feed>) -> bool,
     ) {
         let (map, mut partings) = (self.map.clone(), std::mem::take(&mut self.partings));
-        partings.retain(|&feeder, Parting { formers, keepers }| {
+        partings.retain(|&feeder, Parting { formers, pairs }| {
             let Some(placed) = map.placement(feeder) else { return false };
             let gone: Vec<_> =
                 formers.extract_if(.., |it| ended(feeder, placed, *it, self.streams.get(it))).collect();
             if !gone.is_empty() {
-                self.owe(feeder, window, keepers.iter().copied()).formers.extend(gone);
+                self.owe(feeder, window, pairs.iter().copied()).formers.extend(gone);
             }
             !formers.is_empty()
         });
@@ -239,13 +242,13 @@ impl Feeds {
         }
         let map = self.map.clone();
         for (feeder, it) in (0..=FeederId::MAX).zip(&map.placements).filter(|(_, it)| it.owner == gateway) {
-            let debt = self.owe(feeder, window, [it.owner, it.copy]);
+            let debt = self.owe(feeder, window, [[it.owner, it.copy]]);
             debt.from = debt.from.min(lacks_from);
         }
     }
 
     /// Takes what the newest word of a gateway proves of the feeders that it owns.
-    fn settle(&mut self, owner: u16, now: Mono, window: Window) {
+    pub fn settle(&mut self, owner: u16, catalogue: &Catalogue, now: Mono, window: Window) {
         let Self { map, streams, debts, unpaid, restoring, restored_from, .. } = self;
         let cleared = |gateway: &u16, feeder| streams.get(gateway)?.has_cleared(feeder, now, map.version);
         let compared = |feeder| {
@@ -266,10 +269,14 @@ impl Feeds {
         debts.retain(|feeder, debt| {
             let Some(compared) = compared(*feeder) else { return true };
             // Owner and copy agree on too little if both gateways that have a reading are away.
-            if debt.gathered.is_none() {
-                let times: Vec<_> = debt.keepers.iter().filter_map(|it| cleared(it, *feeder)).collect();
-                let is_gathered = times.len() + 1 >= debt.keepers.len();
-                debt.gathered = times.into_iter().max().filter(|_| is_gathered);
+            if debt.gathered.is_none()
+                && map.placement(*feeder).is_some_and(|it| it.epoch <= catalogue.version)
+            {
+                let recent = window.minus(HORIZON_WINDOWS)..Window::NEVER;
+                let mut sets =
+                    catalogue.holders(*feeder, &recent).chain(debt.pairs.iter().map(|pair| &pair[..]));
+                let first_cleared = |set: &[u16]| set.iter().filter_map(|it| cleared(it, *feeder)).min();
+                debt.gathered = sets.try_fold(ClusterTime(0), |all, set| Some(all.max(first_cleared(set)?)));
             }
             let Some(_) = debt.gathered.filter(|gathered| *gathered <= compared) else { return true };
             if is_refilled && debt.from < kept_from {
@@ -326,6 +333,8 @@ mod tests {
                     let standing = Standing { time, map_version, uncompared, parting, copied };
                     head.seq += 1;
                     self.feeds.on_publish(self.now, time, gateway, *head, Some(standing), true);
+                    let catalogue = Catalogue { version: self.feeds.map.version, ..Catalogue::default() };
+                    self.feeds.settle(gateway, &catalogue, self.now, time.window());
                     let asked = self.feeds.streams.get_mut(&gateway).and_then(|it| it.refill_due(self.now));
                     if let Some(WindowsMessage::Refill { id, .. }) = asked {
                         head.refilled = id;

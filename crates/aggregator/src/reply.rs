@@ -263,9 +263,9 @@ pub struct FeederPlacement {
     pub owner: u16,
     pub copy: u16,
     pub relays: [u16; 2],
-    /// Owner and copy are both running, and known to hold the same readings.
+    /// Every reading that is kept of it is known to be on two running gateways.
     pub two_copies: bool,
-    /// The gateways whose blocks make up its readings. If there are several, a reading may be on more than one.
+    /// The gateways whose blocks make up its readings of the time asked for. If there are several, a reading may be on more than one.
     pub read_from: Vec<u16>,
     pub offered_per_s: u32,
     pub accepted_per_s: u32,
@@ -285,8 +285,14 @@ pub struct Status {
     pub api: String,
     pub nodes: Vec<Node>,
     pub regions: Vec<Region>,
-    /// Feeders whose readings are not known to be on two running gateways.
+    /// Feeders of which some readings are not known to be on two running gateways.
     pub one_copy: Vec<u16>,
+    /// Those of them of which some readings are on no running gateway. They are lost unless one returns.
+    pub no_copy: Vec<u16>,
+    /// The size of the sealed files that are not on two running gateways.
+    pub one_copy_bytes: u64,
+    /// One for each site.
+    pub site_losses: Vec<SiteLoss>,
     pub emergency_stop: bool,
     pub losses: Vec<Loss>,
     /// Null until controllers and relays have timed their parts.
@@ -305,11 +311,26 @@ pub struct LoopTime {
     pub downlink_ms: f64,
 }
 
-/// Both holders of these feeders lost their disks, so acked readings from before `at` may be gone.
+/// What would be left if a site were lost now.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SiteLoss {
+    pub site: String,
+    /// Every acked reading has a copy on a running gateway elsewhere.
+    pub readings_survive: bool,
+    /// A majority of coordinators and a controller run elsewhere.
+    pub leases_survive: bool,
+    /// One of each feeder's relays runs elsewhere.
+    pub relays_survive: bool,
+}
+
+/// At `at`, the last copy of some acked readings of these feeders was found to be gone.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Loss {
     pub at: u64,
     pub feeders: Vec<u16>,
+    /// The readings that are lost lie between these two times.
+    pub from: u64,
+    pub until: u64,
 }
 
 /// Where a command's activation comes from.

@@ -13,6 +13,7 @@ use crate::census::Census;
 use crate::chunk::{Chunk, ChunkKey, Grade, Row};
 use crate::client::Scope;
 use crate::cluster::Cluster;
+use crate::copies::Copies;
 use crate::reader::Unknown;
 use crate::recent::grade;
 use crate::reply::{Aggregate, LiveEvent, Step};
@@ -38,6 +39,7 @@ pub struct View {
     /// The newest window that has settled.
     pub current: Window,
     pub(crate) cluster: Cluster,
+    pub copies: Copies,
     /// From then on, a token may have been revoked without this aggregator knowing.
     pub tokens_until: Mono,
 }
@@ -84,12 +86,13 @@ impl View {
         let mut groups: Vec<_> = (0..count)
             .map(|id| Group { id: id as u16, scope, feeders: Vec::new(), touch: Touch::ALL })
             .collect();
+        let recent = self.memory_from()..self.started;
         for (feeder, (roll, placement)) in rolls.iter().zip(&self.map.placements).enumerate() {
             let id = if scope == Scope::Regions { roll.region.into() } else { feeder };
             if let Some(group) = groups.get_mut(id) {
                 group.feeders.push(feeder);
                 group.touch = group.touch.and(self.touches.of(feeder as u16, placement.owner));
-                if self.may_lack_readings(feeder as u16) {
+                if self.copies.may_have_forgotten(feeder as u16, &recent, self.started) {
                     group.touch = group.touch.and(Touch { from: self.started, ..Touch::ALL });
                 }
             }

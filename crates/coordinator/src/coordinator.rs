@@ -13,6 +13,7 @@ use nordlicht_lease::{Grant, Grantor, Terms};
 use nordlicht_wire::{RegionId, VerifyingKey};
 
 use crate::duties::{Pace, Succession, agreed_changes};
+use crate::history::{History, Thresholds};
 use crate::peers::{Gossip, PeerMessage, Peers};
 use crate::requests::{Context, Requests};
 use crate::state::{Cluster, Command, Founding, State};
@@ -34,6 +35,7 @@ pub struct Setup {
     pub wall_us: u64,
     /// The last that was saved, or the default.
     pub mark: Mark,
+    pub thresholds: Thresholds,
 }
 
 pub struct Coordinator {
@@ -59,6 +61,7 @@ pub struct Coordinator {
     grantor: Grantor,
     timekeeper: Timekeeper,
     watch: Watch,
+    history: History,
     peers: Peers,
     requests: Requests,
     succession: Succession,
@@ -92,6 +95,7 @@ impl Coordinator {
             grantor: Grantor::new(now, boot),
             timekeeper: Timekeeper::new(me.index, now, setup.wall_us, setup.mark),
             watch: Watch::default(),
+            history: History::new(setup.thresholds),
             peers: Peers::default(),
             requests: Requests::new(setup.token_key),
             succession: Succession::default(),
@@ -114,6 +118,7 @@ impl Coordinator {
         if let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.floor.is_some()) {
             self.founding = None;
             self.watch.on_cluster(now, cluster);
+            self.history.on_cluster(now, cluster);
             let map_version = cluster.map.version;
             let others = cluster.map.nodes.keys().filter(|node| node.role != Role::Coordinator);
             for &node in others.filter(|_| announced != Some(map_version)) {
@@ -130,12 +135,16 @@ impl Coordinator {
         match message {
             Message::Lease(LeaseMessage::Request(request)) => self.on_lease_request(now, from, &request, out),
             Message::Member(message) => self.on_member(now, from, message, out),
+            Message::Sealed(message) => {
+                if let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.floor.is_some()) {
+                    self.history.on_message(from, message, cluster, out);
+                }
+            }
             Message::Admin(message) => {
                 let context = self.time(now).filter(|_| self.floor.is_some()).map(|time| Context {
                     state: &self.state,
                     time,
                     has_leader: self.leader.is_some(),
-                    short_of_a_copy: self.watch.short_of_a_copy(now),
                     lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
                     parting_relays: self.watch.parting_relays(now),
                 });
@@ -170,6 +179,8 @@ impl Coordinator {
         }
         if self.leader == Some(self.me.index) {
             self.lead(now, time, cluster, &voters);
+            self.proposals
+                .extend(self.history.lead(now, time, self.term, cluster, out).map(Command::Catalogue));
         }
         self.send_overview(now, cluster, out);
     }
@@ -300,6 +311,7 @@ impl Coordinator {
             {
                 if let Some(report) = report.gateway {
                     self.watch.liveness.on_report(from);
+                    self.history.on_report(now, from.index, &report, cluster);
                     self.watch.on_report(now, from, report, cluster);
                 }
             }
@@ -449,8 +461,7 @@ impl Coordinator {
             term: self.term,
             leader: self.leader.map(|index| Role::Coordinator.node(index)),
             leases: self.grantor.leases(now).collect(),
-            losses: cluster.losses.clone(),
-            out_of_reach: self.watch.out_of_reach(now),
+            catalogue_version: cluster.catalogue.version,
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {
             for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {

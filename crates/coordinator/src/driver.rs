@@ -1,6 +1,7 @@
 //! Runs a [`Coordinator`] and its [`Replica`] on real sockets, clocks and a disk.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use nordlicht_core::member::REPORT;
@@ -12,7 +13,7 @@ use serde::Serialize;
 use crate::raft::{Leadership, Options, Replica};
 use crate::state::{Cluster, Founding};
 use crate::timekeeper::MARK_EVERY;
-use crate::{Coordinator, Setup, TICK};
+use crate::{Coordinator, Setup, TICK, Thresholds};
 
 /// At most this many messages are taken between two looks at the clock and the log.
 const BATCH: usize = 64;
@@ -73,6 +74,10 @@ impl Driver {
             token_key,
             wall_us: node.wall(),
             mark: replica.mark(),
+            thresholds: config.repair_after_s.map_or_else(Thresholds::default, |seconds| Thresholds {
+                repair_after: Duration::from_secs(seconds),
+                ..Thresholds::default()
+            }),
         };
         let coordinator = Coordinator::new(node.now(), setup);
         Ok(Self { node, replica, coordinator, leadership: (0, None), grants: 0, out: Outbox::default() })
@@ -222,7 +227,11 @@ fn log_changes(before: &Cluster, after: &Cluster) {
     if owners + copies + relays > 0 {
         tracing::info!(version, owners, copies, relays, "feeders moved");
     }
-    if let Some(loss) = after.losses.last().filter(|loss| before.losses.last() != Some(loss)) {
-        tracing::error!(feeders = ?loss.feeders, "both disks of these feeders were lost; acked readings may be gone");
+    let (before, after) = (&before.catalogue, &after.catalogue);
+    if after.periods.len() > before.periods.len() {
+        tracing::info!(until_ms = after.sealed_until.start_ms(), "sealed");
+    }
+    for loss in after.losses.iter().filter(|loss| before.losses.iter().all(|known| known.at != loss.at)) {
+        tracing::error!(feeders = ?loss.feeders, "the last copy of some acked readings of these feeders is gone");
     }
 }

@@ -7,6 +7,7 @@ pub mod cli;
 mod coordinator;
 pub mod driver;
 mod duties;
+mod history;
 mod peers;
 pub mod placement;
 pub mod raft;
@@ -17,3 +18,4 @@ pub mod timekeeper;
 mod watch;
 
 pub use coordinator::{Coordinator, Setup, TICK};
+pub use history::Thresholds;

@@ -23,8 +23,6 @@ pub struct Context<'a> {
     pub state: &'a State,
     pub time: ClusterTime,
     pub has_leader: bool,
-    /// Feeders not known to be on two disks.
-    pub short_of_a_copy: usize,
     pub lease_holders: Vec<NodeId>,
     /// Running relays that lost a feeder too lately for all of its devices to know.
     pub parting_relays: Vec<NodeId>,
@@ -142,14 +140,6 @@ impl Requests {
             }
             Request::Stage { upload, part, rows } => {
                 Ok(Step::Propose(Command::Stage { id, at, upload, part, rows: Arc::new(rows) }))
-            }
-            Request::Order(Order::RemoveNode { node })
-                if node.role == Role::Gateway && context.short_of_a_copy > 0 =>
-            {
-                let count = context.short_of_a_copy;
-                Err(Refusal::Conflict(format!(
-                    "{count} feeders are not yet on two other disks; try again in a moment"
-                )))
             }
             Request::Order(Order::RemoveNode { node }) if context.lease_holders.contains(&node) => Err(
                 Refusal::Conflict(format!("{node} still holds a lease; drain it, and try again in a moment")),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Retention, Store};
+use nordlicht_store::{Block, Retention, Sealed, Store};
 use nordlicht_wire::Window;
 
 use crate::Micros;
@@ -51,9 +51,19 @@ impl Tail {
         let (snapshot, copy) = (disk.snapshot(), MemoryDisk::new());
         copy.restore(&snapshot);
         self.read = snapshot.0.into_iter().map(|(name, bytes)| (name, bytes.len())).collect();
-        let store = Store::open(Arc::new(copy), Retention::FOREVER).expect("a healthy disk opens");
-        let all = store.reader().scan(&[], Window(0)..Window::NEVER, 0, usize::MAX);
-        all.expect("a healthy disk reads").blocks
+        let copy = Arc::new(copy);
+        let log = Store::open(copy.clone(), Retention::FOREVER).expect("a healthy disk opens").reader();
+        let (sealed, mut blocks, mut cursor) = (Sealed::new(copy), Vec::new(), Some(0));
+        while let Some(at) = cursor {
+            // The scan that finds a file damaged fails, and the next leaves out what is lost of it.
+            if let Ok(page) = sealed.scan(&log, &[], Window(0)..Window::NEVER, at, usize::MAX) {
+                blocks.extend(
+                    page.blocks.into_iter().map(|bytes| Block::parse(bytes).expect("a checked block")),
+                );
+                cursor = page.next;
+            }
+        }
+        blocks
     }
 
     /// The blocks that have become durable since the last call.

@@ -13,9 +13,10 @@ use nordlicht_coordinator::{Coordinator, Setup};
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Mono, NodeId, Outbox, Role};
-use nordlicht_gateway::storage::{Write, Writer};
+use nordlicht_gateway::sealed::Worker;
+use nordlicht_gateway::storage::{Done, Stored, Write, Writer};
 use nordlicht_gateway::{Gateway, Ledgers, Replies};
-use nordlicht_store::{Block, Reader, Retention, Store};
+use nordlicht_store::{Block, Retention, Sealed, Store};
 use nordlicht_wire::{MasterKey, SigningKey};
 use rand::Rng;
 
@@ -43,7 +44,8 @@ pub enum Machine {
 pub struct GatewayProcess {
     gateway: Gateway,
     writer: Writer,
-    reader: Reader,
+    stored: Stored,
+    worker: Worker,
     /// Writes that wait for the disk, and when it gets to them.
     queued: Vec<Write>,
     disk_free: Micros,
@@ -132,7 +134,16 @@ impl Server {
                 let Ok(ledgers) = Ledgers::load(&reader) else { return };
                 let gateway = Gateway::new(me, coordinators, TELEMETRY, random, ledgers, writer.state());
                 let (queued, disk_free) = Default::default();
-                Machine::Gateway(Box::new(GatewayProcess { gateway, writer, reader, queued, disk_free }))
+                let stored = Stored { log: reader.clone(), sealed: Sealed::new(Arc::new(self.disk.clone())) };
+                let worker = Worker::new(Arc::new(self.disk.clone()), stored.sealed.clone(), reader);
+                Machine::Gateway(Box::new(GatewayProcess {
+                    gateway,
+                    writer,
+                    stored,
+                    worker,
+                    queued,
+                    disk_free,
+                }))
             }
             Role::Aggregator => Machine::Aggregator(Box::new(Aggregator::new(me, coordinators, boot))),
             Role::Controller => {
@@ -151,7 +162,16 @@ impl Server {
             Role::Coordinator => {
                 let (founding, wall_us) = (Some(founding.clone()), self.wall_us + network.now);
                 let token_key = SigningKey::from_bytes(&[4; 32]).verifying_key();
-                let setup = Setup { me, boot, coordinators, founding, token_key, wall_us, mark: self.mark };
+                let setup = Setup {
+                    me,
+                    boot,
+                    coordinators,
+                    founding,
+                    token_key,
+                    wall_us,
+                    mark: self.mark,
+                    thresholds: Default::default(),
+                };
                 Machine::Coordinator(Box::new(Coordinator::new(self.now(network.now), setup)))
             }
         });
@@ -254,7 +274,7 @@ impl GatewayProcess {
         self.gateway.rested(std::time::Duration::from_millis(4));
         self.gateway.tick(now, |_| {}, out);
         while self.gateway.work(now, &mut Datagrams(End::Node(id), network), out) {}
-        let (writes, reads) = self.gateway.take_disk_work();
+        let (writes, reads, tasks) = self.gateway.take_disk_work();
         if self.queued.is_empty() && !writes.is_empty() {
             let slow = |fault: &Fault| match *fault {
                 Fault::SlowDisk(gateway, delay) if gateway == id.index => Some(delay),
@@ -267,7 +287,10 @@ impl GatewayProcess {
             let done = self.writer.write(self.queued.drain(..));
             self.gateway.on_done(now, done, out);
         }
-        for done in reads.into_iter().filter_map(|read| read.perform(&self.reader)) {
+        let mut outcomes: Vec<_> = tasks.into_iter().filter_map(|task| self.worker.perform(task)).collect();
+        outcomes.extend(self.worker.step());
+        let reads = reads.into_iter().filter_map(|read| read.perform(&self.stored));
+        for done in reads.chain(outcomes.into_iter().map(Done::Files)) {
             self.gateway.on_done(now, done, out);
         }
     }

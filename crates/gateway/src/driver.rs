@@ -1,20 +1,22 @@
 //! Runs a gateway on real sockets and a real disk: one thread for the state machine, a few that help it
-//! under load, one that writes the log, and two that read it.
+//! under load, one that writes the log, one for sealed files, and two that read.
 
 use std::net::SocketAddr;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
-use std::thread;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Outbox, Role};
-use nordlicht_runtime::{Handle, Node, NodeConfig, RecvBatch, SendBatch, random};
-use nordlicht_store::{Reader, Retention, Store};
+use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random};
+use nordlicht_store::Sealed;
+use nordlicht_store::{Retention, Store};
 use nordlicht_wire::{Ack, Reading};
 
 use crate::crew::MOST_HANDS;
-use crate::storage::{Done, Read, Write, Writer};
+use crate::sealed::{Task, Worker};
+use crate::storage::{Done, Read, Stored, Write, Writer};
 use crate::{Gateway, Ledgers, Replies};
 
 /// A wake-up costs as much as 200 readings. So while they flow, the gateway sleeps and takes them in batches:
@@ -30,7 +32,7 @@ const HURRIED_AFTER: Duration = Duration::from_millis(15);
 const SOCKETS: usize = 8;
 const RECEIVE_SLOTS: usize = 32 * SOCKETS;
 /// Beyond this, reads are dropped, and whoever asked asks again.
-const QUEUED_READS: usize = 256;
+const QUEUED_READS: usize = 2048;
 /// Time for the last commits to land and be acked after an orderly stop.
 const LEAVING: Duration = Duration::from_millis(1000);
 
@@ -48,37 +50,55 @@ impl Replies for SendBatch {
 
 pub fn run(config: &NodeConfig) -> Result<()> {
     let mut node = Node::start(config)?;
-    let retention = Retention {
-        max_age: config.retention.readings_age_s.map_or(Duration::MAX, Duration::from_secs),
-        max_bytes: config.retention.readings_bytes.unwrap_or(u64::MAX),
-    };
-    let open = || Store::open(node.disk(), retention).and_then(|it| Ok((Ledgers::load(&it.reader())?, it)));
-    let (ledgers, store) = loop {
-        match open() {
-            Ok(opened) => break opened,
-            Err(_) if node.stopping() => return Ok(()),
-            Err(error) => tracing::error!("can't open the log, and will try again: {error}"),
-        }
-        thread::sleep(Duration::from_secs(1));
-    };
-    let (reader, writer) = (store.reader(), Writer::new(store));
-    let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
-    let mut gateway =
-        Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.state());
     let threads = (thread::available_parallelism()?.get() / 2).clamp(1, MOST_HANDS);
     rayon::ThreadPoolBuilder::new()
         .num_threads(threads.max(2) - 1)
         .thread_name(|_| "crew".into())
         .build_global()?;
-    gateway.set_threads(threads);
-    let disk = DiskThreads::start(writer, &reader, &node.handle())?;
     let socket = node.device_socket()?.divided(SOCKETS)?;
+    while let Some((ledgers, store)) = open_log(&node) {
+        let stored = Stored { log: store.reader(), sealed: Sealed::new(node.disk()) };
+        let worker = Worker::new(node.disk(), stored.sealed.clone(), store.reader());
+        let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
+        let writer = Writer::new(store);
+        let mut gateway =
+            Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.state());
+        gateway.set_threads(threads);
+        let disk = DiskThreads::start(writer, worker, &stored, &node.handle())?;
+        serve(&mut gateway, &mut node, &socket, &disk)?;
+        if !node.stopping() {
+            tracing::error!(
+                "files in {} were deleted; starting again with what is left",
+                config.data.display()
+            );
+            disk.finish();
+        }
+    }
+    Ok(())
+}
+
+/// None once the node is stopping.
+fn open_log(node: &Node) -> Option<(Ledgers, Store)> {
+    while !node.stopping() {
+        match Store::open(node.disk(), Retention::FOREVER)
+            .and_then(|it| Ok((Ledgers::load(&it.reader())?, it)))
+        {
+            Ok(opened) => return Some(opened),
+            Err(error) => tracing::error!("can't open the log, and will try again: {error}"),
+        }
+        thread::sleep(Duration::from_secs(1));
+    }
+    None
+}
+
+/// Until the node has stopped, or the gateway has lost its log.
+fn serve(gateway: &mut Gateway, node: &mut Node, socket: &DeviceSocket, disk: &DiskThreads) -> Result<()> {
     let (fds, room): (Vec<_>, _) = (socket.fds().collect(), socket.receive_buffer()?);
 
     let (mut received, mut replies) = (RecvBatch::new(RECEIVE_SLOTS), SendBatch::default());
     let (mut out, mut map_version, mut leave_by, mut dropped_reads) = (Outbox::default(), 0, None, 0);
     let (mut arrived, mut nap, mut emptied) = (0, SHORTEST_NAP, node.now());
-    loop {
+    while !gateway.has_lost_its_log() {
         let start = node.now();
         let mut now = start;
         while socket.recv(&mut received) > 0 {
@@ -145,6 +165,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
             gateway.rested(node.now().since(now));
         }
     }
+    Ok(())
 }
 
 struct DiskThreads {
@@ -153,11 +174,15 @@ struct DiskThreads {
     /// Repairs don't queue behind an export, or behind the vetting of duplicates.
     repairs: SyncSender<Read>,
     queries: SyncSender<Read>,
+    /// Bounded by the state machine too.
+    tasks: Sender<Task>,
     done: Receiver<Done>,
+    /// Those that write.
+    threads: [JoinHandle<()>; 2],
 }
 
 impl DiskThreads {
-    fn start(mut writer: Writer, reader: &Reader, node: &Handle) -> Result<Self> {
+    fn start(mut writer: Writer, mut worker: Worker, stored: &Stored, node: &Handle) -> Result<Self> {
         let (finished, done) = mpsc::sync_channel(QUEUED_READS);
         let deliver = {
             let node = node.clone();
@@ -172,29 +197,52 @@ impl DiskThreads {
         };
         let start_reader = |name: &str| -> Result<SyncSender<Read>> {
             let (reads, queue) = mpsc::sync_channel::<Read>(QUEUED_READS);
-            let (reader, deliver) = (reader.clone(), deliver.clone());
-            let serve = move || queue.iter().filter_map(|read| read.perform(&reader)).for_each(deliver);
+            let (stored, deliver) = (stored.clone(), deliver.clone());
+            let serve = move || queue.iter().filter_map(|read| read.perform(&stored)).for_each(deliver);
             thread::Builder::new().name(name.to_owned()).spawn(serve)?;
             Ok(reads)
         };
         let (repairs, queries) = (start_reader("repairs")?, start_reader("queries")?);
+        let (tasks, queue) = mpsc::channel::<Task>();
+        let report = deliver.clone();
+        let files = thread::Builder::new().name("sealed".to_owned()).spawn(move || {
+            loop {
+                let next = if worker.is_busy() { queue.try_recv() } else { queue.recv().map_err(Into::into) };
+                let outcome = match next {
+                    Ok(task) => worker.perform(task),
+                    Err(TryRecvError::Empty) => worker.step(),
+                    Err(TryRecvError::Disconnected) => return,
+                };
+                outcome.map(Done::Files).into_iter().for_each(&report);
+            }
+        })?;
         let (writes, queue) = mpsc::channel::<Vec<Write>>();
-        thread::Builder::new().name("log".to_owned()).spawn(move || {
+        let log = thread::Builder::new().name("log".to_owned()).spawn(move || {
             while let Ok(first) = queue.recv() {
                 deliver(writer.write(first.into_iter().chain(queue.try_iter().flatten())));
             }
         })?;
-        Ok(Self { writes, repairs, queries, done })
+        Ok(Self { writes, repairs, queries, tasks, done, threads: [log, files] })
+    }
+
+    /// Returns once nothing writes to the folder any more.
+    fn finish(self) {
+        let Self { writes, tasks, done, threads, .. } = self;
+        drop((writes, tasks, done));
+        threads.into_iter().for_each(|thread| drop(thread.join()));
     }
 
     /// Returns how many reads were dropped.
-    fn submit(&self, (writes, reads): (Vec<Write>, Vec<Read>)) -> Result<u64> {
+    fn submit(&self, (writes, reads, tasks): (Vec<Write>, Vec<Read>, Vec<Task>)) -> Result<u64> {
+        for task in tasks {
+            self.tasks.send(task).ok().context("the thread for sealed files has ended")?;
+        }
         if !writes.is_empty() {
             self.writes.send(writes).ok().context("the log's thread has ended")?;
         }
         let dropped = reads.into_iter().map(|read| match &read {
             Read::Page { to, .. } if to.role == Role::Aggregator => self.queries.try_send(read).is_err(),
-            Read::Vet { .. } => self.queries.try_send(read).is_err(),
+            Read::Vet { .. } | Read::Recount { .. } => self.queries.try_send(read).is_err(),
             _ => self.repairs.try_send(read).is_err(),
         });
         Ok(dropped.map(u64::from).sum())

@@ -27,6 +27,8 @@ pub struct Cargo {
     pub receipts: Receipts,
     /// The totals that the parcel's marks stand for.
     pub totals: Vec<(Window, Totals)>,
+    /// The first window of its new readings, or [`Window::NEVER`].
+    pub oldest: Window,
     /// Higher in each later parcel of its feeder.
     pub number: u64,
 }

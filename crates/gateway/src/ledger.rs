@@ -3,14 +3,13 @@
 use std::io;
 use std::ops::Range;
 
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::Mark;
 use nordlicht_core::{ClusterTime, Totals, Witnesses};
 use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Reader, Row, Span};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Seat, SeatId, Window};
+use nordlicht_wire::{FeederId, Seat, SeatId, Window};
 
-/// The horizon, and time to settle the last readings that came within it.
-const KEPT_WINDOWS: u64 = HORIZON_WINDOWS + 4 * Span::WINDOWS;
 /// Witnesses are sought among the seats of so many words of each feeder.
 const WITNESS_WORDS: usize = 16;
 const LOAD_PAGE_BYTES: usize = 8 << 20;
@@ -204,6 +203,10 @@ impl Ledger {
         bits.into_iter().for_each(prefetch_all);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.spans.is_empty()
+    }
+
     pub fn mark(&self, window: Window) -> Mark {
         let (readings, fingerprint) =
             self.get(window).map_or((0, 0), |it| (it.sums.readings, it.fingerprint));
@@ -294,7 +297,7 @@ impl Ledgers {
     pub fn load(reader: &Reader) -> io::Result<Self> {
         let mut ledgers = Self::default();
         let Some(spans) = reader.spans() else { return Ok(ledgers) };
-        ledgers.floor = Self::floor_at(spans.end.windows().start.minus(Span::WINDOWS + 5));
+        ledgers.floor = settled_before(spans.end.windows().start.minus(Span::WINDOWS + 5));
         let mut cursor = Some(0);
         while let Some(at) = cursor {
             let page = reader.scan(&[], ledgers.floor..spans.end.windows().start, at, LOAD_PAGE_BYTES)?;
@@ -328,17 +331,8 @@ impl Ledgers {
         witnesses
     }
 
-    pub(crate) fn floor_at(now: Window) -> Window {
-        Span::of(now.minus(KEPT_WINDOWS)).windows().start
-    }
-
     pub(crate) fn floor(&self) -> Window {
         self.floor
-    }
-
-    /// Every gateway's ledgers hold this span and all later ones, even if its clock is a little ahead.
-    pub(crate) fn history_before(now: Window) -> Span {
-        Span::of(Self::floor_at(now)).next().next()
     }
 
     pub(crate) fn raise_floor(&mut self, floor: Window) {

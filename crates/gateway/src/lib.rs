@@ -1,8 +1,8 @@
 //! The gateway role, which checks, saves, copies and acknowledges readings.
 //!
 //! A reading passes through `intake` (checked), `ledger` (counted once), `flights` (fsynced here and on the
-//! copy), and then leaves as a receipt to its device and a total from `publisher`. `mender` and `offers`
-//! restore a missing copy.
+//! copy), and then leaves as a receipt to its device and a total from `publisher`. `fetcher` and `offers`
+//! restore a missing copy of recent readings, and `sealed` keeps the older ones.
 
 mod admission;
 mod agreement;
@@ -12,18 +12,19 @@ mod credit;
 mod crew;
 mod doubt;
 mod driver;
+mod fetcher;
 mod flights;
 mod gateway;
 mod headroom;
 mod intake;
 mod ledger;
 mod log;
-mod mender;
 mod offers;
 mod owned;
 mod publisher;
 mod receipts;
 mod recount;
+pub mod sealed;
 pub mod storage;
 mod strays;
 mod unshared;

@@ -1,148 +1,103 @@
-//! Offers this gateway's stored history to the gateways that ought to hold it, newest first.
+//! Offers a feeder's owner the recent readings that this gateway has of it, but is no longer a holder of.
 //!
-//! The marks in each commit keep two holders equal within the horizon. Offers cover what those can't: older
-//! history, damage that only the disk shows, and feeders that this gateway no longer holds.
+//! The marks in each commit keep owner and copy equal, and sealing unites whatever is older than their ledgers.
+//! The two need offers between them only after damage, which their ledgers don't show.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nordlicht_core::message::copy::{CopyMessage, SpanMark};
-use nordlicht_core::{Message, Mono, Outbox, Role};
-use nordlicht_store::Span;
+use nordlicht_core::Mono;
 use nordlicht_wire::FeederId;
 
 use crate::log::Log;
-use crate::storage::{Read, Ticket};
+use crate::storage::Ticket;
 
 /// An offer is repeated at this interval until all of it is taken.
 const REPEAT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Depth {
-    /// Only what is too old for the ledger.
-    History,
-    Everything,
+pub enum Scope {
+    /// The peer's feeders that this gateway doesn't hold.
+    Former,
+    /// Also those that both hold.
+    Shared,
 }
 
-/// One walk back through the log.
-struct Walk {
-    feeders: Vec<FeederId>,
-    /// Spans from this one on are done.
-    before: Span,
-    /// The id of the step in progress, and where the next one starts, once that is known.
-    step: (u64, Option<Span>),
+pub struct Offer {
+    pub id: u64,
+    scope: Scope,
+    /// Of this map's feeders in its scope, all that this gateway has readings of.
+    pub feeders: Vec<FeederId>,
+    pub map_version: u64,
     retry: Mono,
-    /// The commit that holds whatever caused this walk.
+    /// The commit that holds whatever caused it.
     after: Ticket,
-    /// It could not wait for that commit, so it has to be done again.
+    /// It could not wait for that commit, so it has to be made again.
     early: bool,
 }
 
 pub struct Offers {
     next_id: u64,
-    due: BTreeMap<(u16, Depth), BTreeSet<FeederId>>,
-    walks: BTreeMap<(u16, Depth), Walk>,
+    /// Both by peer.
+    due: BTreeMap<u16, Scope>,
+    open: BTreeMap<u16, Offer>,
 }
 
 impl Offers {
     pub fn new(boot: u64) -> Self {
-        Self { next_id: boot, due: BTreeMap::new(), walks: BTreeMap::new() }
+        Self { next_id: boot, due: BTreeMap::new(), open: BTreeMap::new() }
     }
 
-    pub fn plan(&mut self, peer: u16, depth: Depth, feeder: FeederId) {
-        self.due.entry((peer, depth)).or_default().insert(feeder);
+    pub fn plan(&mut self, peer: u16, scope: Scope) {
+        self.due.entry(peer).and_modify(|due| *due = scope.max(*due)).or_insert(scope);
     }
 
-    /// Drops the offers of feeders that have since got another partner.
-    pub fn retain(&mut self, is_partner: impl Fn(u16, FeederId) -> bool) {
-        self.due.retain(|(peer, _), feeders| {
-            feeders.retain(|feeder| is_partner(*peer, *feeder));
-            !feeders.is_empty()
-        });
-        self.walks.retain(|(peer, _), walk| {
-            walk.feeders.retain(|feeder| is_partner(*peer, *feeder));
-            !walk.feeders.is_empty()
-        });
+    /// An offer of feeders that have since moved on may never be taken, so it is made anew.
+    pub fn withdraw(&mut self, peer: u16) {
+        if let Some(offer) = self.open.remove(&peer) {
+            self.plan(peer, offer.scope);
+        }
     }
 
-    /// Whether some of a feeder's history is not yet known to be with `peer`.
-    pub fn is_open(&self, peer: u16, feeder: FeederId) -> bool {
-        [(peer, Depth::History), (peer, Depth::Everything)].iter().any(|key| {
-            self.due.get(key).is_some_and(|feeders| feeders.contains(&feeder))
-                || self.walks.get(key).is_some_and(|walk| walk.feeders.binary_search(&feeder).is_ok())
+    pub fn retain(&mut self, exists: impl Fn(u16) -> bool) {
+        self.due.retain(|peer, _| exists(*peer));
+        self.open.retain(|peer, _| exists(*peer));
+    }
+
+    /// The widest scope of what `peer` has yet to take.
+    pub fn owed(&self, peer: u16) -> Option<Scope> {
+        self.due.get(&peer).copied().max(self.open.get(&peer).map(|offer| offer.scope))
+    }
+
+    /// The offers to list and send now, with their peers. `feeders` tells those of a new one.
+    pub fn tick(
+        &mut self,
+        now: Mono,
+        map_version: u64,
+        log: &Log,
+        feeders: impl Fn(u16, Scope) -> Vec<FeederId>,
+    ) -> impl Iterator<Item = (u16, &Offer)> {
+        let starting: Vec<_> = self.due.extract_if(.., |peer, _| !self.open.contains_key(peer)).collect();
+        for (peer, scope) in starting {
+            self.next_id = self.next_id.wrapping_add(1);
+            let (id, feeders, after) = (self.next_id, feeders(peer, scope), log.barrier());
+            self.open
+                .insert(peer, Offer { id, scope, feeders, map_version, retry: now, after, early: false });
+        }
+        // A disk that takes no writes must still hand over what it has.
+        let state = log.state;
+        let is_ready =
+            move |offer: &Offer| now >= offer.retry && (state.committed >= offer.after || state.failed);
+        self.open.iter_mut().filter(move |(_, offer)| is_ready(offer)).map(move |(peer, offer)| {
+            (offer.retry, offer.early) = (now + REPEAT, offer.early || state.committed < offer.after);
+            (*peer, &*offer)
         })
     }
 
-    /// Whether no peer has yet to take anything of this span.
-    pub fn have_passed(&self, span: Span) -> bool {
-        self.due.is_empty() && self.walks.values().all(|walk| walk.before <= span)
-    }
-
-    /// The feeders whose newest readings are still on offer too. Some may be named twice.
-    pub fn of_everything(&self) -> impl Iterator<Item = FeederId> {
-        let due =
-            self.due.iter().filter(|(key, _)| key.1 == Depth::Everything).flat_map(|(_, feeders)| feeders);
-        let walks = self.walks.iter().filter(|(key, _)| key.1 == Depth::Everything);
-        due.chain(walks.flat_map(|(_, walk)| &walk.feeders)).copied()
-    }
-
-    /// `ledger_from` is the first span that the marks in commits cover whole.
-    pub fn tick(&mut self, now: Mono, ledger_from: Span, log: &Log, reads: &mut Vec<Read>) {
-        let starting: Vec<_> = self.due.extract_if(.., |key, _| !self.walks.contains_key(key)).collect();
-        for (key, feeders) in starting {
-            let before = if key.1 == Depth::History { ledger_from } else { Span(u64::MAX) };
-            let (feeders, step) = (feeders.into_iter().collect(), (self.next_id(), None));
-            self.walks
-                .insert(key, Walk { feeders, before, step, retry: now, after: log.barrier(), early: false });
-        }
-        for walk in self.walks.values_mut().filter(|walk| now >= walk.retry) {
-            // A disk that takes no writes must still hand over what it has.
-            if log.state.committed >= walk.after || log.state.failed {
-                walk.early |= log.state.committed < walk.after;
-                walk.retry = now + REPEAT;
-                reads.push(Read::List {
-                    id: walk.step.0,
-                    feeders: walk.feeders.clone(),
-                    before: walk.before,
-                });
-            }
-        }
-    }
-
-    fn next_id(&mut self) -> u64 {
-        self.next_id = self.next_id.wrapping_add(1);
-        self.next_id
-    }
-
-    pub fn on_listed(
-        &mut self,
-        now: Mono,
-        id: u64,
-        spans: Vec<SpanMark>,
-        rest: Option<Span>,
-        out: &mut Outbox,
-    ) {
-        let Some((&(peer, _), walk)) = self.walks.iter_mut().find(|(_, walk)| walk.step.0 == id) else {
-            return;
-        };
-        walk.step.1 = rest;
-        if spans.is_empty() {
-            self.on_taken(now, peer, id);
-        } else {
-            out.send(Role::Gateway.node(peer), Message::Copy(CopyMessage::Offer { id, spans }));
-        }
-    }
-
-    pub fn on_taken(&mut self, now: Mono, peer: u16, id: u64) {
-        let next_id = self.next_id();
-        let Some((&key, walk)) = self.walks.iter_mut().find(|(key, walk)| (key.0, walk.step.0) == (peer, id))
-        else {
-            return;
-        };
-        if let Some(rest) = walk.step.1 {
-            (walk.before, walk.step, walk.retry) = (rest, (next_id, None), now);
-        } else if let Some(walk) = self.walks.remove(&key).filter(|walk| walk.early) {
-            self.due.entry(key).or_default().extend(walk.feeders);
+    pub fn on_taken(&mut self, peer: u16, id: u64) {
+        let taken = self.open.extract_if(peer..=peer, |_, offer| offer.id == id).next();
+        if let Some((_, offer)) = taken.filter(|(_, offer)| offer.early) {
+            self.plan(peer, offer.scope);
         }
     }
 }

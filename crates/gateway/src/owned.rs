@@ -98,6 +98,7 @@ impl Owned {
     ) -> (Parcel, Cargo) {
         let mut windows: Vec<Window> =
             blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
+        let oldest = windows.iter().copied().min().unwrap_or(Window::NEVER);
         windows.extend(receipts.repeated_windows());
         let compares_all = self.agreement.on_packed(number, floor, &mut windows);
         if compares_all {
@@ -115,7 +116,7 @@ impl Owned {
         let totals =
             |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());
         let totals = windows.into_iter().map(totals).collect();
-        (parcel, Cargo { feeder: self.feeder, receipts, totals, number })
+        (parcel, Cargo { feeder: self.feeder, receipts, totals, oldest, number })
     }
 
     fn for_the_copy(&mut self, blocks: &[Block]) -> Vec<Bytes> {

@@ -1,23 +1,25 @@
-//! Totals from the log, for windows that left the ledgers before an aggregator had them for good.
+//! Totals from the disk, for windows that left the ledgers before an aggregator had them for good.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use nordlicht_core::message::history::Recounted;
 use nordlicht_core::message::windows::FeederWindow;
-use nordlicht_store::{Reader, Span};
+use nordlicht_store::{Block, Span};
 use nordlicht_wire::FeederId;
 
 use crate::ledger::Ledger;
+use crate::storage::Stored;
 
 const PAGE_BYTES: usize = 8 << 20;
 
-pub fn recount(reader: &Reader, span: Span, is_whole: bool) -> io::Result<Recounted> {
+pub fn recount(stored: &Stored, span: Span, feeders: &[FeederId]) -> io::Result<Recounted> {
     let (mut ledgers, mut cursor) = (BTreeMap::<FeederId, Ledger>::new(), Some(0));
     while let Some(at) = cursor {
-        let page = reader.scan(&[], span.windows(), at, PAGE_BYTES)?;
-        for block in &page.blocks {
-            ledgers.entry(block.feeder()).or_default().merge(block);
+        let page = stored.sealed.scan(&stored.log, feeders, span.windows(), at, PAGE_BYTES)?;
+        for bytes in page.blocks {
+            let block = Block::parse(bytes)?;
+            ledgers.entry(block.feeder()).or_default().merge(&block);
         }
         cursor = page.next;
     }
@@ -25,8 +27,12 @@ pub fn recount(reader: &Reader, span: Span, is_whole: bool) -> io::Result<Recoun
         let entries = ledger.since(span.windows().start);
         entries.map(move |(window, entry)| FeederWindow { feeder, window, totals: entry.totals() })
     });
-    let empty_from = reader.end_before(span)?.map_or(0, |end| end.0);
-    Ok(Recounted { span: span.0, windows: windows.collect(), is_whole, empty_from })
+    Ok(Recounted {
+        span: span.0,
+        feeders: feeders.to_vec(),
+        windows: windows.collect(),
+        damaged: stored.sealed.damaged(),
+    })
 }
 
 #[cfg(test)]
@@ -34,13 +40,14 @@ mod tests {
     use std::sync::Arc;
 
     use nordlicht_core::disk::MemoryDisk;
+    use nordlicht_store::Sealed;
     use nordlicht_store::{Encoder, Retention, Row, Store};
     use nordlicht_wire::Interval;
 
     use super::*;
 
     #[test]
-    fn it_counts_each_device_once_across_blocks_and_points_past_an_outage() {
+    fn it_counts_each_device_once_across_blocks() {
         let mut store = Store::open(Arc::new(MemoryDisk::new()), Retention::FOREVER).unwrap();
         let (before, after) = (Span(180_000_000), Span(180_000_360));
         for (span, seat, offset_ms) in [(before, 1, 0), (after, 1, 0), (after, 1, 100), (after, 2, 0)] {
@@ -49,10 +56,9 @@ mod tests {
             store.append(Encoder::default().encode(7, &[row]));
         }
         store.commit().unwrap();
-        let counted = recount(&store.reader(), after, true).unwrap();
+        let stored = Stored { log: store.reader(), sealed: Sealed::new(Arc::new(MemoryDisk::new())) };
+        let counted = recount(&stored, after, &[]).unwrap();
         let [FeederWindow { feeder: 7, window, totals }] = counted.windows[..] else { panic!("{counted:?}") };
         assert_eq!((window, totals.readings, totals.devices), (after.windows().start, 3, 2));
-        assert_eq!(counted.empty_from, before.next().0);
-        assert_eq!(recount(&store.reader(), before, true).unwrap().empty_from, 0);
     }
 }

@@ -3,20 +3,23 @@
 use std::io;
 use std::ops::Range;
 
-use nordlicht_core::message::copy::SpanMark;
+use nordlicht_core::catalogue::FileId;
+use nordlicht_core::message::copy::{CopyMessage, Purpose, SpanMark};
 use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, NodeId, Role};
 use nordlicht_store::{Block, Reader, Span, Store};
+use nordlicht_store::{RawPage, Sealed};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::recount::recount;
+use crate::sealed::Outcome;
 use crate::vetting::{Suspect, vet};
 
 const QUERY_PAGE_BYTES: usize = 2 << 20;
 const REPAIR_PAGE_BYTES: usize = 256 << 10;
-/// Five minutes.
-const SPANS_IN_AN_OFFER: u64 = 30;
+const MOST_PIECE_BYTES: u32 = 4 << 20;
 
 /// Names a commit. It covers every write that was asked for before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +32,15 @@ pub enum Write {
     Unite(Vec<Block>),
     Commit(Ticket),
     Maintain(Window),
+    /// Everything before this window is sealed.
+    Trim(Window),
+}
+
+/// All that a gateway has on its disk, for any thread to read.
+#[derive(Clone)]
+pub struct Stored {
+    pub log: Reader,
+    pub sealed: Sealed,
 }
 
 pub enum Read {
@@ -39,16 +51,23 @@ pub enum Read {
         windows: Range<Window>,
         cursor: u64,
     },
-    /// The newest few spans before `before`.
-    List {
-        id: u64,
+    Piece {
+        to: NodeId,
+        file: FileId,
+        offset: u64,
+        len: u32,
+    },
+    /// Offers what the log holds of some feeders.
+    Offer {
+        to: NodeId,
+        purpose: Purpose,
         feeders: Vec<FeederId>,
-        before: Span,
+        windows: Range<Window>,
     },
     /// Which spans of an offer are not the same here.
     Compare {
         from: NodeId,
-        id: u64,
+        purpose: Purpose,
         spans: Vec<SpanMark>,
     },
     /// Which of these readings the log has, and which have another in their slot.
@@ -56,19 +75,19 @@ pub enum Read {
         feeder: FeederId,
         suspects: Vec<Suspect>,
     },
-    /// The totals of a span. It `is_whole` if retention has left it alone.
+    /// The totals of a span.
     Recount {
         to: NodeId,
         span: Span,
-        is_whole: bool,
+        feeders: Vec<FeederId>,
     },
 }
 
 pub enum Done {
     Written(LogState),
     Send(NodeId, Message),
-    Listed { id: u64, spans: Vec<SpanMark>, rest: Option<Span> },
-    Compared { from: NodeId, id: u64, differing: Vec<SpanMark> },
+    Files(Outcome),
+    Compared { from: NodeId, purpose: Purpose, differing: Vec<SpanMark> },
     Vetted { feeder: FeederId, findings: Vec<(Suspect, bool)> },
 }
 
@@ -79,8 +98,10 @@ pub struct LogState {
     pub position: u64,
     pub bytes: u64,
     pub damaged: u64,
-    /// Retention has deleted nothing from here on.
+    /// The log has been trimmed up to here.
     pub oldest: Window,
+    /// Some of its files were deleted from outside, so the gateway has to start again.
+    pub vanished: bool,
 }
 
 /// The one writer of a gateway's log.
@@ -110,18 +131,20 @@ impl Writer {
         let Self { store, committed, failed, .. } = self;
         let (position, bytes, damaged, oldest) =
             (store.position(), store.bytes(), store.damaged(), store.oldest());
-        LogState { committed: *committed, failed: *failed, position, bytes, damaged, oldest }
+        let vanished = store.has_vanished();
+        LogState { committed: *committed, failed: *failed, position, bytes, damaged, oldest, vanished }
     }
 
     /// Does these writes with one fsync. What fails is tried again with the next call.
     pub fn write(&mut self, writes: impl IntoIterator<Item = Write>) -> Done {
-        let mut maintain = None;
+        let (mut maintain, mut trim) = (None, None);
         for write in writes {
             match write {
                 Write::Append(block) => self.store.append(block),
                 Write::Unite(blocks) => self.to_unite.extend(blocks),
                 Write::Commit(ticket) => self.wanted = ticket,
                 Write::Maintain(now) => maintain = Some(now),
+                Write::Trim(before) => trim = Some(before),
             }
         }
         if self.wanted > self.committed {
@@ -135,9 +158,11 @@ impl Writer {
             }
             self.failed = outcome.is_err();
         }
-        if let Some(outcome) = maintain.map(|now| self.store.maintain(now)) {
+        let trimmed = trim.map(|before| self.store.trim(before));
+        let maintained = maintain.map(|now| self.store.maintain(now));
+        if let Some(outcome) = trimmed.into_iter().chain(maintained).reduce(Result::and) {
             if let (Err(error), false) = (&outcome, self.unmaintained) {
-                tracing::warn!("can't apply retention, index or scrub the log: {error}");
+                tracing::warn!("can't trim or index the log: {error}");
             }
             self.unmaintained = outcome.is_err();
         }
@@ -157,27 +182,35 @@ impl Writer {
 
 impl Read {
     /// A listing or comparison that fails has no result, and is asked for again.
-    pub fn perform(self, reader: &Reader) -> Option<Done> {
+    pub fn perform(self, stored: &Stored) -> Option<Done> {
+        let reader = &stored.log;
         let outcome = match self {
             Self::Page { to, id, feeders, windows, cursor } => {
                 let bytes = if to.role == Role::Gateway { REPAIR_PAGE_BYTES } else { QUERY_PAGE_BYTES };
-                let answer = match reader.scan(&feeders, windows, cursor, bytes) {
-                    Ok(page) => {
-                        let blocks = page.blocks.iter().map(|block| block.bytes().clone()).collect();
-                        QueryMessage::Page { id, blocks, next: page.next }
-                    }
-                    Err(error) => QueryMessage::Failed { id, cause: format!("can't read the log: {error}") },
+                let answer = match stored.sealed.scan(reader, &feeders, windows, cursor, bytes) {
+                    Ok(RawPage { blocks, next }) => QueryMessage::Page { id, blocks, next },
+                    Err(error) => QueryMessage::Failed { id, cause: format!("can't read its disk: {error}") },
                 };
                 Ok(Done::Send(to, Message::Query(answer)))
             }
-            Self::List { id, feeders, before } => list(reader, id, &feeders, before),
-            Self::Compare { from, id, spans } => {
-                differing(reader, spans).map(|differing| Done::Compared { from, id, differing })
+            Self::Piece { to, file, offset, len } => {
+                let bytes = stored
+                    .sealed
+                    .read_piece(file, offset, len.min(MOST_PIECE_BYTES) as usize)
+                    .unwrap_or_default();
+                Ok(Done::Send(to, Message::Sealed(SealedMessage::Piece { file, offset, bytes })))
+            }
+            Self::Offer { to, purpose, feeders, windows } => {
+                marks(reader, &feeders, Span::of(windows.start).0..Span::of(windows.end).0)
+                    .map(|spans| Done::Send(to, Message::Copy(CopyMessage::Offer { purpose, spans })))
+            }
+            Self::Compare { from, purpose, spans } => {
+                differing(reader, spans).map(|differing| Done::Compared { from, purpose, differing })
             }
             Self::Vet { feeder, suspects } => {
                 vet(reader, feeder, suspects).map(|findings| Done::Vetted { feeder, findings })
             }
-            Self::Recount { to, span, is_whole } => recount(reader, span, is_whole)
+            Self::Recount { to, span, feeders } => recount(stored, span, &feeders)
                 .map(|counted| Done::Send(to, Message::History(HistoryMessage::Recounted(counted)))),
         };
         outcome.inspect_err(|error| tracing::warn!("can't read the log: {error}")).ok()
@@ -185,6 +218,9 @@ impl Read {
 }
 
 fn marks(reader: &Reader, feeders: &[FeederId], spans: Range<u64>) -> io::Result<Vec<SpanMark>> {
+    if feeders.is_empty() {
+        return Ok(Vec::new());
+    }
     let summaries = reader.summarize(feeders, Span(spans.start)..Span(spans.end))?.into_iter();
     let mark = |it: nordlicht_store::Summary| SpanMark {
         feeder: it.feeder,
@@ -193,14 +229,6 @@ fn marks(reader: &Reader, feeders: &[FeederId], spans: Range<u64>) -> io::Result
         fingerprint: it.fingerprint,
     };
     Ok(summaries.map(mark).collect())
-}
-
-fn list(reader: &Reader, id: u64, feeders: &[FeederId], before: Span) -> io::Result<Done> {
-    let stored = reader.spans().map_or(0..0, |spans| spans.start.0..spans.end.0);
-    let end = before.0.min(stored.end).max(stored.start);
-    let start = end.saturating_sub(SPANS_IN_AN_OFFER).max(stored.start);
-    // A long outage leaves a gap, which is not walked.
-    Ok(Done::Listed { id, spans: marks(reader, feeders, start..end)?, rest: reader.end_before(Span(start))? })
 }
 
 fn differing(reader: &Reader, mut offered: Vec<SpanMark>) -> io::Result<Vec<SpanMark>> {

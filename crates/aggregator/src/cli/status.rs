@@ -6,7 +6,7 @@ use nordlicht_core::{NodeState, Role};
 
 use crate::client::{Client, Error};
 use crate::moment;
-use crate::reply::{Node, Region, Status};
+use crate::reply::{Node, Region, SiteLoss, Status};
 
 /// Long enough for a cluster that has just been started to publish its first window.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -39,21 +39,67 @@ pub fn render(status: &Status) -> String {
     lines.extend(status.regions.iter().flat_map(remarks));
     lines.push("\nnode            state         pid  work".to_owned());
     lines.extend(status.nodes.iter().map(node));
-    lines.push(match status.one_copy.as_slice() {
-        [] => "\nEvery feeder has two copies.".to_owned(),
-        feeders => format!("\nONE COPY ONLY: feeders {}", list(feeders)),
-    });
-    lines.extend(status.losses.iter().map(|loss| {
-        format!(
-            "BOTH COPIES LOST at {}: earlier readings of feeders {}",
-            moment::text(loss.at),
-            list(&loss.feeders)
-        )
-    }));
+    lines.extend(copies(status));
+    lines.extend(sites(&status.site_losses));
     if status.emergency_stop {
         lines.push("EMERGENCY STOP is set; `nordlicht resume` lifts it.".to_owned());
     }
     lines.join("\n")
+}
+
+fn copies(status: &Status) -> Vec<String> {
+    let mut lines = vec![String::new()];
+    let one_copy: Vec<u16> =
+        status.one_copy.iter().copied().filter(|it| status.no_copy.binary_search(it).is_err()).collect();
+    match (status.one_copy.is_empty(), status.losses.is_empty()) {
+        (true, true) => lines.push("Every feeder has two copies.".to_owned()),
+        (true, false) => lines.push("What is left of every feeder has two copies.".to_owned()),
+        (false, _) => {}
+    }
+    if !one_copy.is_empty() {
+        lines.push(format!("ONE COPY ONLY: feeders {}", list(&one_copy)));
+    }
+    if !status.no_copy.is_empty() {
+        lines.push(format!(
+            "NO COPY IN REACH: some readings of feeders {} are lost unless a gateway returns",
+            list(&status.no_copy)
+        ));
+    }
+    if status.one_copy_bytes > 0 {
+        lines.push(format!(
+            "{} MB of sealed readings lack a copy.",
+            status.one_copy_bytes.div_ceil(1_000_000)
+        ));
+    }
+    lines.extend(status.losses.iter().map(|loss| {
+        let [at, from, until] = [loss.at, loss.from, loss.until].map(moment::text);
+        format!(
+            "BOTH COPIES LOST at {at}: readings of feeders {} from {from} to {until}",
+            list(&loss.feeders)
+        )
+    }));
+    lines
+}
+
+fn sites(losses: &[SiteLoss]) -> Vec<String> {
+    let cost = |loss: &SiteLoss| {
+        let parts = [
+            ("readings", loss.readings_survive),
+            ("leases", loss.leases_survive),
+            ("relays", loss.relays_survive),
+        ];
+        let lost: Vec<_> =
+            parts.into_iter().filter(|(_, survives)| !survives).map(|(name, _)| name).collect();
+        (!lost.is_empty()).then(|| format!("LOSING SITE {} would cost: {}", loss.site, lost.join(", ")))
+    };
+    let lines: Vec<_> = losses.iter().filter_map(cost).collect();
+    match losses.len() {
+        0 | 1 => vec!["All nodes are in one site, whose loss nothing would survive.".to_owned()],
+        _ if lines.is_empty() => {
+            vec!["Readings, leases and relays would survive the loss of any one site.".to_owned()]
+        }
+        _ => lines,
+    }
 }
 
 fn region(region: &Region) -> String {

@@ -12,13 +12,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nordlicht_core::message::history::{CATALOG_PAGE, ChunkSummary, HistoryMessage};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, lock};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, lock};
 use nordlicht_wire::Window;
 use recount::Recount;
 use repair::Repair;
 pub use shelf::{Shelf, ShelfError};
 
-use crate::chunk::{Chunk, ChunkKey, Grade};
+use crate::chunk::{Chunk, ChunkKey};
+use crate::copies::Copies;
 use crate::reader::Reader;
 use crate::recent::KEPT_WINDOWS;
 use crate::reply::Step;
@@ -90,8 +91,8 @@ impl Keeper {
     }
 
     /// Learns which gateways can count windows again.
-    pub fn follow(&mut self, map: &ClusterMap) {
-        self.recount.follow(map);
+    pub fn follow(&mut self, copies: Copies) {
+        self.recount.follow(copies);
     }
 
     pub fn on_message(&mut self, from: NodeId, message: HistoryMessage, out: &mut Outbox) {
@@ -165,12 +166,9 @@ impl Keeper {
 
     /// Returns whether more work is waiting.
     fn recount(&mut self, now: Mono, out: &mut Outbox) -> bool {
-        let is_final = |key| {
-            let summary = self.shelf.entries().get(&key).and_then(|entry| entry.summary);
-            summary.is_some_and(|it| it.grades == ChunkKey::rows_of(Step::Window) * Grade::Final as u64)
-        };
+        let stored = |key| self.shelf.entries().get(&key).and_then(|entry| entry.summary);
         let kept = (self.removed_until[Step::Window as usize], self.window);
-        let Some(chunk) = self.recount.tick(now, kept, is_final, out) else {
+        let Some(chunk) = self.recount.tick(now, kept, stored, out) else {
             return self.recount.is_busy(now);
         };
         self.save(chunk);

@@ -1,25 +1,27 @@
-//! Has the gateways count again, from their logs, each chunk that left memory without being final.
+//! Settles each chunk that left memory without being final, as happens in an outage of over ten minutes.
 //!
-//! That happens in an outage of over ten minutes. All gateways are asked, whichever feeders they hold now, and the
-//! highest revision stands. So one good copy is enough. A chunk's number is also that of the gateways' span.
+//! If history has as many readings of a period as the catalogue, nothing is missing. Otherwise the holders that the
+//! catalogue names count the chunk again. A chunk's number is also that of the gateways' span.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::history::Recounted;
+use nordlicht_core::catalogue::Catalogue;
+use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
-use nordlicht_wire::Window;
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::{FeederId, Window};
 
 use crate::chunk::{Chunk, ChunkKey, Grade};
+use crate::copies::Copies;
 use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
 use crate::reply::Step;
 
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
-/// After a start, what is not final is refused for at most this long. Gateways of 0.2.0 never answer.
+/// After a start, what is not final is refused for at most this long.
 const AWAITED_FOR: Duration = Duration::from_secs(30);
 /// The gateways rest this many times as long as they took, so that the work costs live readings little.
 const REST: u32 = 2;
@@ -28,47 +30,60 @@ const CHUNKS_PER_TICK: usize = 1000;
 /// One chunk on its way from the gateways.
 struct Count {
     chunk: Chunk,
-    answered: BTreeSet<NodeId>,
-    /// Those whose retention has left the span alone.
-    whole: BTreeSet<NodeId>,
-    /// No gateway holds anything from this chunk up to the one in hand.
-    empty_from: u64,
+    grade: Grade,
+    /// The feeders that each gateway has yet to count.
+    awaited: BTreeMap<u16, Vec<FeederId>>,
     asked: Mono,
     /// Zero until they have been asked.
     patience: Duration,
-    is_second_pass: bool,
 }
 
 #[derive(Default)]
 pub struct Recount {
-    gateways: BTreeSet<NodeId>,
-    running: BTreeSet<NodeId>,
+    copies: Option<Copies>,
     /// The chunks that this round has yet to look at, from the end.
     round: Range<u64>,
     /// The next round takes the chunks from this one on.
     next_from: u64,
     /// The end of the newest round, and so of all.
     until: u64,
+    /// A period, and whether history has all its readings.
+    compared: Option<(Window, bool)>,
+    /// The oldest chunk that could not be made final for want of a gateway, and the worst grade of such.
+    missed: Option<(u64, Grade)>,
     count: Option<Count>,
     rest_until: Mono,
     awaited_until: Option<Mono>,
 }
 
+fn number(window: Window) -> u64 {
+    ChunkKey::containing(Step::Window, window).number
+}
+
+fn key(number: u64) -> ChunkKey {
+    ChunkKey { step: Step::Window, number }
+}
+
 impl Recount {
-    /// A gateway that returns may bring readings, and one that is removed is no longer missed.
-    pub fn follow(&mut self, map: &ClusterMap) {
-        let all = || map.with_role(Role::Gateway);
-        let gateways = all().map(|(node, _)| node).collect();
-        let running: BTreeSet<_> =
-            all().filter(|(_, it)| it.state != NodeState::Down).map(|(node, _)| node).collect();
-        if gateways != self.gateways || !running.is_subset(&self.running) {
-            self.start_over();
+    /// What could not be settled may be once a gateway returns, or a period is sealed.
+    pub fn follow(&mut self, copies: Copies) {
+        let sealed = |copies: &Copies| copies.catalogue().map_or(0, |it| number(it.sealed_until));
+        if let Some(old) = &self.copies {
+            if copies.present().any(|gateway| !old.is_present(gateway)) {
+                self.next_from = self.next_from.min(self.missed.map_or(u64::MAX, |(from, _)| from));
+            }
+            if sealed(old) != sealed(&copies) {
+                self.next_from = self.next_from.min(sealed(old));
+            }
+            // Whoever has gone, or lost something, will not give the answer that was planned on.
+            let stamp = |copies: &Copies, gateway| copies.report(gateway).map(|report| report.stamp);
+            self.count.take_if(|it| it.awaited.keys().any(|it| stamp(old, *it) != stamp(&copies, *it)));
         }
-        (self.gateways, self.running) = (gateways, running);
+        self.copies = Some(copies);
     }
 
     pub fn start_over(&mut self) {
-        self.next_from = 0;
+        (self.next_from, self.compared) = (0, None);
     }
 
     /// Whether an earlier life of this aggregator may have shown more than history has so far.
@@ -83,14 +98,17 @@ impl Recount {
 
     pub fn on_recounted(&mut self, from: NodeId, answer: &Recounted) {
         let Some(count) = self.count.as_mut().filter(|it| it.chunk.key.number == answer.span) else { return };
+        let report = self.copies.as_ref().and_then(|copies| copies.report(from.index));
+        let is_sound = report.is_some_and(|report| report.stamp.damaged == answer.damaged);
+        if !is_sound || count.awaited.get(&from.index) != Some(&answer.feeders) {
+            return;
+        }
         let key = count.chunk.key;
         for new in answer.windows.iter().filter(|new| key.windows().contains(&new.window)) {
             Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1)
                 .revise(new.feeder.into(), new.totals);
         }
-        count.answered.insert(from);
-        count.whole.extend(answer.is_whole.then_some(from));
-        count.empty_from = count.empty_from.max(answer.empty_from);
+        count.awaited.remove(&from.index);
     }
 
     /// Returns a chunk to save. Retention has removed all before `kept_from`.
@@ -98,72 +116,145 @@ impl Recount {
         &mut self,
         now: Mono,
         (kept_from, window): (Window, Window),
-        is_final: impl Fn(ChunkKey) -> bool,
+        stored: impl Fn(ChunkKey) -> Option<ChunkSummary>,
         out: &mut Outbox,
     ) -> Option<Chunk> {
-        let number = |window| ChunkKey::containing(Step::Window, window).number;
+        let copies = self.copies.clone()?;
+        let catalogue = copies.catalogue()?;
         if self.round.is_empty() {
             // What is in memory gets its chance to become final there, and at a start nothing that old is.
             let age = if self.awaited_until.is_none() { FINAL_WINDOWS } else { KEPT_WINDOWS + 50 };
             self.until = self.until.max(number(window.minus(age)));
             self.round = std::mem::replace(&mut self.next_from, self.until)..self.until;
+            self.missed.take_if(|(from, _)| *from >= self.round.start);
             self.awaited_until.get_or_insert(now + AWAITED_FOR);
+            self.compared = None;
         }
-        self.round.start = self.round.start.max(number(kept_from));
-        if self.is_busy(now) {
-            let key = |number| ChunkKey { step: Step::Window, number };
-            let open = self.round.by_ref().rev().take(CHUNKS_PER_TICK).map(key).find(|key| !is_final(*key));
-            self.count = open.map(Count::new);
-            self.round.end += u64::from(open.is_some());
+        self.round.start = self.round.start.max(number(kept_from.max(catalogue.kept_from)));
+        for _ in 0..CHUNKS_PER_TICK {
+            if self.is_busy(now) {
+                self.look(&copies, catalogue, &stored);
+            }
         }
-        let counted = self.count.take_if(|count| count.ask(now, &self.running, out));
+        let counted = self.count.take_if(|count| count.ask(now, out));
         if let Some(count) = &counted {
-            self.round.end = count.empty_from.min(count.chunk.key.number);
-            self.rest_until = now + now.since(count.asked).min(LONGEST_PATIENCE) * REST;
-        }
-        if self.round.is_empty() && counted.is_none() {
+            self.round.end = count.chunk.key.number;
+            let took =
+                if count.chunk.summary().readings == 0 { Duration::ZERO } else { now.since(count.asked) };
+            self.rest_until = now + took.min(LONGEST_PATIENCE) * REST;
+        } else if self.round.is_empty() {
             self.count = None;
-            // Gateways may start later than this node.
-            if self.next_from > 0 && self.gateways.len() <= self.running.len() + 1 {
+            if self.missed.is_none_or(|(_, grade)| grade > Grade::Stale) && self.next_from == self.until {
                 self.awaited_until = Some(Mono(0));
             }
         }
-        counted?.graded(&self.gateways)
+        let Count { mut chunk, grade, .. } = counted?;
+        chunk.rows.iter_mut().for_each(|row| row.0 = grade);
+        // Without readings, the cluster may have been off.
+        let readings = chunk.summary().readings + stored(chunk.key).map_or(0, |it| it.readings);
+        (readings > 0).then_some(chunk)
+    }
+
+    /// Passes over the last chunk of the round, or begins its count.
+    fn look(
+        &mut self,
+        copies: &Copies,
+        catalogue: &Catalogue,
+        stored: impl Fn(ChunkKey) -> Option<ChunkSummary>,
+    ) {
+        let key = key(self.round.end - 1);
+        let (windows, summary) = (key.windows(), stored(key));
+        if summary.is_some_and(|it| it.grades == ChunkKey::rows_of(Step::Window) * Grade::Final as u64) {
+            self.round.end -= 1;
+        } else if windows.start >= catalogue.sealed_until {
+            let is_begun = catalogue.tenures.iter().flatten().any(|it| it.windows.start < windows.end);
+            // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
+            if is_begun && catalogue.seal_due <= catalogue.sealed_until {
+                return self.begin(Count::new(key, copies, catalogue));
+            }
+            self.round.end = number(catalogue.sealed_until);
+            if is_begun {
+                self.miss(self.round.end, Grade::Stale);
+            }
+        } else if catalogue.files_in(&windows).next().is_none() {
+            let earlier = catalogue.periods.range(..windows.start).next_back();
+            self.round.end = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
+        } else if !self.has_whole_period(&windows, catalogue, stored) {
+            self.begin(Count::new(key, copies, catalogue));
+        } else if summary.is_some() {
+            self.begin(Count::nothing(key));
+        } else {
+            self.round.end -= 1;
+        }
+    }
+
+    fn begin(&mut self, count: Count) {
+        if count.grade < Grade::Final {
+            self.miss(count.chunk.key.number, count.grade);
+        }
+        self.count = Some(count);
+    }
+
+    fn miss(&mut self, number: u64, grade: Grade) {
+        let (from, worst) = self.missed.unwrap_or((number, grade));
+        self.missed = Some((from.min(number), worst.min(grade)));
+    }
+
+    fn has_whole_period(
+        &mut self,
+        windows: &Range<Window>,
+        catalogue: &Catalogue,
+        stored: impl Fn(ChunkKey) -> Option<ChunkSummary>,
+    ) -> bool {
+        let Some(period) = catalogue.files_in(windows).next().map(|file| file.id) else { return false };
+        if self.compared.is_none_or(|(from, _)| from != period.from) {
+            let chunks = (number(period.from)..number(period.until)).filter_map(|number| stored(key(number)));
+            let sealed: u64 = catalogue.files_in(windows).map(|file| file.seal.readings).sum();
+            let is_lost = catalogue
+                .losses
+                .iter()
+                .any(|it| it.windows.start < period.until && period.from < it.windows.end);
+            self.compared =
+                Some((period.from, !is_lost && chunks.map(|it| it.readings).sum::<u64>() == sealed));
+        }
+        self.compared == Some((period.from, true))
     }
 }
 
 impl Count {
-    fn new(key: ChunkKey) -> Self {
-        let (answered, whole, empty_from, asked, patience, is_second_pass) = Default::default();
-        Self { chunk: Chunk::empty(key), answered, whole, empty_from, asked, patience, is_second_pass }
+    /// It makes final what history has.
+    fn nothing(key: ChunkKey) -> Self {
+        let (awaited, asked, patience) = Default::default();
+        Self { chunk: Chunk::empty(key), grade: Grade::Final, awaited, asked, patience }
+    }
+
+    fn new(key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Self {
+        let (mut count, windows) = (Self::nothing(key), key.windows());
+        for feeder in (0..=FeederId::MAX).take(catalogue.tenures.len()) {
+            let sets = BTreeSet::from_iter(catalogue.holders(feeder, &windows));
+            let gateways = copies.cover(feeder, sets.iter().copied());
+            // The totals of two gateways can't be added up, since they may share readings.
+            if gateways.len() > 1 || copies.lacks(feeder, &windows) {
+                count.grade = Grade::Stale;
+            } else if windows.end > catalogue.sealed_until
+                && !sets.iter().copied().flatten().all(|it| copies.is_present(*it))
+            {
+                count.grade = count.grade.min(Grade::Open);
+            }
+            gateways.into_iter().for_each(|gateway| count.awaited.entry(gateway).or_default().push(feeder));
+        }
+        count
     }
 
     /// Asks those who owe an answer, when that is due. True once nobody does.
-    fn ask(&mut self, now: Mono, running: &BTreeSet<NodeId>, out: &mut Outbox) -> bool {
-        if running.is_subset(&self.answered) {
-            if self.patience <= FIRST_PATIENCE || self.is_second_pass {
-                return true;
-            }
-            // One was still passing readings on, so those who answered before it may have more now.
-            (self.answered, self.patience, self.is_second_pass) = (BTreeSet::new(), Duration::ZERO, true);
-        }
-        if now.since(self.asked) >= self.patience {
+    fn ask(&mut self, now: Mono, out: &mut Outbox) -> bool {
+        if !self.awaited.is_empty() && now.since(self.asked) >= self.patience {
             (self.asked, self.patience) = (now, (self.patience * 2).clamp(FIRST_PATIENCE, LONGEST_PATIENCE));
-            for gateway in running.difference(&self.answered) {
-                out.send(*gateway, Message::Query(QueryMessage::Recount { span: self.chunk.key.number }));
+            for (gateway, feeders) in &self.awaited {
+                let ask = QueryMessage::Recount { span: self.chunk.key.number, feeders: feeders.clone() };
+                out.send(Role::Gateway.node(*gateway), Message::Query(ask));
             }
         }
-        false
-    }
-
-    /// None without readings: the cluster may have been off.
-    fn graded(mut self, gateways: &BTreeSet<NodeId>) -> Option<Chunk> {
-        let grade = match gateways.difference(&self.whole).count() {
-            0 => Grade::Final,
-            1 => Grade::Open,
-            _ => Grade::Stale,
-        };
-        self.chunk.rows.iter_mut().for_each(|row| row.0 = grade);
-        Some(self.chunk).filter(|chunk| chunk.summary().readings > 0)
+        self.awaited.is_empty()
     }
 }

@@ -10,16 +10,18 @@ use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Role, lock};
 use nordlicht_runtime::Handle;
 use tokio::sync::broadcast;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Failure;
 use super::auth::Caller;
-use crate::View;
+use crate::{Copies, View};
 
 /// How long one coordinator may stay silent before the next is asked.
 const COORDINATOR_PATIENCE: Duration = Duration::from_secs(1);
 /// For how long a request may be on its way to a coordinator.
 const ORDER_LIFE: Duration = Duration::from_secs(5);
+/// As long as a gateway may be silent before it counts as down.
+const STAMP_PATIENCE: Duration = Duration::from_millis(500);
 const VIEW_PATIENCE: Duration = Duration::from_secs(1);
 const ELECTION_PAUSE: Duration = Duration::from_millis(100);
 
@@ -54,6 +56,7 @@ impl Calls {
             (Role::Coordinator, Message::Admin(AdminMessage::Reply { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Page { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Failed { id, .. })) => id,
+            (Role::Gateway, Message::Query(QueryMessage::Stamped { id, .. })) => id,
             _ => return Some(message),
         };
         let waiter = self.waiting().get(id)?.clone();
@@ -66,6 +69,27 @@ impl Calls {
         self.receiver.unpark();
         self.node.gather_bulk(Duration::ZERO);
         Call { calls: self, id, replies }
+    }
+
+    /// The view's copies, without those of any gateway that doesn't answer now as the same boot with the same disk.
+    /// So no claim of a copy is older than the request, however fast a gateway was stopped, emptied and started.
+    pub async fn confirm(&self, view: &View) -> Copies {
+        let (mut copies, deadline) = (view.copies.clone(), Instant::now() + STAMP_PATIENCE);
+        let ask = |gateway: u16| {
+            let call = self.open(rand::random());
+            self.node.send(Role::Gateway.node(gateway), &Message::Query(QueryMessage::Stamp { id: call.id }));
+            (gateway, call)
+        };
+        let (calls, mut stamps): (Vec<_>, _) = (copies.present().map(ask).collect(), HashMap::new());
+        for (gateway, mut call) in calls {
+            if let Ok(Ok(Message::Query(QueryMessage::Stamped { stamp, .. }))) =
+                timeout_at(deadline, call.replies.recv()).await
+            {
+                stamps.insert(gateway, stamp);
+            }
+        }
+        copies.retain(|gateway, stamp| stamps.get(&gateway) == Some(&stamp));
+        copies
     }
 
     fn waiting(&self) -> MutexGuard<'_, HashMap<u64, broadcast::Sender<Message>>> {

@@ -12,9 +12,9 @@ use utoipa_axum::routes;
 use super::Routes;
 use super::auth::Viewer;
 use super::windows::{current, current_regions};
-use crate::View;
 use crate::client::Scope;
-use crate::reply::{Basis, ByClass};
+use crate::reply::{Basis, ByClass, SiteLoss};
+use crate::{Copies, View};
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(metrics))
@@ -25,6 +25,7 @@ pub fn routes() -> Routes {
 async fn metrics(caller: Viewer) -> impl IntoResponse {
     let mut families = Families::default();
     of_nodes(&caller.view, &mut families);
+    of_copies(&caller.view, &caller.api.calls.confirm(&caller.view).await, &mut families);
     of_windows(&caller.view, &mut families);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], families.0.into_values().collect::<String>())
 }
@@ -69,10 +70,49 @@ fn of_nodes(view: &View, out: &mut Families) {
     }
     out.flag("raft_has_leader", "The coordinators have a leader.", "", view.leader().is_some());
     out.flag("emergency_stop", "The emergency stop is set.", "", view.map.settings.emergency_stop);
-    out.add("feeders_with_one_copy", "Feeders not known to be on two gateways.", "", view.one_copy().len());
-    let loss = view.losses().last().map_or(0, |loss| loss.at / 1000);
-    out.add("last_loss_timestamp_seconds", "When both copies of a feeder were last lost, or 0.", "", loss);
     out.add("cluster_time_seconds", "The time that labels windows.", "", view.time.ms() as f64 / 1000.0);
+}
+
+fn of_copies(view: &View, copies: &Copies, out: &mut Families) {
+    out.add("feeders_with_one_copy", "Feeders not known to be on two gateways.", "", copies.one_copy().len());
+    out.add(
+        "feeders_with_no_copy",
+        "Feeders with readings on no running gateway.",
+        "",
+        copies.no_copy().len(),
+    );
+    out.add(
+        "one_copy_bytes",
+        "Sealed files that are not on two running gateways.",
+        "",
+        copies.one_copy_bytes(),
+    );
+    let loss = copies.losses().last().map_or(0, |loss| loss.at / 1000);
+    out.add("last_loss_timestamp_seconds", "When the last copy of readings was last lost, or 0.", "", loss);
+    if let Some(catalogue) = copies.catalogue() {
+        out.add(
+            "sealed_until_seconds",
+            "Readings before this time are sealed.",
+            "",
+            catalogue.sealed_until.start_ms() / 1000,
+        );
+    }
+    let losses = view.site_losses(copies);
+    out.add("sites", "Sites that have nodes.", "", losses.len());
+    let count = |survives: fn(&SiteLoss) -> bool| losses.iter().filter(|loss| !survives(loss)).count();
+    let vital = [
+        ("readings", count(|it| it.readings_survive)),
+        ("leases", count(|it| it.leases_survive)),
+        ("relays", count(|it| it.relays_survive)),
+    ];
+    for (part, sites) in vital {
+        out.add(
+            "vital_sites",
+            "Sites whose loss this part would not survive.",
+            &format!("{{part=\"{part}\"}}"),
+            sites,
+        );
+    }
 }
 
 /// Left out while the aggregator has no current window.

@@ -1,13 +1,16 @@
 //! The cluster itself: status, nodes, placement and settings.
 
 use axum::Json;
+use axum::extract::Query;
 use axum::http::HeaderMap;
 use axum::response::Response;
+use serde::Deserialize;
+use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::auth::Viewer;
 use super::windows::current_regions;
-use super::{Failure, Routes};
+use super::{Failure, Routes, aside, params};
 use crate::reply::{Caller, Nodes, Placements, RegionSettings, Settings, Status};
 use crate::request::Droop;
 
@@ -23,7 +26,9 @@ pub fn routes() -> Routes {
 /// Nodes, regions and whatever needs an operator's attention.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(caller: Viewer) -> Result<Json<Status>, Failure> {
-    Ok(Json(caller.view.status(caller.api.url.clone(), current_regions(&caller.view, &[])?)))
+    let Viewer { api, view, .. } = caller;
+    let (regions, copies) = (current_regions(&view, &[])?, api.calls.confirm(&view).await);
+    Ok(Json(aside(move || view.status(&copies, api.url.clone(), regions)).await))
 }
 
 /// Every node, with the Raft leader and the holders of leases.
@@ -32,10 +37,26 @@ async fn nodes(caller: Viewer) -> Json<Nodes> {
     Json(Nodes { time: caller.view.time.ms(), nodes: caller.view.nodes() })
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct PlacementQuery {
+    /// With `to`, the time that `read_from` is for. All time by default.
+    from: Option<String>,
+    to: Option<String>,
+}
+
 /// The gateways and relays of every feeder.
-#[utoipa::path(get, path = "/v1/placement", responses((status = OK, body = Placements)))]
-async fn placement(caller: Viewer, headers: HeaderMap) -> Response {
-    super::encode(super::accepts_postcard(&headers), &caller.view.placements())
+#[utoipa::path(get, path = "/v1/placement", params(PlacementQuery), responses((status = OK, body = Placements)))]
+async fn placement(
+    caller: Viewer,
+    headers: HeaderMap,
+    query: Query<PlacementQuery>,
+) -> Result<Response, Failure> {
+    let (Viewer { api, view, .. }, from, to) = (caller, query.from.as_deref(), query.to.as_deref());
+    let range = from.or(to).map(|_| params::range_ms(from, to, view.time)).transpose()?;
+    let copies = api.calls.confirm(&view).await;
+    let placements = aside(move || view.placements(&copies, range.as_ref().map(params::windows_of))).await;
+    Ok(super::encode(super::accepts_postcard(&headers), &placements))
 }
 
 /// What operators have set.

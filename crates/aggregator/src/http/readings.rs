@@ -70,20 +70,17 @@ async fn readings(
     let largest =
         seats.iter().filter_map(|(feeder, _)| Some(view.census.roster.roll(*feeder)?.seats())).max();
     let largest = largest.ok_or_else(|| Failure::not_found(format!("device {device} was never enrolled")))?;
-    let placements = view.placements().feeders;
-    let (mut sources, losses) = (Vec::new(), view.losses());
-    let is_doubtful = |(feeder, _): &(FeederId, Run)| {
-        placements.get(usize::from(*feeder)).is_none_or(|placed| !placed.two_copies)
-            || losses.iter().any(|loss| loss.at > range.start && loss.feeders.contains(feeder))
-    };
-    let stale = seats.iter().any(is_doubtful);
+    let (asked, copies) = (params::windows_of(&range), api.calls.confirm(&view).await);
+    let (mut sources, mut stale) = (Vec::new(), false);
     for (feeder, run) in seats {
         let (seat, held) = (run.first_seat + (device - run.first_device), run.from..run.until);
-        let gateways = placements.get(usize::from(feeder)).into_iter().flat_map(|placed| &placed.read_from);
-        sources.extend(gateways.map(|&gateway| Source { gateway, feeder, seat, held: held.clone() }));
+        let wanted = asked.start.max(held.start)..asked.end.min(held.end);
+        stale |= !copies.is_agreed(feeder) || copies.lacks(feeder, &wanted);
+        let sets = copies.catalogue().into_iter().flat_map(|catalogue| catalogue.holders(feeder, &wanted));
+        let gateways = copies.read_from(feeder, sets).into_iter();
+        sources.extend(gateways.map(|gateway| Source { gateway, feeder, seat, held: held.clone() }));
     }
 
-    let asked = params::windows_of(&range);
     let end = asked.end.min(Window::of_ms(view.time.ms() + params::AHEAD_MS));
     let span = (FEEDER_READINGS_PER_PAGE / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
     let start = skip_empty(&api, &sources, asked.start..end, span).await?;

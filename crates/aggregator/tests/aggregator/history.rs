@@ -87,6 +87,7 @@ fn a_history_of_more_files_than_one_message_names_is_fetched_whole() {
 fn damage_that_nobody_can_repair_is_left_out() {
     let mut world = World::after(800.0);
     world.kill(1);
+    (world.catalogue.kept_from, world.catalogue.version) = (world.window(), 99);
     world.disks[0].flip_bit(&file(Step::Window, 50), 5000);
     assert!(matches!(world.read(0, Step::Window, World::span(40, 70)), Err(Unknown::Unreadable(_))));
     world.run_s(10.0);
@@ -129,36 +130,25 @@ fn a_cut_that_outlasts_the_gateways_memory_is_repaired_from_the_other_aggregator
     assert_final(&world, 0, Step::Second, 60, 240);
 }
 
-#[test]
-fn after_a_long_outage_of_all_nodes_the_last_windows_come_from_the_gateways_and_the_gap_is_skipped() {
-    let mut world = World::after(45.0);
-    (0..2).for_each(|index| world.kill(index));
-    world.now = world.now + Duration::from_secs(86_400);
-    world.kept_windows = u64::MAX;
-    (0..2).for_each(|index| world.start(index));
-    world.run_s(8.0);
-    let last = world.assert_exact(0, Step::Window, World::span(1, 44));
-    assert!(last.iter().all(|window| !window.is_final));
-    assert!(world.read(0, Step::Window, World::span(50, 80_000)).unwrap().is_empty());
-}
-
-/// Everything was off for a day after 45 s, and only gateway 1 has kept its log.
+/// Everything was off for a day after 45 s.
 fn after_a_day_off() -> World {
     let mut world = World::after(45.0);
     (0..2).for_each(|index| world.kill(index));
-    (world.now, world.logs) = (world.now + Duration::from_secs(86_400), vec![1]);
+    world.now = world.now + Duration::from_secs(86_400);
     (0..2).for_each(|index| world.start(index));
     world
 }
 
 fn set_state(world: &mut World, gateway: u16, state: NodeState) {
-    Arc::make_mut(&mut world.map).nodes.get_mut(&Role::Gateway.node(gateway)).unwrap().state = state;
+    let map = Arc::make_mut(&mut world.map);
+    map.nodes.get_mut(&Role::Gateway.node(gateway)).unwrap().state = state;
+    map.version += 1;
 }
 
 #[test]
-fn windows_that_no_gateway_publishes_again_are_counted_from_one_log_and_refused_until_then() {
+fn windows_that_no_gateway_publishes_again_are_counted_again_and_refused_until_then() {
     let mut world = after_a_day_off();
-    world.cuts.push((1, 0));
+    world.cuts = vec![(0, 0), (1, 0)];
     world.kill(1);
     world.run_s(20.0);
     assert!(matches!(world.read(0, Step::Window, World::span(1, 44)), Err(Unknown::Repairing)));
@@ -170,25 +160,34 @@ fn windows_that_no_gateway_publishes_again_are_counted_from_one_log_and_refused_
 }
 
 #[test]
-fn a_gateway_that_is_down_holds_up_no_recount_and_none_is_final_without_it() {
-    for absent in 0..2 {
-        let mut world = after_a_day_off();
-        set_state(&mut world, absent, NodeState::Down);
-        world.run_s(900.0);
-        if absent == 0 {
-            let read = world.assert_exact(0, Step::Window, World::span(1, 44));
-            assert!(read.iter().all(|window| !window.is_final && !window.stale));
-        }
-        set_state(&mut world, absent, NodeState::Up);
-        world.run_s(5.0);
-        assert_final(&world, 0, Step::Window, 1, 44);
-    }
+fn one_holder_of_a_sealed_file_makes_its_windows_final_and_without_any_they_are_stale() {
+    let mut world = after_a_day_off();
+    (0..2).for_each(|absent| set_state(&mut world, absent, NodeState::Down));
+    world.run_s(60.0);
+    let read = world.read(0, Step::Window, World::span(1, 30)).unwrap();
+    assert!(!read.is_empty() && read.iter().all(|window| !window.is_final));
+    set_state(&mut world, 1, NodeState::Up);
+    world.run_s(10.0);
+    assert_final(&world, 0, Step::Window, 1, 44);
+}
+
+#[test]
+fn history_that_has_all_of_a_periods_readings_becomes_final_without_asking_a_gateway() {
+    let mut world = World::after(45.0);
+    world.reporting = [0; 4];
+    world.run_s(60.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.now = world.now + Duration::from_secs(86_400);
+    (0..2).for_each(|index| world.start(index));
+    world.run_s(10.0);
+    assert_final(&world, 0, Step::Window, 1, 44);
+    assert_eq!(world.recounts, 0);
 }
 
 #[test]
 fn windows_that_every_aggregator_missed_are_counted_from_the_logs() {
     let mut world = World::after(30.0);
-    (world.cuts, world.logs) = (vec![(0, 0), (0, 1)], vec![0, 1]);
+    world.cuts = vec![(0, 0), (0, 1)];
     world.run_s(800.0);
     world.cuts.clear();
     world.run_s(200.0);

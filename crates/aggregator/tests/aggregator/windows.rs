@@ -1,10 +1,12 @@
 //! Windows that are still in memory.
 
+use std::sync::Arc;
+
 use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::history::Retention;
 use nordlicht_aggregator::reply::Step;
-use nordlicht_core::message::admin::{AdminMessage, Overview};
+use nordlicht_core::catalogue::Tenure;
 use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
 use nordlicht_core::{Message, Role, Totals};
 
@@ -141,17 +143,16 @@ fn what_a_restarted_aggregator_published_before_is_stale_while_its_only_copy_is_
     world.run_s(10.0);
     world.kill(0);
     world.start(0);
-    let stale_after = |world: &mut World, seconds: u32, out_of_reach: Vec<u16>| {
-        for _ in 0..seconds {
-            let overview = Overview { out_of_reach: out_of_reach.clone(), ..Overview::default() };
-            world.deliver(Role::Coordinator.node(0), 0, Message::Admin(AdminMessage::Overview(overview)));
-            world.run_s(1.0);
-        }
+    let stale_after = |world: &mut World, seconds: f64, former: Option<Tenure>| {
+        let tenures = &mut Arc::make_mut(&mut world.catalogue.tenures)[2];
+        *tenures = former.into_iter().chain(tenures.pop()).collect();
+        world.catalogue.version += 1;
+        world.run_s(seconds);
         assert!(world.current(0, Scope::Feeders).unwrap().iter().all(|feeder| !feeder.stale));
         let before = world.read(0, Step::Window, World::span(5, 6)).unwrap();
         before[..4].iter().map(|feeder| feeder.stale).collect::<Vec<_>>()
     };
-    assert_eq!(stale_after(&mut world, 4, vec![2]), [false, false, true, false]);
-    assert_eq!(stale_after(&mut world, 2, vec![]), [false, false, true, false]);
-    assert_eq!(stale_after(&mut world, 5, vec![]), [false; 4]);
+    let away = Tenure { windows: World::span(0, 10), holders: vec![7] };
+    assert_eq!(stale_after(&mut world, 4.0, Some(away)), [false, false, true, false]);
+    assert_eq!(stale_after(&mut world, 1.0, None), [false; 4]);
 }

@@ -11,13 +11,15 @@ use nordlicht_aggregator::history::{Keeper, Retention, Shelf};
 use nordlicht_aggregator::reply::{Aggregate, Step};
 use nordlicht_aggregator::{Aggregator, Reader, Unknown, View};
 use nordlicht_control::controller::Logbook;
+use nordlicht_core::catalogue::{Catalogue, CheckedDisk, File, FileId, Seal, settled_before};
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::lease::Stamp;
-use nordlicht_core::message::member::{Echo, MemberMessage, Report};
+use nordlicht_core::message::member::{Echo, GatewayReport, MemberMessage, Report};
 use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::message::windows::{FeederWindow, Standing, WindowsMessage};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::*;
@@ -60,12 +62,11 @@ pub struct World {
     pub cuts: Vec<(u16, usize)>,
     /// False while gateways have restarted, and not yet compared their copies.
     pub compared: bool,
-    /// How far back gateways publish again.
-    pub kept_windows: u64,
     /// Everything that gateways have saved.
     pub saved: BTreeMap<(Window, u16), Totals>,
-    /// The gateways whose logs still have all of that. The others' are empty.
-    pub logs: Vec<u16>,
+    pub catalogue: Catalogue,
+    /// How often a gateway has counted a sealed span again.
+    pub recounts: usize,
     pub controllers: [Option<Controller>; 2],
     /// The controller that signs a command with each tick, while it runs.
     pub holder: Option<usize>,
@@ -97,6 +98,9 @@ impl World {
             roster_version: 1,
             settings: Settings::new(2, Droop::default()),
         };
+        let mut catalogue = Catalogue::default();
+        catalogue.follow(1, ClusterTime(EPOCH_US), &map.placements);
+        catalogue.disks = (0..2).map(|gateway| (gateway, CheckedDisk::default())).collect();
         let mut world = Self {
             now: Mono(0),
             replicas: [None, None],
@@ -105,9 +109,9 @@ impl World {
             reporting: SIZES,
             cuts: Vec::new(),
             compared: true,
-            kept_windows: HORIZON_WINDOWS + 50,
             saved: BTreeMap::new(),
-            logs: Vec::new(),
+            catalogue,
+            recounts: 0,
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
             signed: BTreeMap::new(),
@@ -225,8 +229,29 @@ impl World {
             for (gateway, index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
                 self.speak(gateway, index);
             }
+            self.seal();
             self.command();
             (0..2).for_each(|index| self.tick(index));
+        }
+    }
+
+    /// Every ten minutes, one file on both gateways.
+    fn seal(&mut self) {
+        let (from, settled) = (self.catalogue.sealed_until, settled_before(self.window()));
+        let first =
+            self.saved.range((from, 0)..).next().map_or(settled, |((first, _), _)| *first).min(settled);
+        let start = first.minus(first.0 % HORIZON_WINDOWS).max(from);
+        let until = start.plus(HORIZON_WINDOWS);
+        if first == settled && from < settled {
+            self.catalogue.version += 1;
+            self.catalogue.seal(settled, Vec::new());
+        } else if until <= settled {
+            let readings =
+                self.saved.range((start, 0)..(until, 0)).map(|(_, it)| u64::from(it.readings)).sum();
+            let (id, seal) = (FileId::new(start..until, 1, 0), Seal { readings, ..Seal::default() });
+            self.catalogue.version += 1;
+            self.catalogue
+                .seal(until, vec![File { id, feeders: vec![0, 1, 2, 3].into(), seal, holders: vec![0, 1] }]);
         }
     }
 
@@ -238,6 +263,7 @@ impl World {
             .flatten()
             .for_each(|controller| controller.logbook.advance(time.window()));
         let (mut overview, mut out) = (Overview::default(), Outbox::default());
+        overview.catalogue_version = self.catalogue.version;
         if let Some(controller) = self.holder.and_then(|index| self.controllers[index].as_mut()) {
             overview.leases.push(HeldLease { region: 1, epoch: 3, holder });
             let seq = self.signed.len() as u64;
@@ -276,12 +302,12 @@ impl World {
         let uncompared = if self.compared { Vec::new() } else { vec![gateway * 2, gateway * 2 + 1] };
         let standing = Some(Standing {
             time: ClusterTime(EPOCH_US + self.now.0),
-            map_version: 1,
+            map_version: self.map.version,
             uncompared,
             parting: Vec::new(),
             copied: Vec::new(),
         });
-        let mut report = Report::default();
+        let mut report = Report { gateway: Some(GatewayReport::default()), ..Report::default() };
         report.set_roster(1, self.window());
         let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
@@ -297,7 +323,7 @@ impl World {
         aggregator.tick(now, &mut out);
         aggregator.take_chunks().into_iter().for_each(|chunk| keeper.save(chunk));
         aggregator.take_logs().into_iter().for_each(|chunk| keeper.save_log(chunk));
-        keeper.follow(&self.map);
+        aggregator.view(now).into_iter().for_each(|view| keeper.follow(view.copies));
         while keeper.tick(now, window, &[Role::Aggregator.node(1 - index as u16)], &mut out) {}
         self.route(index, out);
     }
@@ -321,7 +347,7 @@ impl World {
                         sent: beat.sent,
                         time,
                         stamp: Stamp { boot: 1, clock: beat.sent },
-                        map_version: 1,
+                        map_version: self.map.version,
                     })
                 }
                 Message::Member(MemberMessage::FetchMap) => MemberMessage::Map(self.map.clone()),
@@ -343,9 +369,16 @@ impl World {
                     }
                     continue;
                 }
-                Message::Query(QueryMessage::Recount { span }) if !self.cuts.contains(&(to.index, index)) => {
-                    let answer = HistoryMessage::Recounted(self.recount(to.index, span));
+                Message::Query(QueryMessage::Recount { span, feeders })
+                    if !self.cuts.contains(&(to.index, index)) =>
+                {
+                    let answer = HistoryMessage::Recounted(self.recount(span, feeders));
                     self.deliver(to, index, Message::History(answer));
+                    continue;
+                }
+                Message::Sealed(SealedMessage::FetchCatalogue(after)) => {
+                    let update = SealedMessage::Catalogue(self.catalogue.update(after).unwrap().into());
+                    self.deliver(to, index, Message::Sealed(update));
                     continue;
                 }
                 Message::History(_) => {
@@ -358,22 +391,18 @@ impl World {
         }
     }
 
-    fn recount(&self, gateway: u16, span: u64) -> Recounted {
+    fn recount(&mut self, span: u64, feeders: Vec<u16>) -> Recounted {
         let Range { start, end } = ChunkKey { step: Step::Window, number: span }.windows();
-        let log = |range| self.saved.range(range).filter(|_| self.logs.contains(&gateway));
-        let windows = log((start, 0)..(end, 0)).map(|(&(window, feeder), &totals)| FeederWindow {
-            feeder,
-            window,
-            totals,
-        });
-        let earlier = log((Window(0), 0)..(start, 0)).next_back();
-        let empty_from =
-            earlier.map_or(0, |((last, _), _)| ChunkKey::containing(Step::Window, *last).number + 1);
-        Recounted { span, windows: windows.collect(), is_whole: true, empty_from }
+        let saved =
+            self.saved.range((start, 0)..(end, 0)).filter(|((_, feeder), _)| feeders.contains(feeder));
+        let windows =
+            saved.map(|(&(window, feeder), &totals)| FeederWindow { feeder, window, totals }).collect();
+        self.recounts += usize::from(end <= self.catalogue.sealed_until);
+        Recounted { span, feeders, windows, damaged: 0 }
     }
 
     fn refill(&mut self, gateway: u16, index: usize, id: u64, from: Window) {
-        let from = from.max(self.window().minus(self.kept_windows));
+        let from = from.max(self.window().minus(HORIZON_WINDOWS + 50));
         let stream = self.streams.entry((gateway, index)).or_default();
         let saved =
             self.saved.range((from, 0)..).filter(|((_, feeder), _)| feeder / 2 == gateway && self.compared);

@@ -3,6 +3,7 @@
 mod enrolment;
 mod epochs;
 mod orders;
+mod redundancy;
 mod summary;
 mod upgrade;
 
@@ -10,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use epochs::Epochs;
-use nordlicht_core::message::admin::{AuditEntry, Loss, Order, Proviso, Refusal, Reply, Row};
+use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
+use nordlicht_core::message::admin::{AuditEntry, Order, Proviso, Refusal, Reply, Row};
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Placement, Role, Roster, Settings,
 };
@@ -22,7 +24,6 @@ use crate::placement;
 /// How many requests are remembered, so that a retry takes no second effect.
 const OUTCOMES_KEPT: usize = 4096;
 const AUDIT_KEPT: usize = 100_000;
-const LOSSES_KEPT: usize = 16;
 
 type Outcome = Result<Reply, Refusal>;
 
@@ -70,6 +71,7 @@ pub enum Command {
         #[serde(default)]
         proviso: Proviso,
     },
+    Catalogue(Edit),
 }
 
 /// What a new cluster starts with.
@@ -89,6 +91,9 @@ pub struct Plan {
     pub placements: Vec<(FeederId, Placement)>,
     /// Gateways that have saved their first readings.
     pub stocked: Vec<u16>,
+    #[serde(default)]
+    pub at: ClusterTime,
+    /// Only in entries of format 1.
     pub loss: Option<Loss>,
 }
 
@@ -116,7 +121,10 @@ pub struct Cluster {
     pub draining: BTreeSet<NodeId>,
     /// Gateways that once saved readings, so an empty disk there is a loss.
     pub stocked: BTreeSet<u16>,
-    pub losses: Vec<Loss>,
+    #[serde(default)]
+    pub catalogue: Arc<Catalogue>,
+    /// Those of format 1, until the upgrade moves them to the catalogue.
+    losses: Vec<Loss>,
 }
 
 impl State {
@@ -124,7 +132,7 @@ impl State {
     pub fn apply(&mut self, index: u64, command: &Command) {
         match *command {
             Command::Found { ref founding, at } if self.cluster.is_none() => {
-                let cluster = Cluster::found(index, founding);
+                let cluster = Cluster::found(index, at, founding);
                 self.epochs.found(
                     at,
                     cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect(),
@@ -144,6 +152,10 @@ impl State {
             Command::Plan(ref plan) => {
                 self.cluster.iter_mut().for_each(|cluster| cluster.follow(index, plan))
             }
+            Command::Catalogue(ref edit) => self
+                .cluster
+                .iter_mut()
+                .for_each(|cluster| Arc::make_mut(&mut cluster.catalogue).apply(index, edit)),
             Command::Stage { id, .. } | Command::Order { id, .. } if self.outcome(id).is_some() => {}
             Command::Stage { id, at, upload, part, ref rows } => {
                 let outcome = self.uploads.stage(at, upload, part, rows);
@@ -209,7 +221,7 @@ fn push_bounded<T: Clone>(queue: &mut Arc<VecDeque<T>>, item: T, limit: usize) {
 }
 
 impl Cluster {
-    fn found(version: u64, founding: &Founding) -> Self {
+    fn found(version: u64, at: ClusterTime, founding: &Founding) -> Self {
         let roster = Roster::new(version, founding.roster.feeders().to_vec());
         roster.index();
         let mut map = ClusterMap {
@@ -220,11 +232,14 @@ impl Cluster {
             settings: founding.settings.clone(),
         };
         placement::place_new_feeders(&mut map, &roster);
+        let mut catalogue = Catalogue::default();
+        catalogue.follow(version, at, &map.placements);
         Self {
             map: Arc::new(map),
             roster: Arc::new(roster),
             draining: BTreeSet::new(),
             stocked: BTreeSet::new(),
+            catalogue: Arc::new(catalogue),
             losses: Vec::new(),
         }
     }
@@ -235,7 +250,6 @@ impl Cluster {
         }
         self.stocked.extend(&plan.stocked);
         self.losses.extend(plan.loss.clone());
-        self.losses.drain(..self.losses.len().saturating_sub(LOSSES_KEPT));
         if plan.running.is_empty() && plan.placements.is_empty() && plan.loss.is_none() {
             return;
         }
@@ -256,5 +270,6 @@ impl Cluster {
                 *old = Placement { epoch: if moved { version } else { old.epoch }, ..new };
             }
         }
+        Arc::make_mut(&mut self.catalogue).follow(version, plan.at, &map.placements);
     }
 }

@@ -8,7 +8,7 @@ use nordlicht_core::settings::{Dispatch, Manual, RegionSettings};
 use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
 
-use super::{Cluster, State, enrolment};
+use super::{Cluster, State, enrolment, redundancy};
 
 const MAX_SITE_BYTES: usize = 64;
 const MAX_NODES: usize = 4096;
@@ -36,13 +36,22 @@ pub fn obey(
             done = enrolment::enrol(&mut cluster, at, &parts, force, state.upgraded)?;
         }
         Order::AddNode { node, ref info } => add_node(&mut cluster, node, info, state.upgraded)?,
-        Order::DrainNode { node } => drain_node(&mut cluster, node, force)?,
+        Order::DrainNode { node } => {
+            let keeps_sites = if force { Ok(()) } else { redundancy::check_drain(&cluster, node) };
+            drain_node(&mut cluster, node, force).and(keeps_sites)?;
+        }
         Order::RemoveNode { node } => {
             let votes = state.epochs.voters.members().chain(state.raft_voters.iter().copied());
-            remove_node(&mut cluster, node, votes.collect())?;
+            let is_checked = node.role == Role::Gateway && !force;
+            let keeps_copies = if is_checked { redundancy::check_removal(&cluster, node) } else { Ok(()) };
+            remove_node(&mut cluster, node, votes.collect()).and(keeps_copies)?;
+            if node.role == Role::Gateway {
+                Arc::make_mut(&mut cluster.catalogue).remove(version, at, node.index);
+            }
         }
         _ => change_settings(Arc::make_mut(&mut cluster.map), at, order)?,
     }
+    Arc::make_mut(&mut cluster.catalogue).follow(version, at, &cluster.map.placements);
     state.cluster = Some(cluster);
     Ok(done)
 }

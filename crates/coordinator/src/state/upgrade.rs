@@ -5,6 +5,9 @@
 
 use std::sync::Arc;
 
+use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::{Catalogue, LOSSES_KEPT};
+
 use super::State;
 
 /// Sets each field that format 1 lacked from fields that it had, whatever the replay has left there.
@@ -13,6 +16,13 @@ pub fn upgrade(state: &mut State, version: u64) {
     state.epochs.voters.settings = 0;
     let map = Arc::make_mut(&mut cluster.map);
     (map.version, map.settings.version) = (version, version);
+    // The logs may hold readings of any age, and sealing works through them from the oldest on.
+    let mut losses = std::mem::take(&mut cluster.losses);
+    losses.drain(..losses.len().saturating_sub(LOSSES_KEPT));
+    losses.iter_mut().for_each(|loss| loss.windows.end = loss.at.window());
+    let mut catalogue = Catalogue { losses, ..Catalogue::default() };
+    catalogue.follow(version, ClusterTime(0), &map.placements);
+    cluster.catalogue = Arc::new(catalogue);
     for entry in Arc::make_mut(&mut state.audit).iter_mut().map(Arc::make_mut) {
         (entry.version, entry.note) = (0, String::new());
     }

@@ -65,7 +65,7 @@ impl Feeders {
                 .placement(entry.feeder)
                 .is_some_and(|now| (now.owner, now.epoch) == (gateway, entry.epoch));
             if let Some(feeder) = self.all.get_mut(usize::from(entry.feeder)).filter(|_| current) {
-                feeder.two_copies = entry.two_copies.then_some(now);
+                feeder.two_copies = entry.agreed.then_some(now);
                 feeder.accepted = (7 * feeder.accepted + u64::from(entry.accepted_per_s)) / 8;
                 feeder.offered = (7 * feeder.offered + u64::from(entry.offered_per_s)) / 8;
             }
@@ -83,10 +83,6 @@ impl Feeders {
             .iter()
             .filter(move |(_, left)| now.since(**left) < RELAY_PARTING)
             .map(|(relay, _)| *relay)
-    }
-
-    pub fn short_of_a_copy(&self, now: Mono) -> usize {
-        self.all.iter().filter(|feeder| !within(now, feeder.two_copies, REPORT_LIFE)).count()
     }
 
     /// `conditions` come with their nominal weights, which stand unless a feeder is clearly hotter.

@@ -4,19 +4,15 @@
 
 mod feeders;
 mod liveness;
-mod losses;
 mod symptoms;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use feeders::Feeders;
 pub use liveness::{Liveness, Opinion};
-use losses::Losses;
-use nordlicht_core::message::admin::Loss;
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
-use nordlicht_wire::FeederId;
 use symptoms::Symptoms;
 
 use crate::placement::{self, Conditions, Fitness};
@@ -35,7 +31,8 @@ pub struct Watch {
     pub liveness: Liveness,
     symptoms: Symptoms,
     feeders: Feeders,
-    losses: Losses,
+    /// Gateways that have said that their logs have readings.
+    stocked: BTreeSet<u16>,
     /// Whether the map has each node running, and when that changed, if this coordinator saw it.
     running: BTreeMap<NodeId, (bool, Option<Mono>)>,
     next_repair: Mono,
@@ -55,24 +52,15 @@ impl Watch {
             }
         }
         self.feeders.on_map(now, &cluster.map);
-        self.losses.on_cluster(cluster);
+        self.stocked.retain(|gateway| cluster.map.nodes.contains_key(&Role::Gateway.node(*gateway)));
     }
 
     pub fn on_report(&mut self, now: Mono, gateway: NodeId, report: GatewayReport, cluster: &Cluster) {
         if cluster.map.nodes.contains_key(&gateway) {
             self.feeders.on_report(now, gateway.index, &report, &cluster.map);
-            self.losses.on_report(now, gateway.index, &report, &cluster.map);
+            self.stocked.extend((report.log_saved > 0).then_some(gateway.index));
             self.symptoms.on_report(now, gateway.index, report, &cluster.map, &self.feeders);
         }
-    }
-
-    pub fn out_of_reach(&self, now: Mono) -> Vec<FeederId> {
-        self.losses.out_of_reach(now)
-    }
-
-    /// How many feeders are not known to be on two disks.
-    pub fn short_of_a_copy(&self, now: Mono) -> usize {
-        self.feeders.short_of_a_copy(now)
     }
 
     pub fn parting_relays(&self, now: Mono) -> Vec<NodeId> {
@@ -97,15 +85,15 @@ impl Watch {
             self.next_choice = now + CHOICE_ROUND;
         }
         let conditions = self.conditions(now, cluster, &running);
-        let lost = self.losses.lost(now);
         let plan = Plan {
             map_version: cluster.map.version,
             running,
             placements: placement::replan(&cluster.map, &cluster.roster, &conditions, by_choice),
-            stocked: self.losses.newly_stocked(cluster),
-            loss: (!lost.is_empty()).then_some(Loss { at: time, feeders: lost }),
+            stocked: self.stocked.difference(&cluster.stocked).copied().collect(),
+            at: time,
+            loss: None,
         };
-        (plan != Plan { map_version: plan.map_version, ..Plan::default() }).then_some(plan)
+        (plan != Plan { map_version: plan.map_version, at: time, ..Plan::default() }).then_some(plan)
     }
 
     fn conditions(&self, now: Mono, cluster: &Cluster, changes: &[(NodeId, bool)]) -> Conditions {

@@ -1,5 +1,6 @@
 //! Three [`nordlicht_coordinator::Coordinator`]s in simulated time, over a perfect log, with model gateways.
 
+mod disk;
 mod enrolment;
 mod placement;
 mod symptoms;

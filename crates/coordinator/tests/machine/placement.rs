@@ -179,6 +179,7 @@ fn the_loss_of_both_disks_is_reported_and_the_loss_of_one_is_not() {
             .cluster
             .as_ref()
             .unwrap()
+            .catalogue
             .losses
             .iter()
             .flat_map(|loss| loss.feeders.clone())
@@ -192,7 +193,7 @@ fn the_loss_of_both_disks_is_reported_and_the_loss_of_one_is_not() {
     let expected: BTreeSet<u16> = on_both.map(|(feeder, _)| feeder).collect();
     assert!(!expected.is_empty());
     assert_eq!(wipe(&mut world, &[0, 1]), expected);
-    assert_eq!(world.state.cluster.as_ref().unwrap().losses.len(), 1);
+    assert_eq!(world.state.cluster.as_ref().unwrap().catalogue.losses.len(), 1);
 }
 
 #[test]

@@ -169,7 +169,7 @@ fn congestion_does_not_pile_every_feeder_on_a_gateway_that_returns() {
                 .filter(|(_, placement)| placement.owner != index)
                 .map(|(feeder, _)| (feeder, 900))
                 .collect();
-            report.owned.iter_mut().for_each(|feeder| feeder.two_copies = false);
+            report.owned.iter_mut().for_each(|feeder| feeder.agreed = false);
             if !report.owned.is_empty() {
                 report.busy = busy;
                 let copies = map.placements.iter().filter(|placement| placement.owner == index);

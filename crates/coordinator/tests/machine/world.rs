@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use nordlicht_coordinator::state::{Command, Founding, State};
 use nordlicht_coordinator::timekeeper::Mark;
-use nordlicht_coordinator::{Coordinator, Setup};
+use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::member::{Member, Word};
 use nordlicht_core::message::admin::{Order, Proviso, Refusal, Reply};
-use nordlicht_core::message::member::{FeederReport, GatewayReport, Report, Waiting};
+use nordlicht_core::message::member::{FeederReport, GatewayReport, Gathered, Report, Waiting};
+use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Roster, Settings,
     Witnesses,
 };
 use nordlicht_wire::{Seat, SigningKey};
+
+use crate::disk::Disk;
 
 pub const WALL_US: u64 = 1_800_000_000_000_000;
 const STEP_US: u64 = 20_000;
@@ -86,8 +89,8 @@ pub struct World {
     index: u64,
     founding: Arc<Founding>,
     marks: [Mark; 3],
-    /// Each gateway's `log_found` and `log_saved`.
-    pub disks: BTreeMap<u16, (u64, u64)>,
+    pub disks: BTreeMap<u16, Disk>,
+    thresholds: Thresholds,
     copied_at: Vec<u64>,
 }
 
@@ -112,6 +115,7 @@ impl World {
             founding: founding.clone(),
             marks: Default::default(),
             disks: BTreeMap::new(),
+            thresholds: Thresholds::default(),
         };
         founding.nodes.keys().for_each(|&node| world.boot(node));
         world.run(3000);
@@ -133,9 +137,9 @@ impl World {
     pub fn boot(&mut self, me: NodeId) {
         let coordinators = (0..3).map(|index| Role::Coordinator.node(index)).collect();
         if me.role != Role::Coordinator {
-            self.disks
-                .entry(me.index)
-                .and_modify(|disk| disk.0 = if me.role == Role::Gateway { disk.1 } else { disk.0 });
+            if me.role == Role::Gateway {
+                self.disks.entry(me.index).or_default().boot(self.now);
+            }
             let (member, saved) =
                 (Member::new(me, coordinators, self.now), ClusterTime(WALL_US + self.saved_until));
             let last = witnesses(40, saved.ms() as i64 - self.absent_for_ms);
@@ -151,6 +155,7 @@ impl World {
             token_key: SigningKey::from_bytes(&[1; 32]).verifying_key(),
             wall_us: self.wall(me.index),
             mark: self.marks[usize::from(me.index)],
+            thresholds: self.thresholds,
         };
         self.coordinators.insert(me.index, Coordinator::new(Mono(self.now), setup));
     }
@@ -254,21 +259,22 @@ impl World {
         let owned = (0..).zip(&map.placements).filter(|(_, placement)| placement.owner == gateway);
         let owned = owned.map(|(feeder, placement)| {
             let rate = roster.roll(feeder).unwrap().seats() * 5;
-            let two_copies = self.now >= self.copied_at[usize::from(feeder)]
+            let agreed = self.now >= self.copied_at[usize::from(feeder)]
                 && self.members.contains_key(&Role::Gateway.node(placement.copy));
-            FeederReport {
-                feeder,
-                epoch: placement.epoch,
-                offered_per_s: rate,
-                accepted_per_s: rate,
-                two_copies,
-            }
+            FeederReport { feeder, epoch: placement.epoch, offered_per_s: rate, accepted_per_s: rate, agreed }
         });
         let mut report =
             GatewayReport { busy: 0.3, commit_ms: 2, owned: owned.collect(), ..GatewayReport::default() };
-        let disk = self.disks.entry(gateway).or_default();
-        disk.1 += 1;
-        (report.log_found, report.log_saved) = *disk;
+        let running =
+            self.disks.iter().filter(|(it, _)| self.members.contains_key(&Role::Gateway.node(**it)));
+        report.copy_boots = running.map(|(it, disk)| (*it, disk.stamp.boot)).collect();
+        let map_version = map.version;
+        report.gathered = report
+            .copy_boots
+            .iter()
+            .map(|(&gateway, &boot)| Gathered { gateway, boot, map_version })
+            .collect();
+        self.disks.entry(gateway).or_default().report(&mut report);
         (self.ailment)(gateway, map, &mut report);
         report
     }
@@ -279,6 +285,10 @@ impl World {
             match (self.members.get_mut(&to), self.coordinators.get_mut(&to.index), message) {
                 (Some(member), _, Message::Member(message)) => {
                     member.on_message(now, from, message, &mut replies)
+                }
+                (Some(_), _, Message::Sealed(SealedMessage::Jobs(jobs))) => {
+                    let answer = self.disks.entry(to.index).or_default().on_jobs(jobs);
+                    replies.send(from, Message::Sealed(answer));
                 }
                 (_, Some(coordinator), message)
                     if to.role == Role::Coordinator

@@ -13,7 +13,7 @@ use crate::{ClusterTime, Placement};
 
 const ABANDONED_KEPT: usize = 256;
 /// Beyond this the two oldest become one.
-const LOSSES_KEPT: usize = 16;
+pub const LOSSES_KEPT: usize = 16;
 /// For how long after a move the former holders may still take new readings.
 const PARTING_WINDOWS: u64 = SPAN_WINDOWS;
 
@@ -45,12 +45,13 @@ pub enum Change {
     Begin {
         attempt: u64,
     },
-    /// These files have every reading from `sealed_until` up to `until`. The logs have been this long.
+    /// These files have every reading from `sealed_until` up to `until`.
     Sealed {
         until: Window,
         files: Vec<File>,
-        logs_saved: Vec<(u16, u64)>,
     },
+    /// These gateways' logs have been this long.
+    Saved(Vec<(u16, u64)>),
     Copied {
         gateway: u16,
         files: Vec<FileId>,
@@ -102,11 +103,13 @@ impl Catalogue {
                 self.abandon();
                 self.attempt = Some(attempt);
             }
-            Change::Sealed { until, ref files, ref logs_saved } => {
+            Change::Sealed { until, ref files } => {
                 self.attempt.take_if(|attempt| files.iter().any(|file| file.id.attempt() == *attempt));
                 self.abandon();
                 self.seal(until, files.clone());
-                for (gateway, saved) in logs_saved {
+            }
+            Change::Saved(ref logs) => {
+                for (gateway, saved) in logs {
                     self.disks.entry(*gateway).and_modify(|disk| disk.log_saved = *saved);
                 }
             }

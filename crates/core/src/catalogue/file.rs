@@ -8,7 +8,7 @@ use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
 /// Names a sealed file on every gateway. No two contents ever have the same name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
     /// Both are the start of a span.
     pub from: Window,
@@ -46,7 +46,7 @@ pub struct Seal {
 }
 
 /// An entry of the catalogue.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct File {
     pub id: FileId,
     /// In rising order.

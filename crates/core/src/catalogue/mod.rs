@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-pub use edit::{Change, Edit};
+pub use edit::{Change, Edit, LOSSES_KEPT};
 pub use file::{File, FileId, Seal};
 pub use holdings::Holdings;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};

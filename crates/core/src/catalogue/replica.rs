@@ -22,6 +22,12 @@ pub struct Update {
     rest: Option<Catalogue>,
 }
 
+impl Update {
+    pub fn is_last(&self) -> bool {
+        self.rest.is_some()
+    }
+}
+
 impl Catalogue {
     /// None if the replica is ahead.
     pub fn update(&self, after: Cursor) -> Option<Update> {

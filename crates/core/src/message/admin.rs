@@ -275,10 +275,7 @@ pub struct Overview {
     pub leader: Option<NodeId>,
     /// The leases that stand now.
     pub leases: Vec<HeldLease>,
-    /// The most recent times at which both holders of a feeder lost their disks, oldest first.
-    pub losses: Vec<Loss>,
-    /// Feeders of which one holder has lost its disk while the other is away, so their gateways may lack readings.
-    pub out_of_reach: Vec<FeederId>,
+    pub catalogue_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -286,11 +283,4 @@ pub struct HeldLease {
     pub region: RegionId,
     pub epoch: u64,
     pub holder: NodeId,
-}
-
-/// Acked readings of these feeders, from before `at`, may be gone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Loss {
-    pub at: ClusterTime,
-    pub feeders: Vec<FeederId>,
 }

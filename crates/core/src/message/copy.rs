@@ -1,5 +1,7 @@
 //! Gateways among themselves: the second copy of each reading.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
@@ -16,15 +18,21 @@ pub enum CopyMessage {
         id: u64,
         comparison: Comparison,
     },
-    /// "This is what my disk holds; fetch what you lack."
-    Offer {
+    /// A gateway that seals asks for an offer, from this boot of the receiver.
+    Summarize {
         id: u64,
+        boot: u64,
+        feeders: Vec<FeederId>,
+        windows: Range<Window>,
+    },
+    /// "This is what my log holds; fetch what you lack."
+    Offer {
+        purpose: Purpose,
         spans: Vec<SpanMark>,
     },
-    /// Whether the receiver of that offer has nothing left to fetch.
+    /// The receiver of that hand-over has nothing left to fetch.
     Taken {
         id: u64,
-        all: bool,
     },
     /// "I may have lost readings: compare and offer again." Sent to every gateway after a start, and when
     /// `damaged` blocks are found, until it is answered.
@@ -34,6 +42,20 @@ pub enum CopyMessage {
     },
     Doubted {
         id: u64,
+    },
+}
+
+/// Why an offer is made.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    /// It has the sender's recent readings of every feeder that, by this map, the receiver owns and it doesn't hold.
+    HandOver {
+        id: u64,
+        boot: u64,
+        map_version: u64,
+    },
+    Seal {
+        attempt: u64,
     },
 }
 
@@ -52,6 +74,8 @@ pub struct Parcel {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Comparison {
+    /// The copy's.
+    pub boot: u64,
     /// The copy's ledgers start here. It can say nothing of older windows.
     pub from: Window,
     /// The copy's marks where they are not the owner's.

@@ -1,6 +1,7 @@
 //! Repairing an aggregator's history that is older than what the gateways can publish again.
 
 use bytes::Bytes;
+use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
 
 use super::windows::FeederWindow;
@@ -19,15 +20,14 @@ pub enum HistoryMessage {
     Recounted(Recounted),
 }
 
-/// The totals of all that one gateway's log holds of a span. Another gateway holds those readings too.
+/// The totals of all that one gateway holds of some feeders in a span.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recounted {
     pub span: u64,
+    pub feeders: Vec<FeederId>,
     pub windows: Vec<FeederWindow>,
-    /// False if retention may have deleted some of it.
-    pub is_whole: bool,
-    /// The log holds nothing from this span up to `span`.
-    pub empty_from: u64,
+    /// How many of its sealed files it had found damaged, once it had counted.
+    pub damaged: u64,
 }
 
 /// Without retention there are 3.7 million files a year, which no one message can name.

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::lease::Stamp;
+use crate::catalogue::DiskStamp;
 use crate::roster::{Page, PageCursor, Patch};
-use crate::{ClusterMap, ClusterTime, Mono, NodeId, Witnesses};
+use crate::{ClusterMap, ClusterTime, Mono, NodeId, Placement, Witnesses};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MemberMessage {
@@ -167,6 +168,12 @@ impl Report {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GatewayReport {
+    pub stamp: DiskStamp,
+    /// For each gateway that has copies of its feeders, the boot that they were compared with.
+    pub copy_boots: BTreeMap<u16, u64>,
+    pub gathered: Vec<Gathered>,
+    /// Its log has been trimmed up to here.
+    pub log_from: Window,
     /// The share of the last half second that the ingest thread worked, 0 to 1.
     pub busy: f32,
     /// How long the last commit took, or the unfinished one has taken if that is longer.
@@ -195,6 +202,23 @@ pub struct FeederReport {
     pub offered_per_s: u32,
     /// New readings a second.
     pub accepted_per_s: u32,
-    /// Owner and copy are known to hold the same readings.
-    pub two_copies: bool,
+    /// Owner and copy are known to hold the same recent readings.
+    pub agreed: bool,
+}
+
+/// An owner has all recent readings that this boot of a gateway had of its feeders, as this map placed them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gathered {
+    pub gateway: u16,
+    pub boot: u64,
+    pub map_version: u64,
+}
+
+impl GatewayReport {
+    /// Whether one of its entries says that the feeder, as it is placed, is the same on this boot of its copy.
+    pub fn agrees(&self, entry: &FeederReport, placement: &Placement, copy_boot: u64) -> bool {
+        entry.agreed
+            && entry.epoch == placement.epoch
+            && self.copy_boots.get(&placement.copy) == Some(&copy_boot)
+    }
 }

@@ -11,6 +11,7 @@ pub mod lease;
 pub mod member;
 pub mod power;
 pub mod query;
+pub mod sealed;
 pub mod windows;
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ pub enum Message {
     Query(query::QueryMessage),
     Admin(admin::AdminMessage),
     History(history::HistoryMessage),
+    Sealed(sealed::SealedMessage),
     Power(power::PowerMessage),
 }
 
@@ -49,9 +51,12 @@ impl Message {
             Self::Control(message) => message.lane(),
             Self::Power(message) => message.lane(),
             Self::Lease(_) => Lane::Urgent,
-            Self::Copy(_) | Self::Windows(_) | Self::Query(_) | Self::Admin(_) | Self::History(_) => {
-                Lane::Bulk
-            }
+            Self::Copy(_)
+            | Self::Windows(_)
+            | Self::Query(_)
+            | Self::Admin(_)
+            | Self::History(_)
+            | Self::Sealed(_) => Lane::Bulk,
         }
     }
 }

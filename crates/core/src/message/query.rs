@@ -6,6 +6,8 @@ use bytes::Bytes;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
+use crate::catalogue::DiskStamp;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum QueryMessage {
     /// Asks for one page of the stored blocks of `feeders` that touch `windows`. The first `cursor` is 0.
@@ -25,8 +27,17 @@ pub enum QueryMessage {
         id: u64,
         cause: String,
     },
-    /// Asks for the totals of a span of 10 s. A gateway answers only once its partners have all that it has of it.
+    /// Asks which boot of the gateway runs, and whether it has lost anything.
+    Stamp {
+        id: u64,
+    },
+    Stamped {
+        id: u64,
+        stamp: DiskStamp,
+    },
+    /// Asks for the totals of these feeders in a span of 10 s.
     Recount {
         span: u64,
+        feeders: Vec<FeederId>,
     },
 }

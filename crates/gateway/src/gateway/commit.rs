@@ -1,5 +1,6 @@
 //! The owner's side of a commit: from the desk to two disks, then acks and totals.
 
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::{Comparison, Mark};
 use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::{ClusterTime, Mono, Outbox};
@@ -9,6 +10,7 @@ use nordlicht_wire::{FeederId, Window};
 use super::Gateway;
 use crate::crew;
 use crate::flights::Cargo;
+use crate::receipts::Receipts;
 use crate::storage::Read;
 use crate::vetting::Suspect;
 
@@ -63,9 +65,18 @@ impl Gateway {
     pub(super) fn land(&mut self, now: Mono, out: &mut Outbox) {
         self.flights.send_answers(self.log.state.committed, out);
         while let Some(flight) = self.flights.landed(self.log.state.committed) {
-            let Comparison { from: compared_from, mut differing } = flight.comparison.unwrap_or_default();
+            let Comparison { boot, from: compared_from, mut differing } =
+                flight.comparison.unwrap_or_default();
+            if self.copy_boots.insert(flight.peer, boot).is_some_and(|known| known != boot) {
+                self.compare_again(flight.peer);
+            }
+            // After a long pause, a commit may have come too late to be sealed.
+            let settled = self.member.time(now).map_or(Window::NEVER, |time| settled_before(time.window()));
             differing.sort_unstable_by_key(|(feeder, mark)| (*feeder, mark.window));
-            for cargo in flight.cargo {
+            for mut cargo in flight.cargo {
+                if cargo.oldest < settled {
+                    cargo.receipts = Receipts::default();
+                }
                 let from = differing.partition_point(|(feeder, _)| *feeder < cargo.feeder);
                 let to = differing.partition_point(|(feeder, _)| *feeder <= cargo.feeder);
                 self.unload(flight.peer, cargo, compared_from, &differing[from..to]);
@@ -109,7 +120,7 @@ impl Gateway {
                 owned.agreement.unsettle([theirs.window]);
                 let sent = cargo.totals.binary_search_by_key(&theirs.window, |(window, _)| *window);
                 if theirs.readings >= sent.map_or(0, |index| cargo.totals[index].1.readings).max(1) {
-                    self.mender.want_window(peer, feeder, theirs.window);
+                    self.fetcher.want_window(peer, feeder, theirs.window);
                 }
             }
             owned.agreement.on_landed(cargo.number);

@@ -1,16 +1,21 @@
 //! Readings that come from other gateways: the copy's side of a commit, and repairs.
 
 use bytes::Bytes;
-use nordlicht_core::message::copy::{Comparison, CopyMessage, Parcel, SpanMark};
+use nordlicht_core::catalogue::settled_before;
+use nordlicht_core::message::copy::{Comparison, CopyMessage, Parcel, Purpose, SpanMark};
+use nordlicht_core::message::member::Gathered;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::windows::Copied;
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_store::{Block, Span};
 
 use super::Gateway;
-use crate::ledger::{Ledgers, News};
-use crate::offers::Depth;
+use crate::ledger::News;
+use crate::offers::Scope;
 use crate::storage::Read;
+
+/// How far the clock of the coordinator that orders a sealing may be ahead of this one.
+const AHEAD_WINDOWS: u64 = 10;
 
 impl Gateway {
     pub(super) fn on_copy_message(
@@ -28,13 +33,25 @@ impl Gateway {
             CopyMessage::Copied { id, comparison } => {
                 self.flights.on_copied(from.index, id, comparison);
             }
-            CopyMessage::Offer { id, spans } => self.reads.push(Read::Compare { from, id, spans }),
-            CopyMessage::Taken { id, all: true } => self.offers.on_taken(now, from.index, id),
-            CopyMessage::Taken { .. } => {}
+            CopyMessage::Summarize { id, boot, feeders, windows } => {
+                let settled =
+                    self.member.time(now).map(|time| settled_before(time.window().plus(AHEAD_WINDOWS)));
+                if boot == self.files.stamp.boot && settled >= Some(windows.end) {
+                    self.reads.push(Read::Offer {
+                        to: from,
+                        purpose: Purpose::Seal { attempt: id },
+                        feeders,
+                        windows,
+                    });
+                }
+            }
+            CopyMessage::Offer { purpose, spans } => self.reads.push(Read::Compare { from, purpose, spans }),
+            CopyMessage::Taken { id } => self.offers.on_taken(from.index, id),
             CopyMessage::Doubt { .. } if self.view.is_none() => {}
             CopyMessage::Doubt { id, damaged } => {
                 self.doubt.on_doubt(from.index, id);
-                self.compare_again(from.index, if damaged { Depth::Everything } else { Depth::History });
+                self.compare_again(from.index);
+                self.offers.plan(from.index, if damaged { Scope::Shared } else { Scope::Former });
                 out.send(from, Message::Copy(CopyMessage::Doubted { id }));
             }
             CopyMessage::Doubted { id } => self.doubt.on_answer(from.index, id),
@@ -56,7 +73,7 @@ impl Gateway {
                 if ours != *theirs {
                     differing.push((feeder, ours));
                     if ours.readings <= theirs.readings {
-                        self.mender.want_window(owner, feeder, theirs.window);
+                        self.fetcher.want_window(owner, feeder, theirs.window);
                     }
                 } else if newest_owner {
                     self.unshared.agreed(feeder, ours.window);
@@ -68,7 +85,7 @@ impl Gateway {
             let unlisted = held.filter(|window| marks.binary_search_by_key(window, |it| it.window).is_err());
             differing.extend(unlisted.map(|window| (feeder, ledger.mark(window))));
         }
-        Some(Comparison { from: floor, differing })
+        Some(Comparison { boot: self.files.stamp.boot, from: floor, differing })
     }
 
     /// Adds what is new in these blocks to the ledgers and the log. Nobody waits for `fetched` ones.
@@ -82,7 +99,9 @@ impl Gateway {
             if news == News::None && fetched && self.log.state.damaged == 0 {
                 continue;
             }
-            self.pass_on(sender, &block, time);
+            if in_ledger {
+                self.pass_on(sender, &block);
+            }
             if news == News::All {
                 self.log.append(block);
                 continue;
@@ -98,18 +117,15 @@ impl Gateway {
     }
 
     /// A block from a third gateway has to reach both holders.
-    fn pass_on(&mut self, sender: u16, block: &Block, time: ClusterTime) {
-        let (feeder, old) = (block.feeder(), block.span() < Ledgers::history_before(time.window()));
+    fn pass_on(&mut self, sender: u16, block: &Block) {
+        let feeder = block.feeder();
         if let Some(owned) = self.owned_mut(feeder) {
             owned.agreement.unsettle(block.planes().map(|plane| plane.window));
         } else {
             self.unshared.on_block(feeder, sender, block.planes().map(|plane| plane.window));
         }
-        match self.partner(feeder) {
-            Some((peer, depth)) if peer != sender && (old || depth == Depth::Everything) => {
-                self.offers.plan(peer, depth, feeder)
-            }
-            _ => {}
+        if self.map().and_then(|map| map.placement(feeder)).is_some_and(|it| it.owner != sender) {
+            self.offer_to_owner(feeder);
         }
     }
 
@@ -122,41 +138,46 @@ impl Gateway {
                 let count = blocks.len() as u64;
                 if self.save_blocks(now, from.index, blocks, true).is_some() {
                     self.counters.blocks_fetched += count;
-                    self.mender.on_page(now, from.index, id, next, out);
-                    self.mender.ask(now, out);
+                    self.fetcher.on_page(now, from.index, id, next, out);
+                    self.fetcher.ask(now, out);
                 }
             }
-            QueryMessage::Recount { span } if self.has_shared(now, Span(span)) => {
-                let is_whole = Span(span).windows().start >= self.log.state.oldest;
-                self.reads.push(Read::Recount { to: from, span: Span(span), is_whole });
+            QueryMessage::Recount { span, feeders } if self.files.is_checked() => {
+                self.reads.push(Read::Recount { to: from, span: Span(span), feeders });
             }
-            QueryMessage::Page { .. } | QueryMessage::Failed { .. } | QueryMessage::Recount { .. } => {}
+            QueryMessage::Stamp { id } => {
+                out.send(from, Message::Query(QueryMessage::Stamped { id, stamp: self.files.stamp }))
+            }
+            _ => {}
         }
-    }
-
-    /// Whether a span is over, and all that the log holds of it is on a second disk.
-    fn has_shared(&mut self, now: Mono, span: Span) -> bool {
-        let (Some(time), Some(_)) = (self.member.time(now), &self.view) else { return false };
-        let silent = self.flights.unreachable(now);
-        span < Span::of(time.window())
-            && self.offers.have_passed(span)
-            && self.owned.iter().flatten().all(|owned| !silent.contains(&owned.placement.copy))
     }
 
     pub(super) fn on_compared(
         &mut self,
         now: Mono,
         from: NodeId,
-        id: u64,
+        purpose: Purpose,
         differing: &[SpanMark],
         out: &mut Outbox,
     ) {
         let kept = differing.iter().filter(|mark| Span(mark.span).windows().start >= self.log.state.oldest);
-        let wanted = kept.filter(|mark| self.mender.want_span(from.index, **mark)).count();
-        let all = wanted == 0 && !self.log.state.failed;
-        out.send(from, Message::Copy(CopyMessage::Taken { id, all }));
+        let wanted = kept.filter(|mark| self.fetcher.want_span(from.index, **mark)).count();
+        match purpose {
+            _ if wanted > 0 || self.log.state.failed => {}
+            Purpose::HandOver { id, boot, map_version } => {
+                // A late offer of an earlier boot must not put out that of the present one.
+                let newest =
+                    self.gathered.iter().rfind(|it| it.gateway == from.index && it.boot != boot).copied();
+                let known = self.gathered.iter().find(|it| (it.gateway, it.boot) == (from.index, boot));
+                let map_version = known.map_or(map_version, |known| known.map_version.max(map_version));
+                self.gathered.retain(|it| it.gateway != from.index || Some(*it) == newest);
+                self.gathered.push(Gathered { gateway: from.index, boot, map_version });
+                out.send(from, Message::Copy(CopyMessage::Taken { id }));
+            }
+            Purpose::Seal { attempt } => self.files.sealing.on_gathered(attempt, from.index),
+        }
         if !self.log.is_behind() {
-            self.mender.ask(now, out);
+            self.fetcher.ask(now, out);
         }
     }
 }

@@ -31,9 +31,7 @@ impl Gateway {
             self.commit(&[feeder], time);
             self.owned[usize::from(feeder)] = None;
             // The offer made at the move did not have what was saved since.
-            if let Some((peer, depth)) = self.partner(feeder) {
-                self.offers.plan(peer, depth, feeder);
-            }
+            self.offer_to_owner(feeder);
         }
     }
 }

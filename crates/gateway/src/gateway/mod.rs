@@ -6,30 +6,32 @@ mod frames;
 mod handover;
 mod placement;
 mod report;
+mod sealed;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_control::live::LiveView;
+use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::member::Member;
-use nordlicht_core::message::member::Report;
+use nordlicht_core::message::member::{Gathered, Report};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, MasterKey};
 
 use crate::counters::Counters;
 use crate::credit::Credit;
 use crate::crew::{Hand, MOST_HANDS};
 use crate::doubt::Doubt;
+use crate::fetcher::Fetcher;
 use crate::flights::Flights;
 use crate::ledger::Ledgers;
 use crate::log::Log;
-use crate::mender::Mender;
 use crate::offers::Offers;
 use crate::owned::Owned;
 use crate::publisher::Publisher;
 use crate::receipts::{Postbox, Replies};
+use crate::sealed::{Files, Task};
 use crate::storage::{Done, LogState, Read, Write};
 use crate::strays::Strays;
 use crate::unshared::Unshared;
@@ -41,8 +43,6 @@ const TURNS: u64 = 8;
 /// A gateway that works less than this share of the time wakes no other thread.
 const SHARE_FROM_BUSY: f32 = 0.5;
 const TICKS_A_SECOND: u64 = 20;
-/// After a long outage the ledger keeps its old windows this long, so that they are compared and published.
-const OLD_LEDGER_KEPT: Duration = Duration::from_secs(30);
 
 pub struct Gateway {
     me: NodeId,
@@ -60,8 +60,13 @@ pub struct Gateway {
     flights: Flights,
     postbox: Postbox,
     publisher: Publisher,
-    mender: Mender,
+    fetcher: Fetcher,
     offers: Offers,
+    /// The boot in which each copy last answered.
+    copy_boots: BTreeMap<u16, u64>,
+    /// The last offers that were taken whole, of at most two boots of each gateway.
+    gathered: Vec<Gathered>,
+    files: Files,
     unshared: Unshared,
     strays: Strays,
     credit: Credit,
@@ -74,7 +79,6 @@ pub struct Gateway {
     /// Counts up from a random number: nonces of routes.
     unique: u128,
     commits: u64,
-    started: Option<Mono>,
     ticks: u64,
     ticked: Mono,
     reported: Mono,
@@ -108,7 +112,10 @@ impl Gateway {
             flights: Flights::new(boot),
             postbox: Postbox::default(),
             publisher: Publisher::new(boot),
-            mender: Mender::new(boot),
+            fetcher: Fetcher::new(boot),
+            copy_boots: BTreeMap::new(),
+            gathered: Vec::new(),
+            files: Files::new(boot),
             offers: Offers::new(boot),
             unshared: Unshared::default(),
             strays: Strays::default(),
@@ -120,7 +127,6 @@ impl Gateway {
             doubt: Doubt::new(me, boot),
             unique: random,
             commits: 0,
-            started: None,
             ticks: 0,
             ticked: Mono(0),
             reported: Mono(0),
@@ -143,6 +149,7 @@ impl Gateway {
         match (from.role, message) {
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
+            (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
             (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
             (Role::Gateway | Role::Aggregator, Message::Query(message)) => {
                 self.on_query(now, from, message, out)
@@ -158,15 +165,17 @@ impl Gateway {
             Done::Written(state) => {
                 if state.damaged > self.log.state.damaged {
                     tracing::error!("found damaged blocks in the log; fetching them from their other copies");
-                    self.mender.forget();
+                    self.fetcher.forget();
                     self.doubt.on_damage();
                 }
                 self.log.on_written(now, state);
                 self.land(now, out);
             }
             Done::Send(to, message) => out.send(to, message),
-            Done::Listed { id, spans, rest } => self.offers.on_listed(now, id, spans, rest, out),
-            Done::Compared { from, id, differing } => self.on_compared(now, from, id, &differing, out),
+            Done::Files(outcome) => self.files.on_outcome(now, outcome, self.log.state.oldest, out),
+            Done::Compared { from, purpose, differing } => {
+                self.on_compared(now, from, purpose, &differing, out)
+            }
             Done::Vetted { feeder, findings } => self.on_vetted(feeder, findings),
         }
     }
@@ -222,12 +231,18 @@ impl Gateway {
         self.hurried = hurried;
     }
 
-    /// Writes for the log, in order, and reads. Each result goes to [`Self::on_done`].
-    pub fn take_disk_work(&mut self) -> (Vec<Write>, Vec<Read>) {
+    /// Some of its log's files were deleted from outside. It acks nothing more, and has to be started again.
+    pub fn has_lost_its_log(&self) -> bool {
+        self.log.state.vanished
+    }
+
+    /// Writes for the log, in order, reads, and tasks for sealed files. Each result goes to [`Self::on_done`].
+    pub fn take_disk_work(&mut self) -> (Vec<Write>, Vec<Read>, Vec<Task>) {
         // The writer has nothing to do before a commit, so it isn't woken for less.
         let ready =
-            self.log.writes.iter().rposition(|write| matches!(write, Write::Commit(_) | Write::Maintain(_)));
-        (self.log.writes.drain(..ready.map_or(0, |last| last + 1)).collect(), std::mem::take(&mut self.reads))
+            self.log.writes.iter().rposition(|write| !matches!(write, Write::Append(_) | Write::Unite(_)));
+        let writes = self.log.writes.drain(..ready.map_or(0, |last| last + 1)).collect();
+        (writes, std::mem::take(&mut self.reads), std::mem::take(&mut self.files.tasks))
     }
 
     /// Tells the coordinators that this gateway is stopping, so that its feeders move at once.
@@ -259,15 +274,13 @@ impl Gateway {
         let standing = self.standing(now, time);
         self.publisher.tick(now, &self.ledgers, &standing, out);
         if !self.log.is_behind() {
-            self.mender.ask(now, out);
+            self.fetcher.ask(now, out);
         }
-        self.offers.tick(now, Ledgers::history_before(time.window()), &self.log, &mut self.reads);
+        self.make_offers(now);
+        self.files.tick(now, &self.log, out);
+        self.age_ledgers(time);
         if self.ticks.is_multiple_of(TICKS_A_SECOND) {
             self.log.writes.push(Write::Maintain(time.window()));
-            self.age_ledgers(now, time);
-        }
-        if self.ticks.is_multiple_of(3600 * TICKS_A_SECOND) {
-            self.offer_all(None);
         }
     }
 
@@ -284,10 +297,9 @@ impl Gateway {
         }
     }
 
-    fn age_ledgers(&mut self, now: Mono, time: ClusterTime) {
-        let (floor, old) = (Ledgers::floor_at(time.window()), self.ledgers.floor());
-        let after_outage = old.0 > 0 && floor > old.plus(2 * Span::WINDOWS);
-        if !after_outage || now.since(*self.started.get_or_insert(now)) > OLD_LEDGER_KEPT {
+    fn age_ledgers(&mut self, time: ClusterTime) {
+        let floor = settled_before(time.window());
+        if floor > self.ledgers.floor() {
             self.ledgers.raise_floor(floor);
             self.unshared.forget_before(floor);
         }

@@ -3,28 +3,73 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use nordlicht_core::{ClusterTime, Mono, NodeId, Placement};
-use nordlicht_wire::FeederId;
+use nordlicht_core::message::copy::Purpose;
+use nordlicht_core::{ClusterTime, Mono, Placement, Role};
+use nordlicht_wire::{FeederId, Window};
 
 use super::{Gateway, TURNS};
-use crate::offers::Depth;
+use crate::ledger::Ledgers;
+use crate::offers::Scope;
 use crate::owned::Owned;
+use crate::storage::Read;
 
 /// Feeders with the same copy commit together, this many at a time, so that they share a message.
 const FEEDERS_IN_A_TURN: u64 = 16;
 
-/// The gateway that must hold whatever `me` holds of a feeder, and how much of it offers have to cover.
-fn partner(me: NodeId, placement: &Placement) -> (u16, Depth) {
-    match me.index {
-        me if me == placement.owner => (placement.copy, Depth::History),
-        me if me == placement.copy => (placement.owner, Depth::History),
-        _ => (placement.owner, Depth::Everything),
+/// The gateway that must hold whatever `me` holds of a feeder, and the scope of the offers that cover it.
+fn partner(me: u16, placement: &Placement) -> (u16, Scope) {
+    match me {
+        me if me == placement.owner => (placement.copy, Scope::Shared),
+        me if me == placement.copy => (placement.owner, Scope::Shared),
+        _ => (placement.owner, Scope::Former),
     }
 }
 
+/// The feeders of which the ledgers have readings, each with its partner and scope.
+fn held<'a>(
+    me: u16,
+    placements: &'a [Placement],
+    ledgers: &'a Ledgers,
+) -> impl Iterator<Item = (FeederId, (u16, Scope))> + 'a {
+    let all = (0..=FeederId::MAX).zip(placements).zip(ledgers.all());
+    all.filter(|(_, ledger)| !ledger.is_empty()).map(move |((feeder, it), _)| (feeder, partner(me, it)))
+}
+
 impl Gateway {
-    pub(super) fn partner(&self, feeder: FeederId) -> Option<(u16, Depth)> {
-        Some(partner(self.me, self.view.as_ref()?.0.placement(feeder)?))
+    /// Does nothing if this gateway holds the feeder.
+    pub(super) fn offer_to_owner(&mut self, feeder: FeederId) {
+        let placement = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));
+        if let Some((owner, Scope::Former)) = placement.map(|it| partner(self.me.index, it)) {
+            self.offers.plan(owner, Scope::Former);
+        }
+    }
+
+    /// The feeders of which this gateway may have recent readings that their partner lacks.
+    pub(super) fn on_offer(&self) -> impl Iterator<Item = FeederId> {
+        let all = self.view.iter().flat_map(|(map, _)| held(self.me.index, &map.placements, &self.ledgers));
+        all.filter(|(_, (peer, scope))| self.offers.owed(*peer) >= Some(*scope)).map(|(feeder, _)| feeder)
+    }
+
+    pub(super) fn make_offers(&mut self, now: Mono) {
+        let Some((map, _)) = &self.view else { return };
+        let feeders = |to: u16, widest: Scope| {
+            let all = held(self.me.index, &map.placements, &self.ledgers);
+            all.filter(|(_, (peer, scope))| *peer == to && *scope <= widest)
+                .map(|(feeder, _)| feeder)
+                .collect()
+        };
+        for (peer, offer) in self.offers.tick(now, map.version, &self.log, feeders) {
+            self.reads.push(Read::Offer {
+                to: Role::Gateway.node(peer),
+                purpose: Purpose::HandOver {
+                    id: offer.id,
+                    boot: self.files.stamp.boot,
+                    map_version: offer.map_version,
+                },
+                feeders: offer.feeders.clone(),
+                windows: self.ledgers.floor()..Window::NEVER,
+            });
+        }
     }
 
     pub(super) fn follow_map(&mut self, now: Mono, time: ClusterTime) {
@@ -35,19 +80,18 @@ impl Gateway {
         let (map, roster) = (Arc::clone(map), Arc::clone(roster));
         let old = self.view.replace((Arc::clone(&map), Arc::clone(&roster))).map(|(old, _)| old);
         if old.is_none() {
-            self.age_ledgers(now, time);
+            self.age_ledgers(time);
         }
         self.live.configure(&map, &roster);
         self.publisher.configure(now, &map);
         self.owned.resize_with(self.owned.len().max(map.placements.len()), || None);
-        let me = self.me;
-        self.offers.retain(|peer, feeder| map.placement(feeder).is_some_and(|it| partner(me, it).0 == peer));
+        self.offers.retain(|peer| map.nodes.contains_key(&Role::Gateway.node(peer)));
         for (feeder, placement) in (0..=FeederId::MAX).zip(&map.placements) {
-            if old
-                .as_ref()
-                .and_then(|old| old.placement(feeder))
-                .is_none_or(|old| old.epoch != placement.epoch)
-            {
+            let old = old.as_ref().and_then(|old| old.placement(feeder));
+            if old.is_none_or(|old| old.epoch != placement.epoch) {
+                if let Some(old) = old {
+                    self.offers.withdraw(partner(self.me.index, old).0);
+                }
                 self.place(feeder, placement, time);
             }
         }
@@ -57,8 +101,7 @@ impl Gateway {
     }
 
     fn place(&mut self, feeder: FeederId, placement: &Placement, time: ClusterTime) {
-        let (peer, depth) = partner(self.me, placement);
-        self.offers.plan(peer, depth, feeder);
+        self.offer_to_owner(feeder);
         match (&mut self.owned[usize::from(feeder)], placement.owner == self.me.index) {
             (Some(owned), true) => owned.place(*placement),
             (Some(owned), false) => owned.hand_over(self.ticks),
@@ -93,22 +136,8 @@ impl Gateway {
     }
 
     /// The peer may have lost anything, so all that is shared with it is compared again.
-    pub(super) fn compare_again(&mut self, peer: u16, depth: Depth) {
+    pub(super) fn compare_again(&mut self, peer: u16) {
         let owned = self.owned.iter_mut().flatten().filter(|owned| owned.handed_over.is_none());
         owned.filter(|owned| owned.placement.copy == peer).for_each(|owned| owned.agreement.compare_all());
-        self.offer_all(Some((peer, depth)));
-    }
-
-    /// Offers every feeder to its partner, or those of one partner at least as deeply as given.
-    pub(super) fn offer_all(&mut self, only: Option<(u16, Depth)>) {
-        let Some((map, _)) = &self.view else { return };
-        for (feeder, placement) in (0..=FeederId::MAX).zip(&map.placements) {
-            let (peer, depth) = partner(self.me, placement);
-            match only {
-                None => self.offers.plan(peer, depth, feeder),
-                Some((only, least)) if only == peer => self.offers.plan(peer, depth.max(least), feeder),
-                Some(_) => {}
-            }
-        }
     }
 }

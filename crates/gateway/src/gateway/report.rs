@@ -7,13 +7,14 @@ use nordlicht_core::{ClusterTime, Mono, Role};
 use nordlicht_wire::FeederId;
 
 use super::Gateway;
+use crate::offers::Scope;
 
 impl Gateway {
     pub(super) fn standing(&mut self, now: Mono, time: ClusterTime) -> Standing {
         let silent = self.flights.unreachable(now);
         let owned = self.owned.iter().flatten();
         let uncompared = owned.filter(|owned| !owned.is_agreed() || silent.contains(&owned.placement.copy));
-        let uncompared = uncompared.map(|owned| owned.feeder).chain(self.offers.of_everything());
+        let uncompared = uncompared.map(|owned| owned.feeder).chain(self.on_offer());
         let placed = self.view.iter().flat_map(|(map, _)| (0..=FeederId::MAX).zip(&map.placements));
         let unshared = placed
             .filter(|(feeder, it)| it.copy == self.me.index && self.unshared.of(*feeder).next().is_some());
@@ -27,7 +28,7 @@ impl Gateway {
     pub(super) fn report(&mut self, now: Mono) -> Report {
         let seconds = now.since(std::mem::replace(&mut self.reported, now)).as_secs_f32().max(0.001);
         let per_s = |count: u32| (count as f32 / seconds) as u32;
-        let (silent, mending) = (self.flights.unreachable(now), self.mender.feeders());
+        let (silent, mending) = (self.flights.unreachable(now), self.fetcher.feeders(self.ledgers.floor()));
         let owned =
             self.owned.iter_mut().flatten().filter(|owned| owned.handed_over.is_none()).map(|owned| {
                 let (feeder, copy) = (owned.feeder, owned.placement.copy);
@@ -37,15 +38,21 @@ impl Gateway {
                     epoch: owned.placement.epoch,
                     offered_per_s: per_s(std::mem::take(&mut owned.offered)),
                     accepted_per_s: per_s(std::mem::take(&mut owned.desk.accepted)),
-                    two_copies: agreed && !silent.contains(&copy) && !self.offers.is_open(copy, feeder),
+                    agreed: agreed
+                        && !silent.contains(&copy)
+                        && self.offers.owed(copy) != Some(Scope::Shared),
                 }
             });
         let owned = owned.collect();
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
         let joins = self.strays.take_joins();
         let gateway = GatewayReport {
+            stamp: self.files.stamp,
+            copy_boots: self.copy_boots.clone(),
+            gathered: self.gathered.clone(),
             busy: self.busy,
             commit_ms: self.log.commit_ms(now),
+            log_from: self.log.state.oldest,
             log_found: self.log.found,
             log_saved: self.log.state.position,
             disk_failed: self.log.state.failed,
@@ -58,11 +65,15 @@ impl Gateway {
             ("gateway_commit_seconds", f64::from(gateway.commit_ms) / 1000.0),
             ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
             ("gateway_log_bytes", self.log.state.bytes as f64),
+            ("gateway_sealed_bytes", self.files.bytes as f64),
             ("gateway_credit", f64::from(self.credit.per_reading)),
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
         let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };
-        report.counters.insert("gateway_damaged_blocks".to_owned(), self.log.state.damaged);
+        report
+            .counters
+            .insert("gateway_damaged_blocks".to_owned(), self.log.state.damaged + self.files.stamp.damaged);
+        report.counters.insert("gateway_copied_bytes".to_owned(), self.files.copied_bytes());
         self.counters.add_to(&mut report);
         self.hands.iter().for_each(|hand| hand.counters.add_to(&mut report));
         report

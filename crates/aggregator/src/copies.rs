@@ -1,0 +1,173 @@
+//! Which copies exist, by the catalogue and by what the gateways have just said.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_core::catalogue::{Catalogue, DiskStamp, Holdings, Replica};
+use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
+use nordlicht_core::{ClusterMap, NodeState, Role};
+use nordlicht_wire::{FeederId, Window};
+
+use crate::reply;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Copies {
+    map: Arc<ClusterMap>,
+    replica: Replica,
+    /// The reports of the gateways whose copies count: they run, and the catalogue has checked their disks as they are.
+    present: BTreeMap<u16, Arc<Report>>,
+}
+
+impl Copies {
+    /// `reports` are fresh, and of gateways that the map has running.
+    pub fn new(
+        map: Arc<ClusterMap>,
+        replica: Replica,
+        reports: impl Iterator<Item = (u16, Arc<Report>)>,
+    ) -> Self {
+        let mut copies = Self { map, replica, present: reports.collect() };
+        let catalogue = copies.replica.clone();
+        copies
+            .retain(|gateway, stamp| catalogue.catalogue().is_some_and(|it| it.has_checked(gateway, stamp)));
+        copies
+    }
+
+    /// Counts the copies of only those gateways that are `kept`.
+    pub fn retain(&mut self, kept: impl Fn(u16, DiskStamp) -> bool) {
+        self.present
+            .retain(|gateway, it| it.gateway.as_ref().is_some_and(|report| kept(*gateway, report.stamp)));
+    }
+
+    /// Whether gateways have sealed files that the coordinators have yet to learn of, as after a restore from a backup.
+    fn is_behind(&self, catalogue: &Catalogue) -> bool {
+        self.present().filter_map(|it| self.report(it)).any(|report| report.log_from > catalogue.sealed_until)
+    }
+
+    pub fn catalogue(&self) -> Option<&Catalogue> {
+        self.replica.catalogue()
+    }
+
+    pub fn holdings(&self) -> Option<&Holdings> {
+        self.replica.holdings()
+    }
+
+    pub fn present(&self) -> impl Iterator<Item = u16> {
+        self.present.keys().copied()
+    }
+
+    pub fn report(&self, gateway: u16) -> Option<&GatewayReport> {
+        self.present.get(&gateway)?.gateway.as_ref()
+    }
+
+    pub fn is_present(&self, gateway: u16) -> bool {
+        self.present.contains_key(&gateway)
+    }
+
+    fn count(&self, holders: &[u16]) -> usize {
+        holders.iter().filter(|holder| self.is_present(**holder)).count()
+    }
+
+    /// Whether the feeder's owner has found it equal on the copy, since both started.
+    pub fn is_agreed(&self, feeder: FeederId) -> bool {
+        let agrees = || {
+            let placement = self.map.placement(feeder)?;
+            let (owner, copy) = (self.report(placement.owner)?, self.report(placement.copy)?);
+            let place = owner.owned.binary_search_by_key(&feeder, |it: &FeederReport| it.feeder).ok()?;
+            let is_followed = self.catalogue()?.version >= placement.epoch;
+            Some(is_followed && owner.agrees(&owner.owned[place], placement, copy.stamp.boot))
+        };
+        agrees() == Some(true)
+    }
+
+    /// The feeders of which some readings are not known to be on two running gateways.
+    pub fn one_copy(&self) -> BTreeSet<FeederId> {
+        let mut short =
+            self.holdings().map(|it| it.feeders(|holders| self.count(holders) < 2)).unwrap_or_default();
+        let is_known = self.catalogue().is_some_and(|catalogue| !self.is_behind(catalogue));
+        let all = (0..=FeederId::MAX).take(self.map.placements.len());
+        short.extend(all.filter(|feeder| !is_known || !self.is_agreed(*feeder)));
+        short
+    }
+
+    /// Those of which some are not known to be on any.
+    pub fn no_copy(&self) -> BTreeSet<FeederId> {
+        self.holdings().map(|it| it.feeders(|holders| self.count(holders) == 0)).unwrap_or_default()
+    }
+
+    /// The size of the sealed files that have fewer than two copies on running gateways.
+    pub fn one_copy_bytes(&self) -> u64 {
+        self.holdings().map_or(0, |it| it.sealed_bytes(|holders| self.count(holders) < 2))
+    }
+
+    pub fn losses(&self) -> Vec<reply::Loss> {
+        let all = self.catalogue().into_iter().flat_map(|catalogue| &catalogue.losses);
+        all.map(|loss| reply::Loss {
+            at: loss.at.ms(),
+            feeders: loss.feeders.clone(),
+            from: loss.windows.start.start_ms(),
+            until: loss.windows.end.min(loss.at.window().plus(1)).start_ms(),
+        })
+        .collect()
+    }
+
+    /// Few gateways that are present, and between them are in each of the `sets` that has any. The owner is preferred.
+    pub fn cover<'a>(&self, feeder: FeederId, sets: impl Iterator<Item = &'a [u16]>) -> Vec<u16> {
+        let owner = self.map.placement(feeder).map(|placement| placement.owner);
+        let (mut open, mut chosen) = (BTreeSet::from_iter(sets), Vec::new());
+        loop {
+            let rank = |it: &u16| (open.iter().filter(|set| set.contains(it)).count(), Some(*it) == owner);
+            let candidates = open.iter().copied().flatten().copied().filter(|it| self.is_present(*it));
+            let Some(best) = candidates.max_by_key(rank) else { return chosen };
+            open.retain(|set| !set.contains(&best));
+            chosen.push(best);
+        }
+    }
+
+    /// The gateways to read a feeder from, given its `sets` of holders in the time that is wanted.
+    pub fn read_from<'a>(&self, feeder: FeederId, sets: impl Iterator<Item = &'a [u16]>) -> Vec<u16> {
+        let mut gateways = self.cover(feeder, sets);
+        if self.catalogue().is_some_and(|catalogue| self.is_behind(catalogue)) {
+            gateways.extend(self.present());
+        }
+        if let Some(placement) = self.map.placement(feeder).filter(|_| !self.is_agreed(feeder)) {
+            let runs = |gateway: &u16| {
+                self.map
+                    .nodes
+                    .get(&Role::Gateway.node(*gateway))
+                    .is_some_and(|it| it.state != NodeState::Down)
+            };
+            gateways.extend([placement.owner, placement.copy].into_iter().filter(runs));
+            // With nobody to ask, the owner gives the reader an error, and not an empty answer.
+            gateways.extend(gateways.is_empty().then_some(placement.owner));
+        }
+        gateways.sort_unstable();
+        gateways.dedup();
+        gateways
+    }
+
+    /// Whether some acked readings of the feeder's `windows` are lost, or on no gateway that is present.
+    pub fn lacks(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        self.catalogue().is_none_or(|catalogue| {
+            catalogue.has_lost(feeder, windows)
+                || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
+                || catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0)
+        })
+    }
+
+    /// Whether owner and copy may lack some of the feeder's `windows` that were published before `started`.
+    pub(crate) fn may_have_forgotten(
+        &self,
+        feeder: FeederId,
+        windows: &Range<Window>,
+        started: Window,
+    ) -> bool {
+        let Some(catalogue) = self.catalogue().filter(|_| !windows.is_empty()) else { return false };
+        let Some(placement) = self.map.placement(feeder) else { return false };
+        let is_apart =
+            |holders: &[u16]| matches!(holders, [one] if ![placement.owner, placement.copy].contains(one));
+        catalogue.losses.iter().any(|loss| loss.at.window() >= started && loss.touches(feeder, windows))
+            || catalogue.holders(feeder, windows).any(is_apart)
+    }
+}

@@ -1,0 +1,36 @@
+//! What the loss of each site would cost, as the cluster stands.
+
+use std::collections::BTreeSet;
+
+use nordlicht_core::{NodeId, NodeState, Role};
+
+use crate::reply::SiteLoss;
+use crate::{Copies, View};
+
+impl View {
+    pub fn site_losses(&self, copies: &Copies) -> Vec<SiteLoss> {
+        let sites = BTreeSet::from_iter(self.map.nodes.values().map(|info| &info.site));
+        sites.into_iter().map(|site| self.site_loss(site, copies)).collect()
+    }
+
+    fn site_loss(&self, site: &str, copies: &Copies) -> SiteLoss {
+        let is_left = |node: NodeId| {
+            let is_elsewhere =
+                |info: &nordlicht_core::NodeInfo| info.site != site && info.state != NodeState::Down;
+            self.map.nodes.get(&node).is_some_and(is_elsewhere) && self.report(node).is_some()
+        };
+        let has_copy = |gateway: &u16| copies.is_present(*gateway) && is_left(Role::Gateway.node(*gateway));
+        let staying = |role| self.map.with_role(role).filter(|(_, info)| info.state != NodeState::Draining);
+        let left = |role| staying(role).filter(|(node, _)| is_left(*node)).count();
+        let has_relay = |relays: [u16; 2]| relays.into_iter().any(|relay| is_left(Role::Relay.node(relay)));
+        SiteLoss {
+            site: site.to_owned(),
+            readings_survive: copies
+                .holdings()
+                .is_some_and(|it| it.sets().all(|set| set.iter().any(has_copy))),
+            leases_survive: 2 * left(Role::Coordinator) > staying(Role::Coordinator).count()
+                && left(Role::Controller) > 0,
+            relays_survive: self.map.placements.iter().all(|placement| has_relay(placement.relays)),
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! What is known of each gateway's disk, and whether its copies count.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::catalogue::{Change, DiskStamp, FileId};
+use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::message::sealed::Progress;
+use nordlicht_core::{ClusterTime, Mono, NodeState, Role};
+
+use crate::state::Cluster;
+
+const REPORT_LIFE: Duration = Duration::from_secs(1);
+/// How often the logs' lengths go into the catalogue, for coordinators that have restarted to compare with.
+const SAVED_EVERY_US: u64 = 60_000_000;
+
+/// One gateway's reports.
+struct Heard {
+    at: Mono,
+    report: GatewayReport,
+    /// Reports may cross, so one of this boot is ignored.
+    former_boot: Option<u64>,
+    /// The boot that the catalogue had checked at the time.
+    checked_boot: Option<u64>,
+    /// Since the catalogue's check, it has started with less in its log than it had saved.
+    log_is_short: bool,
+}
+
+#[derive(Default)]
+struct Gateway {
+    /// Since when its copies have not counted, as far as this coordinator has seen.
+    away_since: Mono,
+    heard: Option<Heard>,
+    progress: Option<Progress>,
+    inventory: Option<(DiskStamp, Arc<Vec<FileId>>)>,
+}
+
+#[derive(Default)]
+pub struct Gateways {
+    all: BTreeMap<u16, Gateway>,
+    saved_at: ClusterTime,
+}
+
+/// One gateway, in one round.
+pub struct State<'a> {
+    pub site: &'a str,
+    machine: IpAddr,
+    is_running: bool,
+    /// Its last word, if it runs and the catalogue has checked its disk as it is. Only then do its copies count.
+    pub present: Option<&'a GatewayReport>,
+    /// Only if it is present.
+    pub progress: Option<&'a Progress>,
+    /// It has not been present for so long that others have to take its place.
+    pub is_lost: bool,
+    pub is_draining: bool,
+}
+
+/// Every gateway of the map.
+pub struct States<'a> {
+    all: BTreeMap<u16, State<'a>>,
+    /// Among the gateways that stay.
+    pub several_sites: bool,
+    several_machines: bool,
+}
+
+impl<'a> States<'a> {
+    pub fn running(&self) -> impl Iterator<Item = (u16, &State<'a>)> {
+        self.all.iter().filter(|(_, state)| state.is_running).map(|(gateway, state)| (*gateway, state))
+    }
+
+    pub fn all_present(&self) -> impl Iterator<Item = (u16, &State<'a>, &'a GatewayReport)> {
+        self.all.iter().filter_map(|(gateway, state)| Some((*gateway, state, state.present?)))
+    }
+
+    pub fn present(&self, gateway: u16) -> Option<&'a GatewayReport> {
+        self.all.get(&gateway)?.present
+    }
+
+    pub fn progress(&self, gateway: u16) -> Option<&'a Progress> {
+        self.all.get(&gateway)?.progress
+    }
+
+    pub fn site(&self, gateway: u16) -> &'a str {
+        self.all.get(&gateway).map_or("", |state| state.site)
+    }
+
+    /// Two copies on one machine are one copy, unless the whole cluster is a rehearsal on that machine.
+    pub fn share_a_machine(&self, one: u16, other: u16) -> bool {
+        let machine = |gateway| self.all.get(&gateway).map(|state| state.machine);
+        self.several_machines && machine(one) == machine(other)
+    }
+
+    pub fn are_all_present_or_lost(&self) -> bool {
+        self.all.values().all(|state| state.present.is_some() || state.is_lost)
+    }
+
+    pub fn is_lost(&self, gateway: u16) -> bool {
+        self.all.get(&gateway).is_none_or(|state| state.is_lost)
+    }
+
+    /// Whether it can be expected to keep what it holds.
+    pub fn stays(&self, gateway: u16) -> bool {
+        self.all.get(&gateway).is_some_and(|state| !state.is_lost && !state.is_draining)
+    }
+}
+
+impl Gateways {
+    pub fn on_cluster(&mut self, now: Mono, cluster: &Cluster) {
+        self.all.retain(|gateway, _| cluster.map.nodes.contains_key(&Role::Gateway.node(*gateway)));
+        for (node, _) in cluster.map.with_role(Role::Gateway) {
+            self.all.entry(node.index).or_insert_with(|| Gateway { away_since: now, ..Gateway::default() });
+        }
+    }
+
+    pub fn on_report(&mut self, now: Mono, index: u16, report: &GatewayReport, cluster: &Cluster) {
+        let Some(gateway) = self.all.get_mut(&index) else { return };
+        let (boot, checked) = (report.stamp.boot, cluster.catalogue.disks.get(&index));
+        let checked_boot = checked.map(|disk| disk.stamp.boot);
+        if gateway.heard.as_ref().is_some_and(|heard| heard.former_boot == Some(boot)) {
+            return;
+        }
+        // If the catalogue has checked a boot that this coordinator missed, what it heard before says nothing.
+        let heard = (gateway.heard.take())
+            .filter(|it| [it.checked_boot, Some(it.report.stamp.boot)].contains(&checked_boot));
+        let recorded = checked.map_or(cluster.stocked.contains(&index).into(), |disk| disk.log_saved);
+        let (former_boot, log_is_short) = match heard {
+            Some(heard) if heard.report.stamp.boot == boot => (heard.former_boot, heard.log_is_short),
+            Some(Heard { report: last, log_is_short, .. }) => {
+                let was_short = log_is_short && checked_boot != Some(last.stamp.boot);
+                (Some(last.stamp.boot), was_short || report.log_found < last.log_saved)
+            }
+            None => (None, report.log_found < recorded),
+        };
+        let log_is_short = log_is_short && checked_boot != Some(boot);
+        gateway.heard =
+            Some(Heard { at: now, report: report.clone(), former_boot, checked_boot, log_is_short });
+        if cluster.catalogue.has_checked(index, report.stamp) {
+            (gateway.away_since, gateway.inventory) = (now, None);
+        }
+    }
+
+    pub fn on_progress(&mut self, gateway: u16, progress: Progress) {
+        self.all.entry(gateway).and_modify(|gateway| gateway.progress = Some(progress));
+    }
+
+    pub fn on_inventory(&mut self, gateway: u16, stamp: DiskStamp, files: Arc<Vec<FileId>>) {
+        self.all.entry(gateway).and_modify(|gateway| gateway.inventory = Some((stamp, files)));
+    }
+
+    /// What the catalogue has yet to learn of the disks.
+    pub fn changes(&mut self, at: ClusterTime, cluster: &Cluster) -> Vec<Change> {
+        let (mut changes, mut saved) = (Vec::new(), Vec::new());
+        let mut is_due = at.0 >= self.saved_at.0 + SAVED_EVERY_US;
+        for (&gateway, Gateway { heard, inventory, .. }) in &self.all {
+            let Some(Heard { report, log_is_short, .. }) = heard else { continue };
+            let (stamp, log_saved) = (report.stamp, report.log_saved);
+            let disk = cluster.catalogue.disks.get(&gateway);
+            if let Some(disk) = disk.filter(|disk| disk.stamp == stamp) {
+                is_due |= disk.log_saved == 0 && log_saved > 0;
+                saved.extend((log_saved > disk.log_saved).then_some((gateway, log_saved)));
+            } else if let Some((_, files)) = inventory.clone().filter(|(listed, _)| *listed == stamp) {
+                let log_is_whole = !log_is_short || disk.is_some_and(|disk| disk.stamp.boot == stamp.boot);
+                changes.push(Change::Checked { gateway, stamp, log_is_whole, log_saved, files });
+            }
+        }
+        if is_due && !saved.is_empty() {
+            self.saved_at = at;
+            changes.push(Change::Saved(saved));
+        }
+        changes
+    }
+
+    pub fn states<'a>(&'a self, now: Mono, cluster: &'a Cluster, repair_after: Duration) -> States<'a> {
+        let states = cluster.map.with_role(Role::Gateway).filter_map(|(node, info)| {
+            let gateway = self.all.get(&node.index)?;
+            let is_running = info.state != NodeState::Down;
+            let heard =
+                gateway.heard.as_ref().filter(|heard| is_running && now.since(heard.at) < REPORT_LIFE);
+            let present =
+                heard.map(|it| &it.report).filter(|it| cluster.catalogue.has_checked(node.index, it.stamp));
+            let state = State {
+                site: &info.site,
+                machine: info.peer.ip(),
+                is_running,
+                present,
+                progress: gateway
+                    .progress
+                    .as_ref()
+                    .filter(|it| present.is_some_and(|now| now.stamp == it.stamp)),
+                is_lost: present.is_none() && now.since(gateway.away_since) >= repair_after,
+                is_draining: cluster.draining.contains(&node),
+            };
+            Some((node.index, state))
+        });
+        let all: BTreeMap<_, _> = states.collect();
+        let sites =
+            BTreeSet::from_iter(all.values().filter(|it| !it.is_lost && !it.is_draining).map(|it| it.site));
+        let machines = BTreeSet::from_iter(all.values().map(|it| it.machine));
+        States { several_sites: sites.len() > 1, several_machines: machines.len() > 1, all }
+    }
+}

@@ -1,0 +1,45 @@
+//! Shortens the tenures of former holders, once a feeder's owner and copy both have what those had.
+
+use std::collections::BTreeMap;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::{Change, settled_before};
+use nordlicht_wire::FeederId;
+
+use super::gateways::States;
+use crate::state::Cluster;
+
+/// How far a gateway's clock may be ahead of this one's.
+const AHEAD_WINDOWS: u64 = 10;
+
+pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut Vec<Change>) {
+    let (catalogue, from) = (&cluster.catalogue, settled_before(at.window().plus(AHEAD_WINDOWS)));
+    let mut gathered = BTreeMap::<Vec<u16>, Vec<FeederId>>::new();
+    for (owner, _, report) in states.all_present() {
+        for entry in &report.owned {
+            let Some((_, former @ [_, ..])) = catalogue.tenures(entry.feeder).split_last() else { continue };
+            let Some(placement) = cluster.map.placement(entry.feeder) else { continue };
+            let copy = states.present(placement.copy).map(|copy| copy.stamp.boot);
+            if placement.owner != owner || !copy.is_some_and(|boot| report.agrees(entry, placement, boot)) {
+                continue;
+            }
+            let has_all_of = |gateway: &u16| {
+                let boot = catalogue.disks.get(gateway).map(|disk| disk.stamp.boot);
+                let mut offers =
+                    report.gathered.iter().filter(|it| (it.gateway, Some(it.boot)) == (*gateway, boot));
+                [owner, placement.copy].contains(gateway)
+                    || offers.any(|it| it.map_version >= placement.epoch)
+            };
+            let recent = former.iter().filter(|tenure| tenure.windows.end > from);
+            let gateways: Vec<u16> = recent.flat_map(|it| &it.holders).copied().filter(has_all_of).collect();
+            if !gateways.is_empty() {
+                gathered.entry(gateways).or_default().push(entry.feeder);
+            }
+        }
+    }
+    changes.extend(gathered.into_iter().map(|(gateways, feeders)| Change::Gathered {
+        from,
+        gateways,
+        feeders,
+    }));
+}

@@ -1,0 +1,124 @@
+//! Keeps the catalogue true and every reading in it on two disks: reports in, jobs and edits out.
+//!
+//! Every coordinator listens to the gateways, and only the leader acts. Each round does a bounded amount of work,
+//! however long the history is, because this runs on the thread that grants leases.
+
+mod gateways;
+mod gathering;
+mod repair;
+mod sealing;
+
+use std::time::Duration;
+
+use gateways::Gateways;
+use nordlicht_core::catalogue::Edit;
+use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::message::sealed::{Jobs, SealedMessage};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use repair::Repair;
+use sealing::Sealing;
+
+use crate::duties::Pace;
+use crate::state::Cluster;
+
+const ROUND: Duration = Duration::from_millis(100);
+
+/// What tests shrink, and of which operators may set the first.
+#[derive(Clone, Copy, Debug)]
+pub struct Thresholds {
+    /// How long a gateway may be away before its sealed files are copied again.
+    pub repair_after: Duration,
+    /// The length of a period, a multiple of a span. One that is no longer than the horizon is whole with some pair.
+    pub period_windows: u64,
+}
+
+impl Default for Thresholds {
+    fn default() -> Self {
+        Self { repair_after: Duration::from_secs(600), period_windows: nordlicht_wire::HORIZON_WINDOWS }
+    }
+}
+
+pub struct History {
+    thresholds: Thresholds,
+    gateways: Gateways,
+    /// The term in which `sealing` and `repair` began their jobs.
+    term: u64,
+    sealing: Sealing,
+    repair: Repair,
+    next_round: Mono,
+    pace: Pace,
+}
+
+impl History {
+    pub fn new(thresholds: Thresholds) -> Self {
+        let (gateways, term, sealing, repair, next_round, pace) = Default::default();
+        Self { thresholds, gateways, term, sealing, repair, next_round, pace }
+    }
+
+    pub fn on_cluster(&mut self, now: Mono, cluster: &Cluster) {
+        self.gateways.on_cluster(now, cluster);
+    }
+
+    pub fn on_report(&mut self, now: Mono, gateway: u16, report: &GatewayReport, cluster: &Cluster) {
+        self.gateways.on_report(now, gateway, report, cluster);
+    }
+
+    pub fn on_message(&mut self, from: NodeId, message: SealedMessage, cluster: &Cluster, out: &mut Outbox) {
+        match (from.role, message) {
+            (Role::Gateway, SealedMessage::Progress(progress)) => {
+                self.gateways.on_progress(from.index, progress)
+            }
+            (Role::Gateway, SealedMessage::Inventory { stamp, files }) => {
+                self.gateways.on_inventory(from.index, stamp, files);
+            }
+            (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {
+                if let Some(update) = cluster.catalogue.update(after) {
+                    out.send(from, Message::Sealed(SealedMessage::Catalogue(Box::new(update))));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Call it at every tick of the leader. Returns what to propose.
+    pub fn lead(
+        &mut self,
+        now: Mono,
+        at: ClusterTime,
+        term: u64,
+        cluster: &Cluster,
+        out: &mut Outbox,
+    ) -> Option<Edit> {
+        if now < self.next_round {
+            return None;
+        }
+        self.next_round = now + ROUND;
+        if std::mem::replace(&mut self.term, term) != term {
+            (self.sealing, self.repair) = Default::default();
+        }
+        let catalogue = &cluster.catalogue;
+        let mut changes = self.gateways.changes(at, cluster);
+        let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
+        gathering::plan(at, cluster, &states, &mut changes);
+        self.sealing.plan(at, self.thresholds.period_windows, cluster, &states, &mut changes);
+        self.repair.plan(now, cluster, &states, &mut changes);
+        for (gateway, state) in states.running() {
+            let disk = catalogue.disks.get(&gateway);
+            let jobs = Jobs {
+                version: catalogue.version,
+                checked: disk.map(|disk| disk.stamp),
+                kept_from: catalogue.kept_from,
+                sealed_until: catalogue.sealed_until,
+                abandoned: catalogue.abandoned.iter().copied().collect(),
+                seal: self.sealing.job(gateway, catalogue),
+                copies: self.repair.copies(gateway),
+                deletes: disk.iter().flat_map(|disk| &disk.surplus).copied().collect(),
+                recorded: repair::recorded(gateway, state, catalogue),
+            };
+            out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::Jobs(jobs)));
+        }
+        // Each change is worked out afresh in every round, so one that is not proposed now is not forgotten.
+        let is_due = !changes.is_empty() && self.pace.take(now, catalogue.version);
+        is_due.then_some(Edit { basis: catalogue.version, at, changes })
+    }
+}

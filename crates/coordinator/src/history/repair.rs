@@ -1,0 +1,234 @@
+//! Gives every sealed file two holders in two sites, and no more.
+//!
+//! It sweeps the catalogue again and again, a part in each round. Files with one copy come first: drains, and moves
+//! to another site, start only after a whole sweep has found none that it could mend.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::catalogue::{Catalogue, Change, File, FileId};
+use nordlicht_core::message::sealed::CopyJob;
+use nordlicht_wire::Window;
+
+use super::gateways::{State, States};
+use crate::state::Cluster;
+
+/// A month of the full fleet is swept in 8 s.
+const FILES_IN_A_ROUND: usize = 4000;
+/// What one gateway is given to fetch at a time. It is always given one file, however large.
+const MOST_COPIES: usize = 128;
+const MOST_COPY_BYTES: u64 = 4 << 30;
+const MOST_SURPLUS: usize = 512;
+/// After a copy has failed, none is tried between those two gateways for this long.
+const PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    copies: usize,
+    bytes_in: u64,
+    bytes_out: u64,
+}
+
+#[derive(Default)]
+pub struct Repair {
+    /// Each with its target.
+    copies: BTreeMap<FileId, (CopyJob, u16)>,
+    loads: BTreeMap<u16, Load>,
+    /// By source and target.
+    paused: BTreeMap<(u16, u16), Mono>,
+    /// The sweep goes on with the period before this window. None is its start.
+    cursor: Option<Window>,
+    /// This sweep has met a file with one copy that can be mended. Likewise for the last one.
+    is_urgent: bool,
+    was_calm: bool,
+}
+
+/// What became of a file's need for another copy.
+enum Order {
+    Given,
+    /// Every gateway that could take it has enough to do.
+    Later,
+    Impossible,
+}
+
+impl Repair {
+    pub fn plan(&mut self, now: Mono, cluster: &Cluster, states: &States, changes: &mut Vec<Change>) {
+        let catalogue = &cluster.catalogue;
+        self.review(now, catalogue, states);
+        for (gateway, state, _) in states.all_present() {
+            let (Some(progress), Some(disk)) = (state.progress, catalogue.disks.get(&gateway)) else {
+                continue;
+            };
+            let is_new = |id: &FileId| !is_recorded(*id, gateway, catalogue);
+            let files: Vec<_> = progress.copied.iter().copied().filter(is_new).collect();
+            changes.extend((!files.is_empty()).then_some(Change::Copied { gateway, files }));
+            let files: Vec<_> =
+                progress.deleted.iter().copied().filter(|id| disk.surplus.contains(id)).collect();
+            changes.extend((!files.is_empty()).then_some(Change::Deleted { gateway, files }));
+        }
+        let surplus = self.sweep(cluster, states);
+        changes.extend(surplus.into_iter().map(|(gateway, files)| Change::Surplus { gateway, files }));
+    }
+
+    pub fn copies(&self, gateway: u16) -> Vec<CopyJob> {
+        self.copies.values().rev().filter(|(_, target)| *target == gateway).map(|(job, _)| *job).collect()
+    }
+
+    /// Ends the jobs that are done, or can't be.
+    fn review(&mut self, now: Mono, catalogue: &Catalogue, states: &States) {
+        self.paused.retain(|_, until| now < *until);
+        self.copies.retain(|id, (job, target)| {
+            let Some(progress) = states.progress(*target) else { return false };
+            let has_failed = progress.failed.contains(id);
+            self.paused.extend(has_failed.then_some(((job.source, *target), now + PAUSE)));
+            let is_open = |file: &File| file.holders.contains(&job.source) && !file.holders.contains(target);
+            !has_failed && states.present(job.source).is_some() && catalogue.file(*id).is_some_and(is_open)
+        });
+        self.loads.clear();
+        for (job, target) in self.copies.clone().into_values() {
+            self.count(&job, target);
+        }
+    }
+
+    fn count(&mut self, job: &CopyJob, target: u16) {
+        self.loads.entry(job.source).or_default().bytes_out += job.seal.bytes;
+        let load = self.loads.entry(target).or_default();
+        (load.copies, load.bytes_in) = (load.copies + 1, load.bytes_in + job.seal.bytes);
+    }
+
+    fn load(&self, gateway: u16) -> Load {
+        self.loads.get(&gateway).copied().unwrap_or_default()
+    }
+
+    /// Newest first. Returns the copies that are too many.
+    fn sweep(&mut self, cluster: &Cluster, states: &States) -> BTreeMap<u16, Vec<FileId>> {
+        let (mut surplus, mut seen) = (BTreeMap::<u16, Vec<FileId>>::new(), 0);
+        for (from, period) in cluster.catalogue.periods.range(..self.cursor.unwrap_or(Window::NEVER)).rev() {
+            let mut must_wait = false;
+            for file in period.files.iter().filter(|file| !is_in_order(file, states)) {
+                must_wait |= !self.mend(file, cluster, states, &mut surplus);
+            }
+            seen += period.files.len();
+            // The sweep stays at the first period that has to wait, and keeps the other gateways busy beyond it.
+            if must_wait && seen <= FILES_IN_A_ROUND {
+                let rest = cluster.catalogue.periods.range(..*from).rev().flat_map(|(_, it)| &it.files);
+                for file in rest.take(FILES_IN_A_ROUND - seen).filter(|file| !is_in_order(file, states)) {
+                    self.mend(file, cluster, states, &mut surplus);
+                }
+            }
+            if must_wait {
+                return surplus;
+            }
+            self.cursor = Some(*from);
+            if seen >= FILES_IN_A_ROUND {
+                return surplus;
+            }
+        }
+        (self.cursor, self.was_calm) = (None, !std::mem::take(&mut self.is_urgent));
+        surplus
+    }
+
+    /// False if the file has to wait for its turn.
+    fn mend(
+        &mut self,
+        file: &File,
+        cluster: &Cluster,
+        states: &States,
+        surplus: &mut BTreeMap<u16, Vec<FileId>>,
+    ) -> bool {
+        let is_urgent = file.holders.iter().filter(|holder| !states.is_lost(**holder)).count() < 2;
+        let staying: Vec<u16> = file.holders.iter().copied().filter(|holder| states.stays(*holder)).collect();
+        let is_spread = staying.iter().any(|holder| states.site(*holder) != states.site(staying[0]));
+        if self.copies.contains_key(&file.id) {
+            self.is_urgent |= is_urgent;
+            return true;
+        }
+        if !is_spread && (is_urgent || self.was_calm && !self.is_urgent) {
+            match self.order_copy(file, &staying, cluster, states) {
+                Order::Impossible => {}
+                order => {
+                    self.is_urgent |= is_urgent;
+                    // Files that are safe must not hold the sweep back from those that aren't.
+                    return matches!(order, Order::Given) || !is_urgent;
+                }
+            }
+        }
+        if let Some(gateway) = one_too_many(file, &staying, states) {
+            let waiting = cluster.catalogue.disks.get(&gateway).map_or(0, |disk| disk.surplus.len());
+            if waiting + surplus.get(&gateway).map_or(0, Vec::len) < MOST_SURPLUS {
+                surplus.entry(gateway).or_default().push(file.id);
+            }
+        }
+        true
+    }
+
+    fn order_copy(&mut self, file: &File, staying: &[u16], cluster: &Cluster, states: &States) -> Order {
+        let sources = || file.holders.iter().copied().filter(|holder| states.present(*holder).is_some());
+        let source_for = |target: u16| {
+            let open = sources().filter(|source| !self.paused.contains_key(&(*source, target)));
+            open.min_by_key(|source| self.load(*source).bytes_out)
+        };
+        let able = states.all_present().filter(|(target, state, report)| {
+            let is_deleting =
+                cluster.catalogue.disks.get(target).is_some_and(|it| it.surplus.contains(&file.id));
+            !(state.is_draining || report.disk_failed || is_deleting || file.holders.contains(target))
+                && spare_bytes(state) >= self.load(*target).bytes_in + file.seal.bytes
+                && !staying.iter().any(|holder| states.share_a_machine(*target, *holder))
+        });
+        let ranked = able.filter_map(|(target, state, _)| {
+            let (load, same_site) =
+                (self.load(target), staying.iter().any(|it| states.site(*it) == state.site));
+            let is_busy = load.copies >= MOST_COPIES || load.bytes_in >= MOST_COPY_BYTES;
+            Some((same_site, is_busy, load.bytes_in, !spare_bytes(state), target, source_for(target)?))
+        });
+        match ranked.min() {
+            None => Order::Impossible,
+            Some((true, ..)) if staying.len() >= 2 => Order::Impossible,
+            Some((_, true, ..)) => Order::Later,
+            Some((.., target, source)) => {
+                let job = CopyJob { file: file.id, seal: file.seal, source };
+                self.count(&job, target);
+                self.copies.insert(file.id, (job, target));
+                Order::Given
+            }
+        }
+    }
+}
+
+fn spare_bytes(state: &State) -> u64 {
+    state.progress.map_or(0, |progress| progress.spare_bytes)
+}
+
+/// What nearly every file is: with two holders that stay, in two sites if there are any.
+fn is_in_order(file: &File, states: &States) -> bool {
+    let mut holders = file.holders.iter().copied().filter(|holder| !states.is_lost(*holder));
+    let (Some(one), Some(other), None) = (holders.next(), holders.next(), holders.next()) else {
+        return false;
+    };
+    states.stays(one)
+        && states.stays(other)
+        && (states.site(one) != states.site(other) || !states.several_sites)
+}
+
+/// A holder without which two present ones are left, in as many sites: one that drains, or else the fullest.
+fn one_too_many(file: &File, staying: &[u16], states: &States) -> Option<u16> {
+    let is_present = |holder: &u16| states.present(*holder).is_some();
+    let is_spread = |holders: &[u16]| holders.iter().any(|it| states.site(*it) != states.site(holders[0]));
+    let spare = file.holders.iter().copied().filter(is_present).filter(|holder| {
+        let rest: Vec<u16> = staying.iter().copied().filter(|it| it != holder && is_present(it)).collect();
+        rest.len() >= 2 && is_spread(&rest) == is_spread(staying)
+    });
+    spare.min_by_key(|holder| (states.stays(*holder), states.progress(*holder).map(|it| it.spare_bytes)))
+}
+
+fn is_recorded(id: FileId, gateway: u16, catalogue: &Catalogue) -> bool {
+    catalogue.file(id).is_none_or(|file| file.holders.contains(&gateway))
+        || catalogue.disks.get(&gateway).is_some_and(|disk| disk.surplus.contains(&id))
+}
+
+/// The copies that a gateway reports, and that the catalogue has.
+pub fn recorded(gateway: u16, state: &State, catalogue: &Catalogue) -> Vec<FileId> {
+    let copied = state.progress.iter().flat_map(|progress| &progress.copied).copied();
+    copied.filter(|id| is_recorded(*id, gateway, catalogue)).collect()
+}

@@ -1,0 +1,63 @@
+//! The drains and removals that would cost the cluster a copy, or its ability to lose a site.
+
+use nordlicht_core::catalogue::Holdings;
+use nordlicht_core::message::admin::Refusal;
+use nordlicht_core::{NodeId, NodeState, Role};
+use nordlicht_wire::Window;
+
+use super::Cluster;
+
+/// Refuses to go from nodes of a role that outlast any one site to nodes that don't.
+pub fn check_drain(cluster: &Cluster, node: NodeId) -> Result<(), Refusal> {
+    let (None, Some(site)) =
+        (vital_site(cluster, node.role, None), vital_site(cluster, node.role, Some(node)))
+    else {
+        return Ok(());
+    };
+    let effect = match node.role {
+        Role::Gateway => "take both copies of every reading",
+        Role::Coordinator => "leave no majority of coordinators, and so no lease",
+        Role::Controller => "leave no controller",
+        Role::Relay => "leave no relay",
+        Role::Aggregator => "leave no aggregator",
+    };
+    Err(Refusal::NeedsForce(format!(
+        "without {node}, the loss of site {site:?} would {effect}; add one in another site first"
+    )))
+}
+
+/// A site without which too few of a role would be left, once the drains are over and `leaving` has gone too.
+fn vital_site(cluster: &Cluster, role: Role, leaving: Option<NodeId>) -> Option<&str> {
+    let stays = |node: &NodeId| Some(*node) != leaving && !cluster.draining.contains(node);
+    let staying = || cluster.map.with_role(role).filter(|(node, _)| stays(node)).map(|(_, info)| info);
+    let needed = if role == Role::Coordinator { staying().count() / 2 + 1 } else { 1 };
+    let left = |site: &str| staying().filter(|it| it.state == NodeState::Up && it.site != site).count();
+    staying().map(|info| info.site.as_str()).find(|site| left(site) < needed)
+}
+
+/// A gateway that runs may go once everything has two other copies, and one that is down if everything has one.
+pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
+    let runs = |node| cluster.map.nodes.get(&node).is_some_and(|info| info.state != NodeState::Down);
+    let holdings = Holdings::new(&cluster.catalogue, &(Window(0)..Window::NEVER));
+    let with_others_under = |least: usize| {
+        move |holders: &[u16]| {
+            let others = holders.iter().filter(|it| **it != gateway.index && runs(Role::Gateway.node(**it)));
+            holders.contains(&gateway.index) && others.count() < least
+        }
+    };
+    let [last, needed] = [1, 2].map(|least| holdings.feeders(with_others_under(least)).len());
+    if runs(gateway) && needed > 0 {
+        let megabytes = holdings.sealed_bytes(with_others_under(2)).div_ceil(1_000_000);
+        Err(Refusal::Conflict(format!(
+            "{gateway} still has one of the two copies of {needed} feeders' readings, {megabytes} MB of them \
+             sealed; try again once it has drained"
+        )))
+    } else if last > 0 {
+        Err(Refusal::NeedsForce(format!(
+            "no running gateway has some readings of {last} feeders that {gateway} holds, so removing it may lose \
+             them for good; bring it or the other holder back"
+        )))
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! A scripted gateway's disk. It does every job at once, and each feeder has one reading a window.
+
+use std::collections::BTreeSet;
+
+use nordlicht_core::catalogue::{DiskStamp, FileId, Seal};
+use nordlicht_core::message::member::GatewayReport;
+use nordlicht_core::message::sealed::{FileJob, Jobs, Progress, SealedMessage, Survey};
+use nordlicht_wire::Window;
+
+use crate::world::WALL_US;
+
+#[derive(Default)]
+pub struct Disk {
+    pub stamp: DiskStamp,
+    pub files: BTreeSet<FileId>,
+    pub is_full: bool,
+    /// How many files it has fetched.
+    pub fetched: usize,
+    log_found: u64,
+    log_saved: u64,
+    unrecorded: BTreeSet<FileId>,
+}
+
+impl Disk {
+    pub fn boot(&mut self, boot: u64) {
+        (self.stamp, self.log_found) = (DiskStamp { boot, damaged: 0 }, self.log_saved);
+        self.unrecorded.clear();
+    }
+
+    pub fn report(&mut self, report: &mut GatewayReport) {
+        self.log_saved += 1;
+        (report.stamp, report.log_found, report.log_saved) = (self.stamp, self.log_found, self.log_saved);
+    }
+
+    pub fn on_jobs(&mut self, jobs: Jobs) -> SealedMessage {
+        if jobs.checked != Some(self.stamp) {
+            return SealedMessage::Inventory {
+                stamp: self.stamp,
+                files: Vec::from_iter(self.files.clone()).into(),
+            };
+        }
+        let seal = |file: &FileJob| {
+            let readings = (file.id.until.0 - file.id.from.0) * file.feeders.len() as u64;
+            (file.id, Some(Seal { readings, fingerprint: 0, bytes: 2 * readings }))
+        };
+        let sealed: Vec<_> = jobs.seal.iter().flat_map(|job| &job.files).map(seal).collect();
+        self.files.extend(sealed.iter().map(|(id, _)| id));
+        for job in &jobs.copies {
+            self.fetched += usize::from(self.files.insert(job.file));
+            self.unrecorded.insert(job.file);
+        }
+        self.files.retain(|id| !jobs.deletes.contains(id) && !jobs.abandoned.contains(&id.attempt()));
+        self.unrecorded.retain(|id| !jobs.recorded.contains(id) && self.files.contains(id));
+        let log_from = Window::of_ms(WALL_US / 1000);
+        SealedMessage::Progress(Progress {
+            stamp: self.stamp,
+            spare_bytes: if self.is_full { 0 } else { 1 << 40 },
+            survey: Some(Survey {
+                after: jobs.sealed_until,
+                log_from,
+                unlisted: Vec::new(),
+                has_more: false,
+            }),
+            sealed,
+            copied: self.unrecorded.iter().copied().collect(),
+            failed: Vec::new(),
+            deleted: jobs.deletes,
+        })
+    }
+}

@@ -1,0 +1,109 @@
+//! Sealed files: the leader's jobs for the gateways, copies between gateways, and the catalogue for aggregators.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nordlicht_wire::{FeederId, Window};
+use serde::{Deserialize, Serialize};
+
+use crate::catalogue::{Cursor, DiskStamp, File, FileId, Seal, Update};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SealedMessage {
+    /// The coordinators' leader to each gateway, a few times a second.
+    Jobs(Jobs),
+    /// The answer to each.
+    Progress(Progress),
+    /// Another answer, if the catalogue has not checked this stamp: all of the gateway's files, in rising order.
+    Inventory {
+        stamp: DiskStamp,
+        files: Arc<Vec<FileId>>,
+    },
+    /// Gateway to gateway.
+    FetchPiece {
+        file: FileId,
+        offset: u64,
+        len: u32,
+    },
+    /// It is empty if the sender can't read the file.
+    Piece {
+        file: FileId,
+        offset: u64,
+        bytes: Bytes,
+    },
+    /// "What you sent of this file was damaged: check it."
+    Verify(FileId),
+    /// Aggregator to coordinator.
+    FetchCatalogue(Cursor),
+    Catalogue(Box<Update>),
+}
+
+/// All that a gateway has to do now. Whatever an earlier one named, and this one doesn't, is called off.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Jobs {
+    /// The version of the catalogue that the next four are from.
+    pub version: u64,
+    pub checked: Option<DiskStamp>,
+    pub kept_from: Window,
+    pub sealed_until: Window,
+    pub abandoned: Vec<u64>,
+    pub seal: Option<SealJob>,
+    /// The most urgent first.
+    pub copies: Vec<CopyJob>,
+    pub deletes: Vec<FileId>,
+    /// Copies that it need no longer report.
+    pub recorded: Vec<FileId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SealJob {
+    pub attempt: u64,
+    pub windows: Range<Window>,
+    pub files: Vec<FileJob>,
+    /// The gateways whose readings it must have first, each with its boot.
+    pub sources: Vec<(u16, u64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileJob {
+    pub id: FileId,
+    pub feeders: Arc<Vec<FeederId>>,
+    /// One of the two holders decodes what it has written, to see that it gives the same readings.
+    pub decode: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CopyJob {
+    pub file: FileId,
+    pub seal: Seal,
+    pub source: u16,
+}
+
+/// What a gateway has done since its disk got this stamp.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub stamp: DiskStamp,
+    /// What it can spare for copies.
+    pub spare_bytes: u64,
+    pub survey: Option<Survey>,
+    /// There is no file, and so no seal, for feeders without readings.
+    pub sealed: Vec<(FileId, Option<Seal>)>,
+    pub copied: Vec<FileId>,
+    /// Copies that it has given up.
+    pub failed: Vec<FileId>,
+    pub deleted: Vec<FileId>,
+}
+
+/// What a gateway has beyond the time that the catalogue has sealed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    /// The catalogue's `sealed_until`.
+    pub after: Window,
+    /// Its log has no reading between that and this.
+    pub log_from: Window,
+    /// Its files of the next periods, if the coordinators are new or restored from a backup. No period is cut short.
+    pub unlisted: Vec<File>,
+    /// It has yet more of them.
+    pub has_more: bool,
+}

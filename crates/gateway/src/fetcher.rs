@@ -1,0 +1,186 @@
+//! Fetches the unsealed readings that another gateway holds and this one lacks, newest first.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use nordlicht_core::message::copy::SpanMark;
+use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::{Message, Mono, Outbox, Role};
+use nordlicht_store::Span;
+use nordlicht_wire::{FeederId, Window};
+
+/// Beyond this, wants are dropped. Whatever found them finds them again.
+const MOST_WANTS: usize = 100_000;
+const MOST_ABSORBED: usize = 200_000;
+/// Pages awaited from one source at a time. Commits share their stream, so few may queue ahead of one.
+const PAGES_IN_FLIGHT: usize = 4;
+const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    source: u16,
+    span: Reverse<Span>,
+    feeder: FeederId,
+}
+
+struct Want {
+    windows: Range<Window>,
+    /// The offer that it answers, if any.
+    offered: Option<SpanMark>,
+}
+
+/// One query: the same windows of many feeders.
+struct Fetch {
+    source: u16,
+    /// In rising order.
+    feeders: Vec<FeederId>,
+    windows: Range<Window>,
+    offered: Vec<SpanMark>,
+    asked: Mono,
+}
+
+pub struct Fetcher {
+    next_id: u64,
+    wants: BTreeMap<Key, Want>,
+    fetches: BTreeMap<u64, Fetch>,
+    /// Offered spans that were fetched whole. They may still differ from ours, which can hold more.
+    absorbed: BTreeSet<SpanMark>,
+}
+
+impl Fetcher {
+    pub fn new(boot: u64) -> Self {
+        Self { next_id: boot, wants: BTreeMap::new(), fetches: BTreeMap::new(), absorbed: BTreeSet::new() }
+    }
+
+    pub fn want_window(&mut self, source: u16, feeder: FeederId, window: Window) {
+        self.want(source, feeder, Want { windows: window..window.plus(1), offered: None });
+    }
+
+    /// False if this very span has been fetched before.
+    pub fn want_span(&mut self, source: u16, offered: SpanMark) -> bool {
+        let wanted = !self.absorbed.contains(&offered);
+        if wanted {
+            let want = Want { windows: Span(offered.span).windows(), offered: Some(offered) };
+            self.want(source, offered.feeder, want);
+        }
+        wanted
+    }
+
+    fn want(&mut self, source: u16, feeder: FeederId, Want { windows, offered }: Want) {
+        let span = Span::of(windows.start);
+        let is_coming = |fetch: &Fetch| {
+            (fetch.source, Span::of(fetch.windows.start)) == (source, span)
+                && fetch.feeders.binary_search(&feeder).is_ok()
+        };
+        if self.wants.len() >= MOST_WANTS || self.fetches.values().any(is_coming) {
+            return;
+        }
+        let key = Key { source, span: Reverse(span), feeder };
+        let known = self.wants.entry(key).or_insert(Want { windows: windows.clone(), offered });
+        known.windows = known.windows.start.min(windows.start)..known.windows.end.max(windows.end);
+        known.offered = offered.or(known.offered);
+    }
+
+    /// After damage, nothing counts as fetched.
+    pub fn forget(&mut self) {
+        self.absorbed.clear();
+    }
+
+    /// The feeders of which something from `first` on is still to come.
+    pub fn feeders(&self, first: Window) -> BTreeSet<FeederId> {
+        let wanted =
+            self.wants.iter().filter(|(_, want)| want.windows.end > first).map(|(key, _)| &key.feeder);
+        let coming = self.fetches.values().filter(|fetch| fetch.windows.end > first);
+        wanted.chain(coming.flat_map(|fetch| &fetch.feeders)).copied().collect()
+    }
+
+    /// Asks for as much as may be in flight. A source that doesn't answer loses its wants.
+    pub fn ask(&mut self, now: Mono, out: &mut Outbox) {
+        for (_, fetch) in self.fetches.extract_if(.., |_, fetch| now.since(fetch.asked) > PAGE_TIMEOUT) {
+            self.wants.retain(|key, _| key.source != fetch.source);
+        }
+        let mut from = Some(0);
+        while let Some((&key, _)) = from.and_then(|source| self.wants.range(Key::first(source)..).next()) {
+            if self.fetches.values().filter(|fetch| fetch.source == key.source).count() >= PAGES_IN_FLIGHT {
+                from = key.source.checked_add(1);
+            } else {
+                let fetch = self.take_wants(key, now);
+                self.request(fetch, 0, out);
+            }
+        }
+    }
+
+    /// The want of `first`, and all others of its span that add no more than they need.
+    fn take_wants(&mut self, first: Key, now: Mono) -> Fetch {
+        let length = |windows: &Range<Window>| windows.end.0 - windows.start.0;
+        let (mut windows, mut shortest) = (self.wants[&first].windows.clone(), u64::MAX);
+        let alike = self.wants.extract_if(first..=Key { feeder: FeederId::MAX, ..first }, |_, want| {
+            let both = windows.start.min(want.windows.start)..windows.end.max(want.windows.end);
+            let fits = length(&both) <= 2 * shortest.min(length(&want.windows)) + 2;
+            if fits {
+                (windows, shortest) = (both, shortest.min(length(&want.windows)));
+            }
+            fits
+        });
+        let (feeders, offered): (_, Vec<_>) = alike.map(|(key, want)| (key.feeder, want.offered)).unzip();
+        Fetch {
+            source: first.source,
+            feeders,
+            windows,
+            offered: offered.into_iter().flatten().collect(),
+            asked: now,
+        }
+    }
+
+    pub fn on_page(&mut self, now: Mono, source: u16, id: u64, next: Option<u64>, out: &mut Outbox) {
+        if self.fetches.get(&id).is_none_or(|fetch| fetch.source != source) {
+            return;
+        }
+        match (self.fetches.remove(&id), next) {
+            (Some(fetch), Some(cursor)) => self.request(Fetch { asked: now, ..fetch }, cursor, out),
+            (Some(fetch), None) => {
+                if self.absorbed.len() >= MOST_ABSORBED {
+                    self.absorbed.clear();
+                }
+                self.absorbed.extend(fetch.offered);
+            }
+            (None, _) => {}
+        }
+    }
+
+    fn request(&mut self, fetch: Fetch, cursor: u64, out: &mut Outbox) {
+        self.next_id = self.next_id.wrapping_add(1);
+        let (id, feeders, windows) = (self.next_id, fetch.feeders.clone(), fetch.windows.clone());
+        let query = QueryMessage::Blocks { id, feeders, windows, cursor };
+        out.send(Role::Gateway.node(fetch.source), Message::Query(query));
+        self.fetches.insert(id, fetch);
+    }
+}
+
+impl Key {
+    fn first(source: u16) -> Self {
+        Self { source, span: Reverse(Span(u64::MAX)), feeder: 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_span_of_a_thousand_feeders_takes_one_round_trip_and_a_lone_window_stays_small() {
+        let (mut fetcher, mut out) = (Fetcher::new(0), Outbox::default());
+        for (feeder, window) in (0..1000).flat_map(|feeder| (0..50).map(move |window| (feeder, window))) {
+            fetcher.want_window(3, feeder, Window(window));
+        }
+        fetcher.want_window(3, 1000, Window(7));
+        fetcher.ask(Mono(0), &mut out);
+        let asked = out.0.iter().map(|(_, message)| match message {
+            Message::Query(QueryMessage::Blocks { feeders, windows, .. }) => (feeders.len(), windows.clone()),
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(Vec::from_iter(asked), [(1000, Window(0)..Window(50)), (1, Window(7)..Window(8))]);
+    }
+}

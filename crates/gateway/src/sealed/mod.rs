@@ -1,0 +1,189 @@
+//! A gateway's sealed files: it does the jobs that the coordinators' leader gives it, and says how far it is.
+//!
+//! It keeps no catalogue. [`Files`] decides, and the [`Worker`] does the waiting for the disk.
+
+mod copying;
+mod sealing;
+mod worker;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use copying::Copying;
+use nordlicht_core::catalogue::{DiskStamp, FileId, settled_before};
+use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
+use nordlicht_wire::Window;
+pub use sealing::Sealing;
+pub use worker::{Outcome, Task, Tidy, Worker};
+
+use crate::log::Log;
+use crate::storage::Write;
+
+/// A task that failed, or whose answer was lost, is given again after this.
+const RETRY: Duration = Duration::from_millis(500);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Copies leave this share of the disk free, and room for the log to double.
+const RESERVE: u64 = 20;
+
+/// Lets one task of a kind be with the worker at a time.
+#[derive(Default)]
+struct Turn {
+    is_taken: bool,
+    next: Mono,
+}
+
+impl Turn {
+    fn take(&mut self, now: Mono) -> bool {
+        let is_free = !self.is_taken && now >= self.next;
+        self.is_taken |= is_free;
+        is_free
+    }
+
+    fn end(&mut self, next: Mono) {
+        (self.is_taken, self.next) = (false, next);
+    }
+}
+
+#[derive(Default)]
+pub struct Files {
+    /// For the worker, in order. Each kind is bounded where it is made.
+    pub tasks: Vec<Task>,
+    pub stamp: DiskStamp,
+    pub sealing: Sealing,
+    pub bytes: u64,
+    copying: Copying,
+    /// The newest catalogue that jobs have come from, the stamp that it has checked, and its leader.
+    version: u64,
+    checked: Option<DiskStamp>,
+    leader: Option<NodeId>,
+    spare_bytes: u64,
+    /// What the folder was last tidied for, and what was found then.
+    tidied: Option<(Tidy, Survey)>,
+    deleted: BTreeSet<FileId>,
+    listing: Turn,
+    tidying: Turn,
+    deleting: Turn,
+    looking: Turn,
+    verifying: Turn,
+}
+
+impl Files {
+    pub fn new(boot: u64) -> Self {
+        Self { stamp: DiskStamp { boot, damaged: 0 }, ..Self::default() }
+    }
+
+    /// Whether the catalogue knows which files it has.
+    pub fn is_checked(&self) -> bool {
+        self.checked == Some(self.stamp)
+    }
+
+    pub fn copied_bytes(&self) -> u64 {
+        self.copying.copied_bytes
+    }
+
+    pub fn on_jobs(
+        &mut self,
+        (now, time): (Mono, ClusterTime),
+        from: NodeId,
+        jobs: Jobs,
+        log: &mut Log,
+        out: &mut Outbox,
+    ) {
+        // A deposed leader may want a file deleted that has since been copied here again.
+        if jobs.version < self.version {
+            return;
+        }
+        (self.version, self.checked, self.leader) = (jobs.version, jobs.checked, Some(from));
+        if !self.is_checked() {
+            self.tasks.extend(self.listing.take(now).then_some(Task::List));
+            return;
+        }
+        let Jobs { kept_from, sealed_until, abandoned, seal, copies, deletes, recorded, .. } = jobs;
+        self.sealing.follow(seal, &mut self.tasks);
+        self.copying.follow(copies, &recorded, &mut self.tasks);
+        self.delete(now, deletes);
+        let tidy = Tidy { kept_from, sealed_until, abandoned };
+        if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
+            let settled = settled_before(time.window());
+            self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));
+        } else if log.state.oldest < sealed_until {
+            // Only now, since trimming makes every file of that time part of the answer to a query.
+            log.writes.push(Write::Trim(sealed_until));
+        }
+        let progress = Progress {
+            stamp: self.stamp,
+            spare_bytes: self.spare_bytes.saturating_sub(log.state.bytes),
+            survey: self.tidied.as_ref().map(|(_, survey)| survey.clone()),
+            sealed: self.sealing.seals(),
+            copied: self.copying.copied.iter().copied().collect(),
+            failed: self.copying.failed.iter().copied().collect(),
+            deleted: self.deleted.iter().copied().collect(),
+        };
+        out.send(from, Message::Sealed(SealedMessage::Progress(progress)));
+    }
+
+    fn delete(&mut self, now: Mono, mut files: Vec<FileId>) {
+        self.deleted.retain(|id| files.contains(id));
+        self.copying.copied.retain(|id| !files.contains(id));
+        files.retain(|id| !self.deleted.contains(id));
+        if !files.is_empty() && self.deleting.take(now) {
+            self.tasks.push(Task::Delete(files));
+        }
+    }
+
+    pub fn on_piece(&mut self, now: Mono, source: u16, file: FileId, offset: u64, bytes: bytes::Bytes) {
+        self.copying.on_piece(now, source, file, offset, bytes, &mut self.tasks);
+    }
+
+    /// Another gateway has found its copy of this file damaged.
+    pub fn verify(&mut self, now: Mono, file: FileId) {
+        self.tasks.extend(self.verifying.take(now).then_some(Task::Verify(file)));
+    }
+
+    pub fn on_outcome(&mut self, now: Mono, outcome: Outcome, trimmed: Window, out: &mut Outbox) {
+        let after = |worked: bool| if worked { now } else { now + RETRY };
+        match outcome {
+            Outcome::Looked { damaged, bytes, space } => {
+                self.looking.end(now + LOOK_EVERY);
+                self.on_damaged(damaged);
+                (self.bytes, self.spare_bytes) = (bytes, space.free.saturating_sub(space.total / RESERVE));
+            }
+            Outcome::Listed(listed) => {
+                self.listing.end(now + RETRY);
+                let (Some((damaged, files)), Some(leader)) = (listed, self.leader) else { return };
+                self.on_damaged(damaged);
+                let inventory = SealedMessage::Inventory { stamp: self.stamp, files: files.into() };
+                out.send(leader, Message::Sealed(inventory));
+            }
+            Outcome::Tidied(tidied) => {
+                self.tidying.end(after(tidied.is_some()));
+                self.tidied = tidied;
+            }
+            Outcome::Deleted(files) => {
+                self.deleting.end(after(!files.is_empty()));
+                self.deleted.extend(files);
+            }
+            Outcome::Verified => self.verifying.end(now),
+            Outcome::Sealed(file, seal) => self.sealing.on_sealed(now, file, seal),
+            Outcome::Written { file, bytes, result } => {
+                self.copying.on_written(file, bytes, result, &mut self.tasks, out);
+                self.copying.ask(now, trimmed, &mut self.tasks, out);
+            }
+        }
+    }
+
+    /// What was done before may be what is damaged. The next inventory tells.
+    fn on_damaged(&mut self, damaged: u64) {
+        if std::mem::replace(&mut self.stamp.damaged, damaged) != damaged {
+            self.sealing.follow(None, &mut self.tasks);
+            self.copying.copied.clear();
+        }
+    }
+
+    pub fn tick(&mut self, now: Mono, log: &Log, out: &mut Outbox) {
+        self.tasks.extend(self.looking.take(now).then_some(Task::Look(now)));
+        self.sealing.tick(now, log, &mut self.tasks, out);
+        self.copying.ask(now, log.state.oldest, &mut self.tasks, out);
+    }
+}

@@ -1,0 +1,222 @@
+//! Does the tasks that wait for the disk. Its driver gives it a thread, apart from the one that commits.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nordlicht_core::Mono;
+use nordlicht_core::catalogue::{File, FileId, Seal};
+use nordlicht_core::disk::{Disk, Space};
+use nordlicht_core::message::sealed::{FileJob, Survey};
+use nordlicht_store::{Check, Incoming, Scrub, Sealed, Sealer, Verifier, is_damage};
+use nordlicht_store::{Reader, Span};
+use nordlicht_wire::Window;
+
+const UNLISTED_IN_A_SURVEY: usize = 500;
+
+pub enum Task {
+    /// Scrubs a little, and says how the folder stands.
+    Look(Mono),
+    List,
+    /// No reading before the window will come to the log any more.
+    Tidy(Tidy, Window),
+    Delete(Vec<FileId>),
+    Verify(FileId),
+    /// It is done in steps, between other tasks.
+    Seal(FileJob),
+    StopSealing,
+    Receive {
+        file: FileId,
+        seal: Seal,
+        offset: u64,
+        bytes: Bytes,
+    },
+    StopReceiving(FileId),
+}
+
+/// What the catalogue says of files that it doesn't list.
+#[derive(Clone, PartialEq)]
+pub struct Tidy {
+    pub kept_from: Window,
+    pub sealed_until: Window,
+    pub abandoned: Vec<u64>,
+}
+
+/// An outer None stands for a failure.
+pub enum Outcome {
+    Looked {
+        damaged: u64,
+        bytes: u64,
+        space: Space,
+    },
+    /// The files that were left after so many had been found damaged.
+    Listed(Option<(u64, Vec<FileId>)>),
+    Tidied(Option<(Tidy, Survey)>),
+    Deleted(Vec<FileId>),
+    Verified,
+    Sealed(FileId, Option<Option<Seal>>),
+    Written {
+        file: FileId,
+        bytes: u64,
+        result: Written,
+    },
+}
+
+pub enum Written {
+    Piece,
+    /// With this piece the file is whole, checked and durable.
+    Whole,
+    /// The source's file is.
+    Damaged,
+    Failed,
+}
+
+enum Stage {
+    Writing(Box<Sealer>),
+    Checking(Box<Verifier>),
+}
+
+pub struct Worker {
+    disk: Arc<dyn Disk>,
+    sealed: Sealed,
+    log: Reader,
+    scrub: Scrub,
+    sealing: Option<(FileJob, Option<Stage>)>,
+    incoming: BTreeMap<FileId, Incoming>,
+}
+
+impl Worker {
+    pub fn new(disk: Arc<dyn Disk>, sealed: Sealed, log: Reader) -> Self {
+        Self {
+            disk,
+            scrub: Scrub::new(sealed.clone()),
+            sealed,
+            log,
+            sealing: None,
+            incoming: BTreeMap::new(),
+        }
+    }
+
+    pub fn perform(&mut self, task: Task) -> Option<Outcome> {
+        Some(match task {
+            Task::Look(now) => {
+                logged("scrub", self.scrub.step(now));
+                let space = self.disk.space().unwrap_or_default();
+                Outcome::Looked { damaged: self.sealed.damaged(), bytes: self.sealed.bytes(), space }
+            }
+            Task::List => {
+                let damaged = self.sealed.damaged();
+                let files = logged("list", self.sealed.list()).filter(|_| self.sealed.damaged() == damaged);
+                Outcome::Listed(files.map(|files| (damaged, files)))
+            }
+            Task::Tidy(tidy, settled) => {
+                Outcome::Tidied(logged("tidy", self.tidy(&tidy, settled)).map(|it| (tidy, it)))
+            }
+            Task::Delete(mut files) => {
+                files.retain(|file| logged("delete", self.sealed.remove(*file)).is_some());
+                Outcome::Deleted(files)
+            }
+            Task::Verify(file) => {
+                logged("verify", self.sealed.verify(file, Check::Bytes));
+                Outcome::Verified
+            }
+            Task::Receive { file, seal, offset, bytes } => {
+                let result = match self.receive(file, seal, offset, &bytes) {
+                    Err(error) if is_damage(&error) => Written::Damaged,
+                    other => logged("copy", other).unwrap_or(Written::Failed),
+                };
+                Outcome::Written { file, bytes: bytes.len() as u64, result }
+            }
+            Task::Seal(job) => return self.set_sealing(Some(job)),
+            Task::StopSealing => return self.set_sealing(None),
+            Task::StopReceiving(file) => return self.incoming.remove(&file).and(None),
+        })
+    }
+
+    fn set_sealing(&mut self, job: Option<FileJob>) -> Option<Outcome> {
+        self.sealing = job.map(|job| (job, None));
+        None
+    }
+
+    /// Whether [`Self::step`] has work.
+    pub fn is_busy(&self) -> bool {
+        self.sealing.is_some()
+    }
+
+    /// Some milliseconds of sealing.
+    pub fn step(&mut self) -> Option<Outcome> {
+        let (job, stage) = self.sealing.take()?;
+        match logged("seal", self.advance(&job, stage)) {
+            Some(Err(stage)) => {
+                self.sealing = Some((job, Some(stage)));
+                None
+            }
+            done => Some(Outcome::Sealed(job.id, done.and_then(Result::ok))),
+        }
+    }
+
+    /// The seal, or else the stage to go on with.
+    fn advance(&self, job: &FileJob, stage: Option<Stage>) -> io::Result<Result<Option<Seal>, Stage>> {
+        Ok(match stage {
+            None => Err(Stage::Writing(self.sealed.seal(&self.log, job.id, &job.feeders)?.into())),
+            Some(Stage::Writing(mut sealer)) => match sealer.step()? {
+                true => Err(Stage::Writing(sealer)),
+                false => match sealer.finish()? {
+                    Some(_) if job.decode => {
+                        Err(Stage::Checking(Verifier::new(self.sealed.file(job.id)?, Check::Readings).into()))
+                    }
+                    seal => Ok(seal),
+                },
+            },
+            Some(Stage::Checking(mut verifier)) => {
+                self.sealed.watch(job.id, verifier.step())?.map(Some).ok_or(Stage::Checking(verifier))
+            }
+        })
+    }
+
+    fn receive(&mut self, file: FileId, seal: Seal, offset: u64, bytes: &[u8]) -> io::Result<Written> {
+        let mut incoming = match self.incoming.entry(file) {
+            Entry::Occupied(begun) => begun,
+            Entry::Vacant(new) => new.insert_entry(self.sealed.receive(file, seal)?),
+        };
+        incoming.get_mut().write(offset, bytes)?;
+        if incoming.get().is_whole() {
+            incoming.remove().finish().map(|()| Written::Whole)
+        } else {
+            Ok(Written::Piece)
+        }
+    }
+
+    /// Deletes the files that have expired or were never accepted, and looks for readings that aren't sealed.
+    fn tidy(&self, tidy: &Tidy, settled: Window) -> io::Result<Survey> {
+        let (trimmed, mut intact) = (self.log.trimmed(), self.sealed.list()?);
+        // Whatever the log was trimmed for was accepted, even if coordinators restored from a backup don't know.
+        let is_rubbish = |id: &FileId| {
+            id.until <= tidy.kept_from || id.until > trimmed && tidy.abandoned.contains(&id.attempt())
+        };
+        for id in intact.iter().chain(&self.sealed.list_damaged()?).filter(|id| is_rubbish(id)) {
+            self.sealed.remove(*id)?;
+        }
+        intact.retain(|id| !is_rubbish(id) && id.from >= tidy.sealed_until && id.until <= trimmed);
+        let last = intact.get(UNLISTED_IN_A_SURVEY).map_or(Window::NEVER, |id| id.from);
+        let has_more = intact.last().is_some_and(|id| id.from > last);
+        let unlisted = intact.iter().take_while(|id| id.from <= last).map(|&id| {
+            let file = self.sealed.file(id)?;
+            Ok(File { id, feeders: file.feeders().to_vec().into(), seal: file.seal(), ..File::default() })
+        });
+        let first = self.log.first_span(Span::of(tidy.sealed_until))?;
+        let log_from = first.map_or(settled, |span| span.windows().start.min(settled));
+        Ok(Survey {
+            after: tidy.sealed_until,
+            log_from,
+            has_more,
+            unlisted: unlisted.collect::<io::Result<_>>()?,
+        })
+    }
+}
+
+fn logged<T>(verb: &str, outcome: io::Result<T>) -> Option<T> {
+    outcome.inspect_err(|error| tracing::warn!("can't {verb} sealed files: {error}")).ok()
+}
