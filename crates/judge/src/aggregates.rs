@@ -6,7 +6,7 @@ use nordlicht_wire::{FeederId, RegionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::findings::{Findings, Kind};
-use crate::health::{Health, RECOVERY};
+use crate::health::Health;
 use crate::percentile::Times;
 use crate::windows::{WINDOW, Windows};
 
@@ -113,8 +113,7 @@ impl<'a> Aggregates<'a> {
                 last.insert((scope, row.window, row.aggregator), row);
             }
         }
-        let ended = crate::throughput::ended(self.record);
-        let can_settle = !health.no_saving.lasting_longer_by(RECOVERY).contains(ended);
+        let can_settle = health.can_settle(crate::throughput::ended(self.record));
         self.check_final(last.into_values().collect(), can_settle, findings);
         self.check_live(health, findings);
     }

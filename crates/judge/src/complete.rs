@@ -30,6 +30,8 @@ pub fn check(record: &Record) -> anyhow::Result<()> {
     {
         anyhow::bail!("the storage of gateway:{gateway} was not read back");
     }
+    let has_past = |every| every > 0 && !record.past_files.is_empty() && !record.past_minutes.is_empty();
+    ensure!(run.history.is_none_or(|history| has_past(history.every)), "its past is missing");
     ensure!(!run.processes.is_empty(), "no server's CPU time and memory were recorded");
     check_edges(record)
 }

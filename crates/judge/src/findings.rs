@@ -20,6 +20,7 @@ pub enum Kind {
     HeldPastLease,
     FalseActivations,
     WrongWay,
+    FalseHealth,
     Crashes,
     Unpublished,
     LeftStale,
@@ -48,6 +49,7 @@ impl Kind {
             Self::HeldPastLease => "held_past_lease",
             Self::FalseActivations => "false_activations",
             Self::WrongWay => "wrong_way",
+            Self::FalseHealth => "false_health",
             Self::Crashes => "crashes",
             Self::Unpublished => "unpublished windows",
             Self::LeftStale => "windows left stale",
@@ -105,6 +107,7 @@ impl Findings {
             held_past_lease: self.count(Kind::HeldPastLease),
             false_activations: self.count(Kind::FalseActivations),
             wrong_way: self.count(Kind::WrongWay),
+            false_health: self.count(Kind::FalseHealth),
             crashes: self.count(Kind::Crashes),
         }
     }

@@ -84,6 +84,31 @@ pub fn gateways_gone(run: &Run) -> impl Iterator<Item = (u16, Micros)> {
     Role::Gateway.nodes(run).filter_map(gone)
 }
 
+/// A gateway was killed or stopped.
+#[derive(Clone, Copy)]
+pub struct Outage {
+    pub gateway: u16,
+    pub from: Micros,
+    /// Its restart.
+    pub until: Micros,
+    /// It came back with less on its disk.
+    pub damaged: bool,
+    /// It can't know that before it has read it all.
+    pub unnoticed: bool,
+}
+
+pub fn gateway_outages(run: &Run) -> impl Iterator<Item = Outage> {
+    let deaths =
+        run.faults.iter().filter(|it| it.failed.is_none() && matches!(it.action.as_str(), "kill" | "stop"));
+    deaths.flat_map(|fault| {
+        Role::Gateway.nodes(run).filter(|node| node.is_among(&fault.nodes)).map(|node| {
+            let (from, until) = span_for(fault, node);
+            let (damaged, unnoticed) = (damages_disk(fault, node), fault.disk.as_deref() == Some("corrupt"));
+            Outage { gateway: node.1, from, until, damaged, unnoticed }
+        })
+    })
+}
+
 fn hampers_disk(fault: &Fault, node: Node) -> bool {
     matches!(fault.action.as_str(), "slow_disk" | "full_disk") && node.is_among(&fault.nodes)
 }
@@ -108,6 +133,7 @@ fn drops(fault: &Fault, from: Node, to: Node) -> bool {
 
 pub struct Health<'a> {
     run: &'a Run,
+    outages: Vec<Outage>,
     /// Less than a controller, an aggregator, two gateways or a relay for each device, and 2 s after.
     pub short: Spans,
     /// No majority of coordinators, and 2 s after.
@@ -131,6 +157,7 @@ impl<'a> Health<'a> {
         };
         let mut health = Self {
             run,
+            outages: gateway_outages(run).collect(),
             short: none(),
             no_majority: none(),
             no_saving: none(),
@@ -290,12 +317,13 @@ impl<'a> Health<'a> {
         self.faults().filter(|fault| on_the_way(fault)).map(delay).sum()
     }
 
-    /// When each gateway that came back with a damaged disk did so.
-    pub fn gateway_disks_damaged(&self) -> Vec<Micros> {
-        let returns = |node| {
-            self.faults().filter(move |fault| damages_disk(fault, node)).map(move |it| span_for(it, node).1)
-        };
-        Role::Gateway.nodes(self.run).flat_map(returns).collect()
+    /// Whether the scenario leaves enough for every window to become whole after `ended`.
+    pub fn can_settle(&self, ended: Micros) -> bool {
+        !self.no_saving.lasting_longer_by(RECOVERY).contains(ended)
+    }
+
+    pub fn gateway_outages(&self) -> impl Iterator<Item = Outage> {
+        self.outages.iter().copied()
     }
 
     /// Whether at some time only one site had a gateway that could save.

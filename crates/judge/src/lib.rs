@@ -3,6 +3,7 @@
 //! The judge reads nothing but the record. It uses no server's counters and none of their logic.
 
 mod aggregates;
+mod claims;
 pub mod cli;
 mod complete;
 mod edges;
@@ -15,6 +16,7 @@ mod lag;
 mod leases;
 mod limits;
 mod meters;
+mod past;
 mod percentile;
 mod read_back;
 mod report;
@@ -33,7 +35,7 @@ use anyhow::Context;
 use nordlicht_record::Record;
 
 pub use findings::{Finding, Findings, Kind};
-pub use read_back::{GatewayFolder, read_back};
+pub use read_back::{GatewayFolder, read_back, read_sealed};
 pub use report::{Edge, Figure, Grid, Readings, Report, Violations};
 pub use verdict::{Verdict, judge};
 

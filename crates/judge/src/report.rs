@@ -50,6 +50,9 @@ pub struct Report {
     pub readings: Readings,
     pub window_age_p99_ms: Option<Figure>,
     pub backlog_drain_s: Option<Figure>,
+    pub one_copy_s: Figure,
+    pub copied_bytes: u64,
+    pub history_bytes: Option<u64>,
     pub server_peak_rss_mb: Option<f64>,
     pub grid: Grid,
 }
@@ -67,6 +70,7 @@ pub struct Violations {
     pub held_past_lease: u64,
     pub false_activations: u64,
     pub wrong_way: u64,
+    pub false_health: u64,
     pub crashes: u64,
 }
 

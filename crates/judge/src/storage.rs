@@ -5,12 +5,15 @@ use std::collections::BTreeSet;
 use nordlicht_record::devices::Listed;
 use nordlicht_record::servers::{Copy, Stored};
 use nordlicht_record::{Entry, Fault, Micros, Outcome, Record, SECOND, Tally};
-use nordlicht_wire::{FeederId, Interval, SeatId, State, Values};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Interval, SeatId, State, Values};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::claims::Evidence;
 use crate::findings::{Findings, Kind, clock};
 use crate::health::{Health, Node, Role, gateways_gone};
-use crate::windows::{Account, Windows};
+use crate::past::Past;
+use crate::spans::DAWN;
+use crate::windows::{Account, WINDOW, Windows};
 
 /// The time that the cluster has to restore a lost copy.
 const RESTORE: Micros = 5 * SECOND;
@@ -40,6 +43,8 @@ struct Storage {
     copies_due: bool,
     /// The same for those on a gateway that never came back.
     restored_due: bool,
+    /// Earlier readings may be sealed, and their second copies not due again yet.
+    due_from: Micros,
     /// False if the scenario may have forced both copies into one site.
     sites_due: bool,
     /// What an acked reading is that no gateway was found to hold. Two that were not read may have it.
@@ -47,18 +52,28 @@ struct Storage {
     witnessed: bool,
 }
 
+/// The gateways ran at least until the API's last answer.
+pub fn ended(record: &Record) -> Micros {
+    record.published.iter().map(|row| row.at_us).fold(crate::throughput::ended(record), Micros::max)
+}
+
 pub fn check(
     record: &Record,
     windows: &Windows,
     health: &Health,
+    past: &Past,
     clock_error: Micros,
     findings: &mut Findings,
-) {
-    // The gateways ran at least until the API's last answer.
-    let ended =
-        record.published.iter().map(|row| row.at_us).fold(crate::throughput::ended(record), Micros::max);
-    let damaged = health.gateway_disks_damaged();
+) -> Evidence {
+    let ended = ended(record);
+    let damaged: Vec<_> = health.gateway_outages().filter(|it| it.damaged).map(|it| it.until).collect();
     let restorable = |at: &Micros| at + RESTORE <= ended && !health.no_saving.touches(ended - RESTORE, ended);
+    // Sealed files are copied later, and rot in them is found later still.
+    let (waiting, copying) = ((record.run.repair_after_s * 1e6) as Micros, past.copying_time(health));
+    let sealed_due = gateways_gone(&record.run).all(|(_, at)| restorable(&(at + waiting + copying)))
+        && damaged.iter().all(|at| restorable(&(at + copying)))
+        && health.gateway_outages().all(|outage| !outage.unnoticed);
+    let mut evidence = past.check_files(health, sealed_due, findings);
     let mut unread_replaced = true;
     for &gateway in &record.run.unread {
         let struck = |fault: &&Fault| Node(Role::Gateway, gateway).is_among(&fault.nodes);
@@ -70,6 +85,7 @@ pub fn check(
     }
     let storage = Storage {
         clock_error,
+        due_from: if sealed_due { DAWN } else { ended - HORIZON_WINDOWS as Micros * WINDOW },
         sites_due: !health.ever_one_site(),
         missing: if record.run.unread.len() < 2 { Kind::Lost } else { Kind::Unreadable },
         copies_due: unread_replaced && damaged.iter().all(restorable),
@@ -99,7 +115,12 @@ pub fn check(
             listing.unacked = Unacked { listed: listing.unacked.listed, ..Unacked::default() };
         }
         storage.check_window(account, stored, listing, findings);
+        if stored.readings - listing.unacked.stored.readings < account.acked.readings || stored.unreadable > 0
+        {
+            evidence.incomplete.insert(feeder);
+        }
     }
+    evidence
 }
 
 impl Storage {
@@ -157,7 +178,7 @@ impl Storage {
         match copies {
             [] if self.missing != Kind::Lost => None,
             [] => Some(format!("was acked at {acked}, but no gateway holds it")),
-            [only] if self.copies_due => {
+            [only] if self.copies_due && reading.sampled_us >= self.due_from => {
                 Some(format!("was acked, but only gateway:{} holds it", only.gateway))
             }
             _ if self.witnessed && synced + vanished < 2 => {
@@ -200,7 +221,7 @@ impl Storage {
         let single = stored.single.saturating_sub(listing.unacked.single + unlisted.unsigned_abs());
         let unacked_stored = (listing.unacked.stored.readings + unlisted).unsigned_abs();
         let unrestored = if self.restored_due { stored.unrestored.saturating_sub(unacked_stored) } else { 0 };
-        let single = if self.copies_due { single + unrestored } else { 0 };
+        let single = if self.copies_due && at >= self.due_from { single + unrestored } else { 0 };
         let early = if unacked_stored == 0 { self.acked_early(account, stored) } else { 0 };
         let one_site = stored.one_site.saturating_sub(unacked_stored) * u64::from(self.sites_due);
         findings.add(Kind::Lost, one_site, at, || {
@@ -258,4 +279,9 @@ pub fn place(feeder: FeederId, window: u64) -> String {
 
 fn describe(reading: &Listed) -> String {
     format!("{}, seat {}, slot {}", place(reading.feeder, reading.window), reading.seat, reading.slot)
+}
+
+/// The bytes of the logs' rows that are neither of a reading's first two copies.
+pub fn copied_bytes(record: &Record, bytes_each: Option<f64>) -> u64 {
+    (record.stored.iter().map(|row| row.copied).sum::<u64>() as f64 * bytes_each.unwrap_or(0.0)) as u64
 }

@@ -105,7 +105,7 @@ impl Verdict {
     }
 
     /// (subject, its figures).
-    pub(crate) fn figures(&self) -> [(&'static str, String); 5] {
+    pub(crate) fn figures(&self) -> [(&'static str, String); 6] {
         let Report { readings: r, grid, .. } = &self.report;
         let report = &self.report;
         let whole = |figure: f64| grouped(figure as u64);
@@ -136,11 +136,18 @@ impl Verdict {
             r.bytes_each.map(|bytes| format!("{bytes:.2} bytes each")),
             report.server_peak_rss_mb.map(|mb| format!("largest server {mb:.0} MB")),
         ];
+        let megabytes = |bytes: u64| format!("{:.1} MB", bytes as f64 / 1e6);
+        let copies = [
+            Some(format!("on one copy for {:.1} s", report.one_copy_s)),
+            Some(format!("{} copied", megabytes(report.copied_bytes))),
+            report.history_bytes.map(|bytes| format!("{} of history", megabytes(bytes))),
+        ];
         [
             ("control", listed(control)),
             ("readings", listed(counts.map(|(name, count)| Some(format!("{} {name}", grouped(count)))))),
             ("rate", listed(rates)),
             ("waits", listed(waits)),
+            ("copies", listed(copies)),
             ("cost", listed(cost)),
         ]
     }

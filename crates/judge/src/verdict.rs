@@ -9,11 +9,13 @@ use crate::findings::{Findings, Kind};
 use crate::frequency::TrueFrequency;
 use crate::health::Health;
 use crate::leases::Leases;
+use crate::past::Past;
 use crate::spans::Spans;
 use crate::tracking::Following;
 use crate::windows::Windows;
 use crate::{
-    Figure, Grid, Report, complete, edges, holds, lag, limits, storage, throughput, tracking, wrong_way,
+    Figure, Grid, Report, claims, complete, edges, holds, lag, limits, storage, throughput, tracking,
+    wrong_way,
 };
 
 const VOID_ABOVE: Micros = 5 * MILLISECOND;
@@ -63,7 +65,7 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     let (health, leases) = (Health::of(record), Leases::of(record));
     let (windows, truth) = (Windows::of(record), TrueFrequency::of(record));
     let aggregates = Aggregates::of(record, &windows);
-    let clock_error = clock_error(record);
+    let (past, clock_error) = (Past::of(record), clock_error(record));
 
     let lag = throughput::waits(record, Wait::Lag);
     let void = lag.percentile(99).is_some_and(|p99| p99 > VOID_ABOVE);
@@ -71,7 +73,9 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     let stall = lag.percentile(100).filter(|_| void).unwrap_or(0);
 
     let mut findings = Findings::default();
-    storage::check(record, &windows, &health, clock_error, &mut findings);
+    let evidence = storage::check(record, &windows, &health, &past, clock_error, &mut findings);
+    claims::check(record, &health, evidence, stall + clock_error, &mut findings);
+    past.check_minutes(health.can_settle(throughput::ended(record)), &mut findings);
     aggregates.check(&health, &mut findings);
     leases.check(record, clock_error, &mut findings);
     holds::check(record, &health, &leases, &truth, stall, &mut findings);
@@ -103,6 +107,9 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
         readings,
         window_age_p99_ms: aggregates.ages().percentile(99).map(Figure::ms),
         backlog_drain_s: throughput::backlog_drain(record, &health, readings.unacked).map(Figure::seconds),
+        one_copy_s: Figure::seconds(claims::longest_on_one_copy(record)),
+        copied_bytes: storage::copied_bytes(record, readings.bytes_each) + past.copied_bytes(),
+        history_bytes: past.bytes(),
         server_peak_rss_mb: run.processes.iter().map(|process| process.peak_rss_mb).reduce(f64::max),
         grid: truth.range(0, run.duration_us()),
     };

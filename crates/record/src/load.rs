@@ -7,7 +7,8 @@ use crate::devices::{
     Overdue, Response, Reversion, Shift, Step, Summary, Trip, WrongWay,
 };
 use crate::file::{read_json, write_json};
-use crate::servers::{Copy, Disk, Grant, Published, Stored};
+use crate::past::{PastFile, PastMinute, SealedCopy};
+use crate::servers::{Claim, Copy, Disk, Grant, Page, Published, Stored};
 use crate::{Error, Host, Micros, Run, Table, read_table, write_table};
 
 /// Declares [`Part`], so that each of its tables is read, written and shifted by being named once.
@@ -81,6 +82,11 @@ pub struct Record {
     pub stored: Vec<Stored>,
     pub copies: Vec<Copy>,
     pub disks: Vec<Disk>,
+    pub claims: Vec<Claim>,
+    pub pages: Vec<Page>,
+    pub sealed: Vec<SealedCopy>,
+    pub past_files: Vec<PastFile>,
+    pub past_minutes: Vec<PastMinute>,
 }
 
 impl Record {
@@ -105,6 +111,11 @@ impl Record {
                 grants: read_table(record)?,
                 published: read_table(record)?,
                 disks: read_table(record)?,
+                claims: read_table(record)?,
+                pages: read_table(record)?,
+                sealed: read_table(record)?,
+                past_files: run.history.map_or(Ok(Vec::new()), |_| read_table(record))?,
+                past_minutes: run.history.map_or(Ok(Vec::new()), |_| read_table(record))?,
                 parts: parts.into_iter().map(joined).collect::<Result<_, _>>()?,
                 stored: joined(stored)?,
                 copies: joined(copies)?,
@@ -119,6 +130,11 @@ impl Record {
         write_table(record, &self.stored)?;
         write_table(record, &self.copies)?;
         write_table(record, &self.disks)?;
+        write_table(record, &self.claims)?;
+        write_table(record, &self.pages)?;
+        write_table(record, &self.sealed)?;
+        write_table(record, &self.past_files)?;
+        write_table(record, &self.past_minutes)?;
         self.run.write(record)
     }
 
@@ -134,6 +150,9 @@ impl Record {
         shift_all(&mut self.published, by);
         shift_all(&mut self.stored, by);
         shift_all(&mut self.copies, by);
+        shift_all(&mut self.claims, by);
+        shift_all(&mut self.pages, by);
+        shift_all(&mut self.sealed, by);
         for grant in &mut self.grants {
             grant.shift(offset(&grant.host)?);
         }

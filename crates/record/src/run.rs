@@ -7,6 +7,7 @@ use nordlicht_wire::RegionId;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{read_json, write_json};
+use crate::past::History;
 use crate::{Error, Law, Micros};
 
 /// The version of the record's format.
@@ -41,6 +42,9 @@ pub struct Run {
     pub processes: Vec<Process>,
     /// Retention may have deleted the windows before this one.
     pub retained_from_window: u64,
+    pub history: Option<History>,
+    /// How long a gateway may be away before its sealed files are copied again.
+    pub repair_after_s: f64,
     /// The gateways whose storage some host could not read back.
     pub unread: BTreeSet<u16>,
 }

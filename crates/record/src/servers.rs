@@ -4,7 +4,7 @@ use nordlicht_wire::{FeederId, RegionId, SeatId};
 use serde::{Deserialize, Serialize};
 
 use crate::file::table;
-use crate::{Micros, Tally};
+use crate::{Micros, Numbers, Tally};
 
 /// One coordinator granted a lease. Renewals may be left out.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +47,36 @@ pub struct Published {
 }
 table!(Published, "published", at_us);
 
+/// What `/v1/status` said of the copies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub asked_us: Micros,
+    pub at_us: Micros,
+    pub aggregator: u16,
+    pub one_copy: Numbers,
+    pub no_copy: Numbers,
+    /// The feeders of all its `losses`.
+    pub lost: Numbers,
+    /// Each gateway's `pid`, or `-`, with spaces between them.
+    pub pids: String,
+}
+table!(Claim, "claims", asked_us, at_us);
+
+/// How many readings the API gave for some windows of a traced device.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub asked_us: Micros,
+    pub at_us: Micros,
+    pub aggregator: u16,
+    pub feeder: FeederId,
+    pub seat: SeatId,
+    pub from_window: u64,
+    pub until_window: u64,
+    pub readings: u64,
+    pub stale: bool,
+}
+table!(Page, "pages", asked_us, at_us);
+
 /// The union of what the gateways held of one feeder and window after the run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stored {
@@ -67,6 +97,8 @@ pub struct Stored {
     pub one_site: u64,
     /// Readings that several gateways held, but fewer than two were seen to fsync.
     pub unsynced: u64,
+    /// Rows of logs that are neither of a reading's first two copies.
+    pub copied: u64,
     /// Rows that repeat a reading within one gateway's log.
     pub repeats: u64,
     /// Rows whose values differ from another row of the same reading.

@@ -32,7 +32,7 @@ impl Entry {
 }
 
 #[inline(always)]
-const fn mix(value: u64) -> u64 {
+pub(crate) const fn mix(value: u64) -> u64 {
     let product = value.wrapping_add(1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
     product ^ product >> 32
 }

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use nordlicht_record::servers::{Copy, Disk, Grant, Published, Stored};
+use nordlicht_record::past::{PastFile, PastMinute, SealedCopy};
+use nordlicht_record::servers::{Claim, Copy, Disk, Grant, Page, Published, Stored};
 use nordlicht_record::{Fault, Micros, Part, Run, Table, read_table, write_table};
 
 use crate::play::{self, Folders, earlier_records};
@@ -41,9 +42,12 @@ pub fn collect(parts: &[PathBuf], out: &Path) -> Result<ExitCode> {
     let _lock = Folders::claim_results(out)?;
     let into = out.join("record");
     let mut tables = Tables::default();
-    tables.add(&first_record, &whole, &into)?;
+    tables.add(&first_record, &whole, 0, &into)?;
     fs::create_dir_all(&into)?;
-    fs::copy(Published::path(&first_record), Published::path(&into))?;
+    let of_the_past = whole.history.map(|_| [PastFile::path, PastMinute::path]).into_iter().flatten();
+    for path in [Published::path, Claim::path, Page::path].into_iter().chain(of_the_past) {
+        fs::copy(path(&first_record), path(&into))?;
+    }
     for (record, mut run) in records {
         // A host that was started again may have a new clock, so it counts as another.
         let clock = run.hosts[&run.host];
@@ -52,14 +56,15 @@ pub fn collect(parts: &[PathBuf], out: &Path) -> Result<ExitCode> {
             run.host.push('+');
         }
         whole.hosts.insert(run.host.clone(), clock);
-        tables.add(&record, &run, &into)?;
         let shift = whole.hosts[&whole.host].zero_us - clock.zero_us;
+        tables.add(&record, &run, shift, &into)?;
         merge(&mut whole, run, shift);
     }
     whole.write(&into)?;
     write_table(&into, &tables.grants)?;
     write_table(&into, &tables.stored)?;
     write_table(&into, &tables.copies)?;
+    write_table(&into, &tables.sealed)?;
     write_table(&into, &tables.disks.into_values().collect::<Vec<_>>())?;
     play::judge(out)
 }
@@ -69,11 +74,19 @@ struct Tables {
     grants: Vec<Grant>,
     stored: Vec<Stored>,
     copies: Vec<Copy>,
+    sealed: Vec<SealedCopy>,
     disks: BTreeMap<u16, Disk>,
 }
 
 impl Tables {
-    fn add(&mut self, record: &Path, run: &Run, into: &Path) -> Result<()> {
+    fn add(&mut self, record: &Path, run: &Run, shift: Micros, into: &Path) -> Result<()> {
+        // A host that lost power has read no file back.
+        if SealedCopy::path(record).exists() {
+            for mut copy in read_table::<SealedCopy>(record)? {
+                copy.shift(shift);
+                self.sealed.push(copy);
+            }
+        }
         self.grants
             .extend(read_table(record)?.into_iter().map(|grant| Grant { host: run.host.clone(), ..grant }));
         if run.parts.is_empty() {

@@ -15,6 +15,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use nordlicht_record::past::History;
 use nordlicht_runtime::{ClusterDir, provision, random};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,7 @@ struct Prepared {
     version: String,
     script: Script,
     hosts: Hosts,
+    history: Option<History>,
     crew_key: [u8; 32],
     root_keys: String,
 }
@@ -47,8 +49,15 @@ pub fn prepare(scenario: &Path, hosts: &Path, out: &Path) -> Result<ExitCode> {
     let scratch = tempfile::tempdir()?;
     provision(&rig::loopback_spec(&script.scenario)?, scratch.path())?;
     let root_keys = fs::read_to_string(scratch.path().join(ROOT_KEYS))?;
-    let prepared =
-        Prepared { version: env!("CARGO_PKG_VERSION").into(), script, hosts, crew_key: random(), root_keys };
+    let history = play::past::until_now(&script.scenario)?;
+    let prepared = Prepared {
+        version: env!("CARGO_PKG_VERSION").into(),
+        script,
+        hosts,
+        history,
+        crew_key: random(),
+        root_keys,
+    };
     write_private(&out.join(PREPARED), &serde_json::to_string(&prepared)?)?;
 
     println!("Copy {} to every host, and run on each:", out.display());
@@ -63,7 +72,7 @@ pub fn play(options: &DrillOptions, host: &str) -> Result<ExitCode> {
     let hint = || {
         format!("cannot read {}; with --host, give the folder that `nordlicht prepare` made", path.display())
     };
-    let Prepared { version, script, hosts, crew_key, root_keys } =
+    let Prepared { version, script, hosts, history, crew_key, root_keys } =
         serde_json::from_slice(&fs::read(&path).with_context(hint)?).with_context(hint)?;
     ensure!(
         version == env!("CARGO_PKG_VERSION"),
@@ -96,6 +105,7 @@ pub fn play(options: &DrillOptions, host: &str) -> Result<ExitCode> {
         script: &script,
         parts: &parts,
         me,
+        history,
         crew,
         cluster,
         folders: &folders,

@@ -1,7 +1,7 @@
 //! What a `kill` does to a node's data folder.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -46,7 +46,13 @@ pub fn empty(folder: &Path) -> Result<()> {
 fn copy(from: &Path, to: &Path) -> Result<()> {
     empty(to)?;
     for file in files(from)? {
-        fs::copy(&file.path, to.join(file.path.strip_prefix(from)?))?;
+        let target = to.join(file.path.strip_prefix(from)?);
+        // These never change in place, and a long past has gigabytes of them.
+        if file.path.extension().is_some_and(|extension| extension == "sealed" || extension == "windows") {
+            fs::hard_link(&file.path, target)?;
+        } else {
+            fs::copy(&file.path, target)?;
+        }
     }
     Ok(())
 }
@@ -59,14 +65,14 @@ fn tear(data: &Path) -> Result<()> {
         .filter(|file| file.size > 0)
         .max_by_key(|file| (is_readings(file), file.modified));
     if let Some(file) = newest {
-        File::options().write(true).open(file.path)?.set_len(file.size.saturating_sub(TORN_BYTES))?;
+        open_alone(&file.path)?.set_len(file.size.saturating_sub(TORN_BYTES))?;
     }
     Ok(())
 }
 
 fn corrupt(data: &Path, draws: Draws) -> Result<()> {
     for (number, found) in (0..).zip(files(data)?).filter(|(_, found)| found.size > 0) {
-        let file = File::options().read(true).write(true).open(&found.path)?;
+        let file = open_alone(&found.path)?;
         for flip in 0..FLIPS_PER_FILE {
             let bit = draws.fork(number).below(flip, found.size * 8);
             let mut byte = [0];
@@ -75,6 +81,16 @@ fn corrupt(data: &Path, draws: Draws) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// For writing, without harm to another disk that shares the file.
+fn open_alone(path: &Path) -> Result<File> {
+    if fs::metadata(path)?.nlink() > 1 {
+        let own = path.with_added_extension("own");
+        fs::copy(path, &own)?;
+        fs::rename(own, path)?;
+    }
+    Ok(File::options().read(true).write(true).open(path)?)
 }
 
 #[derive(PartialEq)]

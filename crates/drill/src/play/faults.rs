@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::Result;
-use nordlicht_core::NodeId;
+use nordlicht_core::{NodeId, Role};
 use nordlicht_record::Micros;
 use nordlicht_scenario::{Action, DiskAtRestart, MAX_DRAIN_S, NodeEffect, Occurrence, Scenario, Selector};
 use nordlicht_simulator::protocol::Order;
@@ -45,6 +45,8 @@ pub struct Faults<'a> {
     strikes: BTreeMap<usize, Strikes>,
     /// When a fault last began or ended, on this host's clock.
     pub changed_at: Micros,
+    /// The same for the faults of gateways.
+    pub gateway_changed_at: Micros,
 }
 
 impl<'a> Faults<'a> {
@@ -63,8 +65,15 @@ impl<'a> Faults<'a> {
         unresolved.sort_unstable();
 
         let (turns, unresolved) = (turns.into(), unresolved.into());
-        let mut faults =
-            Self { setup, occurrences, turns, unresolved, strikes: BTreeMap::new(), changed_at: 0 };
+        let mut faults = Self {
+            setup,
+            occurrences,
+            turns,
+            unresolved,
+            strikes: BTreeMap::new(),
+            changed_at: 0,
+            gateway_changed_at: 0,
+        };
         for fault in known {
             let resolver = Resolver { scenario, view: &View::default(), under_fault: BTreeSet::new() };
             faults.learn(fault.index, resolver.resolve(fault));
@@ -121,6 +130,11 @@ impl<'a> Faults<'a> {
             }
             self.turns.pop_front();
             self.changed_at = now();
+            let (Turn::Begin(occurrence) | Turn::End(occurrence)) = turn;
+            let struck = &self.strikes[&self.occurrences[occurrence].fault].on_servers;
+            if struck.iter().any(|(node, _)| node.role == Role::Gateway) {
+                self.gateway_changed_at = now();
+            }
         }
         Ok(())
     }

@@ -18,6 +18,9 @@ use super::servers::News;
 use crate::now;
 use crate::rig::view::View;
 
+/// The product's default, as its manual gives it.
+const REPAIR_AFTER_S: f64 = 600.0;
+
 pub struct Ledger {
     pub run: Run,
     /// Where each occurrence is in the run's faults.
@@ -55,6 +58,8 @@ impl Ledger {
             sites,
             regions: scenario.fleet.regions,
             laws: (0..scenario.fleet.regions).map(law).collect(),
+            history: setup.history,
+            repair_after_s: scenario.repair_after_s.map_or(REPAIR_AFTER_S, f64::ceil),
             ..Run::default()
         };
         let open = |name| File::options().create(true).append(true).open(setup.folders.logs.join(name));

@@ -1,11 +1,13 @@
 //! `nordlicht drill`: one host's part in a scenario, from the first process to the verdict.
 
+mod claims;
 mod damage;
 mod enrol;
 mod faults;
 mod folders;
 mod island;
 mod ledger;
+pub mod past;
 mod read_back;
 mod resolve;
 mod run;
@@ -20,6 +22,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use nordlicht_core::NodeId;
+use nordlicht_record::past::History;
 use nordlicht_runtime::{ClusterDir, ClusterSpec, provision};
 use nordlicht_scenario::Scenario;
 use nordlicht_wire::FeederId;
@@ -67,6 +70,7 @@ pub struct Setup<'a> {
     /// The first host leads the drill.
     pub parts: &'a [Part],
     pub me: usize,
+    pub history: Option<History>,
     pub crew: Crew,
     pub cluster: ClusterDir,
     pub folders: &'a Folders,
@@ -89,6 +93,7 @@ pub fn on_this_machine(options: &DrillOptions) -> Result<ExitCode> {
         script: &script,
         parts: &[part],
         me: 0,
+        history: past::until_now(scenario)?,
         crew: Crew::alone(),
         cluster,
         folders: &folders,

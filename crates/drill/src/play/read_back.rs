@@ -8,14 +8,19 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use nordlicht_aggregator::client::{self, Client, Scope};
-use nordlicht_aggregator::reply::{BlockPage, Step};
-use nordlicht_core::{NodeState, Role};
+use nordlicht_aggregator::reply::{Aggregate, BlockPage, Step};
+use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_judge::GatewayFolder;
+use nordlicht_record::past::PastMinute;
+use nordlicht_record::{read_table, write_table};
 use nordlicht_runtime::RealDisk;
+use nordlicht_scenario::Draws;
 use nordlicht_store::{Block, Retention, Store};
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, WINDOW_MS, Window};
+use rayon::prelude::*;
 
 use super::Setup;
+use super::past::MINUTE;
 use super::watch::Watch;
 use crate::now;
 
@@ -23,6 +28,7 @@ use crate::now;
 const FETCHES_PER_AGGREGATOR: usize = 16;
 /// How often a page is asked for before it counts as unreadable.
 const TRIES: u32 = 4;
+const FINE_MINUTES: u64 = 8;
 
 /// What the aggregators that answer, and are in touch with the gateways, have counted.
 #[derive(Clone, PartialEq)]
@@ -69,27 +75,86 @@ pub fn windows(watch: &mut Watch, aggregators: &[usize], range: Range<Window>, s
     let chosen =
         aggregators.get(seed as usize % aggregators.len().max(1)).map(|&index| (index, Scope::Feeders));
     for (index, scope) in chosen.into_iter().chain(aggregators.iter().map(|&index| (index, Scope::Regions))) {
-        let (client, mut next) = (watch.client.only(index), Some(range.start));
-        while let Some(from) = next {
-            let page = persist(|| {
-                client.window_pages(scope, &[], from..range.end, Step::Window).next().transpose()
-            })?
-            .unwrap_or_default();
-            watch.write(now(), index as u16, scope, &page.windows, true)?;
-            next = page.next.map(Window::of_ms);
-        }
+        each_page(&watch.client.only(index), scope, range.clone(), Step::Window, |windows| {
+            watch.write(now(), index as u16, scope, windows, true)
+        })?;
     }
     Ok(())
 }
 
-/// The gateways must have stopped.
-pub fn local_storage(setup: &Setup) -> Result<()> {
-    let gateways = setup.script.scenario.cluster.with_role(Role::Gateway).map(|node| GatewayFolder {
+/// Adds to the record's minutes of the past what each of `aggregators` makes of them: all in minutes, and a few
+/// from the finer steps.
+pub fn past_minutes(setup: &Setup, client: &Client, aggregators: &[usize]) -> Result<()> {
+    let Some(history) = setup.history else { return Ok(()) };
+    let mut rows: Vec<PastMinute> = read_table(&setup.folders.record)?;
+    let draws = Draws::new(setup.script.scenario.seed, "minutes");
+    let few =
+        (0..FINE_MINUTES).map(|index| Window(rows[draws.below(index, rows.len() as u64) as usize].window));
+    let finer = few.flat_map(|from| [Step::Window, Step::Second].map(|step| (step, from..from.plus(MINUTE))));
+    let all = (Step::Minute, Window(history.from_window)..Window(history.until_window));
+    let queries: Vec<_> = [all].into_iter().chain(finer).collect();
+    let ask = |index: usize| {
+        let mut rows = Vec::new();
+        for (step, range) in &queries {
+            let mut sums = BTreeMap::new();
+            each_page(&client.only(index), Scope::Regions, range.clone(), *step, |windows| {
+                for it in windows {
+                    let (region, window) = (it.id, it.window().0 - it.window().0 % MINUTE);
+                    let (aggregator, step_ms) = (Some(index as u16), step.windows() * WINDOW_MS);
+                    let empty = PastMinute { aggregator, step_ms, region, window, ..PastMinute::default() };
+                    let sum = sums.entry((window, region)).or_insert(empty);
+                    sum.readings += it.revision as i64;
+                    sum.watt_eighths += it.watt_eighths;
+                    sum.frequency_sum_mhz += it.frequency_sum_mhz as i64;
+                    sum.stale |= it.stale;
+                }
+                Ok(())
+            })?;
+            rows.extend(sums.into_values());
+        }
+        anyhow::Ok(rows)
+    };
+    let answers: Vec<_> = aggregators.par_iter().map(|&index| ask(index)).collect();
+    rows.extend(answers.iter().flatten().flatten());
+    write_table(&setup.folders.record, &rows)?;
+    answers.into_iter().try_for_each(|answer| answer.map(drop))
+}
+
+fn each_page(
+    client: &Client,
+    scope: Scope,
+    range: Range<Window>,
+    step: Step,
+    mut take: impl FnMut(&[Aggregate]) -> Result<()>,
+) -> Result<()> {
+    let mut next = Some(range.start);
+    while let Some(from) = next {
+        let page = persist(|| client.window_pages(scope, &[], from..range.end, step).next().transpose())?;
+        let page = page.unwrap_or_default();
+        take(&page.windows)?;
+        next = page.next.map(Window::of_ms);
+    }
+    Ok(())
+}
+
+fn gateways_here(setup: &Setup) -> Vec<GatewayFolder> {
+    let gateways = setup.parts[setup.me].nodes.iter().filter(|node| node.role == Role::Gateway);
+    let folder = |&node: &NodeId| GatewayFolder {
         gateway: node.index,
         data: setup.cluster.data_path(node),
         witness: Some(setup.cluster.drill_control(node).witness_path()),
-    });
-    nordlicht_judge::read_back(&setup.folders.record, &gateways.collect::<Vec<_>>())
+    };
+    gateways.map(folder).collect()
+}
+
+/// The gateways must have stopped.
+pub fn local_storage(setup: &Setup) -> Result<()> {
+    nordlicht_judge::read_back(&setup.folders.record, &gateways_here(setup))
+}
+
+/// Every host reads those of its own gateways, once they have stopped.
+pub fn sealed_files(setup: &Setup) -> Result<()> {
+    nordlicht_judge::read_sealed(&setup.folders.record, &gateways_here(setup))
 }
 
 /// On several hosts, each reads its own simulator's feeders. It fetches their blocks from every running gateway
@@ -107,7 +172,8 @@ pub fn remote_storage(setup: &Setup) -> Result<BTreeMap<u16, String>> {
         ensure!(node.is_some_and(|node| node.state != NodeState::Down), "it is down");
         ensure!(!aggregators.is_empty(), "no aggregator answers");
         let data = setup.cluster.path.join(format!("fetched/{gateway}"));
-        let windows = Window(0)..Window::of_ms(nodes.time).plus(1);
+        let windows = Window(setup.history.map_or(0, |history| history.until_window))
+            ..Window::of_ms(nodes.time).plus(1);
         fetch(&aggregators[aggregator % aggregators.len()], gateway, feeders, &windows, &data)?;
         Ok(GatewayFolder { gateway, data, witness: None })
     };

@@ -12,13 +12,19 @@ struct Witnessed {
     t_us: Micros,
     event: String,
     file: String,
+    #[serde(default)]
     from: u64,
+    #[serde(default)]
     to: u64,
 }
 
-/// By file: (end, time) of each fsync that reached further than all before it. Logs only grow at the end.
 #[derive(Default)]
-pub struct Fsyncs(BTreeMap<String, Vec<(u64, Micros)>>);
+pub struct Fsyncs {
+    /// By file: (end, time) of each fsync that reached further than all before it. Logs only grow at the end.
+    ends: BTreeMap<String, Vec<(u64, Micros)>>,
+    /// Each time that a file's name became durable.
+    pub named: Vec<(String, Micros)>,
+}
 
 impl Fsyncs {
     pub fn read(witness: &Path) -> anyhow::Result<Self> {
@@ -29,17 +35,25 @@ impl Fsyncs {
         // Other kinds of line don't parse, and neither does one that a power cut left unfinished.
         let lines = text.split(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
         let mut fsyncs = Self::default();
-        for line in lines.filter(|line: &Witnessed| line.event == "synced" && line.from < line.to) {
-            let ends = fsyncs.0.entry(line.file).or_default();
-            if ends.last().is_none_or(|(end, _)| *end < line.to) {
-                ends.push((line.to, line.t_us));
+        for Witnessed { t_us, event, file, from, to } in lines {
+            match event.as_str() {
+                "synced" if from < to => {
+                    let ends = fsyncs.ends.entry(file).or_default();
+                    if ends.last().is_none_or(|(end, _)| *end < to) {
+                        ends.push((to, t_us));
+                    }
+                }
+                // A gateway that has lost its disk uses the same names again.
+                "created" => drop(fsyncs.ends.remove(&file)),
+                "named" => fsyncs.named.push((file, t_us)),
+                _ => {}
             }
         }
         Ok(fsyncs)
     }
 
     pub fn first_covering(&self, file: &str, offset: u64) -> Option<Micros> {
-        let ends = self.0.get(file)?;
+        let ends = self.ends.get(file)?;
         ends.get(ends.partition_point(|(end, _)| *end <= offset)).map(|(_, time)| *time)
     }
 }

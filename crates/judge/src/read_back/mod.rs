@@ -4,9 +4,10 @@
 //! The sums and checksums are made here, from the decoded rows.
 
 mod fsyncs;
+mod sealed;
 mod union;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -16,11 +17,12 @@ use nordlicht_record::devices::Listed;
 use nordlicht_record::servers::{Copy, Disk, Stored};
 use nordlicht_record::{Part, Run, read_table, write_table};
 use nordlicht_runtime::RealDisk;
-use nordlicht_store::{Block, Location, Span, locate_blocks};
+use nordlicht_store::{Block, Location, SealedFile, Span, locate_blocks_after};
 use nordlicht_wire::{FeederId, Window};
 use rayon::prelude::*;
 
 use self::fsyncs::Fsyncs;
+pub use self::sealed::read_sealed;
 use self::union::{Holder, Union};
 
 pub struct GatewayFolder {
@@ -49,8 +51,9 @@ pub fn read_back(record: &Path, gateways: &[GatewayFolder]) -> anyhow::Result<()
     let run = Run::read(record)?;
     let listed = run.parts.par_iter().map(|part| read_table(&Part::folder(record, part)));
     let listed: Vec<Vec<Listed>> = listed.collect::<Result<_, _>>()?;
+    let past_until = Window(run.history.map_or(0, |history| history.until_window));
     let open = |folder: &GatewayFolder| {
-        Log::open(folder).with_context(|| format!("cannot read back {}", folder.data.display()))
+        Log::open(folder, past_until).with_context(|| format!("cannot read back {}", folder.data.display()))
     };
     let logs: Vec<_> = gateways.par_iter().map(open).collect::<Result<_, _>>()?;
 
@@ -65,11 +68,9 @@ pub fn read_back(record: &Path, gateways: &[GatewayFolder]) -> anyhow::Result<()
             job.listed.push(reading);
         }
     }
-    let gone: Vec<_> = crate::health::gateways_gone(&run).map(|(gateway, _)| gateway).collect();
-    let results = jobs.par_iter().map_init(
-        || Union::new(gone.clone(), run.sites),
-        |union, (&(feeder, span), job)| job.run(union, feeder, span),
-    );
+    let results = jobs
+        .par_iter()
+        .map_init(|| Union::new(&run), |union, (&(feeder, span), job)| job.run(union, feeder, span));
     let (stored, copies): (Vec<_>, Vec<_>) = results.collect::<anyhow::Result<Vec<_>>>()?.into_iter().unzip();
 
     let written =
@@ -79,23 +80,31 @@ pub fn read_back(record: &Path, gateways: &[GatewayFolder]) -> anyhow::Result<()
 }
 
 impl Log {
-    fn open(folder: &GatewayFolder) -> anyhow::Result<Self> {
+    /// The sealed files of the past are left to [`read_sealed`].
+    fn open(folder: &GatewayFolder, past_until: Window) -> anyhow::Result<Self> {
         let disk = RealDisk::open(&folder.data)?;
-        let blocks = locate_blocks(&disk)?;
+        let blocks = locate_blocks_after(&disk, past_until)?;
+        let with_blocks: BTreeSet<_> = blocks.iter().map(|block| &*block.file).collect();
         let (mut files, mut bytes, mut segment_bytes) = (BTreeMap::new(), 0, 0);
         for name in disk.list()?.into_iter().filter(|name| name.starts_with("readings-")) {
+            if SealedFile::named(&name).is_some_and(|(id, _)| id.until <= past_until)
+                || name.ends_with(".draft")
+            {
+                continue;
+            }
             let file = disk.open(&name)?;
             bytes += file.size()?;
-            if name.ends_with(".seg") {
-                segment_bytes += file.size()?;
+            segment_bytes += if name.ends_with(".seg") { file.size()? } else { 0 };
+            if with_blocks.contains(name.as_str()) {
                 files.insert(name.into(), file);
             }
         }
+        let in_segments = blocks.iter().filter(|block| block.file.ends_with(".seg"));
         let disk = Disk {
             gateway: folder.gateway,
             bytes,
             rows: blocks.iter().map(|block| u64::from(block.readings)).sum(),
-            damaged_bytes: segment_bytes - blocks.iter().map(|block| u64::from(block.len)).sum::<u64>(),
+            damaged_bytes: segment_bytes - in_segments.map(|block| u64::from(block.len)).sum::<u64>(),
             witnessed: folder.witness.is_some(),
         };
         let fsyncs = folder.witness.as_deref().map(Fsyncs::read).transpose()?.unwrap_or_default();
@@ -121,7 +130,9 @@ impl Job<'_> {
         for &(log, block) in &self.blocks {
             let gateway = log.disk.gateway;
             let bytes = log.read(block).with_context(|| format!("gateway:{gateway}, {}", block.file))?;
+            // A sealed file doesn't tell when its readings were first fsynced, so they get the earliest time.
             let synced = log.fsyncs.first_covering(&block.file, block.offset + u64::from(block.len) - 1);
+            let synced = if block.file.ends_with(".seg") { synced } else { Some(0) };
             distinct.entry(bytes).or_default().push(Holder { gateway, synced });
         }
         union.restart(feeder, span);

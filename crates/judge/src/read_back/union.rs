@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use nordlicht_record::devices::Listed;
 use nordlicht_record::servers::{Copy, Stored};
-use nordlicht_record::{Entry, Micros, Tally};
+use nordlicht_record::{Entry, Micros, Run, Tally};
 use nordlicht_store::{Row, Span};
 use nordlicht_wire::{FeederId, Interval, Values};
 use rustc_hash::FxHashMap;
+
+use crate::health::{gateway_outages, gateways_gone};
 
 const SLOTS: usize = 8;
 
@@ -30,6 +32,8 @@ struct Held {
 pub struct Union {
     /// The gateways that the scenario halted for good.
     gone: Vec<u16>,
+    /// When each gateway with a damaged disk was killed.
+    damaged: Vec<(u16, Micros)>,
     sites: u16,
     feeder: FeederId,
     first_window: u64,
@@ -42,8 +46,10 @@ pub struct Union {
 }
 
 impl Union {
-    pub fn new(gone: Vec<u16>, sites: u16) -> Self {
-        Self { gone, sites, ..Self::default() }
+    pub fn new(run: &Run) -> Self {
+        let gone = gateways_gone(run).map(|(gateway, _)| gateway).collect();
+        let damaged = gateway_outages(run).filter(|it| it.damaged).map(|it| (it.gateway, it.from)).collect();
+        Self { gone, damaged, sites: run.sites, ..Self::default() }
     }
 
     /// Empties it, and keeps its memory.
@@ -134,6 +140,13 @@ impl Union {
                 1 => stored.unrestored += readings,
                 _ => stored.one_site += readings * u64::from(in_one_site),
             }
+            // Those that a damaged disk got back are copies too, though they may be one of two.
+            let refilled = gateways.iter().filter(|holder| {
+                let between = |at| times.first().is_some_and(|first| *first < at) && holder.synced > Some(at);
+                self.damaged.iter().any(|&(gateway, at)| gateway == holder.gateway && between(at))
+            });
+            let in_logs = gateways.iter().filter(|holder| holder.synced != Some(0)).count();
+            stored.copied += readings * refilled.count().max(in_logs.saturating_sub(2)) as u64;
             stored.unsynced += readings * u64::from(gateways.len() > 1 && times.len() < 2);
             stored.synced_us = stored.synced_us.max(times.get(1).copied());
             all_gateways.extend(gateways.iter().map(|holder| holder.gateway));

@@ -30,14 +30,14 @@ fn a_clean_record_passes_with_the_staged_figures() {
         "safe": true, "live": true, "on_time": true, "void": false, "simulator_lag_p99_ms": 0.0,
         "violations": { "lost": 0, "double_counted": 0, "invented": 0, "wrong_totals": 0, "wrong_coverage": 0,
             "deposed_applied": 0, "out_of_order_applied": 0, "epoch_reused": 0, "held_past_lease": 0,
-            "false_activations": 0, "wrong_way": 0, "crashes": 0 },
+            "false_activations": 0, "wrong_way": 0, "false_health": 0, "crashes": 0 },
         "edges": [edge(1.0), edge(3.0)], "loop_p99_ms": 39.0, "lag_p99_ms": null, "wrong_way_ms": 39.0,
         "tracking": 1.0, "takeover_ms": null,
         "over_limit_s": 0.0, "needless_reversions": 0,
         "readings": { "sampled": 8000, "acked": 8000, "refused": 0, "unacked": 0, "acked_per_s": 1000.0,
             "peak_offered_per_s": 1000, "per_datagram": 1.0, "ack_p99_ms": null, "bytes_each": null,
             "per_server_cpu_s": 16000.0 },
-        "window_age_p99_ms": 100.0, "backlog_drain_s": null, "server_peak_rss_mb": 40.0,
+        "window_age_p99_ms": 100.0, "backlog_drain_s": null, "one_copy_s": 0.0, "copied_bytes": 0, "history_bytes": null, "server_peak_rss_mb": 40.0,
         "grid": { "min_hz": 49.7, "max_hz": 50.0 },
     });
     assert_eq!(report, expected);
@@ -52,7 +52,7 @@ fn a_missing_or_truncated_file_is_an_error_that_names_it() {
     let folders = ["record", "record/devices/part-1"].map(|folder| dir.path().join(folder));
     let entries = folders.iter().flat_map(|folder| folder.read_dir().unwrap());
     let files: Vec<_> = entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
-    assert_eq!(files.len(), 25);
+    assert_eq!(files.len(), 28);
     for path in files {
         let (whole, name) = (std::fs::read(&path).unwrap(), path.to_str().unwrap());
         for kept in [0, whole.len() / 2, whole.len() - 2] {

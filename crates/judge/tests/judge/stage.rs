@@ -9,8 +9,8 @@ use std::fmt::Write;
 use std::path::Path;
 use std::sync::Arc;
 
-use nordlicht_judge::{GatewayFolder, Verdict, judge, read_back};
-use nordlicht_record::servers::{Grant, Published};
+use nordlicht_judge::{GatewayFolder, Verdict, judge, read_back, read_sealed};
+use nordlicht_record::servers::{Claim, Grant, Page, Published};
 use nordlicht_record::*;
 use nordlicht_runtime::RealDisk;
 use nordlicht_store::{Encoder, Retention, Row, Store};
@@ -141,7 +141,11 @@ impl Stage {
         run.write(&record).unwrap();
         write_table(&record, &grants(1, 0, -900)).unwrap();
         write_table(&record, &published(&blocks)).unwrap();
-        read_back(&record, &[0, 1].map(|gateway| self.store(dir, gateway, &blocks))).unwrap();
+        write_table::<Claim>(&record, &[]).unwrap();
+        write_table::<Page>(&record, &[]).unwrap();
+        let gateways = [0, 1].map(|gateway| self.store(dir, gateway, &blocks));
+        read_back(&record, &gateways).unwrap();
+        read_sealed(&record, &gateways).unwrap();
     }
 
     /// Host 0 has feeders 0 and 1, and host 1 the others. Each has its share of both regions.

@@ -9,6 +9,7 @@ use nordlicht_wire::{WINDOW_MS, Window};
 
 use super::Drill;
 use crate::hosts::crew::{Cue, Stage};
+use crate::play::claims::Claims;
 use crate::play::read_back::{self, Count};
 use crate::play::watch::Watch;
 use crate::play::{Part, enrol};
@@ -20,6 +21,8 @@ const WARM_UP: Micros = 60 * SECOND;
 const WARM_UP_HOSTS: Micros = 600 * SECOND;
 /// How long the aggregators may take to agree, and a lost copy to be restored, once the backlog has drained.
 const SETTLE: Micros = 10 * SECOND;
+/// Readings, at a rate somewhat below the one that the judge demands.
+const REPAIRED_PER_US: u64 = 8;
 const READ_WITHIN_S: u64 = 120;
 
 impl Drill<'_> {
@@ -86,6 +89,7 @@ impl Drill<'_> {
         self.wait(zero - notice, |_| false)?;
         self.ledger.set_feeders(&self.view);
         self.ledger.say(&format!("steady; time 0 is {:.3} s since 1970", (zero + since_1970) as f64 / 1e6));
+        self.claims = self.watch.as_ref().map(|watch| Claims::start(self.setup, &watch.client));
         self.crew.start_at(zero);
         Ok(zero)
     }
@@ -124,7 +128,8 @@ impl Drill<'_> {
             (watch.client.clone(), watch.windows_seen.context("no window was published")?);
         watch.set_eager(true);
         let since = now();
-        self.wait(since + SETTLE, |drill| drill.view.two_copies_at > Some(since))?;
+        self.claims.iter().for_each(|claims| claims.set_alert(false));
+        self.wait(since + SETTLE + self.repair_time(), |drill| drill.view.two_copies_at > Some(since))?;
         let count = self.settle(first)?;
 
         let watch = self.watch.as_mut().context("the first host watches")?;
@@ -142,7 +147,19 @@ impl Drill<'_> {
         if let Err(error) = read_back::windows(watch, &aggregators, range, self.scenario.seed) {
             self.ledger.say(&format!("cannot read the windows back: {error:#}"));
         }
-        Ok(())
+        if let Err(error) = read_back::past_minutes(self.setup, &client, &aggregators) {
+            self.ledger.say(&format!("cannot read the past's windows back: {error:#}"));
+        }
+        self.claims.take().map_or(Ok(()), |claims| claims.finish(&aggregators, &self.setup.folders.record))
+    }
+
+    /// How long the drill waits for the past to be copied again, if the scenario asks for that to be soon.
+    fn repair_time(&self) -> Micros {
+        let soon = self.scenario.repair_after_s.filter(|&seconds| seconds <= self.scenario.duration_s);
+        let (Some(history), Some(after_s)) = (self.setup.history, soon) else { return 0 };
+        let readings =
+            history.windows_in(0..u64::MAX).count() as u64 * u64::from(self.scenario.fleet.devices);
+        micros(after_s) + (readings / REPAIRED_PER_US) as Micros
     }
 
     /// Waits until the aggregators agree and their count has stopped changing, or for too long.

@@ -10,6 +10,7 @@ use nordlicht_scenario::Scenario;
 use nordlicht_simulator::plan::Plan;
 use nordlicht_simulator::protocol::{Event, Order};
 
+use super::claims::Claims;
 use super::faults::{self, Faults};
 use super::island::Islands;
 use super::ledger::Ledger;
@@ -18,7 +19,7 @@ use super::servers::Servers;
 use super::starving::Starving;
 use super::watch::Watch;
 use super::witness::Witnesses;
-use super::{Part, Setup};
+use super::{Part, Setup, past};
 use crate::hosts::crew::{Crew, Cue, Stage};
 use crate::rig::simulator::{self, Simulator};
 use crate::rig::view::View;
@@ -26,6 +27,8 @@ use crate::{micros, now};
 
 const TURN: Micros = 5_000;
 const ISLAND_TURN: Micros = 1_000;
+/// How long the cluster's claims are watched closely after a gateway's fault has begun or ended.
+const ALERT: Micros = 3 * SECOND;
 /// How long a host goes on without the first, once it has heard from it.
 const ABANDONED: Micros = 120 * SECOND;
 
@@ -39,6 +42,8 @@ struct Drill<'a> {
     starving: Starving,
     /// Only on the first host.
     watch: Option<Watch>,
+    /// The same, from time 0.
+    claims: Option<Claims>,
     view: View,
     witnesses: Witnesses,
     faults: Faults<'a>,
@@ -56,6 +61,13 @@ struct Drill<'a> {
 /// Leaves this host's part of the record, and no process.
 pub fn run(setup: &Setup) -> Result<()> {
     let (part, crew) = (&setup.parts[setup.me], &setup.crew);
+    let mut ledger = Ledger::new(setup)?;
+    if let Some(history) = setup.history.filter(|_| crew.cue() < Cue::Play) {
+        let since = now();
+        ledger.say("writing the past");
+        past::write(setup, history).inspect_err(|_| give_up(crew))?;
+        ledger.say(&format!("wrote it in {:.1} s", (now() - since) as f64 / 1e6));
+    }
     let mut drill = Drill {
         setup,
         scenario: &setup.script.scenario,
@@ -63,7 +75,8 @@ pub fn run(setup: &Setup) -> Result<()> {
         crew,
         witnesses: Witnesses::follow(&setup.cluster, &part.nodes, &part.host),
         faults: Faults::new(setup),
-        ledger: Ledger::new(setup)?,
+        ledger,
+        claims: None,
         servers: Servers::start(setup)?,
         simulator: None,
         starving: Starving::default(),
@@ -79,7 +92,16 @@ pub fn run(setup: &Setup) -> Result<()> {
     drill.ledger.say(&format!("{}: started {} nodes", setup.script.name, part.nodes.len()));
     let outcome = if crew.is_first() { drill.lead() } else { drill.follow() };
     drill.take_leave(outcome.is_ok());
-    outcome
+    outcome.and_then(|()| read_back::sealed_files(setup))
+}
+
+/// Lets the other hosts know, before this one has started anything.
+fn give_up(crew: &Crew) {
+    crew.reach(Stage::Failed);
+    if crew.is_first() {
+        crew.give(Cue::Abandon);
+    }
+    std::thread::sleep(Duration::from_millis(200));
 }
 
 impl Drill<'_> {
@@ -239,6 +261,9 @@ impl Drill<'_> {
         self.faults.carry_out(t, &mut stage)?;
         if let Some(watch) = &self.watch {
             watch.set_eager(resolution.is_some_and(|due| due - t < SECOND));
+        }
+        if let Some(claims) = &self.claims {
+            claims.set_alert(now() - self.faults.gateway_changed_at < ALERT);
         }
         match &self.simulator {
             Some(simulator) if self.sampling => self.islands.advance(t, &self.scenario.grid, simulator),

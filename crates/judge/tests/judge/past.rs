@@ -1,0 +1,84 @@
+//! The past counts as acked.
+
+use nordlicht_judge::Verdict;
+use nordlicht_record::past::{History, PastFile, PastMinute, SealedCopy};
+use nordlicht_record::servers::Disk;
+use nordlicht_record::{Fault, Numbers, Record};
+
+use crate::claims::claim;
+use crate::stage::{Stage, fault, found, judged};
+
+fn copy(gateway: u16, named_ms: Option<i64>) -> SealedCopy {
+    let named_us = named_ms.map(|ms| ms * 1000);
+    SealedCopy { gateway, file: "f".into(), bytes: 1000, named_us, kept: true, readings: 50, checksum: 7 }
+}
+
+/// With one file of feeder 0, on gateways 2 and 3. The run's own readings are on 0 and 1.
+fn with_past(doctor: impl FnOnce(&mut Record)) -> Verdict {
+    judged(Stage::default(), |record| {
+        record.run.history = Some(History { from_window: 300, until_window: 600, every: 300 });
+        record.run.cluster.gateways = 4;
+        record.disks.extend([2, 3].map(|gateway| Disk { gateway, ..record.disks[0] }));
+        let (feeders, gateways) = (Numbers(vec![0]), Numbers(vec![2, 3]));
+        record.past_files = vec![PastFile {
+            file: "f".into(),
+            from_window: 300,
+            feeders,
+            gateways,
+            readings: 50,
+            checksum: 7,
+        }];
+        let minute = PastMinute { window: 300, readings: 50, ..PastMinute::default() };
+        record.past_minutes = vec![minute, PastMinute { aggregator: Some(0), ..minute }];
+        record.sealed = vec![copy(2, None), copy(3, None)];
+        doctor(record);
+    })
+}
+
+fn kill_for_good(record: &mut Record, nodes: &[&str]) {
+    record.run.faults = vec![Fault { until_us: None, ..fault("kill", nodes, 1000..1000) }];
+}
+
+#[test]
+fn each_file_stays_whole_on_two_gateways_in_two_sites() {
+    let report = with_past(|_| {}).report;
+    assert_eq!(
+        (report.safe, report.live, report.history_bytes, report.copied_bytes),
+        (true, true, Some(1000), 0)
+    );
+    assert_eq!(found(&with_past(|record| record.sealed[0].kept = false)), [("lost", 50)]);
+    assert_eq!(found(&with_past(|record| record.sealed[0].readings = 49)), [("lost", 50)]);
+    assert_eq!(found(&with_past(|record| record.sealed[0].checksum = 8)), [("lost", 50), ("invented", 1)]);
+    let in_one_site = with_past(|record| (record.run.sites, record.sealed[1]) = (2, copy(0, Some(100))));
+    assert_eq!(found(&in_one_site), [("lost", 50)]);
+    assert_eq!(
+        found(&with_past(|record| kill_for_good(record, &["gateway:2", "gateway:3"]))),
+        [("unreadable", 50)]
+    );
+}
+
+#[test]
+fn a_dead_gateways_files_are_copied_again_once_the_repair_is_due_and_not_claimed_before() {
+    let dead = |repair_after_s, copied_ms: Option<i64>| {
+        let verdict = with_past(|record| {
+            kill_for_good(record, &["gateway:2"]);
+            record.run.repair_after_s = repair_after_s;
+            record.sealed.extend(copied_ms.map(|ms| copy(0, Some(ms))));
+            record.claims.extend(copied_ms.map(|_| claim(4000, &[], "")));
+        });
+        (found(&verdict), verdict.report.copied_bytes)
+    };
+    assert_eq!(dead(600.0, None), (vec![], 0));
+    assert_eq!(dead(1.0, None), (vec![("lost", 50)], 0));
+    assert_eq!(dead(1.0, Some(3900)), (vec![], 1000));
+    assert_eq!(dead(1.0, Some(4100)), (vec![("false_health", 1)], 1000));
+}
+
+#[test]
+fn each_minute_is_published_with_its_sums() {
+    let answered =
+        |change: fn(&mut PastMinute)| found(&with_past(|record| change(&mut record.past_minutes[1])));
+    assert_eq!(answered(|row| row.watt_eighths += 1), [("wrong_totals", 1)]);
+    assert_eq!(answered(|row| (row.readings, row.stale) = (49, true)), [("windows left stale", 1)]);
+    assert_eq!(answered(|row| (row.window, row.readings) = (0, 0)), [("unpublished windows", 1)]);
+}
