@@ -1,7 +1,6 @@
 //! This crate's subcommands.
 
 use std::ffi::OsString;
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -90,7 +89,7 @@ impl Command {
                 Some(host) => hosts::play(&options, host),
             },
             Self::Scenario { seed, devices } => {
-                std::io::stdout().write_all(random_scenario(seed.into(), devices).as_bytes())?;
+                println!("{}", random_scenario(seed.into(), devices).trim_end());
                 Ok(ExitCode::SUCCESS)
             }
             Self::Prepare { scenario, hosts, out } => hosts::prepare(&scenario, &hosts, &out),

@@ -1,5 +1,8 @@
 //! Plays a scenario on a real cluster, on one machine or several, and runs the `up` demonstration.
 
+#[macro_use(eprintln, println)]
+extern crate nordlicht_runtime;
+
 pub mod cli;
 mod hosts;
 mod play;

@@ -1,5 +1,8 @@
 //! Export of readings, windows and commands, from the HTTP API to a Parquet or CSV file.
 
+#[macro_use(eprintln, println)]
+extern crate nordlicht_runtime;
+
 pub mod cli;
 mod csv;
 mod expiry;

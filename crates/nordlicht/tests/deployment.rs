@@ -158,3 +158,21 @@ fn bad_input_exits_2_and_names_its_cause() {
         assert!(output.status.code() == Some(2) && error.contains(cause), "{arguments}: {error}");
     }
 }
+
+#[test]
+fn a_closed_pipe_changes_no_exit_code() {
+    let (folder, _) = init();
+    for (arguments, code) in [
+        ("init c.toml --dir other", 0),
+        ("config check c.toml", 0),
+        ("rotate tokens --dir dir", 0),
+        ("device-keys --dir dir 1-9", 0),
+        ("token --dir dir --role viewer", 0),
+        ("scenario --seed 1", 0),
+        ("config check missing.toml", 2),
+    ] {
+        let closed = || std::io::pipe().unwrap().1;
+        let status = nordlicht(folder.path(), arguments).stdout(closed()).stderr(closed()).status().unwrap();
+        assert_eq!(status.code(), Some(code), "{arguments}");
+    }
+}

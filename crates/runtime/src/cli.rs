@@ -4,6 +4,7 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anstream::{eprintln, println};
 use anyhow::{Result, anyhow};
 use nordlicht_core::NodeInfo;
 use nordlicht_wire::DeviceId;

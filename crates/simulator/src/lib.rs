@@ -3,6 +3,9 @@
 //! A process splits its feeders into shards. Each has its own sockets, and shares nothing with the others but
 //! the checks of signatures. A pool of threads gives them their turns.
 
+#[macro_use(eprintln)]
+extern crate nordlicht_runtime;
+
 pub mod cli;
 mod flash;
 mod grid;
