@@ -1,0 +1,19 @@
+# The console
+
+It showed data, and left the conclusions to the reader: with every controller dead, nothing on a small screen was red.
+
+| Problem | Options | Choice |
+|---|---|---|
+| Banners moved the rows under the pointer | Float them over the page; put them at the bottom; reserve their space | Reserve two lines. Floating ones hide what they are about. More scroll, with a count |
+| A routine move raised a banner | Ask the servers why; wait | Each condition has a time for which it must hold: 1 s for a lease, 30 s for a single copy |
+| An old frequency beside a new order looked like the wrong sign | Delay the order; show the controller's frequency | All large figures are of one window, and the order comes with the frequency that it answers. Delaying still disagrees in the window of a step |
+| The stop died with the page's aggregator | Links to the others; try them in turn; all at once | All at once, under one idempotency key. In turn, a hung one costs its timeout |
+| One button was both stop and resume | | Two. The stop is always there, because a page that is frozen can't know that it is set |
+
+Calling other aggregators needs CORS and a wider `connect-src`. Any origin is allowed: the API takes no cookies, so a foreign page has
+nothing to borrow. With that in place, reads could fail over too, and the links went.
+
+Looking back is limited to 1,500 points, so the step follows from the span. A day of twelve regions is 17,000 aggregates.
+
+The screenshots found what the assertions didn't. Marks were cut to "PA" in narrow tiles, the only time axis was below the first screen,
+a reserve that no device had reported showed as 0.0, and "every region is under control" stood above a table of partial windows.
