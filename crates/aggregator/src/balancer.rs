@@ -85,7 +85,8 @@ impl Balancer {
 struct Sums {
     known_eighths: u64,
     offered: [Headroom; 4],
-    following: [Headroom; 4],
+    following: Headroom,
+    overruling: Headroom,
     watts: [Watts; 4],
 }
 
@@ -102,9 +103,10 @@ impl Sums {
         let (up, down) =
             (usable(bound_w + baseline_w, following.up_w), usable(bound_w - baseline_w, following.down_w));
         self.known_eighths += u64::from(feeder.known_eighths);
+        self.following += following;
+        self.overruling += feeder.overruling;
         for (index, class) in feeder.classes.iter().enumerate() {
             self.offered[index] += class.offered;
-            self.following[index] += class.following;
             self.watts[index] += Watts {
                 reserve_up: (class.following.up_w as f64 * up) as i64,
                 reserve_down: (class.following.down_w as f64 * down) as i64,
@@ -116,17 +118,19 @@ impl Sums {
 
     /// `commands` are those in force, each with its share of the window.
     fn close(mut self, region: RegionId, commands: &[(&Logged, f64)]) -> (Balance, RegionPower) {
-        let (offered, headroom, mut ordered_w) = (total(self.offered), total(self.following), 0.0);
+        let (offered, mut ordered_w) = (total(self.offered), 0.0);
         for &(command, share) in commands {
             let (droop, dispatch_w) =
                 (activation(command.activation - command.dispatch), command.dispatch_w as f64);
-            ordered_w += share * headroom.at(activation(command.activation));
+            ordered_w += share * self.following.at(activation(command.activation));
+            ordered_w += share * self.overruling.at(activation(command.dispatch));
             for (watts, class) in self.watts.iter_mut().zip(self.offered) {
                 // Where no headroom is known, the classes share a dispatch alike.
                 let part = (class.towards(dispatch_w) + 0.25) / (offered.towards(dispatch_w) + 1.0);
                 watts.asked += (share * (class.at(droop) + part * dispatch_w)).round() as i64;
             }
         }
+        let headroom = total([self.following, self.overruling]);
         let commanded = (!commands.is_empty()).into();
         let balance = Balance { windows: 1, eighths: self.known_eighths, commanded, classes: self.watts };
         let shortfall_w = ordered_w as i64 - balance.total().delivered;
@@ -134,8 +138,8 @@ impl Sums {
     }
 }
 
-fn total(classes: [Headroom; 4]) -> Headroom {
-    classes.into_iter().sum()
+fn total<const N: usize>(parts: [Headroom; N]) -> Headroom {
+    parts.into_iter().sum()
 }
 
 fn regions(

@@ -117,17 +117,19 @@ impl Headrooms {
 }
 
 impl Open {
+    fn headroom(&self, mode: Mode, class: Class) -> power::Headroom {
+        let Sums { up, down, .. } = self.sums[mode as usize][class as usize];
+        power::Headroom { up_w: up / 8, down_w: down / 8 }
+    }
+
     fn close(&self, feeder: FeederId) -> FeederPower {
         let class = |class: Class| {
-            let of = |modes: &[Mode], figure: fn(Sums) -> i64| {
-                modes.iter().map(|mode| figure(self.sums[*mode as usize][class as usize])).sum::<i64>() / 8
-            };
-            let headroom =
-                |modes| power::Headroom { up_w: of(modes, |it| it.up), down_w: of(modes, |it| it.down) };
+            let delivered = |mode: Mode| self.sums[mode as usize][class as usize].delivered;
+            let headroom = |modes: &[Mode]| modes.iter().map(|mode| self.headroom(*mode, class)).sum();
             ClassPower {
                 offered: headroom(&[Mode::Scheduled, Mode::Following, Mode::Overruling]),
                 following: headroom(&[Mode::Following]),
-                delivered_w: of(&[Mode::Following, Mode::Overruling], |it| it.delivered),
+                delivered_w: (delivered(Mode::Following) + delivered(Mode::Overruling)) / 8,
             }
         };
         FeederPower {
@@ -136,6 +138,7 @@ impl Open {
             heard_eighths: self.eighths,
             known_eighths: self.sums.as_flattened().iter().map(|sums| sums.eighths as u32).sum(),
             load_w: self.watt_eighths / 8,
+            overruling: Class::ALL.into_iter().map(|class| self.headroom(Mode::Overruling, class)).sum(),
             classes: Class::ALL.map(class),
         }
     }
@@ -196,6 +199,7 @@ mod tests {
             feeder.classes[0],
             ClassPower { offered: devices(4), following: devices(2), delivered_w: 4 * 1500 }
         );
+        assert_eq!(feeder.overruling, devices(1));
 
         assert_eq!(sums(&mut headrooms, &[], NOW.plus(1)), []);
         assert_eq!(sums(&mut headrooms, &[following(7, 7)], NOW.plus(1))[0].classes[0].following, devices(3));

@@ -36,6 +36,8 @@ pub struct FeederPower {
     pub known_eighths: u32,
     /// What all devices heard draw.
     pub load_w: i64,
+    /// Of the devices that overrule. They are no reserve, but serve a dispatch.
+    pub overruling: Headroom,
     /// In the order of [`nordlicht_wire::Class::ALL`].
     pub classes: [ClassPower; 4],
 }
@@ -89,7 +91,7 @@ impl std::iter::Sum for Headroom {
 pub struct RegionPower {
     pub region: RegionId,
     pub known_eighths: u64,
-    /// Of the devices that follow, whatever their feeders' limits.
+    /// Of the devices that hold a command, whatever their feeders' limits.
     pub headroom: Headroom,
     /// What the commands in force should have given with that headroom, less what was delivered.
     pub shortfall_w: i64,

@@ -23,7 +23,7 @@ pub struct Event {
 #[derive(Debug, Default, PartialEq)]
 pub struct Response {
     pub most_asked_w: f64,
-    pub least_reserve_w: f64,
+    pub mean_reserve_w: f64,
     pub most_delivered_w: f64,
     pub asked_wh: f64,
     pub delivered_wh: f64,
@@ -69,7 +69,7 @@ impl Event {
         };
         Response {
             most_asked_w: sign * most_asked_w,
-            least_reserve_w: sign * reserves.reduce(f64::min).unwrap_or(0.0),
+            mean_reserve_w: sign * reserves.sum::<f64>() / inside.len() as f64,
             most_delivered_w: sign * most(&delivered),
             asked_wh: energy(&asked),
             delivered_wh: energy(&delivered),
@@ -119,7 +119,7 @@ mod tests {
             let windows = windows(asked, |s| asked(s) * (1.0 - (at - s).exp()).max(0.0));
             let [event] = &events(&windows)[..] else { panic!("not one event") };
             let response = event.response(&windows, None);
-            assert_eq!((response.most_asked_w, response.least_reserve_w), (watts, 1e6f64.copysign(watts)));
+            assert_eq!((response.most_asked_w, response.mean_reserve_w), (watts, 1e6f64.copysign(watts)));
             assert!((response.asked_wh / (watts / 360.0) - 1.0).abs() < 0.01, "{response:?}");
             assert!((response.delivered_wh / response.asked_wh - 0.9).abs() < 0.01, "{response:?}");
             let [half, most] = response.seconds.map(Option::unwrap);

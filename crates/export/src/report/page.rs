@@ -87,7 +87,7 @@ fn section(Series { region, windows }: &Series) -> String {
         0 => "<p>No power was asked for.</p>".to_owned(),
         _ => format!(
             "<table><caption>Events: {found}{}</caption><thead><tr><th>Start<th>Length, s<th>Farthest Hz<th>Least coverage\
-             <th>Least with headroom<th>Class<th>Most asked, MW<th>Least reserve, MW<th>Most delivered, MW<th>Asked, kWh\
+             <th>Least with headroom<th>Class<th>Most asked, MW<th>Mean reserve, MW<th>Most delivered, MW<th>Asked, kWh\
              <th>Delivered, kWh<th>To 50%, s<th>To 90%, s</thead>{}</table>",
             if found > MAX_EVENTS {
                 format!(", of which the {MAX_EVENTS} largest are listed")
@@ -122,12 +122,12 @@ fn event_rows(event: &Event, windows: &[Aggregate]) -> String {
     ];
     let mut shared: String = shared.map(|cell| format!("<td rowspan={}>{cell}", PARTS.len())).concat();
     let row = |part| {
-        let Response { most_asked_w, least_reserve_w, most_delivered_w, asked_wh, delivered_wh, seconds } =
+        let Response { most_asked_w, mean_reserve_w, most_delivered_w, asked_wh, delivered_wh, seconds } =
             event.response(windows, part);
         // Adding 0 takes the sign off a negative zero.
         let figures = [
             most_asked_w / 1e6,
-            least_reserve_w / 1e6,
+            mean_reserve_w / 1e6,
             most_delivered_w / 1e6,
             asked_wh / 1e3,
             delivered_wh / 1e3,
