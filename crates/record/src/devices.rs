@@ -303,6 +303,19 @@ impl Meters {
     pub const STEP: Micros = 50 * MILLISECOND;
 }
 
+/// From `at_us` on, a traced device acted on this frequency order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Act {
+    pub at_us: Micros,
+    pub feeder: FeederId,
+    pub seat: SeatId,
+    pub response: i16,
+    pub honest: bool,
+    /// Its meter's `average_ms` and `update_ms` together.
+    pub settling_ms: u32,
+}
+table!(Act, "acts", at_us);
+
 /// Stretches of one length in which devices with honest meters acted on a frequency order outside
 /// [`crate::Law::right_way`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use crate::devices::{
-    Command, Delay, Event, FeederWindow, Frequency, Glide, Heard, IslandFrequency, Listed, Meters, Offered,
-    Overdue, Response, Reversion, Shift, Step, Summary, Trip, WrongWay,
+    Act, Command, Delay, Event, FeederWindow, Frequency, Glide, Heard, IslandFrequency, Listed, Meters,
+    Offered, Overdue, Response, Reversion, Shift, Step, Summary, Trip, WrongWay,
 };
 use crate::file::{read_json, write_json};
 use crate::past::{PastFile, PastMinute, SealedCopy};
@@ -60,6 +60,7 @@ part! {
     islands: IslandFrequency,
     glides: Glide,
     meters: Meters,
+    acts: Act,
     wrong_ways: WrongWay,
     offered: Offered,
     delays: Delay,

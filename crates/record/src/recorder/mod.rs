@@ -182,7 +182,9 @@ impl Recorder {
             readings: Readings::new(feeders.len()),
             commands: Commands::new(setup.regions, &watches),
             steps: Steps::new(setup.regions, &watches, setup.meter_delay_us),
-            wrong_ways: WrongWays::new(&setup.devices, setup.zones),
+            wrong_ways: WrongWays::new(&setup.devices, setup.zones, |seat| {
+                is_traced(setup.seed, setup.trace_one_in, seat)
+            }),
             watches,
             lag: Histogram::default(),
             graces: VecDeque::new(),
@@ -197,10 +199,16 @@ impl Recorder {
         self.steps.laws[usize::from(region)] = law;
     }
 
-    /// By device: the one cache line that any call for it touches, for prefetching.
+    /// By device: the one cache line that any other call for it touches, for prefetching.
     #[inline]
     pub fn states(&self) -> &[impl Sized] {
         &self.watches
+    }
+
+    /// By device: what [`Self::acts`] touches, for prefetching.
+    #[inline]
+    pub fn orders(&self) -> &[impl Sized] {
+        &self.wrong_ways.devices
     }
 
     /// The cache lines that the next samples and acks will probably touch, beside their devices' own.

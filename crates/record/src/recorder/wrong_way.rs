@@ -2,16 +2,17 @@
 
 use std::ops::RangeInclusive;
 
-use nordlicht_wire::FULL_ACTIVATION;
+use nordlicht_wire::{FULL_ACTIVATION, Seat};
 use rustc_hash::FxHashMap;
 
 use super::Watched;
-use crate::devices::WrongWay;
+use crate::devices::{Act, WrongWay};
 use crate::{MILLISECOND, Micros, Part};
 
 /// One device, as of `since`.
 #[derive(Clone, Copy)]
-struct Acting {
+#[repr(align(32))]
+pub struct Acting {
     since: Micros,
     /// When its present stretch of acting the wrong way began, or [`RIGHT`].
     wrong_from: Micros,
@@ -21,6 +22,7 @@ struct Acting {
     zone: u16,
     settling_ms: u32,
     honest: bool,
+    traced: bool,
 }
 
 const RIGHT: Micros = Micros::MAX;
@@ -39,17 +41,19 @@ fn rank(order: i16) -> usize {
 }
 
 pub struct WrongWays {
-    devices: Vec<Acting>,
+    pub devices: Vec<Acting>,
     zones: Vec<Zone>,
     /// By `settling_ms` and length: the first such stretch with its device, and how many there were.
     stretches: FxHashMap<(u32, Micros), (Micros, usize, u64)>,
+    /// Each traced device as it was after each change.
+    traces: Vec<(usize, Acting)>,
     /// Devices stop sampling then, so nothing later counts.
     pub end: Micros,
 }
 
 impl WrongWays {
-    pub fn new(devices: &[Watched], zones: usize) -> Self {
-        let acting = |&Watched { zone, settling_ms, .. }: &Watched| Acting {
+    pub fn new(devices: &[Watched], zones: usize, is_traced: impl Fn(Seat) -> bool) -> Self {
+        let acting = |&Watched { seat, zone, settling_ms, .. }: &Watched| Acting {
             since: 0,
             wrong_from: RIGHT,
             bounds: 0,
@@ -57,6 +61,7 @@ impl WrongWays {
             zone,
             settling_ms,
             honest: true,
+            traced: is_traced(seat),
         };
         let bounds = vec![(Micros::MIN, -FULL_ACTIVATION..=FULL_ACTIVATION)];
         let zone = Zone { bounds, right_since: vec![0; rank(FULL_ACTIVATION) + 1] };
@@ -64,6 +69,7 @@ impl WrongWays {
             devices: devices.iter().map(acting).collect(),
             zones: vec![zone; zones],
             stretches: FxHashMap::default(),
+            traces: Vec::new(),
             end: Micros::MAX,
         }
     }
@@ -88,15 +94,24 @@ impl WrongWays {
         bounds.push((at, orders));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn acts(&mut self, device: usize, at: Micros, order: i16) {
         self.catch_up(device, at);
         self.devices[device].order = order.clamp(-FULL_ACTIVATION, FULL_ACTIVATION);
+        self.trace(device);
     }
 
     pub fn set_honest(&mut self, device: usize, at: Micros, honest: bool) {
         self.catch_up(device, at);
         self.devices[device].honest = honest;
+        self.trace(device);
+    }
+
+    #[inline(always)]
+    fn trace(&mut self, device: usize) {
+        if self.devices[device].traced {
+            self.traces.push((device, self.devices[device]));
+        }
     }
 
     /// Goes through the time from the device's last change to `now`.
@@ -152,6 +167,11 @@ impl WrongWays {
 
     pub fn finish(mut self, part: &mut Part, watches: &[super::Watch]) {
         (0..self.devices.len()).for_each(|device| self.stop(device, part.summary.ended_us));
+        let act = |&(device, Acting { since, order, honest, settling_ms, .. }): &(usize, Acting)| {
+            let Seat { feeder, index: seat } = watches[device].seat;
+            Act { at_us: since, feeder, seat, response: order, honest, settling_ms }
+        };
+        part.acts = self.traces.iter().map(act).collect();
         let row = |((settling_ms, lasted_us), (from_us, device, times)): (_, (_, usize, _))| {
             let seat = watches[device].seat;
             WrongWay { settling_ms, lasted_us, times, from_us, feeder: seat.feeder, seat: seat.index }
@@ -163,7 +183,6 @@ impl WrongWays {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::Seat;
     use proptest::prelude::*;
 
     use super::*;
@@ -178,7 +197,7 @@ mod tests {
                 1..200,
             )
         ) {
-            let mut watch = WrongWays::new(&[Watched { seat: Seat::default(), zone: 0, trip_us: 0, settling_ms: 0 }], 1);
+            let mut watch = WrongWays::new(&[Watched { seat: Seat::default(), zone: 0, trip_us: 0, settling_ms: 0 }], 1, |_| false);
             let (mut allowed, mut order, mut wrong) = (-1000..=1000, 0, Vec::new());
             for (at, &(mhz, acted)) in (0..).step_by(1000).zip(&course) {
                 if let Some(mhz) = mhz {

@@ -48,6 +48,9 @@ pub fn visit<T>(
         }
         if let Some(recorder) = &world.recorder {
             prefetch(&recorder.states()[index]);
+            if !footprint.readings {
+                prefetch(&recorder.orders()[index]);
+            }
         }
     };
     entries.iter().take(AHEAD).for_each(|entry| fetch(homes, world, entry));
