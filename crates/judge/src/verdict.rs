@@ -79,7 +79,7 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     aggregates.check(&health, &mut findings);
     leases.check(record, clock_error, &mut findings);
     holds::check(record, &health, &leases, &truth, stall, &mut findings);
-    let wrong_way = wrong_way::longest(record);
+    let wrong_way = wrong_way::check(record, stall, &mut findings);
     throughput::check(record, &windows, &health, &mut findings);
     check_run(record, &mut findings);
 

@@ -11,6 +11,10 @@ fn a_device_that_follows_its_region_on_an_island_acts_the_wrong_way() {
     let island = |ms: i64, average_ms| Stage { island: 1500..1500 + ms, average_ms, ..Stage::default() };
     let verdict = judged(island(1000, 0), |_| {});
     assert_eq!((verdict.report.wrong_way_ms, verdict.report.grid.max_hz), (1000.0, 50.3));
+    assert_eq!((found(&verdict), verdict.report.safe), (vec![("wrong_way", 50)], false));
+    let broken = |stage| judged(stage, |_| {}).report.violations.wrong_way > 0;
+    let stages = [island(300, 0), island(301, 0), island(500, 200), island(501, 200)];
+    assert_eq!(stages.map(broken), [false, true, false, true]);
 }
 
 #[test]
