@@ -13,7 +13,7 @@ pub const REPORT_LIFE: Duration = Duration::from_millis(1000);
 /// The least time between two changes by choice of a feeder's owner, or of its copy.
 const HOLDER_REST: Duration = Duration::from_secs(10);
 /// Devices learn of a new relay with their next hello, so the other relay must stay until all have sent one.
-const RELAY_REST: Duration = Duration::from_secs(45);
+const RELAY_REST: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, Debug)]
 struct Feeder {
@@ -122,7 +122,7 @@ mod tests {
             let map = ClusterMap { version, nodes: BTreeMap::new(), placements, roster_version: 1, settings };
             feeders.on_map(Mono(0), &map);
         }
-        assert_eq!(feeders.parting_relays(Mono(30_000_000)).collect::<Vec<_>>(), [0]);
-        assert_eq!(feeders.parting_relays(Mono(34_000_000)).count(), 0);
+        assert_eq!(feeders.parting_relays(Mono(20_000_000)).collect::<Vec<_>>(), [0]);
+        assert_eq!(feeders.parting_relays(Mono(24_000_000)).count(), 0);
     }
 }

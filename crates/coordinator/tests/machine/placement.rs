@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_core::message::admin::{Order, Refusal};
-use nordlicht_core::{NodeId, NodeState, Placement, Role, Roster};
+use nordlicht_core::roster::Roll;
+use nordlicht_core::{Homes, NodeId, NodeState, Placement, Role, Roster};
 
 use crate::world::{World, founding, info};
 
@@ -145,6 +146,31 @@ fn a_dead_relay_is_replaced_after_a_few_seconds_and_the_other_of_each_pair_stays
     }
     world.run(90_000);
     assert_even(&seats(&world, |placement| placement.relays), 4, 0.25);
+}
+
+#[test]
+fn a_regions_relays_are_beside_its_holder_and_first_standby_and_return_there_after_a_lost_site() {
+    let mut founding = (*founding(6, 9, 240, 12)).clone();
+    founding.nodes.extend((0..3).map(|index| (Role::Controller.node(index), info(90 + index, index))));
+    let mut world = World::start(founding.into());
+    let away = |world: &World| {
+        let is_away = |(placement, roll): &(&Placement, &Roll)| {
+            let line = Homes::of(world.map()).controllers(roll.region);
+            BTreeSet::from(placement.relays.map(|relay| relay % 3)) != [line[0].index, line[1].index].into()
+        };
+        world.map().placements.iter().zip(world.roster().feeders()).filter(is_away).count()
+    };
+    assert_eq!(away(&world), 0);
+    assert_even(&seats(&world, |placement| placement.relays), 9, 0.15);
+    let lost = [0, 3, 6].map(|index| Role::Relay.node(index));
+    lost.into_iter().for_each(|relay| world.kill(relay));
+    world.run(4000);
+    assert_eq!(away(&world), 160);
+    assert_even(&seats(&world, |placement| placement.relays), 6, 0.15);
+    lost.into_iter().for_each(|relay| world.boot(relay));
+    world.run(90_000);
+    assert_eq!(away(&world), 0);
+    assert_at_rest(&mut world);
 }
 
 #[test]
