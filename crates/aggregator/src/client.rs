@@ -250,7 +250,7 @@ impl Client {
         let (key, body, is_file) = (rand::random::<u64>(), Arc::<[u8]>::from(body), media_type == "text/csv");
         let patience = if is_file { 4 * SLOW } else { SLOW / 2 };
         // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
-        let mut seen = if is_file { self.placement()?.map_version } else { 0 };
+        let mut seen = if is_file { self.status()?.map_version } else { 0 };
         let deadline = Instant::now() + patience;
         while Instant::now() < deadline {
             let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());

@@ -238,6 +238,8 @@ impl View {
             one_copy_bytes: copies.one_copy_bytes(),
             site_losses: self.site_losses(copies),
             emergency_stop: self.map.settings.emergency_stop,
+            restored_to: self.map.settings.restored_to.map(|time| time.ms()),
+            map_version: self.map.version,
             losses: copies.losses(),
             loop_time: self.loop_time(),
         }

@@ -294,6 +294,10 @@ pub struct Status {
     /// One for each site.
     pub site_losses: Vec<SiteLoss>,
     pub emergency_stop: bool,
+    /// While the stop is on because the cluster started from a backup: when that ends. Later orders are undone.
+    pub restored_to: Option<u64>,
+    /// For `If-Match`. What is shown here has all orders up to it.
+    pub map_version: u64,
     pub losses: Vec<Loss>,
     /// Null until controllers and relays have timed their parts.
     pub loop_time: Option<LoopTime>,

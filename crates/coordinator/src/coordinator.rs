@@ -43,6 +43,8 @@ pub struct Coordinator {
     pub proposals: Vec<Command>,
     /// First promises. The driver drains this before it sends the replies.
     pub grants: Vec<Grant>,
+    /// The driver sets this before it names a leader, if the log may be a backup.
+    pub restored_to: Option<ClusterTime>,
     me: NodeId,
     boot: u64,
     first_voters: Voters,
@@ -67,6 +69,7 @@ pub struct Coordinator {
     succession: Succession,
     start_pace: Pace,
     reserve_pace: Pace,
+    adoption_pace: Pace,
     voters_pace: Pace,
     plan_pace: Pace,
     next_gossip: Mono,
@@ -80,6 +83,7 @@ impl Coordinator {
         Self {
             proposals: Vec::new(),
             grants: Vec::new(),
+            restored_to: None,
             me,
             boot,
             first_voters: Voters { current, ..Voters::default() },
@@ -101,6 +105,7 @@ impl Coordinator {
             succession: Succession::default(),
             start_pace: Pace::default(),
             reserve_pace: Pace::default(),
+            adoption_pace: Pace::default(),
             voters_pace: Pace::default(),
             plan_pace: Pace::default(),
             next_gossip: now,
@@ -271,8 +276,22 @@ impl Coordinator {
         let state = self.state.clone();
         match (message, state.cluster.as_ref().filter(|_| self.serves_maps(now))) {
             (MemberMessage::Heartbeat(beat), _) => {
-                self.watch.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
-
+                let listed = self.cluster().and_then(|cluster| cluster.map.nodes.get(&from));
+                let clash = beat
+                    .addresses
+                    .zip(listed.map(|info| (info.peer, info.public)))
+                    .filter(|(has, listed)| has != listed);
+                match clash {
+                    Some((has, listed)) => self.watch.liveness.on_wrong_address(from, beat.boot, has, listed),
+                    None => {
+                        self.watch.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway)
+                    }
+                }
+                if state.unadopted.contains(&from)
+                    && self.adoption_pace.take(now, state.unadopted.len() as u64)
+                {
+                    self.propose(Command::Adopted(from), out);
+                }
                 self.seen_version = self.seen_version.max(beat.map_version);
                 if beat.wants_echo
                     || self.timekeeper.sure_time(now).is_none()
@@ -314,6 +333,11 @@ impl Coordinator {
                     self.history.on_report(now, from.index, &report, cluster);
                     self.watch.on_report(now, from, report, cluster);
                 }
+            }
+            (MemberMessage::MayAdopt, Some(_)) => {
+                let expected = !state.upgraded || state.unadopted.contains(&from);
+                let founded = state.epochs.founded().unwrap_or_default();
+                out.send(from, Message::Member(MemberMessage::Adoption { founded, expected }));
             }
             (MemberMessage::FetchMap, Some(cluster)) => {
                 out.send(from, Message::Member(MemberMessage::Map(cluster.map.clone())));
@@ -415,9 +439,13 @@ impl Coordinator {
     /// Puts this boot in the log. If the log then shows no cluster, the leader founds it.
     fn start(&mut self, now: Mono, at: ClusterTime, caught_up: bool, out: &mut Outbox) {
         let command = match &self.founding {
-            _ if !caught_up => {
-                Command::Boot { coordinator: self.me.index, boot: self.boot, at, upgraded: true }
-            }
+            _ if !caught_up => Command::Boot {
+                coordinator: self.me.index,
+                boot: self.boot,
+                at,
+                upgraded: true,
+                restored_to: self.restored_to,
+            },
             Some(founding) if self.leader == Some(self.me.index) => {
                 Command::Found { founding: founding.clone(), at }
             }

@@ -1,5 +1,6 @@
 //! Runs a [`Coordinator`] and its [`Replica`] on real sockets, clocks and a disk.
 
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
 use nordlicht_runtime::{Node, NodeConfig};
 use serde::Serialize;
 
-use crate::raft::{Leadership, Options, Replica};
+use crate::raft::{LOG_FILE, Leadership, Options, Provenance, Replica};
 use crate::state::{Cluster, Founding};
 use crate::timekeeper::MARK_EVERY;
 use crate::{Coordinator, Setup, TICK, Thresholds};
@@ -28,7 +29,9 @@ enum Witness {
 
 /// `form` allows a new cluster to be formed, where none exists.
 pub fn run(config: &NodeConfig, form: bool) -> anyhow::Result<()> {
-    Driver::start(config, form).map(Driver::run)
+    Driver::start(config, form)?
+        .run()
+        .with_context(|| format!("refusing the data folder {}", config.data.display()))
 }
 
 pub struct Driver {
@@ -53,12 +56,15 @@ impl Driver {
         });
         let node = Node::start(config)?;
         let (poster, waker) = (node.handle(), node.waker());
+        let log = config.data.join(LOG_FILE).metadata().ok();
+        let changed_us = log.map(|log| (log.ctime() * 1_000_000 + log.ctime_nsec() / 1000) as u64);
         let options = Options {
             me: node.id.index,
             boot: node.boot,
             coordinators: config.coordinator_ids().iter().map(|coordinator| coordinator.index).collect(),
             form,
             disk: node.disk(),
+            provenance: Provenance { cluster: config.secrets.cluster(), changed_us },
             post: Box::new(move |to, bytes| {
                 poster.send(Role::Coordinator.node(to), &Message::Member(MemberMessage::Raft(bytes)))
             }),
@@ -83,11 +89,14 @@ impl Driver {
         Ok(Self { node, replica, coordinator, leadership: (0, None), grants: 0, out: Outbox::default() })
     }
 
-    /// Until the node is stopped.
-    pub fn run(mut self) {
+    /// Until the node is stopped, or its log turns out to be a stranger's.
+    pub fn run(mut self) -> anyhow::Result<()> {
         let [mut next_tick, mut next_mark, mut next_report] = [self.node.now(); 3];
         let mut saved_mark = self.replica.mark();
         while !self.node.stopping() {
+            if let Some(refusal) = self.replica.refusal() {
+                anyhow::bail!("{refusal}");
+            }
             let mut taken = 0;
             while taken < BATCH
                 && let Some((from, message)) = self.node.try_recv()
@@ -120,6 +129,7 @@ impl Driver {
                 self.node.wait(next_tick.since(self.node.now()), &[]);
             }
         }
+        Ok(())
     }
 
     fn on_message(&mut self, from: NodeId, message: Message) {
@@ -143,6 +153,7 @@ impl Driver {
             self.node.witness(&Witness::Leader { term });
         }
         self.leadership = leadership;
+        self.coordinator.restored_to = self.replica.restored_to();
         self.coordinator.on_leader(term, leader);
         if let Some(state) = state {
             state.cluster.iter().for_each(|cluster| self.node.set_peers(&cluster.map));

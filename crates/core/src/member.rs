@@ -128,6 +128,7 @@ impl Member {
             sent: now,
             map_version,
             wants_echo: !settled || now >= self.next_echo,
+            addresses: None,
         };
         if heartbeat.wants_echo {
             self.next_echo = now + ECHOES;

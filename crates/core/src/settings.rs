@@ -14,6 +14,9 @@ pub struct Settings {
     pub version: u64,
     /// While set, every region behaves as disarmed.
     pub emergency_stop: bool,
+    /// While the stop is on because the cluster started from a backup: when that ends.
+    #[serde(default)]
+    pub restored_to: Option<ClusterTime>,
     /// Indexed by region.
     pub regions: Vec<RegionSettings>,
     /// The load limit of a feeder without one of its own, for each enrolled device, in both directions.
@@ -30,6 +33,7 @@ impl Settings {
         Self {
             version: 0,
             emergency_stop: false,
+            restored_to: None,
             regions: vec![
                 RegionSettings { armed: true, droop, manual: None, dispatch: None };
                 regions.into()

@@ -3,20 +3,34 @@
 //! An empty file says so by its name, `owner.CLUSTER.ROLE-NUMBER`. It can't be torn or corrupt, and a folder into
 //! which another was copied has two.
 
-use anyhow::{Result, bail};
-use nordlicht_core::disk::Disk;
-use nordlicht_core::{NodeId, Role};
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use anyhow::{Result, bail, ensure};
+use nordlicht_core::disk::Disk;
+use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::{ClusterTime, Message, NodeId, Role};
+
+use crate::link::{Links, Receiver};
 use crate::{NodeConfig, RealDisk};
 
 const PREFIX: &str = "owner.";
+const ASK_EVERY: Duration = Duration::from_millis(50);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
 
 pub fn owner_file(cluster: &str, node: NodeId) -> String {
     format!("{PREFIX}{cluster}.{}-{}", node.role.name(), node.index)
 }
 
+pub enum Found {
+    /// Named as this node's, or without data.
+    Own,
+    /// It has this role's data and no name, as the folders of 0.2 do.
+    Unnamed { last_written: ClusterTime },
+}
+
 /// Changes nothing. Fails for a folder that is plainly a stranger's.
-pub fn inspect(disk: &RealDisk, config: &NodeConfig) -> Result<()> {
+pub fn inspect(disk: &RealDisk, config: &NodeConfig) -> Result<Found> {
     let (cluster, names) = (config.secrets.cluster(), disk.list()?);
     let (own, me) = (owner_file(&cluster, config.id), config.id);
     if let Some(other) = names.iter().filter(|name| **name != own).find_map(|name| name.strip_prefix(PREFIX))
@@ -35,7 +49,66 @@ pub fn inspect(disk: &RealDisk, config: &NodeConfig) -> Result<()> {
             format!("it holds {name}, which only the {} role writes, and this is {me}", role.name()),
         );
     }
-    Ok(())
+    if data.is_empty() || names.contains(&own) {
+        return Ok(Found::Own);
+    }
+    let mut last_written = UNIX_EPOCH;
+    for (name, _) in data {
+        last_written = last_written.max(config.data.join(name).metadata()?.modified()?);
+    }
+    Ok(Found::Unnamed {
+        last_written: ClusterTime(last_written.duration_since(UNIX_EPOCH)?.as_micros() as u64),
+    })
+}
+
+/// Waits until a coordinator says that this node may still have an unnamed folder.
+pub fn ask_to_adopt(
+    links: &Arc<Links>,
+    receiver: &mut Receiver,
+    config: &NodeConfig,
+    last_written: ClusterTime,
+) -> Result<()> {
+    let (mut next_ask, mut complained) = (Instant::now(), Instant::now());
+    let (founded, expected) = loop {
+        ensure!(
+            !links.stopping(),
+            "stopped before a coordinator had said whose {} is",
+            config.data.display()
+        );
+        match receiver.try_recv() {
+            Some((from, Message::Member(MemberMessage::Adoption { founded, expected })))
+                if from.role == Role::Coordinator =>
+            {
+                break (founded, expected);
+            }
+            Some(_) => {}
+            None => receiver.wait(ASK_EVERY, &[]),
+        }
+        if Instant::now() >= next_ask {
+            next_ask = Instant::now() + ASK_EVERY;
+            let question = Message::Member(MemberMessage::MayAdopt);
+            links.send(config.coordinator_ids().into_iter().map(|coordinator| (coordinator, &question)));
+        }
+        if complained.elapsed() >= COMPLAIN_EVERY {
+            complained = Instant::now();
+            tracing::warn!("not serving yet: the data folder names no owner, and no coordinator answers");
+        }
+    };
+    let cause = if !expected {
+        "this node has had a named folder already, or has never run an earlier release"
+    } else if last_written < founded {
+        "it was last written before this cluster was formed"
+    } else {
+        tracing::info!("adopted the data folder of an earlier release");
+        return Ok(());
+    };
+    let own = owner_file(&config.secrets.cluster(), config.id);
+    refuse(
+        config,
+        format!(
+            "it has data and names no owner, and {cause} (if it is this node's after all, create an empty file {own} in it)"
+        ),
+    )
 }
 
 fn writer_of(file: &str) -> Option<Role> {

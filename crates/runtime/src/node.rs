@@ -1,5 +1,6 @@
 //! What a role's driver holds: its clocks, its disk and its links.
 
+use std::net::SocketAddr;
 use std::ops::Deref;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
@@ -7,13 +8,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nordlicht_core::disk::Disk;
-use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox};
+use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
 use serde::Serialize;
 
 use crate::clock::{steady_us, wall_us};
 use crate::drill::{Drill, VolatileDisk};
-use crate::folder;
+use crate::folder::{self, Found};
 use crate::link::{LinkThread, Links, Receiver};
 use crate::space::SpaceGauge;
 use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, random, start_logging};
@@ -37,32 +38,41 @@ pub struct Handle {
     disk: Arc<dyn Disk>,
     space: SpaceGauge,
     drill: Option<Arc<Drill>>,
-    clients: Option<std::net::SocketAddr>,
+    clients: Option<SocketAddr>,
+    /// Peer and public, as the map should have them.
+    addresses: (SocketAddr, Option<SocketAddr>),
 }
 
 impl Node {
-    /// Locks the data folder, binds the peer port, and from then on takes SIGTERM and SIGINT as a stop.
+    /// Locks the data folder and checks whose it is, binds the peer port, and from then on takes SIGTERM and SIGINT as a stop.
     pub fn start(config: &NodeConfig) -> Result<Self> {
         start_logging();
         let id = config.id;
         let real = RealDisk::open(&config.data)?;
-        folder::inspect(&real, config)?;
+        let found = folder::inspect(&real, config)?;
         let real = real.owned_by(folder::owner_file(&config.secrets.cluster(), id));
         let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
+        let (links, thread) = Links::start(config, drill.clone())?;
+        let mut receiver = Receiver::new(links.clone());
+        match found {
+            // It asks the others whose its log is, and names the folder with its first write.
+            Found::Unnamed { .. } if id.role == Role::Coordinator => {}
+            Found::Unnamed { last_written } => {
+                folder::ask_to_adopt(&links, &mut receiver, config, last_written)?;
+                real.write_name().with_context(|| format!("cannot write to {}", config.data.display()))?;
+            }
+            // A full or read-only disk is the role's to deal with. No data is written without the name.
+            Found::Own => _ = real.write_name(),
+        }
         let disk: Arc<dyn Disk> = match &drill {
             Some(drill) => Arc::new(VolatileDisk::new(real, drill.clone())?),
             None => Arc::new(real),
         };
-        let (links, thread) = Links::start(config, drill.clone())?;
         tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
-        let space = SpaceGauge::start(&disk)?;
-        let receiver = Receiver::new(links.clone());
-        Ok(Self {
-            handle: Handle { id, boot, links, disk, space, drill, clients },
-            receiver,
-            _thread: thread,
-        })
+        let (space, addresses) = (SpaceGauge::start(&disk)?, (config.peer, config.public));
+        let handle = Handle { id, boot, links, disk, space, drill, clients, addresses };
+        Ok(Self { handle, receiver, _thread: thread })
     }
 
     pub fn handle(&self) -> Handle {
@@ -116,6 +126,11 @@ impl Handle {
 
     /// Sends and empties the outbox. All its urgent messages leave in one system call.
     pub fn flush(&self, outbox: &mut Outbox) {
+        for (_, message) in &mut outbox.0 {
+            if let Message::Member(MemberMessage::Heartbeat(beat)) = message {
+                beat.addresses = Some(self.addresses);
+            }
+        }
         self.links.send(outbox.0.iter().map(|(to, message)| (*to, message)));
         outbox.0.clear();
     }

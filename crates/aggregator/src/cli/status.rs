@@ -41,6 +41,13 @@ pub fn render(status: &Status) -> String {
     lines.extend(status.nodes.iter().map(node));
     lines.extend(copies(status));
     lines.extend(sites(&status.site_losses));
+    lines.extend(status.restored_to.map(|time| {
+        format!(
+            "RESTORED FROM A BACKUP that ends at {}. Later orders, enrolments, revocations of devices and tokens, \
+             and changes of nodes are undone. Repeat them before you resume.",
+            crate::moment::text(time)
+        )
+    }));
     if status.emergency_stop {
         lines.push("EMERGENCY STOP is set; `nordlicht resume` lifts it.".to_owned());
     }

@@ -10,6 +10,7 @@ use nordlicht_core::disk::{Disk, is_bad_sector};
 use openraft::entry::RaftEntry;
 use serde::{Deserialize, Serialize};
 
+use super::origin::Origin;
 use super::{Entry, LogId, SnapshotMeta, Vote, v1};
 use crate::timekeeper::Mark;
 
@@ -30,6 +31,13 @@ pub enum Record {
     /// The coordinator had caught up, or had never taken part.
     Whole,
     Mark(Mark),
+    /// The name of the cluster.
+    Cluster(String),
+    Origin(Origin),
+    /// Ends every write: when it was made, by the file system's clock.
+    Written(u64),
+    /// The file was found to be a copy, and the coordinator has not caught up since.
+    Copied,
 }
 
 impl Record {
@@ -64,6 +72,11 @@ pub struct Contents {
     pub entries: VecDeque<Entry>,
     pub whole: bool,
     pub mark: Mark,
+    /// None in format 1, until the log has been adopted.
+    pub cluster: Option<String>,
+    pub origin: Option<Origin>,
+    pub written_us: Option<u64>,
+    pub copied: bool,
 }
 
 impl Contents {
@@ -86,7 +99,11 @@ impl Contents {
             Record::Truncate(from) => {
                 self.entries.truncate(self.entries.partition_point(|entry| entry.index() < from))
             }
-            Record::Whole => self.whole = true,
+            Record::Whole => (self.whole, self.copied) = (true, false),
+            Record::Cluster(name) => self.cluster = Some(name),
+            Record::Origin(origin) => self.origin = Some(origin),
+            Record::Written(at_us) => self.written_us = Some(at_us),
+            Record::Copied => self.copied = true,
             Record::Mark(mark) => self.mark = mark,
         }
     }
@@ -95,7 +112,13 @@ impl Contents {
     pub fn encode(self) -> Vec<u8> {
         let mut out = Vec::new();
         let covered = self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id);
-        let head = [Some(Record::Format(FORMAT)), Some(Record::Mark(self.mark)), self.vote.map(Record::Vote)];
+        let head = [
+            Some(Record::Format(FORMAT)),
+            self.cluster.map(Record::Cluster),
+            self.origin.map(Record::Origin),
+            Some(Record::Mark(self.mark)),
+            self.vote.map(Record::Vote),
+        ];
         let snapshot = self.snapshot.map(|(meta, data)| Record::Snapshot(meta, data));
         // Entries that a snapshot from the leader contradicts go with those that it covers.
         let follows =
@@ -106,7 +129,8 @@ impl Contents {
             .flatten()
             .chain(snapshot)
             .chain(entries)
-            .chain(self.whole.then_some(Record::Whole));
+            .chain(self.whole.then_some(Record::Whole))
+            .chain(self.copied.then_some(Record::Copied));
         records.for_each(|record| record.write(&mut out));
         out
     }

@@ -12,6 +12,7 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use super::file::Contents;
+use super::origin::{self, Origin, Verdict};
 use super::{Index, LogId, Vote};
 
 /// How long to wait for more than a bare majority. Every running node's heartbeat arrives within it too.
@@ -35,6 +36,11 @@ pub struct Standing {
     pub trusted: bool,
     /// By its disk, when it was last part of a working majority.
     pub in_majority: ClusterTime,
+    pub origin: Option<Origin>,
+    /// Its log names the cluster whose keys it has.
+    pub named: bool,
+    /// Its log was put there by somebody else, so it may be a backup.
+    pub copied: bool,
 }
 
 impl Standing {
@@ -53,6 +59,9 @@ impl Standing {
             whole: contents.whole,
             trusted,
             in_majority: contents.mark.in_majority,
+            origin: contents.origin,
+            named: contents.cluster.is_some(),
+            copied: contents.copied,
         }
     }
 }
@@ -63,6 +72,8 @@ pub struct Bar {
     pub vote: Option<Vote>,
     last_log: Option<LogId>,
     seen_version: u64,
+    /// The logs may all be backups, the newest of them from this time.
+    pub restored_to: Option<ClusterTime>,
 }
 
 impl Bar {
@@ -96,15 +107,31 @@ impl Guard {
 
     pub fn to_ask(&self, own: &Standing) -> BTreeSet<Index> {
         let standings = self.answers.values().map(|(_, standing)| standing).chain([own]);
+        let standings = standings.filter(|standing| !Origin::differ(own.origin, standing.origin));
         let named = standings.flat_map(|standing| standing.voters.iter().flatten());
         named.chain(&self.configured).copied().filter(|&other| other != self.me).collect()
     }
 
+    pub fn whose_log(&self, now: Mono, own: &Standing) -> Verdict {
+        origin::judge(own, &self.recent(now).collect(), &self.configured, now.since(self.started) < PATIENCE)
+    }
+
+    fn recent(&self, now: Mono) -> impl Iterator<Item = (Index, &Standing)> {
+        let recent = self.answers.iter().filter(move |(_, (at, _))| now.since(*at) < ANSWER_LIFE);
+        recent.map(|(&other, (_, standing))| (other, standing))
+    }
+
     /// None while too few have answered. `seen_version` is the newest map that any node has shown, or 0.
     pub fn bar(&self, now: Mono, own: &Standing, seen_version: u64) -> Option<Bar> {
-        let recent = self.answers.iter().filter(|(_, (at, _))| now.since(*at) < ANSWER_LIFE);
+        // A log that is not named yet may be a stranger's, so an empty coordinator takes none while logs differ.
+        let differs = |(_, one): &(Index, &Standing)| {
+            let mut others =
+                self.recent(now).map(|(_, other)| other).filter(|_| own.origin.is_none() && !one.named);
+            Origin::differ(own.origin, one.origin)
+                || others.any(|other| Origin::differ(one.origin, other.origin))
+        };
         let known: BTreeMap<Index, &Standing> =
-            recent.map(|(&other, (_, standing))| (other, standing)).chain([(self.me, own)]).collect();
+            self.recent(now).filter(|answer| !differs(answer)).chain([(self.me, own)]).collect();
         let newest = known.values().max_by_key(|standing| standing.last_log)?;
         let sets =
             if newest.voters.is_empty() { std::slice::from_ref(&self.configured) } else { &newest.voters };
@@ -126,6 +153,14 @@ impl Guard {
             certain || vouched && now.since(self.started) >= PATIENCE
         };
         let vote = known.values().filter_map(|standing| standing.vote).max_by_key(|vote| vote.leader_id);
-        sets.iter().all(enough).then_some(Bar { vote, last_log: newest.last_log, seen_version })
+        // Only a running cluster, or a majority of original disks, shows that nothing has been rolled back.
+        let is_original =
+            |voter: &&Index| known.get(voter).is_some_and(|it| !it.copied && it.last_log.is_some());
+        let is_sound = seen_version > 0
+            || known.values().any(|standing| standing.trusted)
+            || sets.iter().all(|voters| 2 * voters.iter().filter(is_original).count() > voters.len());
+        let restored_to =
+            (!is_sound && known.values().any(|standing| standing.copied)).then_some(newest.in_majority);
+        sets.iter().all(enough).then_some(Bar { vote, last_log: newest.last_log, seen_version, restored_to })
     }
 }

@@ -13,6 +13,8 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
+use super::file::Record;
+use super::origin::Origin;
 use super::store::Store;
 use super::{LogId, SnapshotMeta, Types};
 use crate::state::State;
@@ -36,6 +38,10 @@ impl Machine {
     fn publish(&mut self, mut state: State) {
         state.raft_voters =
             self.meta.last_membership.membership().voter_ids().map(|index| index as u16).collect();
+        let origin = state.epochs.founded().map(Origin);
+        if let Some(origin) = origin.filter(|_| self.store.read(|saved| saved.origin.is_none())) {
+            self.store.record(Record::Origin(origin));
+        }
         self.state = Arc::new(state);
         self.published.send_replace(self.state.clone());
     }

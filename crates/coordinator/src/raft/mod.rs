@@ -5,6 +5,7 @@ mod file;
 mod guard;
 mod machine;
 mod members;
+mod origin;
 mod rpc;
 mod store;
 mod task;
@@ -14,11 +15,14 @@ mod v1;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+pub use file::NAME as LOG_FILE;
+use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::Disk;
+pub use origin::Provenance;
 pub use rpc::Post;
 use store::Store;
 use tokio::sync::{mpsc, watch};
@@ -53,6 +57,7 @@ pub struct Options {
     /// Form a cluster, as if the folder held a [`nordlicht_runtime::FORM_CLUSTER`] file, unless one is known to exist.
     pub form: bool,
     pub disk: Arc<dyn Disk>,
+    pub provenance: Provenance,
     pub post: Post,
     /// Called when the state or the leader has changed.
     pub wake: Box<dyn Fn() + Send>,
@@ -60,6 +65,14 @@ pub struct Options {
 
 /// Raft's term, and its leader if one is known.
 pub type Leadership = (u64, Option<u16>);
+
+/// What the log's threads and the driver tell each other, besides the state and the leader.
+#[derive(Default)]
+struct Findings {
+    seen_version: AtomicU64,
+    restored_to: OnceLock<ClusterTime>,
+    refusal: OnceLock<String>,
+}
 
 enum Input {
     Packet(Index, Bytes),
@@ -71,7 +84,7 @@ pub struct Replica {
     inputs: mpsc::Sender<Input>,
     state: watch::Receiver<Arc<State>>,
     leadership: watch::Receiver<Leadership>,
-    seen_version: Arc<AtomicU64>,
+    findings: Arc<Findings>,
     store: Store,
     /// Inputs that found the queue full.
     pub dropped: u64,
@@ -79,17 +92,16 @@ pub struct Replica {
 
 impl Replica {
     pub fn start(options: Options) -> io::Result<Self> {
-        let store = Store::open(options.disk.clone(), options.form)?;
+        let store = Store::open(options.disk.clone(), options.form, &options.provenance)?;
         let (inputs, queue) = mpsc::channel(QUEUE);
         let ((state_sender, state), (leadership_sender, leadership)) =
             (watch::channel(Arc::default()), watch::channel((0, None)));
-        let seen_version = Arc::new(AtomicU64::new(0));
-        let task =
-            task::Task::new(options, store.clone(), state_sender, leadership_sender, seen_version.clone());
+        let findings = Arc::<Findings>::default();
+        let task = task::Task::new(options, store.clone(), state_sender, leadership_sender, findings.clone());
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_time().thread_name("raft-apply").build()?;
         std::thread::Builder::new().name("raft".into()).spawn(move || runtime.block_on(task.run(queue)))?;
-        Ok(Self { inputs, state, leadership, seen_version, store, dropped: 0 })
+        Ok(Self { inputs, state, leadership, findings, store, dropped: 0 })
     }
 
     pub fn on_packet(&mut self, from: u16, bytes: Bytes) {
@@ -103,7 +115,17 @@ impl Replica {
 
     /// The newest map version that any node has shown.
     pub fn set_seen_version(&self, version: u64) {
-        self.seen_version.store(version, Ordering::Relaxed);
+        self.findings.seen_version.store(version, Ordering::Relaxed);
+    }
+
+    /// Set before any leader is known, if the cluster has started from copies of its logs that end at this time.
+    pub fn restored_to(&self) -> Option<ClusterTime> {
+        self.findings.restored_to.get().copied()
+    }
+
+    /// Why the log can't be used. The coordinator must then end.
+    pub fn refusal(&self) -> Option<&str> {
+        self.findings.refusal.get().map(String::as_str)
     }
 
     pub fn new_state(&mut self) -> Option<Arc<State>> {

@@ -19,6 +19,8 @@ use tokio::time::{Instant, timeout};
 
 use super::guard::Standing;
 use super::machine::Snapshot;
+use super::origin::Origin;
+use super::store::Store;
 use super::{Index, SnapshotMeta, Types, Vote};
 
 const RESEND_DATAGRAM: Duration = Duration::from_millis(50);
@@ -30,7 +32,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum Packet {
-    Call(u64, Call),
+    /// With the origin of the caller's log.
+    Call(u64, Option<Origin>, Call),
     Answer(u64, Answer),
 }
 
@@ -70,19 +73,20 @@ pub type Post = Box<dyn Fn(u16, Bytes) + Send + Sync>;
 
 pub struct Exchange {
     post: Post,
+    store: Store,
     next_id: AtomicU64,
     pending: Mutex<BTreeMap<(Index, u64), oneshot::Sender<Answer>>>,
 }
 
 impl Exchange {
     /// Ids count up from `boot`, which is random, so no answer to an earlier boot is taken for a new one.
-    pub fn new(post: Post, boot: u64) -> Self {
-        Self { post, next_id: AtomicU64::new(boot), pending: Mutex::default() }
+    pub fn new(post: Post, store: Store, boot: u64) -> Self {
+        Self { post, store, next_id: AtomicU64::new(boot), pending: Mutex::default() }
     }
 
     pub async fn call(&self, to: Index, call: Call, limit: Duration) -> Option<Answer> {
         let (id, deadline) = (self.new_id(), Instant::now() + limit);
-        let bytes = encode(&Packet::Call(id, call));
+        let bytes = encode(&Packet::Call(id, self.store.read(|contents| contents.origin), call));
         let resend = if bytes.len() < Lane::URGENT_BYTES { RESEND_DATAGRAM } else { RESEND_STREAM };
         let (answered, mut answer) = oneshot::channel();
         self.pending().retain(|_, waiter| !waiter.is_closed());

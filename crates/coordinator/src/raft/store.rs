@@ -16,11 +16,13 @@ use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 
 use super::file::{Contents, Ending, NAME, Record};
+use super::origin::{Origin, Provenance, REMEDY, file_time_us};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 use crate::state::Command;
 use crate::timekeeper::Mark;
 
 const TEMPORARY: &str = "raft.new";
+pub const SET_ASIDE: &str = "raft.set-aside";
 const RETRY: Duration = Duration::from_millis(200);
 /// The file is rewritten when it has doubled, and grown by at least this.
 const GARBAGE_BYTES: u64 = 1 << 20;
@@ -34,6 +36,10 @@ struct Inner {
     new_mark: bool,
     rewrite: bool,
     remove_marker: bool,
+    /// Keep the file under another name, before the rewrite.
+    set_aside: bool,
+    /// Nothing is written until the log is known to be this cluster's.
+    held: bool,
     closed: bool,
 }
 
@@ -45,8 +51,18 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn open(disk: Arc<dyn Disk>, form: bool) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, form: bool, provenance: &Provenance) -> io::Result<Self> {
         let (mut contents, ending) = Contents::load(&*disk)?;
+        if let Some(other) = contents.cluster.as_ref().filter(|name| **name != provenance.cluster) {
+            return Err(io::Error::other(format!(
+                "its {NAME} is of cluster {other}, and this is cluster {}. Nothing was changed; {REMEDY}",
+                provenance.cluster
+            )));
+        }
+        contents.origin = contents.origin.or_else(|| Origin::find(&contents));
+        let held = contents.cluster.is_none() && contents.origin.is_some();
+        contents.cluster = (!held).then(|| provenance.cluster.clone());
+        contents.copied |= provenance.shows_a_copy(&contents);
         let marked = disk.open(FORM_CLUSTER).is_ok();
         let forming = (form || marked) && contents.last_log_id().is_none() && ending != Ending::Damaged;
         contents.whole |= forming && marked;
@@ -58,7 +74,7 @@ impl Store {
             _ => {}
         }
         // The first write is a rewrite: it drops a torn end, and syncs whatever a crash left in the page cache.
-        let inner = Inner { contents, rewrite: true, ..Inner::default() };
+        let inner = Inner { contents, held, rewrite: true, ..Inner::default() };
         let store = Self { shared: Arc::new((Mutex::new(inner), Condvar::new())), forming };
         let writer = Writer { store: store.clone(), disk, file: None, size: 0, rewritten_size: 0 };
         std::thread::Builder::new().name("raft-disk".into()).spawn(move || writer.run())?;
@@ -82,17 +98,22 @@ impl Store {
         self.change(|inner| (inner.contents.mark, inner.new_mark) = (mark, true));
     }
 
+    /// Names a log of format 1, which lets it be written.
+    pub fn adopt(&self, cluster: &str) {
+        self.change(|inner| (inner.contents.cluster, inner.held) = (Some(cluster.to_owned()), false));
+    }
+
     pub fn caught_up(&self) {
         self.record(Record::Whole);
         self.change(|inner| inner.remove_marker = true);
     }
 
-    /// Forgets all but the vote and the mark.
-    pub fn wipe(&self) {
+    /// Forgets the log, and leaves it in the folder for the operator.
+    pub fn set_aside(&self) {
         self.change(|inner| {
-            inner.contents =
-                Contents { vote: inner.contents.vote, mark: inner.contents.mark, ..Contents::default() };
-            inner.rewrite = true;
+            let Contents { vote, mark, cluster, origin, .. } = std::mem::take(&mut inner.contents);
+            inner.contents = Contents { vote, mark, cluster, origin, ..Contents::default() };
+            (inner.rewrite, inner.set_aside) = (true, true);
         });
     }
 
@@ -140,9 +161,13 @@ impl Writer {
         let (mut waiting, mut failing) = (Vec::new(), false);
         loop {
             let idle = |inner: &mut Inner| {
-                !(failing || inner.closed || inner.rewrite || inner.new_mark || inner.remove_marker)
-                    && inner.unwritten.is_empty()
-                    && inner.waiting.is_empty()
+                let has_work = failing
+                    || inner.rewrite
+                    || inner.new_mark
+                    || inner.remove_marker
+                    || !inner.unwritten.is_empty()
+                    || !inner.waiting.is_empty();
+                !inner.closed && (inner.held || !has_work)
             };
             let mut inner = self
                 .store
@@ -164,11 +189,15 @@ impl Writer {
                 || self.size > 2 * self.rewritten_size + GARBAGE_BYTES;
             let whole = rewrite.then(|| inner.contents.clone());
             let remove_marker = std::mem::take(&mut inner.remove_marker);
+            let set_aside = std::mem::take(&mut inner.set_aside);
             drop(inner);
 
+            if set_aside && let Err(error) = self.disk.rename(NAME, SET_ASIDE) {
+                tracing::error!("cannot keep {NAME} as {SET_ASIDE}: {error}");
+            }
             let written = match whole {
-                Some(contents) => self.replace(&contents.encode()),
-                None => self.append(&tail),
+                Some(contents) => self.replace(contents.encode()),
+                None => self.append(tail),
             };
             match written.and_then(|()| if remove_marker { self.remove_marker() } else { Ok(()) }) {
                 Ok(()) => {
@@ -188,24 +217,28 @@ impl Writer {
         }
     }
 
-    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn append(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
         if let Some(file) = self.file.as_ref().filter(|_| !bytes.is_empty()) {
-            file.write_all_at(bytes, self.size)?;
+            Record::Written(file_time_us()).write(&mut bytes);
+            file.write_all_at(&bytes, self.size)?;
             file.sync()?;
             self.size += bytes.len() as u64;
         }
         Ok(())
     }
 
-    fn replace(&mut self, bytes: &[u8]) -> io::Result<()> {
+    /// The new file states no time of writing, since the rename changes its ctime at any later moment.
+    fn replace(&mut self, bytes: Vec<u8>) -> io::Result<()> {
         let file = self.disk.create(TEMPORARY)?;
         file.set_size(0)?;
-        file.write_all_at(bytes, 0)?;
+        file.write_all_at(&bytes, 0)?;
         file.sync()?;
         self.disk.rename(TEMPORARY, NAME)?;
         self.disk.sync_folder()?;
         self.file = Some(self.disk.open(NAME)?);
         (self.size, self.rewritten_size) = (bytes.len() as u64, bytes.len() as u64);
+        // So that a backup which is taken now is known for one too.
+        self.store.lock().new_mark = true;
         Ok(())
     }
 

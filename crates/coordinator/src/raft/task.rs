@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,12 +13,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::file::Record;
+use super::file::{NAME, Record};
 use super::guard::{Bar, Guard, Standing};
 use super::machine::{Machine, Snapshot};
+use super::origin::{Origin, REMEDY, Verdict};
 use super::rpc::{Answer, Call, Exchange, Network, Packet};
-use super::store::Store;
-use super::{Index, Input, Leadership, LogId, Options, Raft, Vote, members};
+use super::store::{SET_ASIDE, Store};
+use super::{Findings, Index, Input, Leadership, LogId, Options, Raft, Vote, members};
 use crate::state::State;
 
 /// The pace of chores until the coordinator has caught up, and after.
@@ -63,8 +64,9 @@ pub struct Task {
     wake: Box<dyn Fn() + Send>,
     state: watch::Sender<Arc<State>>,
     leadership: watch::Sender<Leadership>,
-    seen_version: Arc<AtomicU64>,
-    origin: Instant,
+    findings: Arc<Findings>,
+    cluster: String,
+    started: Instant,
     /// None once the coordinator has caught up.
     guard: Option<Guard>,
     raft: Option<Raft>,
@@ -76,6 +78,8 @@ pub struct Task {
     /// The roster and the coordinators when a snapshot was last asked for.
     snapshot_of: Option<(u64, Vec<u16>)>,
     complained: Instant,
+    /// A leader's entry that contradicts one applied here, and the coordinators that are known to have it or more.
+    rival: Option<(LogId, BTreeSet<Index>)>,
     /// The latest vote, and when it was first seen.
     ballot: (Option<Vote>, Instant),
 }
@@ -86,9 +90,9 @@ impl Task {
         store: Store,
         state: watch::Sender<Arc<State>>,
         leadership: watch::Sender<Leadership>,
-        seen_version: Arc<AtomicU64>,
+        findings: Arc<Findings>,
     ) -> Self {
-        let Options { me, boot, coordinators, post, wake, .. } = options;
+        let Options { me, boot, coordinators, post, wake, provenance, .. } = options;
         let (me, coordinators) =
             (me.into(), coordinators.into_iter().map(Index::from).collect::<BTreeSet<_>>());
         Self {
@@ -96,13 +100,15 @@ impl Task {
             boot,
             guard: Some(Guard::new(me, Mono(0), coordinators.clone())),
             coordinators,
+            exchange: Arc::new(Exchange::new(post, store.clone(), boot)),
             store,
-            exchange: Arc::new(Exchange::new(post, boot)),
             wake,
             state,
             leadership,
-            seen_version,
-            origin: Instant::now(),
+            findings,
+            cluster: provenance.cluster,
+            rival: None,
+            started: Instant::now(),
             raft: None,
             jobs: JoinSet::new(),
             member_change: JoinSet::new(),
@@ -118,13 +124,12 @@ impl Task {
         loop {
             tokio::select! {
                 input = inputs.recv() => match input {
-                    Some(input) => self.on_input(input).await,
+                    Some(input) => self.on_input(input),
                     None => return,
                 },
                 Some(done) = self.jobs.join_next() => {
-                    let now = self.now();
-                    if let (Ok(Some((from, standing))), Some(guard)) = (done, &mut self.guard) {
-                        guard.on_answer(now, from, standing);
+                    if let Ok(Some((from, standing))) = done {
+                        self.on_standing(from, standing).await;
                     }
                 }
                 _ = states.changed() => (self.wake)(),
@@ -138,7 +143,7 @@ impl Task {
     }
 
     fn now(&self) -> Mono {
-        Mono(self.origin.elapsed().as_micros() as u64)
+        Mono(self.started.elapsed().as_micros() as u64)
     }
 
     fn standing(&self) -> Standing {
@@ -146,7 +151,11 @@ impl Task {
     }
 
     fn bar(&self) -> Option<Bar> {
-        self.guard.as_ref()?.bar(self.now(), &self.standing(), self.seen_version.load(Ordering::Relaxed))
+        self.guard.as_ref()?.bar(
+            self.now(),
+            &self.standing(),
+            self.findings.seen_version.load(Ordering::Relaxed),
+        )
     }
 
     fn may_vote_for(&self, log: Option<LogId>) -> bool {
@@ -214,28 +223,26 @@ impl Task {
     async fn consult_guard(&mut self) {
         let Some(guard) = &self.guard else { return };
         let own = self.standing();
-        for other in guard.to_ask(&own) {
-            let exchange = self.exchange.clone();
-            self.jobs.spawn(async move {
-                let Answer::Standing(standing) =
-                    exchange.call(other, Call::Standing, STANDING_TIMEOUT).await?
-                else {
-                    return None;
-                };
-                Some((other, standing))
-            });
+        let verdict = guard.whose_log(self.now(), &own);
+        self.ask_standings(guard.to_ask(&own));
+        if let Verdict::Stranger(others) = &verdict {
+            let cause = format!("its {NAME} is of another cluster than the logs of coordinators {others:?}");
+            _ = self.findings.refusal.set(format!("{cause}. Its entries were not changed; {REMEDY}"));
+            return (self.wake)();
         }
-        let bar = self.bar();
+        let bar = self.bar().filter(|_| verdict == Verdict::Own);
         if self.complained.elapsed() >= COMPLAIN_EVERY {
             self.complained = Instant::now();
             tracing::warn!(
                 "not serving yet: {}",
                 match bar {
+                    None if verdict != Verdict::Own =>
+                        "too few coordinators confirm that this log is the cluster's",
                     None => "too few coordinators answer whose disks are whole and stopped together",
                     Some(bar) if bar.is_blank() =>
                         "no cluster exists; to form one, start a founder once with --form",
                     Some(bar) if !bar.admits(own.last_log) =>
-                        "this log lacks entries, and no leader has sent them",
+                        "this log lacks entries, and no leader has sent them; after a restore, stop every node first",
                     Some(_) => "Raft has no leader",
                 }
             );
@@ -248,7 +255,46 @@ impl Task {
         }
     }
 
+    fn ask_standings(&mut self, others: BTreeSet<Index>) {
+        for other in others.into_iter().take(MAX_JOBS.saturating_sub(self.jobs.len())) {
+            let exchange = self.exchange.clone();
+            self.jobs.spawn(async move {
+                match exchange.call(other, Call::Standing, STANDING_TIMEOUT).await? {
+                    Answer::Standing(standing) => Some((other, standing)),
+                    _ => None,
+                }
+            });
+        }
+    }
+
+    async fn on_standing(&mut self, from: Index, standing: Standing) {
+        let (now, own) = (self.now(), self.standing());
+        if let Some((entry, witnesses)) = &mut self.rival
+            && standing.trusted
+            && standing.origin == own.origin
+            && standing.last_log >= Some(*entry)
+        {
+            witnesses.insert(from);
+            if own.voters.iter().all(|voters| 2 * voters.intersection(witnesses).count() > voters.len()) {
+                tracing::error!(
+                    "a majority's log contradicts entries applied here, so more disks were lost than the cluster can bear; taking theirs, and keeping this one as {SET_ASIDE}"
+                );
+                return self.restart(true).await;
+            }
+        }
+        if let Some(guard) = &mut self.guard {
+            guard.on_answer(now, from, standing);
+        }
+    }
+
     async fn start_raft(&mut self, bar: Bar, own_vote: Option<Vote>) -> anyhow::Result<()> {
+        self.store.adopt(&self.cluster);
+        if let Some(time) = bar.restored_to {
+            tracing::warn!(
+                "most coordinators' logs are copies or missing, so the cluster starts with the emergency stop on"
+            );
+            _ = self.findings.restored_to.set(time);
+        }
         // Never as a vote that won: that would make an emptied leader believe that it still leads.
         if let Some(vote) = bar.vote.filter(|vote| own_vote.is_none_or(|own| own.leader_id < vote.leader_id))
         {
@@ -267,15 +313,16 @@ impl Task {
         Ok(())
     }
 
-    async fn restart(&mut self, wipe: bool) {
+    async fn restart(&mut self, set_aside: bool) {
         if let Some(raft) = self.raft.take()
             && let Err(error) = raft.shutdown().await
         {
             tracing::warn!("Raft did not stop in order: {error}");
         }
-        if wipe {
-            self.store.wipe();
+        if set_aside {
+            self.store.set_aside();
         }
+        self.rival = None;
         self.store.forming = false;
         self.state.send_replace(Arc::default());
         self.guard = Some(Guard::new(self.me, self.now(), self.coordinators.clone()));
@@ -287,7 +334,7 @@ impl Task {
         }
     }
 
-    async fn on_input(&mut self, input: Input) {
+    fn on_input(&mut self, input: Input) {
         match input {
             Input::Propose(command) => {
                 if let Some(raft) = self.raft.clone() {
@@ -296,41 +343,48 @@ impl Task {
             }
             Input::Packet(from, bytes) => match postcard::from_bytes(&bytes) {
                 Ok(Packet::Answer(id, answer)) => self.exchange.on_answer(from, id, answer),
-                Ok(Packet::Call(_, call)) if self.contradicts_applied(&call) => {
-                    tracing::error!(
-                        "the leader's log contradicts entries applied here, so more disks were lost than the cluster can bear; taking its log"
-                    );
-                    self.restart(true).await;
+                Ok(Packet::Call(id, _, Call::Standing)) => {
+                    self.exchange.answer(from, id, Answer::Standing(self.standing()))
                 }
-                Ok(Packet::Call(id, call)) => self.serve(from, id, call),
+                Ok(Packet::Call(_, origin, _))
+                    if self.store.read(|own| Origin::differ(own.origin, origin)) => {}
+                Ok(Packet::Call(id, _, call)) => match self.rival_entry(&call) {
+                    // One peer's word is not enough to give up a log.
+                    Some(entry) => {
+                        if self.rival.as_ref().is_none_or(|(known, _)| known.leader_id != entry.leader_id) {
+                            tracing::error!(
+                                "coordinator:{from} has a log that contradicts entries applied here"
+                            );
+                            self.rival = Some((entry, BTreeSet::new()));
+                        }
+                        let voters = self.standing().voters.into_iter().flatten();
+                        self.ask_standings(voters.filter(|voter| *voter != self.me).collect());
+                    }
+                    None => self.serve(from, id, call),
+                },
                 Err(error) => tracing::warn!("coordinator:{from} sent a malformed Raft message: {error}"),
             },
         }
     }
 
     /// Raft assumes that this can't happen, and would keep both histories.
-    fn contradicts_applied(&self, call: &Call) -> bool {
-        let Some(applied) =
-            self.raft.as_ref().and_then(|raft| raft.data_metrics().borrow_watched().last_applied)
-        else {
-            return false;
-        };
-        let rival = |id: LogId| id.index <= applied.index && id.leader_id > applied.leader_id;
+    fn rival_entry(&self, call: &Call) -> Option<LogId> {
+        let applied = self.raft.as_ref()?.data_metrics().borrow_watched().last_applied?;
+        let rival = |id: &LogId| id.index <= applied.index && id.leader_id > applied.leader_id;
         match call {
             Call::Append(request) => request
                 .prev_log_id
                 .into_iter()
                 .chain(request.entries.iter().map(|entry| entry.log_id))
-                .any(rival),
-            Call::Install { meta, .. } => meta.last_log_id.is_some_and(rival),
-            _ => false,
+                .find(rival),
+            Call::Install { meta, .. } => meta.last_log_id.filter(rival),
+            _ => None,
         }
     }
 
     fn serve(&mut self, from: Index, id: u64, call: Call) {
         let mut snapshot = Bytes::new();
         match &call {
-            Call::Standing => return self.exchange.answer(from, id, Answer::Standing(self.standing())),
             Call::PreVote(request) | Call::Vote(request) if !self.may_vote_for(request.last_log_id) => return,
             Call::Chunk { transfer, offset, data } => {
                 if *offset == 0 && *transfer != self.transfer.0 {

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::file::{Contents, Ending, NAME, Record};
 use super::machine::Machine;
 use super::rpc::Packet;
-use super::{Entry, LogId, Store, Types, Vote};
+use super::{Entry, LogId, Provenance, Store, Types, Vote};
 use crate::peers::PeerMessage;
 use crate::state::Command;
 
@@ -28,7 +28,7 @@ struct OnMemoryDisk;
 
 impl StoreBuilder<Types, Store, Machine, Closer> for OnMemoryDisk {
     async fn build(&self) -> Result<(Closer, Store, Machine), StorageError<Types>> {
-        let store = Store::open(Arc::new(MemoryDisk::new()), true).unwrap();
+        let store = Store::open(Arc::new(MemoryDisk::new()), true, &Provenance::default()).unwrap();
         Ok((Closer(store.clone()), store.clone(), Machine::new(store, watch::channel(Arc::default()).0)))
     }
 }
@@ -50,7 +50,7 @@ fn log_of(contents: &Contents) -> Vec<LogId> {
 #[tokio::test]
 async fn what_was_reported_flushed_survives_a_power_cut_even_after_failed_writes() {
     let disk = Arc::new(MemoryDisk::new());
-    let mut store = Store::open(disk.clone(), true).unwrap();
+    let mut store = Store::open(disk.clone(), true, &Provenance::default()).unwrap();
     store.blocking_append((0..5).map(|index| entry(1, index))).await.unwrap();
     store.truncate_after(Some(entry(1, 2).log_id)).await.unwrap();
     disk.set_failing_syncs(true);
@@ -118,6 +118,6 @@ fn a_log_that_cannot_be_opened_stops_the_start_and_is_left_alone() {
     let path = folder.path().join(super::file::NAME);
     std::os::unix::fs::symlink(&path, &path).unwrap();
     let disk = nordlicht_runtime::RealDisk::open(folder.path()).unwrap();
-    assert!(Store::open(Arc::new(disk), false).is_err());
+    assert!(Store::open(Arc::new(disk), false, &Provenance::default()).is_err());
     assert!(path.is_symlink());
 }

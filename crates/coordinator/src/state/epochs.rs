@@ -31,6 +31,10 @@ impl Epochs {
         self.ceiling = BLOCK;
     }
 
+    pub fn founded(&self) -> Option<ClusterTime> {
+        self.founded
+    }
+
     /// No epoch above this is granted at `time`.
     pub fn age_ms(&self, time: ClusterTime) -> u64 {
         self.founded.map_or(0, |founded| time.ms().saturating_sub(founded.ms()))

@@ -4,6 +4,7 @@ mod enrolment;
 mod epochs;
 mod orders;
 mod redundancy;
+mod restore;
 mod summary;
 mod upgrade;
 
@@ -42,6 +43,9 @@ pub enum Command {
         /// False in entries of format 1.
         #[serde(default)]
         upgraded: bool,
+        /// Set if the coordinators' logs may all be backups: when the newest ends.
+        #[serde(default)]
+        restored_to: Option<ClusterTime>,
     },
     /// Reserves more epochs, beyond one that is in use.
     Reserve {
@@ -72,6 +76,8 @@ pub enum Command {
         proviso: Proviso,
     },
     Catalogue(Edit),
+    /// The node has been heard since the upgrade, so its data folder has a name.
+    Adopted(NodeId),
 }
 
 /// What a new cluster starts with.
@@ -111,6 +117,9 @@ pub struct State {
     /// False while the entries of format 1 are replayed, which must have the effect that they had then.
     #[serde(default)]
     pub upgraded: bool,
+    /// The nodes whose data folders may still be those of 0.2, which name no owner.
+    #[serde(default)]
+    pub unadopted: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,12 +149,17 @@ impl State {
                 self.cluster = Some(cluster);
             }
             Command::Found { .. } => {}
-            Command::Boot { coordinator, boot, at, upgraded } => {
+            Command::Boot { coordinator, boot, .. } if self.epochs.floor(coordinator, boot).is_some() => {}
+            Command::Boot { coordinator, boot, at, upgraded, restored_to } => {
                 self.epochs.boot(coordinator, boot, at);
                 if upgraded && !std::mem::replace(&mut self.upgraded, true) {
                     upgrade::upgrade(self, index);
                 }
+                if let Some(restored_to) = restored_to {
+                    restore::stop(self, index, at, restored_to);
+                }
             }
+            Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
             Command::SettleVoters { version } => self.epochs.settle_voters(version, self.settings_version()),

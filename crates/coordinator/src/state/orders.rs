@@ -61,7 +61,10 @@ fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Resu
     settings.version = map.version;
     match *order {
         Order::Arm { region, armed } => regions(settings, region)?.for_each(|region| region.armed = armed),
-        Order::EmergencyStop { stop } => settings.emergency_stop = stop,
+        Order::EmergencyStop { stop } => {
+            settings.emergency_stop = stop;
+            settings.restored_to.take_if(|_| !stop);
+        }
         Order::Manual { region, activation, for_s } => {
             let full = FULL_ACTIVATION;
             require((-full..=full).contains(&activation), || {

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{Catalogue, LOSSES_KEPT};
+use nordlicht_core::{ClusterTime, NodeId, Role};
 
 use super::State;
 
@@ -16,6 +16,8 @@ pub fn upgrade(state: &mut State, version: u64) {
     state.epochs.voters.settings = 0;
     let map = Arc::make_mut(&mut cluster.map);
     (map.version, map.settings.version) = (version, version);
+    let has_data = |node: &NodeId| matches!(node.role, Role::Gateway | Role::Aggregator);
+    state.unadopted = map.nodes.keys().copied().filter(has_data).collect();
     // The logs may hold readings of any age, and sealing works through them from the oldest on.
     let mut losses = std::mem::take(&mut cluster.losses);
     losses.drain(..losses.len().saturating_sub(LOSSES_KEPT));

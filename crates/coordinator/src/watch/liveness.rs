@@ -1,6 +1,7 @@
 //! Which nodes one coordinator hears. The map changes only when a majority agrees.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeInfo, NodeState};
@@ -12,6 +13,9 @@ const SILENCE: Duration = Duration::from_millis(500);
 const START_UP: Duration = Duration::from_millis(3000);
 /// A longer gap between ticks means that this coordinator was stalled, and the silence may be its own.
 const STALL: Duration = Duration::from_millis(100);
+
+/// Peer and public.
+type Addresses = (SocketAddr, Option<SocketAddr>);
 
 /// The nodes that a coordinator sees otherwise than the map does, each with whether it is running.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +34,8 @@ struct Heard {
 #[derive(Debug, Default)]
 pub struct Liveness {
     heard: BTreeMap<NodeId, Heard>,
+    /// The boot of each node that was last logged as being at another address than the map's.
+    misplaced: BTreeMap<NodeId, u64>,
     started: Option<Mono>,
     last_tick: Mono,
     /// Silence counts from no earlier than this.
@@ -42,6 +48,18 @@ impl Liveness {
         let heard = self.heard.entry(node).or_insert(new);
         *heard =
             if heard.boot == boot { Heard { last: now, ready: heard.ready || ready, ..*heard } } else { new };
+    }
+
+    /// Such a node counts as silent, since others would send to where it is not.
+    pub fn on_wrong_address(&mut self, node: NodeId, boot: u64, has: Addresses, listed: Addresses) {
+        if self.misplaced.insert(node, boot) != Some(boot) {
+            let [has, listed] = [has, listed].map(|(peer, public)| {
+                public.map_or_else(|| peer.to_string(), |public| format!("{peer} and {public}"))
+            });
+            tracing::error!(
+                "{node} is at {has}, and the map has {listed}; it counts as down until `nordlicht node add {node}`"
+            );
+        }
     }
 
     pub fn on_report(&mut self, node: NodeId) {

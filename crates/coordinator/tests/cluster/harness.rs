@@ -97,7 +97,8 @@ impl Cluster {
         let config = NodeConfig::load(&self.dir.config_path(id)).unwrap();
         // The threads of its last boot let go of the folder and the port a moment after it stops.
         let driver = until("the coordinator starts", || Driver::start(&config, false).ok());
-        self.running.insert(id, Running(driver.node.handle(), Some(std::thread::spawn(|| driver.run()))));
+        self.running
+            .insert(id, Running(driver.node.handle(), Some(std::thread::spawn(|| driver.run().unwrap()))));
     }
 
     pub fn stop_coordinator(&mut self, index: u16) {

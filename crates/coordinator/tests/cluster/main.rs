@@ -318,6 +318,7 @@ fn a_coordinator_that_alone_remembers_a_lost_entry_rejoins() {
         let orders = cluster.audit_at(a)?;
         (orders.last() == Some(&limit(8))).then(|| assert!(!orders.contains(&limit(2))))
     });
+    assert!(cluster.log_path(a).with_file_name("raft.set-aside").exists());
     cluster.force_takeover();
     cluster.assert_leases_were_exclusive();
 }

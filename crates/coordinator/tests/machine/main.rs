@@ -5,4 +5,5 @@ mod enrolment;
 mod placement;
 mod symptoms;
 mod time;
+mod upgrade;
 mod world;

@@ -1,6 +1,7 @@
 //! Every node and the coordinators: heartbeats, cluster time, the map and the roster.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,6 +87,13 @@ pub enum MemberMessage {
     },
     /// With `Saved`: the cluster time at which each of these devices' readings end.
     LastSaved(Witnesses),
+    /// From a node whose data folder has data and names no owner.
+    MayAdopt,
+    /// The answer. Such a folder is `expected` until the node has been heard after the upgrade from 0.2.
+    Adoption {
+        founded: ClusterTime,
+        expected: bool,
+    },
 }
 
 impl MemberMessage {
@@ -117,6 +125,8 @@ pub struct Heartbeat {
     pub map_version: u64,
     /// Otherwise it is answered only if there is a newer map. Each answer costs the sender a wake-up.
     pub wants_echo: bool,
+    /// Its peer and public address. Whoever owns the sockets fills them in.
+    pub addresses: Option<(SocketAddr, Option<SocketAddr>)>,
 }
 
 /// A coordinator's answer to a heartbeat.

@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 const WATCHED_FEEDERS: usize = 32;
 
 enum Heard {
-    Status(Status),
+    Status(Box<Status>),
     Placements(Placements),
     Windows(Scope, Vec<Aggregate>),
 }
@@ -158,7 +158,7 @@ impl Watcher {
             };
             polled_at = now();
             let current = status.regions.first().map_or(Window(0), |region| region.window.window());
-            self.tell(Heard::Status(status))?;
+            self.tell(Heard::Status(Box::new(status)))?;
             if let Ok(placements) = self.client.placement() {
                 self.tell(Heard::Placements(placements))?;
             }

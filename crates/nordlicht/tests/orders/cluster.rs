@@ -45,6 +45,13 @@ pub struct Cluster {
     folder: TempDir,
 }
 
+pub type Files = BTreeMap<String, Vec<u8>>;
+
+pub fn files_in(folder: &Path) -> Files {
+    let entries = fs::read_dir(folder).unwrap().map(Result::unwrap);
+    entries.filter_map(|it| Some((it.file_name().into_string().ok()?, fs::read(it.path()).ok()?))).collect()
+}
+
 fn scenario() -> Scenario {
     Scenario::parse(FLEET, Path::new("fleet.toml")).unwrap()
 }
@@ -145,6 +152,35 @@ impl Cluster {
 
     pub fn signal(&self, node: NodeId, signal: Signal) {
         kill(Pid::from_raw(self.running[&node].0.id().cast_signed()), signal).unwrap();
+    }
+
+    /// What the node has logged since its last start.
+    pub fn log(&self, node: NodeId) -> String {
+        fs::read_to_string(self.path(&format!("{node}.log"))).unwrap()
+    }
+
+    /// Starts a node that must exit 2, and returns its complaint.
+    pub fn refuses_to_start(&mut self, node: NodeId) -> String {
+        self.start_node(node);
+        let mut process = self.running.remove(&node).unwrap();
+        let status = eventually(&format!("{node} to end"), || process.0.try_wait().unwrap());
+        assert_eq!(status.code(), Some(2), "{}", self.log(node));
+        self.log(node)
+    }
+
+    pub fn kill_all(&mut self) {
+        self.running.clear();
+    }
+
+    /// Replaces all that is in a stopped node's data folder.
+    pub fn put_files(&self, node: NodeId, files: &Files) {
+        let folder = self.dir.data_path(node);
+        fs::remove_dir_all(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
+        files.iter().for_each(|(name, bytes)| fs::write(folder.join(name), bytes).unwrap());
+    }
+
+    pub fn files(&self, node: NodeId) -> Files {
+        files_in(&self.dir.data_path(node))
     }
 
     /// Waits until every process is up, and the coordinators have a leader.

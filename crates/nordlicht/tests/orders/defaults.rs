@@ -1,6 +1,9 @@
 //! What looks like a mistake is refused, and changes nothing.
 
-use crate::cluster::{Cluster, spec, turn};
+use nordlicht_core::{NodeState, Role};
+use nordlicht_runtime::{ClusterDir, free_port};
+
+use crate::cluster::{Cluster, eventually, spec, turn};
 
 #[test]
 fn a_revoked_device_stays_out_until_it_is_reinstated_by_name() {
@@ -44,4 +47,37 @@ fn implausible_orders_need_force() {
     let audit = cluster.audit();
     assert!(audit[1..].iter().all(|order| order.ends_with("forced)")), "{audit:?}");
     assert!(audit[5].contains("new feeder 4; new region 2"), "{audit:?}");
+}
+
+#[test]
+fn a_readdressed_node_is_down_until_the_map_has_its_addresses() {
+    let (_turn, mut cluster) = (turn(), Cluster::start(&spec()));
+    let [relay, controller] = [Role::Relay.node(0), Role::Controller.node(0)];
+    let old = [
+        cluster.dir.spec.node(relay).unwrap().public.unwrap(),
+        cluster.dir.spec.node(controller).unwrap().peer,
+    ];
+    let (file, new) =
+        (cluster.path("cluster.toml"), [(); 2].map(|()| format!("127.0.0.1:{}", free_port().unwrap())));
+    let text = std::fs::read_to_string(&file).unwrap();
+    let text = text.replace(&old[0].to_string(), &new[0]).replace(&old[1].to_string(), &new[1]);
+    std::fs::write(cluster.path("new.toml"), text).unwrap();
+    assert!(cluster.run("init new.toml").contains("nordlicht node add relay:0"));
+    cluster.dir = ClusterDir::open(&cluster.path("")).unwrap();
+    assert!(cluster.refused("node add relay:0").contains("runs with another address"));
+
+    for (node, address) in [relay, controller].into_iter().zip(&new) {
+        cluster.kill(node);
+        cluster.start_node(node);
+        eventually("a log to name the clash", || {
+            cluster.log(Role::Coordinator.node(0)).contains(address).then_some(())
+        });
+        cluster.await_status("the node to be down", |status| {
+            status.nodes.iter().any(|it| it.node_id() == node && it.state == NodeState::Down)
+        });
+        cluster.run(&format!("node add {node}"));
+        cluster.await_running();
+    }
+    let nodes = cluster.await_running().nodes;
+    assert!(nodes.iter().any(|node| node.public.is_some_and(|public| public.to_string() == new[0])));
 }

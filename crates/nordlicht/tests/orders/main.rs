@@ -1,8 +1,10 @@
 //! Orders under faults, the emergency stop, data folders and backups, on real processes.
 
+mod backup;
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod defaults;
+mod folders;
 mod linearizable;
 mod stop;

@@ -133,7 +133,17 @@ fn coordinators_recover_the_roster_the_settings_and_the_time() {
             let sender = post.clone();
             let post = Box::new(move |to, bytes| _ = sender.send((me, to, bytes)));
             let (coordinators, wake) = ((0..3).collect(), Box::new(|| ()));
-            Replica::start(Options { me, boot: 1, coordinators, form: false, disk, post, wake }).unwrap()
+            Replica::start(Options {
+                me,
+                boot: 1,
+                coordinators,
+                form: false,
+                disk,
+                provenance: Default::default(),
+                post,
+                wake,
+            })
+            .unwrap()
         };
         let mut replicas: Vec<_> = (0..).zip(release.disks("coordinator")).map(start).collect();
         assert!(replicas.iter().all(|replica| replica.mark() != Mark::default()));

@@ -1,0 +1,67 @@
+//! A cluster that starts from a backup is stopped, and says so. One that merely restarts is not.
+
+use std::time::Duration;
+
+use nordlicht_aggregator::reply::Basis;
+use nordlicht_core::Role;
+use nordlicht_wire::Window;
+
+use crate::cluster::{Cluster, Files, eventually, turn};
+
+/// A copy is known by being over 2 s younger than what is in it.
+const AGEING: Duration = Duration::from_millis(2100);
+
+fn assert_starts_stopped(cluster: &mut Cluster) {
+    let since = cluster.client();
+    cluster.start_all();
+    let status =
+        cluster.await_status("commands", |status| status.regions.iter().all(|it| it.basis.is_some()));
+    assert!(status.emergency_stop && status.restored_to.is_some());
+    let newest = status.regions[0].epoch;
+    let pages = since.command_pages(Window::of_ms(status.restored_to.unwrap())..Window::NEVER).flatten();
+    let commands = pages.flat_map(|page| page.commands).filter(|it| it.region == 0 && it.epoch == newest);
+    assert!(commands.into_iter().all(|command| command.basis == Basis::EmergencyStop));
+    assert!(cluster.run("status").contains("RESTORED FROM A BACKUP"));
+}
+
+#[test]
+fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
+    let (_turn, mut cluster) = (turn(), Cluster::with_devices());
+    cluster.run("default-limit --w-per-device 3000");
+    let coordinators = [0, 1, 2].map(|index| Role::Coordinator.node(index));
+    let leader = cluster.leader();
+    let everything: Vec<_> = cluster.nodes().into_iter().map(|node| (node, cluster.files(node))).collect();
+    let documented: Files =
+        cluster.files(leader).into_iter().filter(|(name, _)| name == "raft.log").collect();
+    cluster.run("disarm 1");
+
+    // A power cut, during which one coordinator's folder moves to another disk.
+    cluster.kill_all();
+    std::thread::sleep(AGEING);
+    cluster.put_files(coordinators[0], &cluster.files(coordinators[0]));
+    coordinators.iter().rev().for_each(|node| cluster.start_node(*node));
+    cluster.start_all();
+    assert_eq!(cluster.audit(), ["default limit 3000 W for each device", "disarm region 1"]);
+
+    // Every folder is put back, and nobody tells the product.
+    cluster.kill_all();
+    everything.iter().for_each(|(node, files)| cluster.put_files(*node, files));
+    assert_starts_stopped(&mut cluster);
+    let audit = cluster.audit();
+    assert!(audit.len() == 2 && audit[1].starts_with("emergency stop (restored from a backup"), "{audit:?}");
+    cluster.run("resume");
+    eventually("the notice to end", || (!cluster.run("status").contains("RESTORED")).then_some(()));
+    cluster.kill_all();
+    cluster.start_all();
+    assert_eq!(cluster.audit().len(), 3, "a restart stopped it again");
+
+    // As docs/backup.md says.
+    cluster.kill_all();
+    for node in coordinators {
+        let mut files = cluster.files(node);
+        files.extend(documented.clone());
+        cluster.put_files(node, &files);
+    }
+    assert_starts_stopped(&mut cluster);
+    assert_eq!(cluster.audit()[0], "default limit 3000 W for each device");
+}
