@@ -16,6 +16,7 @@ pub fn upgrade(state: &mut State, version: u64) {
     state.epochs.voters.settings = 0;
     let map = Arc::make_mut(&mut cluster.map);
     (map.version, map.settings.version) = (version, version);
+    crate::placement::place_relays_anew(map, &cluster.roster);
     let has_data = |node: &NodeId| matches!(node.role, Role::Gateway | Role::Aggregator);
     state.unadopted = map.nodes.keys().copied().filter(has_data).collect();
     // The logs may hold readings of any age, and sealing works through them from the oldest on.
