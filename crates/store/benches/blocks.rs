@@ -129,7 +129,8 @@ fn main() {
         "| Traffic | Bytes a reading | Encode, ns | Check, ns | Decode, ns | Sealed bytes | Seal, ns | Verify, ns |"
     );
     println!("|---|---|---|---|---|---|---|---|");
-    for shape in &SHAPES {
+    let chosen = std::env::args().skip(1).find(|word| !word.starts_with("--"));
+    for shape in SHAPES.iter().filter(|shape| chosen.as_ref().is_none_or(|name| name == shape.name)) {
         let (traffic, mut encoder, mut decoded) = (traffic(shape), Encoder::default(), Vec::new());
         let rows = traffic.iter().map(Vec::len).sum();
         let blocks: Vec<_> = traffic.iter().map(|rows| encoder.encode(FEEDER, rows)).collect();

@@ -88,7 +88,9 @@ pub fn read(input: &mut Input, count: usize, values: &mut Vec<i32>) -> Result<()
         match input.byte()? {
             width @ 0..=32 => {
                 base = base.wrapping_add(input.signed()? as i32);
-                read_packed(input.take(packed_len(group.len(), width))?, base, width, group);
+                let rest = input.0;
+                input.take(packed_len(group.len(), width))?;
+                read_packed(rest, base, width, group);
             }
             first => {
                 for _ in 0..first.checked_sub(SPARSE).ok_or(Damage::Malformed)? {
@@ -101,9 +103,15 @@ pub fn read(input: &mut Input, count: usize, values: &mut Vec<i32>) -> Result<()
     Ok(())
 }
 
-fn read_packed(bytes: &[u8], base: i32, width: u8, group: &mut [i32]) {
-    let mut packed = [0; GROUP * 4];
-    packed[..bytes.len()].copy_from_slice(bytes);
+/// Whatever follows a short group's bytes gives values that are not used.
+fn read_packed(packed: &[u8], base: i32, width: u8, group: &mut [i32]) {
+    let mut padded;
+    let mut packed = packed;
+    if packed.len() < packed_len(GROUP, width) {
+        padded = [0; GROUP * 4];
+        padded[..packed.len()].copy_from_slice(packed);
+        packed = &padded;
+    }
     let mut above = [0; GROUP];
     for (index, pack) in above.chunks_mut(PACK).enumerate() {
         BitPacker1x::new().decompress(&packed[packed_len(index * PACK, width)..], pack, width);
