@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::{Catalogue, DiskStamp, Holdings, Replica};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Replica, has_archive};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::{ClusterMap, NodeState, Role};
 use nordlicht_wire::{FeederId, Window};
@@ -67,6 +67,12 @@ impl Copies {
 
     fn count(&self, holders: &[u16]) -> usize {
         holders.iter().filter(|holder| self.is_present(**holder)).count()
+            + 2 * usize::from(has_archive(holders))
+    }
+
+    /// Whether these holders' readings can be had from the archive alone.
+    pub fn needs_archive(&self, holders: &[u16]) -> bool {
+        has_archive(holders) && !holders.iter().any(|holder| self.is_present(*holder))
     }
 
     /// Whether the feeder's owner has found it equal on the copy, since both started.
@@ -125,9 +131,11 @@ impl Copies {
         }
     }
 
-    /// The gateways to read a feeder from, given its `sets` of holders in the time that is wanted.
+    /// The gateways to read a feeder from, and perhaps the archive, given its `sets` of holders in the time that is wanted.
     pub fn read_from<'a>(&self, feeder: FeederId, sets: impl Iterator<Item = &'a [u16]>) -> Vec<u16> {
-        let mut gateways = self.cover(feeder, sets);
+        let sets = BTreeSet::from_iter(sets);
+        let mut gateways = self.cover(feeder, sets.iter().copied());
+        gateways.extend(sets.iter().any(|set| self.needs_archive(set)).then_some(ARCHIVE));
         if self.catalogue().is_some_and(|catalogue| self.is_behind(catalogue)) {
             gateways.extend(self.present());
         }

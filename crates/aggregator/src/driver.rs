@@ -39,6 +39,9 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let (views, watched) = watch::channel(None);
     let api = Api::new(config, node.handle(), watched.clone(), shelf.clone())?;
     http::start(config, api.clone())?;
+    if let Some(archive) = api.archive.clone() {
+        crate::archive::start(archive, watched.clone(), node.handle(), api.archive_gauges.clone())?;
+    }
 
     let limits = &config.retention;
     let ages = [limits.windows_age_s, limits.seconds_age_s, limits.minutes_age_s];
@@ -145,6 +148,7 @@ fn keep(mut keeper: Keeper, jobs: &Receiver<Job>, views: &Views, handle: &Handle
 fn report(node: &Node, shelf: &Shelf, api: &Api) -> Report {
     let mut report = Report::default();
     node.add_counters(&mut report);
+    api.archive_gauges.add_to(&mut report);
     let counters = [
         ("history_damaged_chunks", &shelf.damaged),
         ("history_repaired_chunks", &shelf.repaired),

@@ -5,6 +5,7 @@
 
 mod access;
 mod aggregator;
+mod archive;
 pub mod balance;
 mod balancer;
 mod census;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use nordlicht_core::catalogue::has_archive;
 use nordlicht_core::{NodeId, NodeState, Role};
 
 use crate::reply::SiteLoss;
@@ -27,7 +28,7 @@ impl View {
             site: site.to_owned(),
             readings_survive: copies
                 .holdings()
-                .is_some_and(|it| it.sets().all(|set| set.iter().any(has_copy))),
+                .is_some_and(|it| it.sets().all(|set| has_archive(set) || set.iter().any(has_copy))),
             leases_survive: 2 * left(Role::Coordinator) > staying(Role::Coordinator).count()
                 && left(Role::Controller) > 0,
             relays_survive: self.map.placements.iter().all(|placement| has_relay(placement.relays)),

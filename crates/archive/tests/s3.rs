@@ -45,6 +45,6 @@ fn objects_of_any_size_come_back_and_stay_in_their_clusters_folder() {
 fn a_wrong_key_or_bucket_is_an_error_and_not_an_empty_archive() {
     let wrong_key = archive("a", |_, key| key.secret.push('x'));
     let wrong_bucket = archive("a", |config, _| config.url = config.url.replace("/s3-test", "-typo"));
-    assert!(wrong_bucket.list().is_err());
-    assert!(!is_damage(&wrong_key.list().unwrap_err()) && wrong_key.0.put("x", 1, &pattern).is_err());
+    assert!(wrong_bucket.0.objects().is_err());
+    assert!(!is_damage(&wrong_key.0.objects().unwrap_err()) && wrong_key.0.put("x", 1, &pattern).is_err());
 }

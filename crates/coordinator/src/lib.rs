@@ -18,4 +18,4 @@ pub mod timekeeper;
 mod watch;
 
 pub use coordinator::{Coordinator, Setup, TICK};
-pub use history::Thresholds;
+pub use history::{Limits, Thresholds};

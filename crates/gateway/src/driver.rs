@@ -7,15 +7,16 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nordlicht_core::catalogue::FileId;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Outbox, Role};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random};
 use nordlicht_store::Sealed;
-use nordlicht_store::{Retention, Store};
+use nordlicht_store::{Archive, Retention, Store};
 use nordlicht_wire::{Ack, Reading};
 
 use crate::crew::MOST_HANDS;
-use crate::sealed::{Task, Worker};
+use crate::sealed::{Task, Worker, upload};
 use crate::storage::{Done, Read, Stored, Write, Writer};
 use crate::{Gateway, Ledgers, Replies};
 
@@ -50,6 +51,7 @@ impl Replies for SendBatch {
 
 pub fn run(config: &NodeConfig) -> Result<()> {
     let mut node = Node::start(config)?;
+    let archive = nordlicht_archive::of_node(config)?;
     let threads = (thread::available_parallelism()?.get() / 2).clamp(1, MOST_HANDS);
     rayon::ThreadPoolBuilder::new()
         .num_threads(threads.max(2) - 1)
@@ -64,7 +66,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         let mut gateway =
             Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.state());
         gateway.set_threads(threads);
-        let disk = DiskThreads::start(writer, worker, &stored, &node.handle())?;
+        let disk = DiskThreads::start(writer, worker, &stored, archive.clone(), &node.handle())?;
         serve(&mut gateway, &mut node, &socket, &disk)?;
         if !node.stopping() {
             tracing::error!(
@@ -176,13 +178,20 @@ struct DiskThreads {
     queries: SyncSender<Read>,
     /// Bounded by the state machine too.
     tasks: Sender<Task>,
+    uploads: Sender<FileId>,
     done: Receiver<Done>,
     /// Those that write.
     threads: [JoinHandle<()>; 2],
 }
 
 impl DiskThreads {
-    fn start(mut writer: Writer, mut worker: Worker, stored: &Stored, node: &Handle) -> Result<Self> {
+    fn start(
+        mut writer: Writer,
+        mut worker: Worker,
+        stored: &Stored,
+        archive: Option<Archive>,
+        node: &Handle,
+    ) -> Result<Self> {
         let (finished, done) = mpsc::sync_channel(QUEUED_READS);
         let deliver = {
             let node = node.clone();
@@ -203,6 +212,12 @@ impl DiskThreads {
             Ok(reads)
         };
         let (repairs, queries) = (start_reader("repairs")?, start_reader("queries")?);
+        let (uploads, queue) = mpsc::channel();
+        let (sealed, report) = (stored.sealed.clone(), deliver.clone());
+        let send = move || {
+            queue.iter().for_each(|file| report(Done::Files(upload(archive.as_ref(), &sealed, file))))
+        };
+        thread::Builder::new().name("uploads".to_owned()).spawn(send)?;
         let (tasks, queue) = mpsc::channel::<Task>();
         let report = deliver.clone();
         let files = thread::Builder::new().name("sealed".to_owned()).spawn(move || {
@@ -222,7 +237,7 @@ impl DiskThreads {
                 deliver(writer.write(first.into_iter().chain(queue.try_iter().flatten())));
             }
         })?;
-        Ok(Self { writes, repairs, queries, tasks, done, threads: [log, files] })
+        Ok(Self { writes, repairs, queries, tasks, uploads, done, threads: [log, files] })
     }
 
     /// Returns once nothing writes to the folder any more.
@@ -235,7 +250,11 @@ impl DiskThreads {
     /// Returns how many reads were dropped.
     fn submit(&self, (writes, reads, tasks): (Vec<Write>, Vec<Read>, Vec<Task>)) -> Result<u64> {
         for task in tasks {
-            self.tasks.send(task).ok().context("the thread for sealed files has ended")?;
+            let sent = match task {
+                Task::Upload(file) => self.uploads.send(file).ok(),
+                task => self.tasks.send(task).ok(),
+            };
+            sent.context("a thread for sealed files has ended")?;
         }
         if !writes.is_empty() {
             self.writes.send(writes).ok().context("the log's thread has ended")?;

@@ -302,9 +302,9 @@ fn the_archive_takes_only_sound_files_and_answers_as_a_gateway_does() {
     assert!(archive.upload(&partner.sealed, FILE).is_err());
     assert_eq!(partner.sealed.damaged(), 1);
 
-    let files = archive.list().unwrap();
+    let files = Archive::files(&archive.0.objects().unwrap());
     assert_eq!(files, [(FILE, seal.bytes)].into());
-    let scan = |cursor| archive.scan(&files, &[1], Window(150)..Window::NEVER, cursor, 1);
+    let scan = |cursor| archive.scan(files.clone().into_iter(), &[1], Window(150)..Window::NEVER, cursor, 1);
     let first = scan(0).unwrap();
     let blocks = [first.blocks, scan(first.next.unwrap()).unwrap().blocks].concat();
     let blocks: Vec<_> = blocks.into_iter().map(|bytes| Block::parse(bytes).unwrap()).collect();

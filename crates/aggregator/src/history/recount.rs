@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::Catalogue;
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
@@ -180,7 +180,14 @@ impl Recount {
             let earlier = catalogue.periods.range(..windows.start).next_back();
             self.round.end = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
         } else if !self.has_whole_period(&windows, catalogue, stored) {
-            self.begin(Count::new(key, copies, catalogue));
+            // Only gateways count.
+            match catalogue.files_in(&windows).all(|file| file.holders == [ARCHIVE]) {
+                true => {
+                    self.round.end =
+                        catalogue.files_in(&windows).map(|file| number(file.id.from)).min().unwrap_or(0)
+                }
+                false => self.begin(Count::new(key, copies, catalogue)),
+            }
         } else if summary.is_some() {
             self.begin(Count::nothing(key));
         } else {
@@ -234,7 +241,10 @@ impl Count {
             let sets = BTreeSet::from_iter(catalogue.holders(feeder, &windows));
             let gateways = copies.cover(feeder, sets.iter().copied());
             // The totals of two gateways can't be added up, since they may share readings.
-            if gateways.len() > 1 || copies.lacks(feeder, &windows) {
+            if gateways.len() > 1
+                || sets.iter().any(|set| copies.needs_archive(set))
+                || copies.lacks(feeder, &windows)
+            {
                 count.grade = Grade::Stale;
             } else if windows.end > catalogue.sealed_until
                 && !sets.iter().copied().flatten().all(|it| copies.is_present(*it))

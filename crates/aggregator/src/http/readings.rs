@@ -7,10 +7,11 @@ use std::time::Duration;
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::response::Response;
+use nordlicht_core::catalogue::{ARCHIVE, File};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::roster::Run;
 use nordlicht_core::{Message, Role, Roster};
-use nordlicht_store::{Block, Row};
+use nordlicht_store::{Archive, Block, Row};
 use nordlicht_wire::{DeviceId, FeederId, Mode, SeatId, Window};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -22,6 +23,7 @@ use super::{Api, Failure, Routes, aside, params};
 use crate::client::Scope;
 use crate::reply::{BlockPage, Reading, ReadingPage};
 
+const ARCHIVE_PAGE_BYTES: usize = 2 << 20;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);
 /// A device's readings lie among those of its whole feeder, so a page covers about this many of those.
 const FEEDER_READINGS_PER_PAGE: u64 = 5_000_000;
@@ -102,7 +104,7 @@ async fn readings(
     super::query(super::accepts_postcard(&headers), || Ok(page)).await
 }
 
-/// One gateway's stored blocks that touch some feeders and a time range, for `nordlicht export`. Analyst.
+/// One gateway's stored blocks that touch some feeders and a time range, for `nordlicht export`. 65535 is the archive. Analyst.
 #[utoipa::path(get, path = "/v1/gateways/{id}/blocks", params(BlockQuery),
     responses((status = OK, content_type = "application/x-postcard")))]
 async fn blocks(
@@ -112,7 +114,7 @@ async fn blocks(
 ) -> Result<Response, Failure> {
     let Analyst { api, view, .. } = caller;
     api.admission.enter(QUERIES)?;
-    if !view.map.nodes.contains_key(&Role::Gateway.node(gateway)) {
+    if gateway != ARCHIVE && !view.map.nodes.contains_key(&Role::Gateway.node(gateway)) {
         return Err(Failure::not_found(format!("there is no gateway {gateway}")));
     }
     let feeders = params::select(&view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?.ids().collect();
@@ -188,6 +190,9 @@ async fn fetch(
     windows: Range<Window>,
     cursor: u64,
 ) -> Result<BlockPage, Failure> {
+    if gateway == ARCHIVE {
+        return fetch_archived(api, feeders, windows, cursor).await;
+    }
     let (id, gateway) = (rand::random(), Role::Gateway.node(gateway));
     let question = Message::Query(QueryMessage::Blocks { id, feeders, windows, cursor });
     match api.calls.open(id).ask(gateway, &question, GATEWAY_PATIENCE).await {
@@ -197,6 +202,30 @@ async fn fetch(
         }
         _ => Err(Failure::unavailable(format!("{gateway} did not answer within {GATEWAY_PATIENCE:?}"))),
     }
+}
+
+async fn fetch_archived(
+    api: &Api,
+    feeders: Vec<FeederId>,
+    windows: Range<Window>,
+    cursor: u64,
+) -> Result<BlockPage, Failure> {
+    let (view, archive) = (api.view()?, api.archive.clone());
+    aside(move || {
+        let archive =
+            archive.ok_or_else(|| Failure::unavailable("this aggregator's config has no [archive]"))?;
+        let catalogue = view.copies.catalogue();
+        let catalogue =
+            catalogue.ok_or_else(|| Failure::unavailable("this aggregator has no catalogue yet"))?;
+        let is_wanted =
+            |file: &&File| file.is_archived() && feeders.iter().any(|feeder| file.has_feeder(*feeder));
+        let rest = Archive::resumes_at(cursor).max(windows.start)..windows.end;
+        let files = catalogue.files_in(&rest).filter(is_wanted).map(|file| (file.id, file.seal.bytes));
+        let page = archive.scan(files, &feeders, windows, cursor, ARCHIVE_PAGE_BYTES);
+        let page = page.map_err(|error| Failure::unavailable(format!("can't read the archive: {error}")))?;
+        Ok(BlockPage { blocks: page.blocks, next: page.next })
+    })
+    .await
 }
 
 /// Every seat that the device has ever held.

@@ -6,6 +6,7 @@
 mod gateways;
 mod gathering;
 mod repair;
+mod retention;
 mod sealing;
 
 use std::time::Duration;
@@ -16,6 +17,8 @@ use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use repair::Repair;
+pub use retention::Limits;
+use retention::Retention;
 use sealing::Sealing;
 
 use crate::duties::Pace;
@@ -23,28 +26,34 @@ use crate::state::Cluster;
 
 const ROUND: Duration = Duration::from_millis(100);
 
-/// What tests shrink, and of which operators may set the first.
+/// What tests shrink, and of which operators may set all but the period.
 #[derive(Clone, Copy, Debug)]
 pub struct Thresholds {
     /// How long a gateway may be away before its sealed files are copied again.
     pub repair_after: Duration,
     /// The length of a period, a multiple of a span. One that is no longer than the horizon is whole with some pair.
     pub period_windows: u64,
+    pub limits: Limits,
 }
 
 impl Default for Thresholds {
     fn default() -> Self {
-        Self { repair_after: Duration::from_secs(600), period_windows: nordlicht_wire::HORIZON_WINDOWS }
+        Self {
+            repair_after: Duration::from_secs(600),
+            period_windows: nordlicht_wire::HORIZON_WINDOWS,
+            limits: Limits::default(),
+        }
     }
 }
 
 pub struct History {
     thresholds: Thresholds,
     gateways: Gateways,
-    /// The term in which `sealing` and `repair` began their jobs.
+    /// The term in which `sealing`, `repair` and `retention` began their jobs.
     term: u64,
     sealing: Sealing,
     repair: Repair,
+    retention: Retention,
     next_round: Mono,
     pace: Pace,
 }
@@ -52,7 +61,16 @@ pub struct History {
 impl History {
     pub fn new(thresholds: Thresholds) -> Self {
         let (gateways, term, sealing, repair, next_round, pace) = Default::default();
-        Self { thresholds, gateways, term, sealing, repair, next_round, pace }
+        Self {
+            thresholds,
+            gateways,
+            term,
+            sealing,
+            repair,
+            retention: Retention::new(thresholds.limits),
+            next_round,
+            pace,
+        }
     }
 
     pub fn on_cluster(&mut self, now: Mono, cluster: &Cluster) {
@@ -76,6 +94,7 @@ impl History {
                     out.send(from, Message::Sealed(SealedMessage::Catalogue(Box::new(update))));
                 }
             }
+            (Role::Aggregator, SealedMessage::ArchiveStock(stock)) => self.retention.on_stock(stock),
             _ => {}
         }
     }
@@ -95,6 +114,7 @@ impl History {
         self.next_round = now + ROUND;
         if std::mem::replace(&mut self.term, term) != term {
             (self.sealing, self.repair) = Default::default();
+            self.retention.start_term();
         }
         let catalogue = &cluster.catalogue;
         let mut changes = self.gateways.changes(at, cluster);
@@ -102,6 +122,7 @@ impl History {
         gathering::plan(at, cluster, &states, &mut changes);
         self.sealing.plan(at, self.thresholds.period_windows, cluster, &states, &mut changes);
         self.repair.plan(now, cluster, &states, &mut changes);
+        self.retention.plan((now, at), catalogue, &states, &mut changes);
         for (gateway, state) in states.running() {
             let disk = catalogue.disks.get(&gateway);
             let jobs = Jobs {
@@ -112,6 +133,7 @@ impl History {
                 abandoned: catalogue.abandoned.iter().copied().collect(),
                 seal: self.sealing.job(gateway, catalogue),
                 copies: self.repair.copies(gateway),
+                uploads: self.retention.uploads(gateway),
                 deletes: disk.iter().flat_map(|disk| &disk.surplus).copied().collect(),
                 recorded: repair::recorded(gateway, state, catalogue),
             };

@@ -15,11 +15,11 @@ use super::gateways::{State, States};
 use crate::state::Cluster;
 
 /// A month of the full fleet is swept in 8 s.
-const FILES_IN_A_ROUND: usize = 4000;
+pub const FILES_IN_A_ROUND: usize = 4000;
 /// What one gateway is given to fetch at a time. It is always given one file, however large.
 const MOST_COPIES: usize = 128;
 const MOST_COPY_BYTES: u64 = 4 << 30;
-const MOST_SURPLUS: usize = 512;
+pub const MOST_SURPLUS: usize = 512;
 /// After a copy has failed, none is tried between those two gateways for this long.
 const PAUSE: Duration = Duration::from_secs(2);
 
@@ -200,8 +200,11 @@ fn spare_bytes(state: &State) -> u64 {
     state.progress.map_or(0, |progress| progress.spare_bytes)
 }
 
-/// What nearly every file is: with two holders that stay, in two sites if there are any.
+/// What nearly every file is: with two holders that stay, in two sites if there are any. Or archived.
 fn is_in_order(file: &File, states: &States) -> bool {
+    if file.is_archived() {
+        return true;
+    }
     let mut holders = file.holders.iter().copied().filter(|holder| !states.is_lost(*holder));
     let (Some(one), Some(other), None) = (holders.next(), holders.next(), holders.next()) else {
         return false;

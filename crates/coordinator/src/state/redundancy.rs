@@ -1,6 +1,6 @@
 //! The drains and removals that would cost the cluster a copy, or its ability to lose a site.
 
-use nordlicht_core::catalogue::Holdings;
+use nordlicht_core::catalogue::{Holdings, has_archive};
 use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_wire::Window;
@@ -42,7 +42,7 @@ pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> 
     let with_others_under = |least: usize| {
         move |holders: &[u16]| {
             let others = holders.iter().filter(|it| **it != gateway.index && runs(Role::Gateway.node(**it)));
-            holders.contains(&gateway.index) && others.count() < least
+            holders.contains(&gateway.index) && !has_archive(holders) && others.count() < least
         }
     };
     let [last, needed] = [1, 2].map(|least| holdings.feeders(with_others_under(least)).len());

@@ -14,6 +14,7 @@ pub struct Disk {
     pub stamp: DiskStamp,
     pub files: BTreeSet<FileId>,
     pub is_full: bool,
+    pub archive_is_down: bool,
     /// How many files it has fetched.
     pub fetched: usize,
     log_found: u64,
@@ -49,7 +50,9 @@ impl Disk {
             self.fetched += usize::from(self.files.insert(job.file));
             self.unrecorded.insert(job.file);
         }
-        self.files.retain(|id| !jobs.deletes.contains(id) && !jobs.abandoned.contains(&id.attempt()));
+        self.files.retain(|id| {
+            !jobs.deletes.contains(id) && !jobs.abandoned.contains(&id.attempt()) && id.until > jobs.kept_from
+        });
         self.unrecorded.retain(|id| !jobs.recorded.contains(id) && self.files.contains(id));
         let log_from = Window::of_ms(WALL_US / 1000);
         SealedMessage::Progress(Progress {
@@ -64,6 +67,7 @@ impl Disk {
             sealed,
             copied: self.unrecorded.iter().copied().collect(),
             failed: Vec::new(),
+            uploaded: if self.archive_is_down { Vec::new() } else { jobs.uploads },
             deleted: jobs.deletes,
         })
     }

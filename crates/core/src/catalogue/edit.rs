@@ -7,7 +7,10 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, DiskStamp, File, FileId, Loss, Period, SPAN_WINDOWS, Tenure, settled_before};
+use super::{
+    ARCHIVE, ArchiveStock, Catalogue, DiskStamp, File, FileId, Loss, Period, SPAN_WINDOWS, Tenure,
+    settled_before,
+};
 use crate::ranges::overlap;
 use crate::{ClusterTime, Placement};
 
@@ -65,6 +68,7 @@ pub enum Change {
         gateway: u16,
         files: Vec<FileId>,
     },
+    Audited(ArchiveStock),
     /// Retention gives up the periods that end by this window.
     Expire {
         before: Window,
@@ -90,7 +94,9 @@ impl Catalogue {
                 }
                 (disk.stamp, disk.log_saved) = (stamp, log_saved);
                 let surplus = disk.surplus.clone();
-                self.take_stock(at, gateway, |id| files.binary_search(&id).is_ok() && !surplus.contains(&id));
+                self.take_stock(at, gateway, |it| {
+                    files.binary_search(&it.id).is_ok() && !surplus.contains(&it.id)
+                });
                 if !log_is_whole {
                     self.lose_log(at, gateway);
                 }
@@ -124,6 +130,12 @@ impl Catalogue {
             }
             Change::Deleted { gateway, ref files } => {
                 self.disks.entry(gateway).or_default().surplus.retain(|id| !files.contains(id));
+            }
+            Change::Audited(ArchiveStock { ref missing, ref found }) => {
+                let is_in = |files: &[FileId], file: &File| files.binary_search(&file.id).is_ok();
+                self.take_stock(at, ARCHIVE, |it| {
+                    it.is_archived() && !is_in(missing, it) || is_in(found, it)
+                });
             }
             Change::Expire { before } => {
                 self.kept_from = self.kept_from.max(before.min(self.sealed_until));
@@ -203,10 +215,10 @@ impl Catalogue {
     }
 
     /// Makes the gateway a holder of exactly the files that it `has`.
-    fn take_stock(&mut self, at: ClusterTime, gateway: u16, has: impl Fn(FileId) -> bool) {
-        let changed = self.files().filter(|file| has(file.id) != file.holders.contains(&gateway));
+    fn take_stock(&mut self, at: ClusterTime, gateway: u16, has: impl Fn(&File) -> bool) {
+        let changed = self.files().filter(|file| has(file) != file.holders.contains(&gateway));
         let changed: Vec<File> = changed.cloned().collect();
-        changed.iter().for_each(|file| self.set_holder(file.id, gateway, has(file.id)));
+        changed.iter().for_each(|file| self.set_holder(file.id, gateway, has(file)));
         let mut losses = std::mem::take(&mut self.losses);
         losses.retain(|loss| {
             let is_expired = loss.windows.start < self.kept_from;

@@ -7,6 +7,22 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
+/// The archive, as a holder. No gateway has this number. It stands for two copies, and outlives any site.
+pub const ARCHIVE: u16 = u16::MAX;
+
+/// `holders` are in rising order.
+pub fn has_archive(holders: &[u16]) -> bool {
+    holders.last() == Some(&ARCHIVE)
+}
+
+/// Where a listing of the archive differs from the catalogue. Both are in rising order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ArchiveStock {
+    pub missing: Vec<FileId>,
+    /// Files that had been lost.
+    pub found: Vec<FileId>,
+}
+
 /// Names a sealed file on every gateway. No two contents ever have the same name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
@@ -52,11 +68,15 @@ pub struct File {
     /// In rising order.
     pub feeders: Arc<Vec<FeederId>>,
     pub seal: Seal,
-    /// The gateways that had it when they last said, in rising order.
+    /// The gateways that had it when they last said, and the [`ARCHIVE`], in rising order.
     pub holders: Vec<u16>,
 }
 
 impl File {
+    pub fn is_archived(&self) -> bool {
+        has_archive(&self.holders)
+    }
+
     pub fn has_feeder(&self, feeder: FeederId) -> bool {
         self.feeders.binary_search(&feeder).is_ok()
     }

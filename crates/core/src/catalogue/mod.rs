@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use edit::{Change, Edit, LOSSES_KEPT};
-pub use file::{File, FileId, Seal};
+pub use file::{ARCHIVE, ArchiveStock, File, FileId, Seal, has_archive};
 pub use holdings::Holdings;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 pub use replica::{Cursor, Replica, Update};

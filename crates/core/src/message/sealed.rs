@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{Cursor, DiskStamp, File, FileId, Seal, Update};
+use crate::catalogue::{ArchiveStock, Cursor, DiskStamp, File, FileId, Seal, Update};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SealedMessage {
@@ -36,6 +36,7 @@ pub enum SealedMessage {
     Verify(FileId),
     /// Aggregator to coordinator.
     FetchCatalogue(Cursor),
+    ArchiveStock(ArchiveStock),
     Catalogue(Box<Update>),
 }
 
@@ -51,6 +52,8 @@ pub struct Jobs {
     pub seal: Option<SealJob>,
     /// The most urgent first.
     pub copies: Vec<CopyJob>,
+    /// To the archive, in rising order.
+    pub uploads: Vec<FileId>,
     pub deletes: Vec<FileId>,
     /// Copies that it need no longer report.
     pub recorded: Vec<FileId>,
@@ -92,6 +95,7 @@ pub struct Progress {
     pub copied: Vec<FileId>,
     /// Copies that it has given up.
     pub failed: Vec<FileId>,
+    pub uploaded: Vec<FileId>,
     pub deleted: Vec<FileId>,
 }
 

@@ -4,9 +4,10 @@
 
 mod copying;
 mod sealing;
+mod uploading;
 mod worker;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use copying::Copying;
@@ -15,6 +16,8 @@ use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
 use nordlicht_wire::Window;
 pub use sealing::Sealing;
+use uploading::Uploading;
+pub use uploading::upload;
 pub use worker::{Outcome, Task, Tidy, Worker};
 
 use crate::log::Log;
@@ -23,6 +26,8 @@ use crate::storage::Write;
 /// A task that failed, or whose answer was lost, is given again after this.
 const RETRY: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A file outlasts its entry in the catalogue by this, for queries that were planned with the entry.
+const GRACE: Duration = Duration::from_secs(5);
 /// Copies leave this share of the disk free, and room for the log to double.
 const RESERVE: u64 = 20;
 
@@ -53,6 +58,7 @@ pub struct Files {
     pub sealing: Sealing,
     pub bytes: u64,
     copying: Copying,
+    uploading: Uploading,
     /// The newest catalogue that jobs have come from, the stamp that it has checked, and its leader.
     version: u64,
     checked: Option<DiskStamp>,
@@ -60,6 +66,8 @@ pub struct Files {
     spare_bytes: u64,
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
+    /// When each file that is to go may go.
+    doomed: BTreeMap<FileId, Mono>,
     deleted: BTreeSet<FileId>,
     listing: Turn,
     tidying: Turn,
@@ -99,9 +107,10 @@ impl Files {
             self.tasks.extend(self.listing.take(now).then_some(Task::List));
             return;
         }
-        let Jobs { kept_from, sealed_until, abandoned, seal, copies, deletes, recorded, .. } = jobs;
+        let Jobs { kept_from, sealed_until, abandoned, seal, copies, uploads, deletes, recorded, .. } = jobs;
         self.sealing.follow(seal, &mut self.tasks);
         self.copying.follow(copies, &recorded, &mut self.tasks);
+        self.uploading.follow(uploads);
         self.delete(now, deletes);
         let tidy = Tidy { kept_from, sealed_until, abandoned };
         if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
@@ -118,6 +127,7 @@ impl Files {
             sealed: self.sealing.seals(),
             copied: self.copying.copied.iter().copied().collect(),
             failed: self.copying.failed.iter().copied().collect(),
+            uploaded: self.uploading.uploaded.iter().copied().collect(),
             deleted: self.deleted.iter().copied().collect(),
         };
         out.send(from, Message::Sealed(SealedMessage::Progress(progress)));
@@ -126,7 +136,9 @@ impl Files {
     fn delete(&mut self, now: Mono, mut files: Vec<FileId>) {
         self.deleted.retain(|id| files.contains(id));
         self.copying.copied.retain(|id| !files.contains(id));
-        files.retain(|id| !self.deleted.contains(id));
+        self.doomed =
+            files.iter().map(|id| (*id, self.doomed.get(id).copied().unwrap_or(now + GRACE))).collect();
+        files.retain(|id| !self.deleted.contains(id) && now >= self.doomed[id]);
         if !files.is_empty() && self.deleting.take(now) {
             self.tasks.push(Task::Delete(files));
         }
@@ -164,6 +176,7 @@ impl Files {
                 self.deleting.end(after(!files.is_empty()));
                 self.deleted.extend(files);
             }
+            Outcome::Uploaded(file, worked) => self.uploading.on_uploaded(now, file, worked),
             Outcome::Verified => self.verifying.end(now),
             Outcome::Sealed(file, seal) => self.sealing.on_sealed(now, file, seal),
             Outcome::Written { file, bytes, result } => {
@@ -183,6 +196,7 @@ impl Files {
 
     pub fn tick(&mut self, now: Mono, log: &Log, out: &mut Outbox) {
         self.tasks.extend(self.looking.take(now).then_some(Task::Look(now)));
+        self.uploading.tick(now, &mut self.tasks);
         self.sealing.tick(now, log, &mut self.tasks, out);
         self.copying.ask(now, log.state.oldest, &mut self.tasks, out);
     }

@@ -34,6 +34,8 @@ pub enum Task {
         bytes: Bytes,
     },
     StopReceiving(FileId),
+    /// It is not for the [`Worker`], but for [`super::upload`].
+    Upload(FileId),
 }
 
 /// What the catalogue says of files that it doesn't list.
@@ -56,6 +58,7 @@ pub enum Outcome {
     Tidied(Option<(Tidy, Survey)>),
     Deleted(Vec<FileId>),
     Verified,
+    Uploaded(FileId, bool),
     Sealed(FileId, Option<Option<Seal>>),
     Written {
         file: FileId,
@@ -129,6 +132,7 @@ impl Worker {
                 };
                 Outcome::Written { file, bytes: bytes.len() as u64, result }
             }
+            Task::Upload(file) => super::upload(None, &self.sealed, file),
             Task::Seal(job) => return self.set_sealing(Some(job)),
             Task::StopSealing => return self.set_sealing(None),
             Task::StopReceiving(file) => return self.incoming.remove(&file).and(None),

@@ -54,7 +54,7 @@ impl ClusterSpec {
             }
             (_, age) => age.map(|age| ("readings_age_s", age)),
         };
-        let lasts = readings_bytes.map(|bytes| LOG_S + (bytes as f64 - log).max(0.0) / rate);
+        let lasts = readings_bytes.map(|bytes| bytes as f64 / rate);
         outlook.notes.push(match (wanted, lasts) {
             (Some((key, age)), _) => {
                 let (age, needed) = (age as f64, log + age as f64 * rate);
@@ -63,7 +63,7 @@ impl ClusterSpec {
                         "`readings_bytes` lasts {}, not the {} of `{key}`; raise it to {}, or add gateways",
                         time(lasts),
                         time(age),
-                        size(needed)
+                        size(age * rate)
                     ));
                 }
                 let lasts = lasts.map(|lasts| format!(", and `readings_bytes` lasts {}", time(lasts)));

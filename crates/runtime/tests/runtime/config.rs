@@ -42,7 +42,7 @@ fn the_example_keeps_what_it_says_and_a_size_that_does_not_is_named() {
     assert!(outlook.notes[0].contains("7 days of readings take 14.5 TB"), "{:?}", outlook.notes);
     let small = EXAMPLE.replace("22_000_000_000_000", "2_000_000_000_000\nhistory_bytes = 100_000_000_000");
     let warnings = load(&small).unwrap().outlook(Some(4_000_000)).warnings;
-    assert!(warnings[0].starts_with("`readings_bytes` lasts 23.5 hours, not the 7 days"), "{warnings:?}");
+    assert!(warnings[0].starts_with("`readings_bytes` lasts 23.8 hours, not the 7 days"), "{warnings:?}");
     assert!(warnings.last().unwrap().starts_with("`history_bytes` leaves 200 ms windows"), "{warnings:?}");
 }
 

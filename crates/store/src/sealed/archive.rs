@@ -12,10 +12,12 @@ use nordlicht_wire::{FeederId, Window};
 
 use super::file::{ReadAt, read};
 use super::folder::Held;
-use super::scan::{Scan, Source};
+use super::scan::{Scan, Source, key_of};
 use super::{Check, RawPage, Sealed, SealedFile, Verifier};
 use crate::Damage;
 use crate::log::{Feeders, unless_missing};
+
+const FILES_IN_A_PAGE: usize = 4;
 
 /// A flat set of objects. Every call may block, and a missing object is [`io::ErrorKind::NotFound`].
 pub trait Bucket: Send + Sync {
@@ -56,38 +58,53 @@ impl Archive {
         SealedFile::read(source, bytes, id)
     }
 
-    /// Each file and its size.
-    pub fn list(&self) -> io::Result<BTreeMap<FileId, u64>> {
-        let file = |(name, size): (String, u64)| {
-            Held::parse(&name)
-                .filter(|(_, held)| *held == Held { bytes: size, damaged: false })
-                .map(|(id, _)| (id, size))
+    /// The sealed files among [`Bucket::objects`], with their sizes.
+    pub fn files(objects: &[(String, u64)]) -> BTreeMap<FileId, u64> {
+        let file = |(name, size): &(String, u64)| {
+            Held::parse(name)
+                .filter(|(_, held)| *held == Held { bytes: *size, damaged: false })
+                .map(|(id, _)| (id, *size))
         };
-        Ok(self.0.objects()?.into_iter().filter_map(file).collect())
+        objects.iter().filter_map(file).collect()
     }
 
     pub fn remove(&self, id: FileId, bytes: u64) -> io::Result<()> {
         unless_missing(self.0.delete(&name(id, bytes)))
     }
 
-    /// As [`Sealed::scan`], over `files`, which come with their sizes. Any damage fails it.
+    /// No page from `cursor` on has anything before this window.
+    pub fn resumes_at(cursor: u64) -> Window {
+        key_of(cursor).0.windows().start
+    }
+
+    /// As [`Sealed::scan`], over `files`, which are in order and come with their sizes. Any damage fails it.
     pub fn scan(
         &self,
-        files: &BTreeMap<FileId, u64>,
+        files: impl Iterator<Item = (FileId, u64)>,
         feeders: &[FeederId],
         windows: Range<Window>,
         cursor: u64,
         max_bytes: usize,
     ) -> io::Result<RawPage> {
-        let (mut page, ids) = (RawPage::default(), Vec::from_iter(files.keys().copied()));
-        Scan { source: &(self, files), feeders: Feeders::new(feeders), windows }
+        // The first periods, with more files than a page looks at.
+        let mut first = BTreeMap::<FileId, u64>::new();
+        let mut periods = 0;
+        for (id, bytes) in files.filter(|(id, _)| id.until > Self::resumes_at(cursor)) {
+            periods += usize::from(first.last_key_value().is_none_or(|(last, _)| last.from != id.from));
+            if periods > FILES_IN_A_PAGE + 1 {
+                break;
+            }
+            first.insert(id, bytes);
+        }
+        let (mut page, ids) = (RawPage::default(), Vec::from_iter(first.keys().copied()));
+        Scan { source: &(self, &first), feeders: Feeders::new(feeders), windows }
             .fill(&mut page, &ids, cursor, max_bytes)?;
         Ok(page)
     }
 }
 
 impl Source for (&Archive, &BTreeMap<FileId, u64>) {
-    const FILES_IN_A_PAGE: usize = 4;
+    const FILES_IN_A_PAGE: usize = FILES_IN_A_PAGE;
 
     fn attempt<T>(&self, id: FileId, read: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
         read()

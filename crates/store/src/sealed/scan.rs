@@ -58,6 +58,10 @@ impl Sealed {
     }
 }
 
+pub(super) fn key_of(cursor: u64) -> Key {
+    cursor.checked_sub(IN_SEALED).map_or(Key::default(), |key| (Span(key >> 16), key as FeederId))
+}
+
 /// Where sealed files are.
 pub(super) trait Source {
     /// A page ends after about this many files, even if it is still empty.
@@ -99,8 +103,7 @@ impl<S: Source> Scan<'_, S> {
         cursor: u64,
         max_bytes: usize,
     ) -> io::Result<()> {
-        let mut from: Key =
-            cursor.checked_sub(IN_SEALED).map_or(Key::default(), |key| (Span(key >> 16), key as FeederId));
+        let mut from = key_of(cursor);
         let cursor = |(span, feeder): Key| Some(IN_SEALED | span.0 << 16 | u64::from(feeder));
         let (mut bytes, mut opened) = (page.blocks.iter().map(Bytes::len).sum::<usize>(), 0);
         loop {

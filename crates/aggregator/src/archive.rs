@@ -1,0 +1,71 @@
+//! The thread that looks after the archive, and what it reports.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use nordlicht_archive::Upkeep;
+use nordlicht_core::message::member::Report;
+use nordlicht_core::message::sealed::SealedMessage;
+use nordlicht_core::{Message, Role, lock};
+use nordlicht_runtime::Handle;
+use nordlicht_store::Archive;
+
+use crate::View;
+use crate::http::Views;
+
+const EVERY: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default)]
+pub struct Gauges(Arc<Mutex<Vec<(&'static str, f64)>>>);
+
+impl Gauges {
+    pub fn add_to(&self, report: &mut Report) {
+        report.gauges.extend(lock(&self.0).iter().map(|(name, value)| ((*name).to_owned(), *value)));
+    }
+}
+
+pub fn start(archive: Archive, views: Views, node: Handle, gauges: Gauges) -> std::io::Result<()> {
+    let mut upkeep = Upkeep::new(archive);
+    let run = move || {
+        let mut was_failing = false;
+        while !node.stopping() {
+            let view = views.borrow().clone();
+            if let Some(view) = view {
+                let outcome = tend(&mut upkeep, &view, &node, &gauges);
+                if let (Err(error), false) = (&outcome, was_failing) {
+                    tracing::warn!("can't look after the archive, and will try again: {error}");
+                }
+                was_failing = outcome.is_err();
+            }
+            std::thread::sleep(EVERY);
+        }
+    };
+    std::thread::Builder::new().name("archive".into()).spawn(run).map(drop)
+}
+
+fn tend(upkeep: &mut Upkeep, view: &View, node: &Handle, gauges: &Gauges) -> std::io::Result<()> {
+    let Some(catalogue) = view.copies.catalogue() else { return Ok(()) };
+    let (archived, awaited) = view.copies.holdings().map_or((0, 0), |holdings| {
+        let bytes = |wanted| {
+            holdings.sealed_bytes(|holders| nordlicht_core::catalogue::has_archive(holders) == wanted)
+        };
+        (bytes(true), bytes(false))
+    });
+    let behind = catalogue.sealed_until.minus(upkeep.complete_until(catalogue).0);
+    *lock(&gauges.0) = vec![
+        ("archive_bytes", archived as f64),
+        ("archive_awaited_bytes", awaited as f64),
+        ("archive_behind_seconds", behind.start_ms() as f64 / 1000.0),
+        ("archive_unlisted_files", upkeep.unlisted() as f64),
+    ];
+    if let Some(stock) = upkeep.audit(node.now(), catalogue)? {
+        tracing::warn!(
+            missing = stock.missing.len(),
+            back = stock.found.len(),
+            "the archive differs from the catalogue"
+        );
+        let message = Message::Sealed(SealedMessage::ArchiveStock(stock));
+        view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
+    }
+    upkeep.record(view.time, catalogue, &view.census.roster, &view.map.settings)
+}

@@ -1,0 +1,120 @@
+//! What each aggregator does for the archive: holds it against the catalogue, applies retention, and keeps its records.
+
+use std::io;
+use std::time::Duration;
+
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue};
+use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
+use nordlicht_store::Archive;
+use nordlicht_wire::Window;
+
+use crate::record::{Manifest, Record};
+
+const LIST_EVERY: Duration = Duration::from_secs(3600);
+/// After a listing that failed, or that the catalogue has to learn from.
+const LIST_AGAIN: Duration = Duration::from_secs(10);
+const MOST_REPORTED: usize = 20_000;
+
+pub struct Upkeep {
+    archive: Archive,
+    next_listing: Mono,
+    /// Files that the catalogue should know and doesn't, by the last listing. They are of an earlier life of the
+    /// cluster, and can be read only with that life's roster, so no record is replaced while there are any.
+    unlisted: Option<usize>,
+    roster_version: Option<u64>,
+    manifest: Option<Manifest>,
+    /// By the version of the catalogue that it is for.
+    complete_until: Option<(u64, Window)>,
+}
+
+impl Upkeep {
+    pub fn new(archive: Archive) -> Self {
+        Self {
+            archive,
+            next_listing: Mono(0),
+            unlisted: None,
+            roster_version: None,
+            manifest: None,
+            complete_until: None,
+        }
+    }
+
+    pub fn unlisted(&self) -> usize {
+        self.unlisted.unwrap_or(0)
+    }
+
+    /// The archive has every file before this window, but for those that are lost.
+    pub fn complete_until(&mut self, catalogue: &Catalogue) -> Window {
+        self.complete_until.take_if(|(version, _)| *version != catalogue.version);
+        let find = || {
+            let awaited = catalogue.files().find(|file| !file.is_archived() && !file.holders.is_empty());
+            (catalogue.version, awaited.map_or(catalogue.sealed_until, |file| file.id.from))
+        };
+        self.complete_until.get_or_insert_with(find).1
+    }
+
+    /// Lists the archive if that is due, and returns where it differs from the catalogue. It may take minutes.
+    pub fn audit(&mut self, now: Mono, catalogue: &Catalogue) -> io::Result<Option<ArchiveStock>> {
+        // Until its first file, a cluster can't tell which times it should know.
+        if now < self.next_listing || catalogue.periods.is_empty() {
+            return Ok(None);
+        }
+        self.next_listing = now + LIST_AGAIN;
+        let objects = self.archive.0.objects()?;
+        let (held, mut stock) = (Archive::files(&objects), ArchiveStock::default());
+        for file in catalogue.files() {
+            let is_there = held.get(&file.id) == Some(&file.seal.bytes);
+            if file.is_archived() && !is_there && stock.missing.len() < MOST_REPORTED {
+                stock.missing.push(file.id);
+            } else if file.holders.is_empty() && is_there && stock.found.len() < MOST_REPORTED {
+                stock.found.push(file.id);
+            }
+        }
+        let kept =
+            held.keys().filter(|id| catalogue.kept_from < id.until && id.until <= catalogue.sealed_until);
+        self.unlisted = Some(kept.filter(|id| catalogue.file(**id).is_none()).count());
+        for (&id, &bytes) in held.iter().filter(|(id, _)| id.until <= catalogue.kept_from) {
+            self.archive.remove(id, bytes)?;
+        }
+        for name in [Manifest::outdated(&objects), Roster::outdated(&objects)].concat() {
+            self.archive.0.delete(name)?;
+        }
+        // Someone may have deleted the records too.
+        let has = |prefix| objects.iter().any(|object| object.0.starts_with(prefix));
+        self.roster_version.take_if(|_| !has(Roster::PREFIX));
+        self.manifest.take_if(|_| !has(Manifest::PREFIX));
+        if stock == ArchiveStock::default() {
+            self.next_listing = now + LIST_EVERY;
+        }
+        Ok(Some(stock).filter(|stock| *stock != ArchiveStock::default()))
+    }
+
+    /// Writes the records that have changed. The roster goes first, so that it has every seat that a manifest covers.
+    pub fn record(
+        &mut self,
+        at: ClusterTime,
+        catalogue: &Catalogue,
+        roster: &Roster,
+        settings: &Settings,
+    ) -> io::Result<()> {
+        if self.unlisted != Some(0) {
+            return Ok(());
+        }
+        if self.roster_version != Some(roster.version) {
+            roster.save(&self.archive, at)?;
+            self.roster_version = Some(roster.version);
+        }
+        let (kept_from, complete_until) = (catalogue.kept_from, self.complete_until(catalogue));
+        let manifest = Manifest {
+            kept_from,
+            complete_until,
+            losses: catalogue.losses.clone(),
+            settings: settings.clone(),
+        };
+        if self.manifest.as_ref() != Some(&manifest) {
+            manifest.save(&self.archive, at)?;
+            self.manifest = Some(manifest);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,50 @@
+//! Puts sealed files into the archive, one at a time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::catalogue::FileId;
+use nordlicht_store::{Archive, Sealed};
+
+use super::{Outcome, Task, Turn};
+
+const PAUSE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Uploading {
+    waiting: Vec<FileId>,
+    pub uploaded: BTreeSet<FileId>,
+    turn: Turn,
+    /// The next try starts after it, so that one bad file holds up no other.
+    last_failed: Option<FileId>,
+}
+
+impl Uploading {
+    pub fn follow(&mut self, jobs: Vec<FileId>) {
+        self.uploaded.retain(|id| jobs.contains(id));
+        self.waiting = jobs;
+    }
+
+    pub fn tick(&mut self, now: Mono, tasks: &mut Vec<Task>) {
+        let mut open = self.waiting.iter().copied().filter(|id| !self.uploaded.contains(id));
+        let next = open.clone().find(|id| Some(*id) > self.last_failed).or_else(|| open.next());
+        tasks.extend(next.filter(|_| self.turn.take(now)).map(Task::Upload));
+    }
+
+    pub fn on_uploaded(&mut self, now: Mono, file: FileId, worked: bool) {
+        self.turn.end(if worked { now } else { now + PAUSE });
+        self.uploaded.extend(worked.then_some(file));
+        self.last_failed = (!worked).then_some(file);
+    }
+}
+
+/// Does [`Task::Upload`]. An archive that is down makes it wait, so its driver gives it a thread of its own.
+pub fn upload(archive: Option<&Archive>, sealed: &Sealed, file: FileId) -> Outcome {
+    let missing = || std::io::Error::other("this gateway's config has no [archive]");
+    let outcome = archive.ok_or_else(missing).and_then(|archive| archive.upload(sealed, file));
+    Outcome::Uploaded(
+        file,
+        outcome.inspect_err(|error| tracing::warn!(%file, "can't archive: {error}")).is_ok(),
+    )
+}
