@@ -145,6 +145,7 @@ impl View {
             not_following: armed && self.is_not_following(window.id),
             disagreeing_feeders: self.disagreeing_feeders(window.id),
             limited_feeders,
+            dispatch: self.dispatch(window.id),
         }
     }
 

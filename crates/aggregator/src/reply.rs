@@ -184,6 +184,7 @@ pub struct Region {
     pub disagreeing_feeders: Vec<FeederFrequency>,
     /// What the newest command tells the feeders that it holds within their load limits.
     pub limited_feeders: Vec<FeederOrder>,
+    pub dispatch: Option<Dispatched>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

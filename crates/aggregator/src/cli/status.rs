@@ -168,7 +168,10 @@ fn remarks(region: &Region) -> Vec<String> {
     let limited = region.limited_feeders.iter().map(|it| format!("{} told {:+.3}", it.feeder, it.activation));
     let apart =
         region.disagreeing_feeders.iter().map(|it| format!("{} at {:.3} Hz", it.feeder, it.median_hz));
+    let dispatch =
+        region.dispatch.map(|it| format!("{} MW until {}", it.power_w as f64 / 1e6, moment::text(it.until)));
     let remarks = [
+        ("dispatch of ", dispatch.unwrap_or_default()),
         ("", some_of(counts)),
         ("LIMITED feeders ", some_of(limited)),
         ("DISAGREEING feeders ", some_of(apart)),
