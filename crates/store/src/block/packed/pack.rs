@@ -1,11 +1,14 @@
 //! From the blocks of one feeder and one span to a packed block.
 
-use nordlicht_wire::SeatId;
+use nordlicht_wire::{FeederId, Seat, SeatId};
 
 use super::series::{Coder, PLACES};
 use super::{MAGIC_AND_VERSION, Sample, salt};
-use crate::block::{CHECKSUM, plane, varint};
-use crate::{Block, Damage, Union};
+use crate::block::{CHECKSUM, decode, plane, varint};
+use crate::{Block, Damage, Encoder, Span, Union};
+
+/// With fewer, series are so short that an ordinary block is smaller, unless it has few readings.
+const FEWEST_PLANES: usize = 4;
 
 pub struct Packed<'a> {
     pub bytes: &'a [u8],
@@ -35,6 +38,7 @@ pub struct Packer {
     /// The series of 64 seats, which fit the processor's nearest cache.
     series: Vec<Sample>,
     coder: Coder,
+    encoder: Encoder,
     out: Vec<u8>,
 }
 
@@ -51,6 +55,10 @@ impl Packer {
         let planes = (0..).zip(&self.sums).filter(|(_, (count, _))| *count > 0);
         let planes: Vec<_> =
             planes.map(|(place, (count, sum))| (place, ((sum + count / 2) / count) as u16)).collect();
+        if planes.len() < FEWEST_PLANES && self.samples.len() >= 64 {
+            self.write_ordinary(first.feeder(), first.span());
+            return Some(self.packed());
+        }
         self.coder.start(planes.iter().copied());
         self.out.clear();
         self.out.extend([MAGIC_AND_VERSION, [0; 4]].as_flattened());
@@ -66,7 +74,21 @@ impl Packer {
         self.write_series(planes.len());
         let checksum = crc32c::crc32c(&self.out[CHECKSUM.end..]);
         self.out[CHECKSUM].copy_from_slice(&checksum.to_le_bytes());
-        Some(Packed { bytes: &self.out, readings: self.samples.len() as u32, fingerprint: self.fingerprint })
+        Some(self.packed())
+    }
+
+    fn packed(&self) -> Packed<'_> {
+        Packed { bytes: &self.out, readings: self.samples.len() as u32, fingerprint: self.fingerprint }
+    }
+
+    fn write_ordinary(&mut self, feeder: FeederId, span: Span) {
+        let rows = self.runs.iter().flat_map(|run| {
+            let samples =
+                plane::seats_of(run.word as usize, run.seats).zip(&self.samples[run.start as usize..]);
+            samples
+                .map(|(index, it)| decode::row(span, it.place, Seat { feeder, index }, it.timing, it.values))
+        });
+        self.out = self.encoder.encode(feeder, &Vec::from_iter(rows)).bytes().to_vec();
     }
 
     /// Fails with the position of a block that doesn't decode.

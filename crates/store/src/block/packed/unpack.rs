@@ -1,12 +1,13 @@
 //! From a packed block back to readings.
 
+use bytes::Bytes;
 use nordlicht_wire::{FeederId, Seat, SeatId};
 
 use super::series::{Coder, PLACES};
 use super::{MAGIC_AND_VERSION, Sample, salt};
 use crate::block::varint::Input;
 use crate::block::{CHECKSUM, decode, plane};
-use crate::{Damage, Row, Span};
+use crate::{Block, Damage, Row, Span};
 
 /// Keeps its buffers between blocks.
 #[derive(Default)]
@@ -32,8 +33,17 @@ impl Unpacker {
         })
     }
 
-    pub fn fingerprint(&mut self, bytes: &[u8]) -> Result<u64, Damage> {
+    /// Of a block of either kind.
+    pub fn fingerprint(&mut self, bytes: &Bytes) -> Result<u64, Damage> {
         let mut sum = 0u64;
+        if !bytes.starts_with(&MAGIC_AND_VERSION) {
+            let block = Block::parse(bytes.clone())?;
+            let salt = salt(block.feeder(), block.span());
+            block.visit(|place, seat, timing, values| {
+                sum = sum.wrapping_add(Sample { values, timing, place }.fingerprint(salt, seat));
+            })?;
+            return Ok(sum);
+        }
         self.visit(bytes, |span, seat, samples| {
             let salt = salt(seat.feeder, span);
             sum = samples
