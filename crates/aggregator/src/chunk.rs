@@ -106,7 +106,7 @@ impl Logged {
 pub struct Row {
     /// Indexed by feeder. Feeders beyond its end have no readings.
     pub cells: Vec<Totals>,
-    /// Sorted. Only rows of 200 ms have any.
+    /// Sorted. Only rows of 200 ms, and of [`Series::Commands`], have any.
     pub commands: Vec<Logged>,
     /// Indexed by region. Like commands, they are known only to aggregators that were running.
     pub balances: Vec<Balance>,
@@ -169,21 +169,67 @@ impl Row {
     }
 }
 
-/// Names a chunk: 10 seconds of 200 ms windows, a minute of seconds, or an hour of minutes.
+/// A kind of chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Series {
+    Windows(Step),
+    /// Rows of a minute, with nothing but the commands whose 200 ms windows retention has removed.
+    Commands,
+}
+
+impl Series {
+    pub const ALL: [Self; 4] = [
+        Self::Windows(Step::Window),
+        Self::Windows(Step::Second),
+        Self::Windows(Step::Minute),
+        Self::Commands,
+    ];
+
+    pub const fn index(self) -> usize {
+        if let Self::Windows(step) = self { step as usize } else { 3 }
+    }
+
+    /// The chunk that contains `window`.
+    pub const fn key(self, window: Window) -> ChunkKey {
+        match self {
+            Self::Windows(step) => ChunkKey::containing(step, window),
+            Self::Commands => ChunkKey { only_commands: true, ..ChunkKey::containing(Step::Minute, window) },
+        }
+    }
+
+    pub fn numbered(self, number: u64) -> ChunkKey {
+        ChunkKey { number, ..self.key(Window(0)) }
+    }
+
+    fn name(self) -> &'static str {
+        if let Self::Windows(step) = self { step.name() } else { "commands" }
+    }
+}
+
+/// Names a chunk: 10 seconds of 200 ms windows, a minute of seconds, or an hour of minutes or of commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChunkKey {
+    only_commands: bool,
     pub step: Step,
     /// Counted from 1970.
     pub number: u64,
 }
 
 impl ChunkKey {
+    pub const fn new(step: Step, number: u64) -> Self {
+        Self { only_commands: false, step, number }
+    }
+
+    pub const fn series(self) -> Series {
+        if self.only_commands { Series::Commands } else { Series::Windows(self.step) }
+    }
+
     pub const fn rows_of(step: Step) -> u64 {
         [50, 60, 60][step as usize]
     }
 
     pub const fn containing(step: Step, window: Window) -> Self {
-        Self { step, number: window.0 / (step.windows() * Self::rows_of(step)) }
+        Self::new(step, window.0 / (step.windows() * Self::rows_of(step)))
     }
 
     pub const fn windows(self) -> Range<Window> {
@@ -208,13 +254,13 @@ impl ChunkKey {
     }
 
     pub fn file_name(self) -> String {
-        format!("{}-{:010}.windows", self.step.name(), self.number)
+        format!("{}-{:010}.windows", self.series().name(), self.number)
     }
 
     pub fn from_file_name(name: &str) -> Option<Self> {
-        let (step, number) = name.strip_suffix(".windows")?.split_once('-')?;
-        let step = Step::ALL.into_iter().find(|known| known.name() == step)?;
-        Some(Self { step, number: number.parse().ok()? }).filter(|key| key.file_name() == name)
+        let (series, number) = name.strip_suffix(".windows")?.split_once('-')?;
+        let series = Series::ALL.into_iter().find(|known| known.name() == series)?;
+        Some(series.numbered(number.parse().ok()?)).filter(|key| key.file_name() == name)
     }
 }
 

@@ -44,7 +44,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     }
 
     let limits = &config.retention;
-    let ages = [limits.windows_age_s, limits.seconds_age_s, limits.minutes_age_s];
+    let ages = [limits.windows_age_s, limits.seconds_age_s, limits.minutes_age_s, limits.commands_age_s];
     let retention =
         Retention { age: ages.map(|age| age.map(Duration::from_secs)), bytes: limits.history_bytes };
     let (keeper, handle) = (Keeper::new(shelf.clone(), retention), node.handle());

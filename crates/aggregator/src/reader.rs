@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
-use crate::chunk::{Chunk, ChunkKey, Grade, Row};
+use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
 use crate::history::{Shelf, ShelfError};
 use crate::recall::HOLDERS_KNOWN_WINDOWS;
 use crate::reply::{CommandPage, Step, WindowPage};
@@ -32,8 +32,8 @@ pub enum Unknown {
 pub struct Reader<'a> {
     shelf: &'a Shelf,
     view: Option<&'a View>,
-    /// For each step, the chunk that was looked for last.
-    loaded: [Option<(ChunkKey, Option<Chunk>)>; 3],
+    /// For each series, the chunk that was looked for last.
+    loaded: [Option<(ChunkKey, Option<Chunk>)>; 4],
     /// A row was neither in memory nor final on disk.
     missed: bool,
 }
@@ -93,13 +93,24 @@ impl<'a> Reader<'a> {
         let (mut page, mut from) = (CommandPage::default(), Window::of_ms(range.start));
         let end = range.end.min(view.time.window().end_ms());
         for rows in 0.. {
-            let window = self.next_recorded(view, Step::Window, from);
+            let recorded = self.next_recorded(view, Step::Window, from);
+            let window =
+                self.shelf.first_stored(Series::Commands, from).map_or(recorded, |it| it.min(recorded));
             add_gap(&mut page.gaps, from.start_ms().max(range.start), window.start_ms().min(end));
             if window.start_ms() >= end {
                 break;
             } else if rows == MAX_PAGE_WINDOWS || page.commands.len() >= limit {
                 page.next = Some(window.start_ms());
                 break;
+            }
+            if window < recorded {
+                from = recorded.min(window.plus(Step::Minute.windows() - window.0 % Step::Minute.windows()));
+                self.old_commands(
+                    region,
+                    window.start_ms().max(range.start)..from.start_ms().min(end),
+                    &mut page,
+                )?;
+                continue;
             }
             let mut all = Row::default();
             let held = view.held(window).cloned();
@@ -129,6 +140,25 @@ impl<'a> Reader<'a> {
         Ok(page)
     }
 
+    /// Adds the commands of `range`, which lies within a minute whose 200 ms windows are gone.
+    fn old_commands(
+        &mut self,
+        region: Option<RegionId>,
+        range: Range<u64>,
+        page: &mut CommandPage,
+    ) -> Result<(), ShelfError> {
+        let window = Window::of_ms(range.start);
+        let chunk = self.load(Series::Commands.key(window))?;
+        if !chunk.is_some_and(|chunk| chunk.is_logged(window)) {
+            add_gap(&mut page.gaps, range.start, range.end);
+        }
+        let all = chunk.iter().flat_map(|chunk| &chunk.rows[chunk.key.row_of(window)].1.commands);
+        let wanted =
+            all.filter(|it| range.contains(&it.time_ms) && region.is_none_or(|only| only == it.region));
+        page.commands.extend(wanted.map(|command| command.to_reply()));
+        Ok(())
+    }
+
     /// A coarse chunk, added up from the next finer step.
     pub(crate) fn sum_chunk(&mut self, key: ChunkKey) -> Result<Chunk, ShelfError> {
         let mut chunk = Chunk::empty(key);
@@ -144,7 +174,9 @@ impl<'a> Reader<'a> {
     fn next_recorded(&mut self, view: &View, step: Step, from: Window) -> Window {
         let in_memory = view.memory_from().max(from);
         let steps = Step::ALL.into_iter().filter(|finer| *finer <= step && in_memory > from);
-        let first = steps.filter_map(|step| self.shelf.first_stored(step, from)).fold(in_memory, Window::min);
+        let first = steps
+            .filter_map(|step| self.shelf.first_stored(Series::Windows(step), from))
+            .fold(in_memory, Window::min);
         self.missed |= first > from;
         first.minus(first.0 % step.windows())
     }
@@ -166,8 +198,11 @@ impl<'a> Reader<'a> {
     }
 
     fn chunk(&mut self, step: Step, window: Window) -> Result<Option<&Chunk>, ShelfError> {
-        let key = ChunkKey::containing(step, window);
-        let loaded = &mut self.loaded[step as usize];
+        self.load(ChunkKey::containing(step, window))
+    }
+
+    fn load(&mut self, key: ChunkKey) -> Result<Option<&Chunk>, ShelfError> {
+        let loaded = &mut self.loaded[key.series().index()];
         if loaded.as_ref().is_none_or(|(known, _)| *known != key) {
             *loaded = Some((key, self.shelf.load(key)?));
         }

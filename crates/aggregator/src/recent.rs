@@ -62,7 +62,7 @@ impl Recent {
         let next =
             self.held.last_key_value().map_or(number(now.minus(HORIZON_WINDOWS)), |(last, _)| last + 1);
         for number in next.max(number(now.minus(KEPT_WINDOWS)))..=number(last) {
-            let chunk = Arc::new(Chunk::empty(ChunkKey { step: Step::Window, number }));
+            let chunk = Arc::new(Chunk::empty(ChunkKey::new(Step::Window, number)));
             self.held.insert(number, Held { chunk, changed: true, rewrite: Mono(0) });
         }
     }

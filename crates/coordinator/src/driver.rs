@@ -14,7 +14,7 @@ use serde::Serialize;
 use crate::raft::{LOG_FILE, Leadership, Options, Provenance, Replica};
 use crate::state::{Cluster, Founding};
 use crate::timekeeper::MARK_EVERY;
-use crate::{Coordinator, Setup, TICK, Thresholds};
+use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
 
 /// At most this many messages are taken between two looks at the clock and the log.
 const BATCH: usize = 64;
@@ -80,10 +80,7 @@ impl Driver {
             token_key,
             wall_us: node.wall(),
             mark: replica.mark(),
-            thresholds: config.repair_after_s.map_or_else(Thresholds::default, |seconds| Thresholds {
-                repair_after: Duration::from_secs(seconds),
-                ..Thresholds::default()
-            }),
+            thresholds: thresholds(config),
         };
         let coordinator = Coordinator::new(node.now(), setup);
         Ok(Self { node, replica, coordinator, leadership: (0, None), grants: 0, out: Outbox::default() })
@@ -218,6 +215,20 @@ impl Driver {
         for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
             self.out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));
         }
+    }
+}
+
+fn thresholds(config: &NodeConfig) -> Thresholds {
+    let limits = Limits {
+        age: config.retention.readings_age_s.map(Duration::from_secs),
+        bytes: config.retention.readings_bytes,
+        archive_after: config.archive.as_ref().map(|archive| Duration::from_secs(archive.after_s)),
+    };
+    let usual = Thresholds::default();
+    Thresholds {
+        repair_after: config.repair_after_s.map_or(usual.repair_after, Duration::from_secs),
+        limits,
+        ..usual
     }
 }
 

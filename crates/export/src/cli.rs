@@ -105,12 +105,16 @@ impl Command {
                     By::Region => (Scope::Regions, table::REGION_WINDOWS),
                 };
                 options.export("windows", table, |client, selection, output, bar| {
-                    options.check_expiry(client, selection, step)?;
+                    if !options.allow_missing {
+ expiry::check(client, &selection.windows, step)?;
+}
                     history::windows(client, selection, (scope, step), output, bar)
                 })
             }
             Export::Commands(options) => options.export("commands", table::COMMANDS, |client, selection, output, bar| {
-                options.check_expiry(client, selection, Step::Window)?;
+                if !options.allow_missing {
+ expiry::check_commands(client, &selection.windows)?;
+}
                 history::commands(client, selection, output, bar)
             }),
         }?;
@@ -119,10 +123,6 @@ impl Command {
 }
 
 impl Options {
-    fn check_expiry(&self, client: &Client, selection: &Selection, step: Step) -> Result<()> {
-        if self.allow_missing { Ok(()) } else { expiry::check(client, &selection.windows, step) }
-    }
-
     fn export<T>(
         &self,
         what: &str,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use nordlicht_aggregator::client::{Client, Scope};
 use nordlicht_aggregator::moment;
 use nordlicht_aggregator::reply::{Aggregate, Step};
@@ -10,7 +10,7 @@ use nordlicht_wire::Window;
 
 use crate::retry::retry;
 
-/// Fails if windows of `step` were once kept in `range` and are gone. Commands are kept with those of 200 ms.
+/// Fails if windows of `step` were once kept in `range` and are gone.
 pub fn check(client: &Client, range: &Range<Window>, step: Step) -> Result<()> {
     let first_page = |step, range: Range<Window>| {
         retry(|_| {
@@ -23,11 +23,38 @@ pub fn check(client: &Client, range: &Range<Window>, step: Step) -> Result<()> {
     };
     let Some(end) = expired_until(range, step, first_page)? else { return Ok(()) };
     bail!(
-        "retention has deleted the {} windows before {}{}. Give a later --from, or --allow-missing to export the rest",
+        "retention has deleted the {} windows before {}. Give a later --from, or --allow-missing to export the rest",
         step.name(),
         moment::text(end.start_ms()),
-        if step == Step::Window { ", and the commands with them" } else { "" },
     )
+}
+
+/// Fails if the command log has nothing of the start of `range`, though readings were counted then.
+pub fn check_commands(client: &Client, range: &Range<Window>) -> Result<()> {
+    let page =
+        retry(|_| Ok(client.command_pages(range.start..Window::NEVER).next().context("no page")??))?;
+    let Some(&[_, end]) = page.gaps.first().filter(|[start, _]| *start <= range.start.start_ms()) else {
+        return Ok(());
+    };
+    let end = Window::of_ms(page.commands.first().map_or(end, |first| first.time.min(end)));
+    // A cluster takes readings a little before its first command.
+    let silent = range.start..range.end.min(end.minus(Step::Minute.windows()));
+    if page.repairing || silent.is_empty() {
+        return Ok(());
+    }
+    let minutes = retry(|_| {
+        Ok(client
+            .window_pages(Scope::Regions, &[0], silent.clone(), Step::Minute)
+            .next()
+            .context("no page")??)
+    })?;
+    ensure!(
+        minutes.windows.iter().all(|minute| minute.revision == 0),
+        "there are no commands before {}: retention has deleted them, or no controller ran. \
+         Give a later --from, or --allow-missing to export the rest",
+        moment::text(end.start_ms())
+    );
+    Ok(())
 }
 
 /// Retention takes the oldest first, and a coarser window is stale unless all its parts were there.

@@ -13,8 +13,8 @@ use nordlicht_core::totals::Breakdown;
 use nordlicht_wire::{FeederId, Fence, RegionId};
 
 use crate::balance::Balance;
-use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::reply::{Basis, Step};
+use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
+use crate::reply::Basis;
 
 const MAGIC: &[u8; 6] = b"NLHIST";
 const VERSION: u8 = 2;
@@ -172,7 +172,7 @@ pub fn encode(chunk: &Chunk) -> Vec<u8> {
     bytes.extend(chunk.logged.to_le_bytes());
     let (header, body) = bytes.split_at_mut(HEADER);
     let ChunkSummary { readings, commands, grades } = chunk.summary();
-    let mut fields = [MAGIC.as_slice(), &[VERSION, chunk.key.step as u8]].concat();
+    let mut fields = [MAGIC.as_slice(), &[VERSION, chunk.key.series().index() as u8]].concat();
     fields.extend([chunk.key.number, readings, commands, grades].iter().flat_map(|n| n.to_le_bytes()));
     fields.extend(crc32c::crc32c(body).to_le_bytes());
     fields.extend(crc32c::crc32c(&fields).to_le_bytes());
@@ -188,10 +188,10 @@ pub fn decode_header(header: &[u8; HEADER]) -> Result<(ChunkKey, ChunkSummary), 
     if !(1..=VERSION).contains(&fields[6]) {
         return Err(FormatError::Version(fields[6]));
     }
-    let step = *Step::ALL.get(usize::from(fields[7])).ok_or(FormatError::Damaged)?;
+    let series = *Series::ALL.get(usize::from(fields[7])).ok_or(FormatError::Damaged)?;
     let [number, readings, commands, grades] =
         [1, 2, 3, 4].map(|n| u64::from_le_bytes(fields.as_chunks().0[n]));
-    Ok((ChunkKey { step, number }, ChunkSummary { readings, commands, grades }))
+    Ok((series.numbered(number), ChunkSummary { readings, commands, grades }))
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
@@ -217,6 +217,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::reply::Step;
 
     fn chunks() -> impl Strategy<Value = Chunk> {
         let breakdown = any::<([i64; 3], [u32; 3], [u32; 3], [u16; 3])>().prop_map(
@@ -239,7 +240,7 @@ mod tests {
             (Grade::Open, Arc::new(Row { cells, commands: Vec::new(), balances }))
         });
         (any::<u64>(), vec(row, 50)).prop_map(|(number, rows)| Chunk {
-            key: ChunkKey { step: Step::Window, number },
+            key: ChunkKey::new(Step::Window, number),
             rows,
             logged: number >> 14,
         })

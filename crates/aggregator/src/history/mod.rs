@@ -3,6 +3,7 @@
 mod format;
 mod recount;
 mod repair;
+mod retention;
 mod shelf;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,13 +13,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nordlicht_core::message::history::{CATALOG_PAGE, ChunkSummary, HistoryMessage};
+use nordlicht_core::time::Ageing;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, lock};
 use nordlicht_wire::Window;
 use recount::Recount;
 use repair::Repair;
+pub use retention::Retention;
 pub use shelf::{Shelf, ShelfError};
 
-use crate::chunk::{Chunk, ChunkKey};
+use crate::chunk::{Chunk, ChunkKey, Series};
 use crate::copies::Copies;
 use crate::reader::Reader;
 use crate::recent::KEPT_WINDOWS;
@@ -30,15 +33,6 @@ const HEADERS_PER_TICK: usize = 500;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One chunk is checked this often, so that damage is found before someone asks for it.
 const SCRUB_EVERY: Duration = Duration::from_secs(5);
-
-/// What the operator lets history take. `None` sets no limit.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Retention {
-    /// Indexed by [`Step`].
-    pub age: [Option<Duration>; 3],
-    /// Over this, the oldest chunks of the finest step go first.
-    pub bytes: Option<u64>,
-}
 
 /// The only writer of a [`Shelf`]. It waits for the disk, so its driver gives it a thread of its own.
 pub struct Keeper {
@@ -52,8 +46,10 @@ pub struct Keeper {
     retry: Mono,
     /// Coarser chunks that lack something that a finer one has.
     unsummed: BTreeSet<ChunkKey>,
-    /// For each step, retention has removed everything that ends by this window.
-    removed_until: [Window; 3],
+    /// For each series, retention has removed everything that ends by this window.
+    removed_until: [Window; 4],
+    ageing: Ageing,
+    next_ageing: Mono,
     window: Window,
     repair: Repair,
     recount: Recount,
@@ -71,7 +67,9 @@ impl Keeper {
             unsaved_logs: BTreeMap::new(),
             retry: Mono(0),
             unsummed: BTreeSet::new(),
-            removed_until: [Window(0); 3],
+            removed_until: [Window(0); 4],
+            ageing: Ageing::default(),
+            next_ageing: Mono(0),
             window: Window(0),
             repair: Repair::default(),
             recount: Recount::default(),
@@ -145,7 +143,7 @@ impl Keeper {
         if let Some(key) = suspect {
             self.check(key);
         }
-        self.retain();
+        let removes = self.retain(now);
         let logged = now >= self.retry && self.write_log(now);
         let worked = now >= self.retry && (self.write_one(now) || self.sum_one());
         // While the disk is full, fetching more would only push older chunks out of memory.
@@ -161,7 +159,7 @@ impl Keeper {
         if self.repair.is_done() && self.unsaved.is_empty() && !self.recount.is_awaited(now) {
             self.shelf.whole.store(true, Relaxed);
         }
-        logged || worked || recounts
+        removes || logged || worked || recounts
     }
 
     /// Returns whether more work is waiting.
@@ -211,7 +209,7 @@ impl Keeper {
     fn wants(&self, key: ChunkKey, theirs: ChunkSummary) -> bool {
         let ours = self.shelf.entries().get(&key).and_then(|entry| entry.summary).unwrap_or_default();
         let end = key.windows().end;
-        if end <= self.removed_until[key.step as usize] {
+        if end <= self.removed_until[key.series().index()] {
             false
         } else if !self.is_closed(key) && end.plus(nordlicht_wire::HORIZON_WINDOWS) > self.window {
             // The gateways still publish these windows, but a controller that has restarted repeats no command.
@@ -244,7 +242,8 @@ impl Keeper {
         self.shelf.whole.store(false, Relaxed);
         self.shelf.damaged.fetch_add(1, Relaxed);
         self.shelf.remove(key);
-        self.unsummed.extend(Some(key).filter(|key| key.step != Step::Window));
+        self.unsummed
+            .extend(Some(key).filter(|key| key.step != Step::Window && key.series() != Series::Commands));
         self.repair.start_round();
         self.recount.start_over();
         true
@@ -292,27 +291,6 @@ impl Keeper {
             }
         }
         true
-    }
-
-    fn retain(&mut self) {
-        for step in Step::ALL {
-            let age = self.retention.age[step as usize];
-            let expired =
-                age.map_or(Window(0), |age| self.window.minus(Window::of_ms(age.as_millis() as u64).0));
-            let mut until = self.removed_until[step as usize].max(expired);
-            while let Some(first) = self.shelf.first_stored(step, Window(0)) {
-                let key = ChunkKey::containing(step, first);
-                let too_big = self.retention.bytes.is_some_and(|most| self.shelf.bytes.load(Relaxed) > most);
-                // Age never removes what a coarser step has yet to add up; only a lack of room does.
-                let summed = key.parent().is_none_or(|parent| !self.unsummed.contains(&parent));
-                if !(too_big || (key.windows().end <= until && summed && self.unsaved.is_empty())) {
-                    break;
-                }
-                self.shelf.remove(key);
-                until = until.max(key.windows().end);
-            }
-            self.removed_until[step as usize] = until;
-        }
     }
 
     /// Goes from the newest chunk to the oldest, since a power cut harms the newest.

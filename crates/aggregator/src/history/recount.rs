@@ -61,7 +61,7 @@ fn number(window: Window) -> u64 {
 }
 
 fn key(number: u64) -> ChunkKey {
-    ChunkKey { step: Step::Window, number }
+    ChunkKey::new(Step::Window, number)
 }
 
 impl Recount {

@@ -11,8 +11,7 @@ use nordlicht_core::message::history::ChunkSummary;
 use nordlicht_wire::Window;
 
 use super::format::{self, FormatError, HEADER};
-use crate::chunk::{Chunk, ChunkKey};
-use crate::reply::Step;
+use crate::chunk::{Chunk, ChunkKey, Series};
 
 /// Chunks are written under this name and then renamed, so a reader or a power cut never sees half of one.
 const DRAFT: &str = "windows.draft";
@@ -84,11 +83,11 @@ impl Shelf {
         lock(&self.entries)
     }
 
-    /// The first window from `from` on that a chunk of `step` covers.
-    pub fn first_stored(&self, step: Step, from: Window) -> Option<Window> {
+    /// The first window from `from` on that a chunk of `series` covers.
+    pub fn first_stored(&self, series: Series, from: Window) -> Option<Window> {
         let entries = self.entries();
-        let (key, _) = entries.range(ChunkKey::containing(step, from)..).next()?;
-        (key.step == step).then(|| key.windows().start.max(from))
+        let (key, _) = entries.range(series.key(from)..).next()?;
+        (key.series() == series).then(|| key.windows().start.max(from))
     }
 
     /// The chunk, if it is stored.
@@ -153,6 +152,9 @@ impl Shelf {
     }
 
     pub(super) fn remove(&self, key: ChunkKey) {
+        if !self.entries().contains_key(&key) {
+            return;
+        }
         self.enter(key, None);
         if let Err(error) = self.disk.remove(&key.file_name()) {
             tracing::warn!("can't remove {}: {error}", key.file_name());

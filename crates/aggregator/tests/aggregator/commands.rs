@@ -1,6 +1,11 @@
 //! The command log has every command, or names the gap.
 
+use std::time::Duration;
+
 use nordlicht_aggregator::Reader;
+use nordlicht_aggregator::history::Retention;
+use nordlicht_aggregator::reply::Step;
+use nordlicht_core::disk::Snapshot;
 
 use crate::world::{Controller, World};
 
@@ -84,4 +89,40 @@ fn what_a_controller_has_forgotten_comes_from_the_other_aggregator() {
     world.start(0);
     world.run_s(5.0);
     assert!(gaps(&world, 0).is_empty());
+}
+
+/// From the second 60 to the second 1,000.
+fn old_commands(world: &World, index: usize) -> Vec<(u64, u64)> {
+    let (view, shelf) = (world.view(index), &world.replicas[index].as_ref().unwrap().shelf);
+    let (span, mut found) = (World::span(60, 1000), Vec::new());
+    let mut next = Some(span.start.start_ms());
+    while let Some(from) = next {
+        let page = Reader::new(shelf, &view).commands(None, from..span.end.start_ms(), 100).unwrap();
+        assert_eq!(page.stale, page.commands.is_empty(), "{:?}", page.gaps);
+        found.extend(page.commands.iter().map(|command| (command.time, command.seq)));
+        next = page.next;
+    }
+    found
+}
+
+#[test]
+fn commands_outlive_their_windows_on_any_disk_until_their_own_age() {
+    let age = [Some(600), Some(600), None, Some(2400)].map(|age| age.map(Duration::from_secs));
+    let mut world = World::new(Retention { age, bytes: None });
+    world.holder = Some(0);
+    world.run_s(1500.0);
+    assert!(world.read(0, Step::Window, World::span(0, 700)).unwrap().is_empty());
+    let span = World::span(60, 1000);
+    let signed =
+        world.signed.range(span.start.start_ms()..span.end.start_ms()).map(|(time, seq)| (*time, *seq));
+    let signed = Vec::from_iter(signed);
+    assert!(signed.len() > 900 && old_commands(&world, 0) == signed);
+
+    world.kill(0);
+    world.disks[0].restore(&Snapshot::default());
+    world.start(0);
+    world.run_s(120.0);
+    assert!(old_commands(&world, 0) == signed);
+    world.run_s(6000.0);
+    assert_eq!([0, 1].map(|index| old_commands(&world, index).len()), [0, 0]);
 }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::chunk::{Chunk, ChunkKey, Grade};
-use nordlicht_aggregator::history::Retention;
+use nordlicht_aggregator::history::{Keeper, Retention, Shelf};
 use nordlicht_aggregator::reply::Step;
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::message::history::CATALOG_PAGE;
-use nordlicht_core::{NodeState, Role};
+use nordlicht_core::{Mono, NodeState, Outbox, Role};
 use nordlicht_wire::Window;
 
 use crate::world::World;
@@ -72,7 +72,7 @@ fn any_disk_is_made_whole_from_the_other_aggregator_and_never_answers_wrongly_me
 fn a_history_of_more_files_than_one_message_names_is_fetched_whole() {
     let mut world = World::after(2.0);
     for hour in 0..CATALOG_PAGE as u64 + 50 {
-        let mut chunk = Chunk::empty(ChunkKey { step: Step::Minute, number: hour });
+        let mut chunk = Chunk::empty(ChunkKey::new(Step::Minute, hour));
         chunk.rows[0].0 = Grade::Final;
         world.replica(1).keeper.save(chunk);
         world.run_s(if hour % 100 == 0 { 0.1 } else { 0.0 });
@@ -197,7 +197,7 @@ fn windows_that_every_aggregator_missed_are_counted_from_the_logs() {
 
 #[test]
 fn coarse_windows_outlive_fine_ones() {
-    let age = [600, 1200, 100_000].map(|seconds| Some(Duration::from_secs(seconds)));
+    let age = [600, 1200, 100_000, 100_000].map(|seconds| Some(Duration::from_secs(seconds)));
     let mut world = World::new(Retention { age, bytes: None });
     world.run_s(5000.0);
     assert!(world.read(0, Step::Window, World::span(0, 4200)).unwrap().is_empty());
@@ -217,4 +217,23 @@ fn a_size_limit_removes_the_oldest_fine_windows_first() {
     assert!(world.read(0, Step::Window, Window(0)..World::span(0, 300).end).unwrap().is_empty());
     assert_final(&world, 0, Step::Second, 60, 1100);
     assert_eq!(world.replica(0).shelf.repaired.load(Relaxed), 0);
+}
+
+#[test]
+fn a_leap_of_the_clocks_in_a_blackout_deletes_nothing() {
+    let mut world = World::new(Retention { age: [Some(Duration::from_secs(1500)); 4], bytes: None });
+    world.run_s(1200.0);
+    let names = |world: &World| Vec::from_iter(world.disks[0].files().into_iter().map(|file| file.0));
+    world.kill(0);
+    let before = names(&world);
+    let mut keeper = Keeper::new(Arc::new(Shelf::new(world.disks[0].clone())), world.retention);
+    for tick in 0..500 {
+        keeper.tick(
+            Mono(tick * 200_000),
+            world.window().plus(365 * 432_000 + tick),
+            &[],
+            &mut Outbox::default(),
+        );
+    }
+    assert!(before.len() > 100 && before.iter().all(|name| names(&world).contains(name)));
 }

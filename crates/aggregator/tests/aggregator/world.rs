@@ -392,7 +392,7 @@ impl World {
     }
 
     fn recount(&mut self, span: u64, feeders: Vec<u16>) -> Recounted {
-        let Range { start, end } = ChunkKey { step: Step::Window, number: span }.windows();
+        let Range { start, end } = ChunkKey::new(Step::Window, span).windows();
         let saved =
             self.saved.range((start, 0)..(end, 0)).filter(|((_, feeder), _)| feeders.contains(feeder));
         let windows =

@@ -24,9 +24,9 @@ impl Past<'_> {
         }
         let [first, last] = [self.history.from_window, self.history.until_window - 1]
             .map(|window| ChunkKey::containing(Step::Minute, Window(window)).number);
-        (first..=last).into_par_iter().try_for_each(|number| {
-            self.write_chunk(ChunkKey { step: Step::Minute, number }, &folders).map(drop)
-        })
+        (first..=last)
+            .into_par_iter()
+            .try_for_each(|number| self.write_chunk(ChunkKey::new(Step::Minute, number), &folders).map(drop))
     }
 
     /// Writes a chunk and the finer ones in it, unless it has no readings. Returns its rows.
@@ -43,7 +43,7 @@ impl Past<'_> {
                     [key.windows().start, key.windows().end].map(|it| ChunkKey::containing(finer, it));
                 let parts = (key.step.windows() / finer.windows()) as usize;
                 let sums = (first.number..end.number).into_par_iter().map(|number| {
-                    let rows = self.write_chunk(ChunkKey { step: finer, number }, folders)?;
+                    let rows = self.write_chunk(ChunkKey::new(finer, number), folders)?;
                     Ok(rows.chunks(parts).map(|parts| Arc::new(Row::sum(parts))).collect())
                 });
                 sums.collect::<Result<Vec<Vec<_>>>>()?.concat()

@@ -1,0 +1,93 @@
+//! Which chunks the operator's limits remove. Commands outlive their 200 ms windows in chunks of their own.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::history::ChunkSummary;
+use nordlicht_wire::Window;
+
+use super::Keeper;
+use crate::chunk::{Chunk, ChunkKey, Grade, Series};
+use crate::reply::Step;
+
+const AGEING_EVERY: Duration = Duration::from_secs(5);
+const FINEST: Series = Series::Windows(Step::Window);
+
+/// What the operator lets history take. `None` sets no limit.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Retention {
+    /// In the order of [`Series::ALL`].
+    pub age: [Option<Duration>; 4],
+    /// Over this, the oldest chunks go, of the first series that has any.
+    pub bytes: Option<u64>,
+}
+
+impl Keeper {
+    /// Returns whether more is waiting to be removed.
+    pub(super) fn retain(&mut self, now: Mono) -> bool {
+        self.ageing.follow(now, self.window);
+        if now >= self.next_ageing {
+            self.next_ageing = now + AGEING_EVERY;
+            Series::ALL.into_iter().for_each(|series| self.age(series));
+        }
+        for series in Series::ALL {
+            while let Some(first) = self.shelf.first_stored(series, Window(0)) {
+                let key = series.key(first);
+                let minute = first.minus(first.0 % Step::Minute.windows());
+                let end =
+                    if series == FINEST { minute.plus(Step::Minute.windows()) } else { key.windows().end };
+                let too_big = self.retention.bytes.is_some_and(|most| self.shelf.bytes.load(Relaxed) > most);
+                // Age never removes what a coarser step has yet to add up; only a lack of room does.
+                let summed = key.parent().is_none_or(|parent| !self.unsummed.contains(&parent));
+                let until = &mut self.removed_until[series.index()];
+                if !(too_big || (end <= *until && summed && self.unsaved.is_empty())) {
+                    break;
+                }
+                *until = end.max(*until);
+                if series == FINEST {
+                    self.keep_only_commands(now, minute);
+                    return true;
+                }
+                self.shelf.remove(key);
+            }
+        }
+        false
+    }
+
+    fn age(&mut self, series: Series) {
+        let Some(age) = self.retention.age[series.index()] else { return };
+        let entries = self.shelf.entries();
+        // A start leaves empty chunks for the ten minutes before it.
+        let is_recorded = |summary: ChunkSummary| summary.readings > 0 || summary.commands > 0;
+        let recorded = |series: Series| {
+            let all = entries.range(series.key(Window(0))..=series.key(Window::NEVER)).rev();
+            all.filter(|(_, entry)| entry.summary.is_some_and(is_recorded)).map(|(key, _)| key.windows())
+        };
+        let newer = (series == Series::Commands).then(|| recorded(FINEST));
+        let expired = self.ageing.older_than(age, newer.into_iter().flatten().chain(recorded(series)));
+        self.removed_until[series.index()] = self.removed_until[series.index()].max(expired);
+    }
+
+    /// Replaces a minute of 200 ms windows with one row of the command log.
+    fn keep_only_commands(&mut self, now: Mono, minute: Window) {
+        let mut log = Chunk::empty(Series::Commands.key(minute));
+        let (place, mut is_whole) = (log.key.row_of(minute), true);
+        let starts = (0..Step::Minute.windows()).step_by(ChunkKey::rows_of(Step::Window) as usize);
+        let keys: Vec<_> = starts.map(|offset| FINEST.key(minute.plus(offset))).collect();
+        for &key in &keys {
+            let chunk = self.check(key).unwrap_or_else(|| Chunk::empty(key));
+            is_whole &= key.row_starts().all(|window| chunk.is_logged(window));
+            let commands = chunk.rows.iter().flat_map(|(_, row)| &row.commands);
+            commands.for_each(|command| Arc::make_mut(&mut log.rows[place].1).log(command.clone()));
+        }
+        (log.rows[place].0, log.logged) = (Grade::Final, u64::from(is_whole) << place);
+        if log.summary().commands > 0 && log.key.windows().end > self.removed_until[Series::Commands.index()]
+        {
+            // On a full disk it waits in memory for the room that this makes.
+            self.write(now, log).unwrap_or_else(|log| self.save_log(log));
+        }
+        keys.into_iter().for_each(|key| self.shelf.remove(key));
+    }
+}
