@@ -12,8 +12,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let again: Message = postcard::from_bytes(&encoded).unwrap();
     assert_eq!((again.lane(), postcard::to_stdvec(&again).unwrap()), (message.lane(), encoded));
     match message {
-        Message::Control(ControlMessage::Digest(digest) | ControlMessage::Sentinels(digest)) => {
-            assert!(digest.regions().flat_map(|(_, votes)| votes).count() <= digest.votes.len());
+        Message::Control(ControlMessage::Digest(digest)) => {
+            assert!(digest.votes().filter(|vote| vote.arrived <= digest.time).count() <= bytes.len());
         }
         Message::Member(MemberMessage::RosterPatch(patch)) => {
             drop(Roster::numbered(&[3, 2], 1).patched(patch))

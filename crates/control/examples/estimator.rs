@@ -7,10 +7,18 @@
 mod model;
 
 use model::{Bad, Who, World};
-use nordlicht_core::Role;
+use nordlicht_scenario::MeterKind;
 
 const SIZES: [u32; 7] = [20, 50, 100, 300, 2500, 25_000, 330_000];
 const SEEDS: u64 = 40;
+const COARSE: MeterKind = MeterKind { step_mhz: 10.0, bias_mhz: 10.0, ..MeterKind::DEFAULT };
+const METERS: [(&str, &[(f64, MeterKind)]); 5] = [
+    ("fine", &[(1.0, MeterKind::DEFAULT)]),
+    ("coarse", &[(1.0, COARSE)]),
+    ("mixed", &MeterKind::FIELD),
+    ("quiet", &[(1.0, MeterKind { step_mhz: 10.0, noise_mhz: 0.0, ..MeterKind::DEFAULT })]),
+    ("40% slow", &[(0.6, COARSE), (0.4, MeterKind { average_ms: 200, ..COARSE })]),
+];
 
 fn row<T: Send>(name: &str, run: impl Fn(u64, u32) -> T + Sync, cell: impl Fn(Vec<T>) -> String) {
     if std::env::args().nth(1).is_some_and(|words| !name.contains(&words)) {
@@ -38,6 +46,15 @@ fn step(name: &str, by_mhz: i32, change: impl Fn(World) -> World + Sync) {
     });
 }
 
+fn lag(name: &str, truth: fn(f64) -> f64, change: impl Fn(World) -> World + Sync) {
+    let lags = |seed, devices| change(World::new(seed, devices)).lags_ms(truth);
+    row(&format!("lag: {name}"), lags, |runs| {
+        let mut lags = runs.concat();
+        lags.sort_unstable();
+        format!("{} / {}", lags[lags.len() / 2], lags[lags.len() * 99 / 100])
+    });
+}
+
 /// The true frequency is 10 mHz inside the deadband, and the meters go bad after a second.
 fn false_activations(name: &str, change: impl Fn(World) -> World + Sync) {
     let is_moved = |seed, devices| {
@@ -52,23 +69,32 @@ fn main() {
     let bad = |share, who, deviation_mhz, is_frozen| {
         Some(Bad { share, who, deviation_mhz, is_frozen, from_ms: 1000 })
     };
+    let long_bad =
+        |share, who, mhz, is_frozen| bad(share, who, mhz, is_frozen).map(|bad| Bad { from_ms: 500, ..bad });
     let header = |title: &str| println!("\n| {title} | {} |", SIZES.map(|size| size.to_string()).join(" | "));
     header("ms to see a step, median / worst");
     step("healthy", -250, |world| world);
     step("30 mHz", -30, |world| world);
     step("10 mHz", -10, |world| world);
     step("5 mHz", -5, |world| world);
-    step("no alarms", -250, |world| World { alarms: false, ..world });
-    step("all gateways dead", -250, |world| World { dead_gateways: (1450, 3), ..world });
     step("one relay dead", -250, |world| World { dead_relays: (1450, 1), ..world });
-    step("no sentinels", -250, |world| World { dead_relays: (0, 2), ..world });
     step("30% of meters just off", -250, |world| World { off: (1490, 0.3), ..world });
     step("70% of meters just off", -250, |world| World { off: (1490, 0.7), ..world });
+    step("99% of meters long off", -250, |world| World { off: (0, 0.99), ..world });
     step("80% of meters long off", -250, |world| World { off: (0, 0.8), ..world });
     step("95% of meters long off", -250, |world| World { off: (0, 0.95), ..world });
     step("30% of frames held", -250, |world| World { reorder: 0.3, ..world });
     step("clocks off by up to 6 ms", -250, |world| World { clock_error_ms: 6.0, ..world });
     step("clocks off by up to 30 ms", -250, |world| World { clock_error_ms: 30.0, ..world });
+    step("clocks that gain 40 ms", -250, |world| World { drift_ms: 40.0, ..world });
+    step("one relay 3 ms away", -250, |world| World { far_relay_ms: 3, ..world });
+    step("one relay of three dead", -250, |world| World { relays: 3, dead_relays: (1450, 1), ..world });
+    for (kind, meters) in &METERS[1..] {
+        step(&format!("{kind} meters"), -250, |world| World { meters, ..world });
+        step(&format!("{kind} meters, 60 mHz"), -60, |world| World { meters, ..world });
+        let bad = long_bad(0.3, Who::Scattered, 0, true);
+        step(&format!("{kind} meters, 0.3 frozen at 0"), -250, |world| World { meters, bad, ..world });
+    }
     for (kind, is_frozen) in [("frozen", true), ("scattering", false)] {
         for (share, who, mhz) in [
             (0.1, Who::Scattered, 0),
@@ -81,7 +107,7 @@ fn main() {
             (0.45, Who::Scattered, -1000),
             (0.48, Who::OneFeeder, 300),
         ] {
-            let bad = bad(share, who, mhz, is_frozen);
+            let bad = long_bad(share, who, mhz, is_frozen);
             step(&format!("{share} {kind} at {mhz}, {who:?}"), -250, |world| World { bad, ..world });
         }
     }
@@ -104,12 +130,35 @@ fn main() {
             false_activations(&name, |it| World { off, ..world(0.45, Scattered, it) });
         }
     }
-    for node in [Role::Gateway.node(0), Role::Relay.node(0)] {
-        for mhz in [-300, 24] {
-            false_activations(&format!("stolen {node} at {mhz}"), |world| World {
-                stolen: Some((node, mhz)),
-                ..world
-            });
+    for (kind, meters) in METERS {
+        let bad = bad(0.45, Who::Scattered, -300, true);
+        false_activations(&format!("{kind} meters, 0.45 frozen at -300"), |world| World {
+            meters,
+            bad,
+            ..world
+        });
+    }
+    for (share, who) in [
+        (0.499, Who::FeedersByTurns),
+        (0.3, Who::Crowding),
+        (0.45, Who::Crowding),
+        (0.3, Who::Early),
+        (0.4, Who::Early),
+    ] {
+        for (kind, is_frozen) in [("frozen", true), ("scattering", false)] {
+            let bad = bad(share, who, -300, is_frozen);
+            false_activations(&format!("{share} {kind}, {who:?}"), |world| World { bad, ..world });
         }
+    }
+    header("ms behind a moving frequency, median / p99");
+    for (kind, meters) in METERS {
+        let change = |world| World { meters, ..world };
+        lag(&format!("{kind} meters, 50 mHz/s"), |ms| -0.05 * ms, change);
+        lag(&format!("{kind} meters, 170 mHz/s"), |ms| -0.17 * ms, change);
+        lag(
+            &format!("{kind} meters, swing"),
+            |ms| 190.0 * (ms * std::f64::consts::TAU / 1400.0).sin(),
+            change,
+        );
     }
 }

@@ -3,7 +3,12 @@
 mod model;
 
 use model::{Bad, Who, World};
-use nordlicht_core::Role;
+use nordlicht_scenario::MeterKind;
+
+const COARSE: MeterKind = MeterKind { step_mhz: 10.0, bias_mhz: 10.0, ..MeterKind::DEFAULT };
+const QUIET: MeterKind = MeterKind { step_mhz: 10.0, noise_mhz: 0.0, ..MeterKind::DEFAULT };
+const REAL_METERS: [&[(f64, MeterKind)]; 4] =
+    [&[(1.0, COARSE)], &[(1.0, QUIET)], &[(0.5, QUIET), (0.5, MeterKind::DEFAULT)], &MeterKind::FIELD];
 
 fn stuck(share: f64, who: Who, deviation_mhz: i16) -> Option<Bad> {
     Some(Bad { share, who, deviation_mhz, is_frozen: true, from_ms: 1000 })
@@ -23,9 +28,9 @@ fn assert_unmoved(world: World) -> Vec<Option<i32>> {
 }
 
 #[test]
-fn sentinels_alone_see_a_step_within_ten_ms_of_the_links() {
+fn a_step_is_seen_within_ten_ms_of_the_links() {
     for (seed, devices) in [(1, 2500), (2, 25_000), (3, 100_000)] {
-        let ms = World { dead_gateways: (1450, 3), ..World::new(seed, devices) }.step_ms(-250);
+        let ms = World::new(seed, devices).step_ms(-250);
         assert!(ms.is_some_and(|ms| ms <= 14), "{devices} devices: {ms:?}");
     }
 }
@@ -34,7 +39,8 @@ fn sentinels_alone_see_a_step_within_ten_ms_of_the_links() {
 fn a_step_is_seen_in_time_with_much_of_the_region_lost() {
     let world = World::new(4, 25_000);
     let worlds = [
-        World { dead_relays: (0, 2), dead_gateways: (1450, 1), ..world },
+        World { dead_relays: (1500, 1), far_relay_ms: 3, ..world },
+        World { relays: 3, dead_relays: (1500, 1), ..world },
         World { off: (1490, 0.7), ..world },
         World { clock_error_ms: 30.0, ..world },
         World { bad: stuck(0.4, Who::Scattered, 0), ..world },
@@ -96,9 +102,9 @@ fn a_large_minority_that_scatters_like_the_rest_moves_nothing_either() {
 }
 
 #[test]
-fn liars_that_outnumber_the_honest_meters_left_still_move_nothing() {
+fn known_liars_that_come_to_outnumber_the_honest_meters_move_nothing() {
     for (seed, devices) in (0..8).zip([100, 300, 2500, 25_000].into_iter().cycle()) {
-        for off in [(0, 0.6), (2000, 1.0)] {
+        for off in [(1600, 0.6), (2000, 1.0)] {
             let world = World { bad: lying(0.45, Who::Scattered, -300), off, ..World::new(seed, devices) };
             assert!(world.run(3000, |_| 10.0).iter().flatten().all(|mhz| mhz.abs() <= 20), "{world:?}");
         }
@@ -140,49 +146,22 @@ fn whole_feeders_with_just_under_half_move_nothing_on_any_links() {
 
 #[test]
 fn frozen_meters_hold_no_step_back() {
-    for (seed, devices) in [(1, 100), (2, 2500), (3, 60_000)] {
+    for (seed, devices) in [(1, 300), (2, 2500), (3, 60_000)] {
         for (who, deviation_mhz) in [(Who::Scattered, 0), (Who::FastFeeders, 0), (Who::FastFeeders, 400)] {
-            let world = World { bad: stuck(0.49, who, deviation_mhz), ..World::new(seed, devices) };
+            let world = World {
+                bad: stuck(0.49, who, deviation_mhz).map(|bad| Bad { from_ms: 600, ..bad }),
+                ..World::new(seed, devices)
+            };
             assert!(world.step_ms(-250).is_some_and(|ms| ms <= 55), "{world:?}");
         }
     }
 }
 
 #[test]
-fn a_feeder_with_most_meters_does_not_move_the_rest_but_steps_with_them() {
+fn a_feeder_with_most_meters_steps_with_the_rest() {
     for (seed, devices) in [(1, 300), (2, 25_000)] {
-        for bad in [stuck(0.65, Who::OneFeeder, -300), lying(0.65, Who::OneFeeder, -300)] {
-            assert_unmoved(World { bad, ..World::new(seed, devices) });
-        }
         let honest = lying(0.65, Who::OneFeeder, 0).map(|bad| Bad { from_ms: u64::MAX, ..bad });
         assert!(World { bad: honest, ..World::new(seed, devices) }.step_ms(-250).is_some_and(|ms| ms <= 30));
-    }
-}
-
-#[test]
-fn one_stolen_node_moves_nothing_while_another_is_heard() {
-    for node in [Role::Gateway.node(0), Role::Relay.node(1)] {
-        for (seed, (devices, deviation_mhz)) in (0..).zip([(300, -300), (25_000, -300), (25_000, 24)]) {
-            assert_unmoved(World { stolen: Some((node, deviation_mhz)), ..World::new(seed, devices) });
-        }
-    }
-}
-
-#[test]
-fn devices_that_raise_no_alarms_are_still_followed_in_time() {
-    let ms = World { alarms: false, ..World::new(1, 100_000) }.step_ms(-250);
-    assert!(ms.is_some_and(|ms| ms <= 55), "{ms:?}");
-}
-
-#[test]
-fn readings_with_drifted_dates_do_not_take_back_what_the_panel_has_shown() {
-    for drift_ms in [-60.0, 25.0, 45.0, 60.0] {
-        let truth = |ms| if (1500.0..1800.0).contains(&ms) { -250.0 } else { 0.0 };
-        let estimates = World { drift_ms, ..World::new(1, 60_000) }.run(2100, truth);
-        for ms in (1515..1800).chain(1815..2100) {
-            let is_right = estimates[ms].is_some_and(|mhz| (f64::from(mhz) - truth(ms as f64)).abs() <= 10.0);
-            assert!(is_right, "{:?} at {ms}, with clocks {drift_ms} ms ahead", estimates[ms]);
-        }
     }
 }
 
@@ -214,9 +193,9 @@ fn an_activation_that_too_few_meters_can_end_is_not_upheld() {
 fn liars_beyond_an_activation_do_not_uphold_it() {
     for seed in 0..40 {
         let world =
-            World { bad: lying(0.27, Who::FibreFeeders, -500), off: (1100, 0.65), ..World::new(seed, 60) };
-        let estimates = world.run(2500, |ms| if ms < 1400.0 { -100.0 } else { 0.0 });
-        assert!(estimates[1700..].iter().flatten().all(|mhz| mhz.abs() <= 20), "seed {seed}");
+            World { bad: lying(0.27, Who::FibreFeeders, -500), off: (1500, 0.65), ..World::new(seed, 60) };
+        let estimates = world.run(2900, |ms| if ms < 1800.0 { -100.0 } else { 0.0 });
+        assert!(estimates[2100..].iter().flatten().all(|mhz| mhz.abs() <= 20), "seed {seed}");
     }
 }
 
@@ -234,10 +213,55 @@ fn noise_does_not_move_it_and_a_swing_is_followed() {
 }
 
 #[test]
-fn meters_that_report_in_coarse_steps_are_not_taken_for_frozen() {
-    for (seed, step_mhz) in [(1, 5.0), (2, 10.0), (3, 10.0)] {
-        let world = World { step_mhz, ..World::new(seed, 25_000) };
-        assert!(world.run(2500, |_| 0.0)[900..].iter().all(Option::is_some), "{world:?}");
-        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 20), "{world:?}");
+fn real_meters_are_followed_in_calm_in_steps_and_in_ramps() {
+    for (seed, meters) in (0..).zip(REAL_METERS) {
+        let world = World { meters, ..World::new(seed, 25_000) };
+        assert!(
+            world.run(8000, |_| -103.0)[900..]
+                .iter()
+                .all(|mhz| mhz.is_some_and(|mhz| mhz.abs_diff(-103) <= 3)),
+            "{world:?}"
+        );
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 17), "{world:?}");
+        assert!(world.lags_ms(|ms| -0.05 * ms).last().is_some_and(|&ms| ms <= 40), "{world:?}");
+    }
+}
+
+#[test]
+fn liars_gain_nothing_from_honest_meters_that_repeat_their_values() {
+    for (seed, meters) in (0..).zip(REAL_METERS) {
+        for bad in [
+            stuck(0.45, Who::Scattered, -300),
+            lying(0.45, Who::FibreFeeders, -300),
+            stuck(0.45, Who::Scattered, -25),
+        ] {
+            assert_unmoved(World { meters, bad, ..World::new(seed, 25_000) });
+        }
+    }
+}
+
+#[test]
+fn liars_gain_nothing_by_timing_their_votes_or_by_taking_turns() {
+    for (seed, devices) in [(1, 300), (2, 2500), (3, 60_000)] {
+        for (share, who) in [(0.45, Who::Crowding), (0.3, Who::Early), (0.49, Who::FeedersByTurns)] {
+            assert_unmoved(World { bad: stuck(share, who, -300), ..World::new(seed, devices) });
+        }
+    }
+}
+
+#[test]
+fn a_region_that_is_hardly_heard_draws_its_members_from_the_living() {
+    assert!(World { off: (0, 0.99), ..World::new(1, 330_000) }.step_ms(-250).is_some_and(|ms| ms <= 30));
+}
+
+#[test]
+fn clocks_that_drift_neither_hold_a_step_back_nor_take_it_back() {
+    for drift_ms in [-40.0, 40.0] {
+        let truth = |ms| if (1500.0..1800.0).contains(&ms) { -250.0 } else { 0.0 };
+        let estimates = World { drift_ms, ..World::new(1, 60_000) }.run(2100, truth);
+        for ms in (1530..1800).chain(1830..2100) {
+            let is_right = estimates[ms].is_some_and(|mhz| (f64::from(mhz) - truth(ms as f64)).abs() <= 10.0);
+            assert!(is_right, "{:?} at {ms}, with clocks that gain {drift_ms} ms", estimates[ms]);
+        }
     }
 }

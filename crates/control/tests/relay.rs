@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_control::relay::{Dispatch, Reception};
-use nordlicht_core::message::control::{Digest, Listener, Purpose};
+use nordlicht_core::message::control::{ControlMessage, Listener, Purpose};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
-    ClusterMap, ClusterTime, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
+    ClusterMap, ClusterTime, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
 };
 use nordlicht_wire::{
     Anchor, Command, CommandHead, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat, SigningKey, VERSION, Vote,
@@ -135,27 +135,37 @@ fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
     assert!(first[..4].iter().all(|port| !second[..4].contains(port)));
 }
 
+/// The seats and ranks of the votes that controller 0 gets.
+fn passed_on(relay: &mut Reception) -> Vec<(Seat, u8)> {
+    let mut out = Outbox::default();
+    relay.tick(at(0), TIME, &mut out);
+    let digests = out.0.iter().filter(|(to, _)| to.index == 0).map(|(_, message)| match message {
+        Message::Control(ControlMessage::Digest(digest)) => digest,
+        _ => panic!("not a digest"),
+    });
+    digests.flat_map(|digest| digest.votes()).map(|vote| (vote.seat, vote.rank)).collect()
+}
+
 #[test]
-fn only_the_meters_that_it_asked_to_vote_have_a_say() {
+fn a_genuine_vote_is_passed_on_once_with_the_rank_that_its_meter_was_told() {
     let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
-    place(&mut relay, 1, [0, 1], 51_000);
-    let mut asked = 0;
+    place(&mut relay, 1, [0, 1], 200_000);
+    let mut ranked = Vec::new();
     for seat in (0..10_000).map(|index| Seat { feeder: 0, index }).filter(|it| phase_ms(*it) < 100) {
         let rank = greet(&mut relay, seat.index, 1, 100, 0).unwrap().place.unwrap().rank;
-        asked += u64::from(rank < Vote::NOMINAL_QUOTA);
+        ranked.extend((rank < u8::MAX).then_some((seat, rank)));
         let vote =
             Vote { seat, boot: 1, counter: 1, is_news: true, window: TIME.window(), frequency_mhz: 49_000 };
-        for signer in [seat.index + 1, seat.index] {
+        for signer in [seat.index + 1, seat.index, seat.index] {
             let frame = vote.seal(&KEY.device_key(signer));
             relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &frame), |_| {
                 panic!("votes get no answer")
             });
         }
-        let mut report = Default::default();
-        relay.add_counters(&mut report);
-        assert_eq!(report.counters["relay_votes"], asked);
     }
-    assert!((430..570).contains(&asked), "a tenth of 5,000, not {asked}");
+    assert_eq!(passed_on(&mut relay), ranked);
+    let asked = ranked.iter().filter(|(_, rank)| *rank < Vote::NOMINAL_QUOTA).count();
+    assert!((95..155).contains(&asked), "a fortieth of 5,000, not {asked}");
 }
 
 #[test]
@@ -324,12 +334,9 @@ proptest! {
     #[test]
     fn garbage_changes_nothing(kind in 0u8..16, rest in proptest::collection::vec(any::<u8>(), 0..200)) {
         let bytes = [&[kind << 4], &rest[..]].concat();
-        let (mut relay, mut dispatch, mut out) = (reception(0), dispatch(), Outbox::default());
+        let (mut relay, mut dispatch) = (reception(0), dispatch());
         relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &bytes), |_| panic!("garbage was answered"));
-        relay.tick(at(0), TIME, &mut out);
-        let digest = Digest { has_news: false, time: TIME, votes: bytes.clone().into() };
-        prop_assert!(digest.regions().flat_map(|(_, votes)| votes).count() <= bytes.len() / 3);
         dispatch.push(at(0), bytes.into(), Purpose::Change);
-        prop_assert!(out.0.is_empty() && listeners(&mut relay, 0).is_empty() && dispatch.backlog() == 0);
+        prop_assert!(passed_on(&mut relay).is_empty() && listeners(&mut relay, 0).is_empty() && dispatch.backlog() == 0);
     }
 }

@@ -9,14 +9,15 @@ mod pace;
 mod region;
 mod relays;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use nordlicht_core::member::Member;
-use nordlicht_core::message::control::{ControlMessage, Digest};
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::digest::{Digest, Vote};
 use nordlicht_core::message::lease::{LeaseMessage, Stamp};
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterTime, Homes, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Homes, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_lease::Holder;
 use nordlicht_wire::{RegionId, SigningKey};
 
@@ -25,7 +26,8 @@ use self::fitness::{Fitness, Line};
 pub use self::logbook::Logbook;
 use self::region::{Context, Region};
 use self::relays::Relays;
-use crate::votes::{MAX_LEAD_MS, region_sizes};
+use crate::estimator::Estimator;
+use crate::panel::region_sizes;
 
 /// How often limits and reach are brought up to date.
 const SURVEY: Duration = Duration::from_millis(10);
@@ -45,8 +47,7 @@ pub struct Controller {
     relays: Relays,
     clocks: Clocks,
     logbook: Logbook,
-    /// The time of each sender's last digest.
-    digests: BTreeMap<NodeId, ClusterTime>,
+
     survey_due: Mono,
     surveys: u64,
 }
@@ -65,7 +66,7 @@ impl Controller {
             relays: Relays::default(),
             clocks: Clocks::default(),
             logbook: Logbook::default(),
-            digests: BTreeMap::new(),
+
             survey_due: Mono(0),
             surveys: 0,
         }
@@ -86,9 +87,8 @@ impl Controller {
                 }
                 self.holder.on_message(now, from, message, out);
             }
-            (Role::Gateway, Message::Control(ControlMessage::Digest(digest)))
-            | (Role::Relay, Message::Control(ControlMessage::Sentinels(digest))) => {
-                self.on_digest(now, from, &digest);
+            (Role::Relay, Message::Control(ControlMessage::Digest(digest))) => {
+                self.on_digest(now, from.index, &digest)
             }
             (
                 Role::Relay,
@@ -180,10 +180,12 @@ impl Controller {
         ]);
         let held =
             (0..=RegionId::MAX).zip(&self.regions).filter(|(id, _)| self.holder.held(*id, now).is_some());
-        let delays_ms =
-            held.clone().filter_map(|(_, region)| region.estimator.delay_ms(self.member.time(now)?));
-        if let Some(delay_ms) = delays_ms.reduce(f32::max) {
-            report.gauges.insert("loop_sense_seconds".into(), f64::from(delay_ms) / 1000.0);
+        for (name, time) in [
+            ("loop_sense_seconds", Estimator::delay as fn(&_) -> _),
+            ("loop_decision_seconds", Estimator::decision_time),
+        ] {
+            let longest = held.clone().filter_map(|(_, region)| time(&region.estimator)).max();
+            report.gauges.extend(longest.map(|time| (name.into(), time.as_secs_f64())));
         }
         let dissent = self.regions.iter().map(|region| region.estimator.dissent());
         report.gauges.extend([
@@ -194,23 +196,18 @@ impl Controller {
         report
     }
 
-    fn on_digest(&mut self, now: Mono, from: NodeId, digest: &Digest) {
-        let Some(time) = self.member.sure_time(now) else { return };
-        let last = self.digests.entry(from).or_default();
-        if digest.time <= *last || digest.time.ms() > time.ms() + MAX_LEAD_MS {
+    fn on_digest(&mut self, now: Mono, relay: u16, digest: &Digest) {
+        let (Some(time), Some(roster)) = (self.member.sure_time(now), self.member.roster()) else { return };
+        if digest.reported.ms() > time.ms() + Vote::MAX_LEAD_MS {
             return;
         }
-        *last = digest.time;
-        for (id, votes) in digest.regions() {
-            let Some(region) = self.regions.get_mut(usize::from(id)) else { continue };
-            // Gateways bring most of the votes. A standby stays warm without them, while it has the sentinels.
-            if from.role == Role::Relay
-                || !region.estimator.has_all_sentinels()
-                || self.holder.held(id, now).is_some()
-            {
-                region.estimator.on_votes(time, from, digest.time, votes);
+        for vote in digest.votes() {
+            let roll = roster.roll(vote.seat.feeder);
+            if let Some(region) = roll.and_then(|roll| self.regions.get_mut(usize::from(roll.region))) {
+                region.estimator.on_vote(time, relay, &vote);
             }
         }
+        self.regions.iter_mut().for_each(|region| region.estimator.on_report(relay, digest.reported));
     }
 
     fn configure(&mut self, now: Mono) {

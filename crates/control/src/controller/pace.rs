@@ -3,34 +3,53 @@
 use std::time::Duration;
 
 use nordlicht_core::{ClusterTime, Mono};
-use nordlicht_lease::Lease;
+use nordlicht_lease::{Lease, TERM};
 
 /// A device gets six tries before its hold ends. A fleet's mobile links lose five in a row every few hours.
 const RENEWAL: Duration = Duration::from_millis(315);
 /// Each region renews at its own point of that period, so that the fleet's deliveries don't come in bursts.
 /// A turn that comes sooner than this after a command is skipped,
-const TOO_SOON: Duration = SMALL_CHANGE_GAP;
+const TOO_SOON: Duration = Duration::from_millis(150);
 /// and the renewal then goes at this age. With a takeover, it is within the 900 ms after which devices greet.
 const OVERDUE: Duration = Duration::from_millis(345);
 /// The period while a feeder is limited: its order follows its load six times a second.
 const LIMITED_RENEWAL: Duration = Duration::from_millis(150);
 /// Between changes, while the frequency keeps moving.
-const CHANGE_GAP: Duration = Duration::from_millis(40);
-/// Between changes of at most [`SMALL_CHANGE`], which is 4 mHz under the default law.
-const SMALL_CHANGE_GAP: Duration = Duration::from_millis(150);
-const SMALL_CHANGE: u16 = 22;
+const CHANGE_GAP: Duration = Duration::from_millis(20);
+/// A smaller change of the activation waits for a renewal. It is 2 mHz under the default law.
+const LEAST_CHANGE: u16 = 11;
 /// While the estimate moves this much inside the deadband, the true frequency may be ahead of it and outside.
 /// If that then steps back, devices are owed a command, though the activation never left zero.
 const STIR_MHZ: u16 = 6;
-/// In a region of fewer devices, the few that lose a command can be more than one in a hundred.
+/// A change is said again after this long, for the devices that lost it.
+const REPEAT: Duration = Duration::from_millis(40);
+/// In a region of fewer devices, those can be more than one in a hundred, so there it is said again at once.
 const FEW_DEVICES: u32 = 1000;
-/// So there each change is said again after this long.
-const REPEAT: Duration = Duration::from_millis(2);
+const QUICK_REPEAT: Duration = Duration::from_millis(2);
 /// A command with less of the lease ahead of it expires before it reaches slow devices.
-pub const AMPLE_LEASE: Duration = Duration::from_millis(250);
+pub const AMPLE_LEASE: Duration = TERM.saturating_sub(Duration::from_millis(60));
 
-/// What the law or an operator asks. `None` is disarmed.
-pub type Wanted = Option<i16>;
+/// What a command would say.
+#[derive(Clone, Copy, Debug)]
+pub struct Content {
+    /// `None` is disarmed.
+    pub activation: Option<i16>,
+    pub frequency_mhz: u16,
+    pub quota: u8,
+}
+
+impl Content {
+    /// By how much it changes the activation of `before`, if it differs enough to be sent for its own sake.
+    fn change(self, before: Self) -> Option<u16> {
+        let (Some(new), Some(old)) = (self.activation, before.activation) else {
+            return (self.activation != before.activation).then_some(u16::MAX);
+        };
+        let is_stirred =
+            new == 0 && (old != 0 || self.frequency_mhz.abs_diff(before.frequency_mhz) >= STIR_MHZ);
+        (new.abs_diff(old) >= LEAST_CHANGE || is_stirred || self.quota != before.quota)
+            .then_some(new.abs_diff(old))
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
@@ -41,97 +60,63 @@ pub enum Reason {
 struct Sent {
     at: Mono,
     epoch: u64,
-    wanted: Wanted,
-    limited: bool,
-    short_lived: bool,
+    content: Content,
+    is_limited: bool,
+    is_short_lived: bool,
     is_change: bool,
-    frequency_mhz: u16,
 }
 
 #[derive(Default)]
 pub struct Pace {
-    repeats_changes: bool,
-    turn_began: Mono,
-    frequency_mhz: u16,
-    stirred: bool,
+    is_small: bool,
     last: Option<Sent>,
-    /// When the activation last changed, and by how much in all since it last stood still.
+    /// When the last change went, and how large it was with those that it overtook.
     changed: (Mono, u16),
+}
+
+/// When a region's last turn to renew began. `place` is its point in the period, from 0 to 1.
+pub fn last_turn(now: Mono, time: ClusterTime, place: f32) -> Mono {
+    let shifted = time.0 + RENEWAL.mul_f32(place).as_micros() as u64;
+    Mono(now.0.saturating_sub(shifted % RENEWAL.as_micros() as u64))
 }
 
 impl Pace {
     pub fn configure(&mut self, enrolled: u32) {
-        self.repeats_changes = enrolled < FEW_DEVICES;
+        self.is_small = enrolled < FEW_DEVICES;
     }
 
-    /// `place` is the region's point in the period, from 0 to 1.
-    pub fn advance(&mut self, now: Mono, time: ClusterTime, place: f32, frequency_mhz: u16) {
-        self.frequency_mhz = frequency_mhz;
-        self.stirred |=
-            self.last.as_ref().is_some_and(|last| last.frequency_mhz.abs_diff(frequency_mhz) >= STIR_MHZ);
-        let (shifted, period) =
-            (time.0 + RENEWAL.mul_f32(place).as_micros() as u64, RENEWAL.as_micros() as u64);
-        self.turn_began = Mono(now.0.saturating_sub(shifted % period));
-    }
-
-    /// `binds` says whether a limit would bind now.
-    pub fn due(&self, now: Mono, lease: Lease, wanted: Wanted, binds: bool) -> Option<Reason> {
+    /// `binds` says whether a limit would bind now. `turn` is from [`last_turn`].
+    pub fn due(&self, now: Mono, lease: Lease, content: Content, binds: bool, turn: Mono) -> Option<Reason> {
         let Some(last) = self.last.as_ref().filter(|last| last.epoch == lease.epoch) else {
             return Some(Reason::Change);
         };
-        let (changed_at, changed_by) = self.changed;
-        let change = match (last.wanted, wanted) {
-            (Some(before), Some(after)) => before.abs_diff(after),
-            (None, None) => 0,
-            _ => return Some(Reason::Change),
+        let (age, (changed_at, changed_by)) = (now.since(last.at), self.changed);
+        let is_change_due = match content.change(last.content) {
+            // A step may show in stages. The rest of it goes at once, if the first stages were the lesser half.
+            Some(change) => now.since(changed_at) >= CHANGE_GAP || change > changed_by,
+            None => last.is_change && age >= if self.is_small { QUICK_REPEAT } else { REPEAT },
         };
-        let gap = if change <= SMALL_CHANGE && wanted != Some(0) { SMALL_CHANGE_GAP } else { CHANGE_GAP };
-        // A step may show in stages. The rest of it goes at once, if the first stages were the lesser half.
-        let overtakes = change >= changed_by.max(SMALL_CHANGE / 2);
-        if change > 0 && (now.since(changed_at) >= gap || overtakes) {
+        if is_change_due || (last.is_short_lived && lease.until.since(now) >= AMPLE_LEASE) {
             return Some(Reason::Change);
         }
-        if self.repeats_changes && last.is_change && change == 0 && now.since(last.at) >= REPEAT {
-            return Some(Reason::Change);
-        }
-        if self.stirred && wanted == Some(0) && now.since(last.at) >= CHANGE_GAP {
-            return Some(Reason::Change);
-        }
-        if last.short_lived && lease.until.since(now) >= AMPLE_LEASE {
-            return Some(Reason::Change);
-        }
-        let is_due = if binds || last.limited {
-            now.since(last.at) >= LIMITED_RENEWAL
+        let is_renewal_due = if binds || last.is_limited {
+            age >= LIMITED_RENEWAL
         } else {
-            now.since(last.at) >= OVERDUE || self.turn_began.since(last.at) >= TOO_SOON
+            age >= OVERDUE || turn.since(last.at) >= TOO_SOON
         };
-        is_due.then_some(Reason::Renewal)
+        is_renewal_due.then_some(Reason::Renewal)
     }
 
-    pub fn on_sent(&mut self, now: Mono, lease: Lease, wanted: Wanted, limited: bool, reason: Reason) {
-        let before = self.last.as_ref().and_then(|last| last.wanted).unwrap_or(0);
-        let change = before.abs_diff(wanted.unwrap_or(0));
-        if reason == Reason::Change && change > 0 {
+    pub fn on_sent(&mut self, now: Mono, lease: Lease, content: Content, is_limited: bool) {
+        let change = self.last.as_ref().map_or(Some(0), |last| content.change(last.content));
+        if let Some(change) = change {
             let earlier = if now.since(self.changed.0) < CHANGE_GAP { self.changed.1 } else { 0 };
-            // The first stage out of stillness may be a little under half of its step, and seem a little over.
-            let slack = match change {
-                _ if now.since(self.changed.0) < SMALL_CHANGE_GAP => 0,
-                _ if (SMALL_CHANGE / 2..=SMALL_CHANGE).contains(&change) => change,
-                _ => change / 4,
-            };
-            self.changed = (now, earlier.saturating_add(change - slack));
+            // Nothing may hold back an emergency stop.
+            self.changed = (now, earlier.saturating_add(change).min(u16::MAX - 1));
         }
-        let short_lived = lease.until.since(now) < AMPLE_LEASE;
-        self.last = Some(Sent {
-            at: now,
-            epoch: lease.epoch,
-            wanted,
-            limited,
-            short_lived,
-            is_change: change > 0,
-            frequency_mhz: self.frequency_mhz,
-        });
-        self.stirred = false;
+        let (is_short_lived, is_change) = (lease.until.since(now) < AMPLE_LEASE, change.is_some());
+        self.last =
+            Some(Sent { at: now, epoch: lease.epoch, content, is_limited, is_short_lived, is_change });
     }
 }
 
@@ -139,64 +124,63 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The milliseconds at which commands go out, in two seconds of this activation.
-    fn commands(activation: impl Fn(u64) -> i16) -> Vec<u64> {
-        commands_at(activation, |_| 50_000)
-    }
+    const CALM: Content = Content { activation: Some(0), frequency_mhz: 50_000, quota: 16 };
 
-    fn commands_at(activation: impl Fn(u64) -> i16, frequency_mhz: impl Fn(u64) -> u16) -> Vec<u64> {
-        commands_of(Pace::default(), activation, frequency_mhz)
-    }
-
-    fn commands_of(
-        mut pace: Pace,
-        activation: impl Fn(u64) -> i16,
-        frequency_mhz: impl Fn(u64) -> u16,
-    ) -> Vec<u64> {
+    /// The milliseconds at which commands go out in two seconds, after the first and its repeat.
+    fn commands_of(devices: u32, content: impl Fn(u64) -> Content) -> Vec<u64> {
+        let mut pace = Pace::default();
+        pace.configure(devices);
         let sends = |&ms: &u64| {
-            let (now, wanted) = (Mono(1_000_000 + ms * 1000), Some(activation(ms)));
-            pace.advance(now, ClusterTime(ms * 1000), 0.0, frequency_mhz(ms));
-            let lease = Lease { epoch: 1, until: now + Duration::from_millis(380) };
-            pace.due(now, lease, wanted, false)
-                .map(|reason| pace.on_sent(now, lease, wanted, false, reason))
+            let now = Mono(1_000_000 + ms * 1000);
+            let (lease, turn) =
+                (Lease { epoch: 1, until: now + TERM }, last_turn(now, ClusterTime(ms * 1000), 0.0));
+            pace.due(now, lease, content(ms), false, turn)
+                .map(|_| pace.on_sent(now, lease, content(ms), false))
                 .is_some()
         };
-        (0..2000).filter(sends).collect()
+        (0..2000).filter(sends).skip(2).collect()
+    }
+
+    fn commands(activation: impl Fn(u64) -> i16) -> Vec<u64> {
+        commands_of(10_000, |ms| Content { activation: Some(activation(ms)), ..CALM })
     }
 
     #[test]
     fn a_step_goes_at_once_even_just_after_a_renewal_or_its_own_first_stage() {
         let sent = commands(|ms| [(319, 700), (317, 30), (0, 0)].iter().find(|step| ms >= step.0).unwrap().1);
-        assert_eq!(sent[..5], [0, 315, 317, 319, 630]);
+        assert_eq!(sent[..5], [315, 317, 319, 359, 630]);
     }
 
     #[test]
-    fn renewals_find_their_turn_again_after_a_change() {
-        let sent = commands(|ms| if ms < 200 { 0 } else { 700 });
-        assert_eq!(sent, [0, 200, 545, 890, 1235, 1575, 1890]);
+    fn a_change_is_said_twice_and_renewals_then_find_their_turn_again() {
+        assert_eq!(commands(|ms| if ms < 160 { 0 } else { 700 }), [160, 200, 545, 890, 1235, 1575, 1890]);
+        let sent = commands_of(50, |ms| Content { activation: Some(if ms < 100 { 0 } else { 700 }), ..CALM });
+        assert_eq!(sent[..3], [100, 102, 315]);
     }
 
     #[test]
-    fn a_small_region_hears_each_change_twice() {
-        let mut pace = Pace::default();
-        pace.configure(50);
-        assert_eq!(
-            commands_of(pace, |ms| if ms < 100 { 0 } else { 700 }, |_| 50_000)[..4],
-            [0, 100, 102, 315]
-        );
+    fn a_stop_never_waits_and_a_new_quota_does_not_wait_for_a_renewal() {
+        let sent = commands_of(10_000, |ms| match ms {
+            100 | 102 => Content { activation: None, ..CALM },
+            200.. => Content { quota: 255, ..CALM },
+            _ => CALM,
+        });
+        assert_eq!(sent[..6], [100, 101, 102, 103, 143, 200]);
     }
 
     #[test]
     fn a_brush_with_the_deadband_is_answered_and_noise_within_it_is_not() {
-        let sent =
-            commands_at(|_| 0, |ms| if (100..110).contains(&ms) { 50_019 } else { 50_000 + ms as u16 % 3 });
-        assert_eq!(sent[..4], [0, 100, 140, 315]);
+        let mhz = |ms| if (100..110).contains(&ms) { 50_019 } else { 50_000 + ms as u16 % 3 };
+        assert_eq!(
+            commands_of(10_000, |ms| Content { frequency_mhz: mhz(ms), ..CALM })[..4],
+            [100, 120, 160, 315]
+        );
     }
 
     #[test]
     fn a_wobbling_or_swinging_estimate_makes_few_commands() {
-        assert!(commands(|ms| 500 + (ms % 2) as i16 * 10).len() <= 15);
+        assert!(commands(|ms| 500 + (ms % 2) as i16 * 10).len() <= 6);
         let swing = commands(|ms| (1000.0 * (ms as f64 * std::f64::consts::TAU / 1000.0).sin()) as i16);
-        assert!((35..=60).contains(&swing.len()), "{}", swing.len());
+        assert!((80..=105).contains(&swing.len()), "{}", swing.len());
     }
 }

@@ -8,14 +8,14 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTI
 use nordlicht_lease::Lease;
 use nordlicht_wire::{
     Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS,
-    MAX_LIMITS, RegionId, SigningKey, Vote,
+    MAX_LIMITS, RegionId, SigningKey,
 };
 
 use super::clocks::{Clocks, at_least_us};
 use super::fitness::Line;
 use super::limits::Limiter;
 use super::logbook::Logbook;
-use super::pace::{Pace, Reason};
+use super::pace::{self, Content, Pace, Reason};
 use super::relays::Relays;
 use crate::estimator::Estimator;
 
@@ -69,7 +69,7 @@ impl Region {
         let (limiter, pace, relays, seq, binds, changes, renewals) = Default::default();
         Self {
             id,
-            estimator: Estimator::new(),
+            estimator: Estimator::default(),
             limiter,
             pace,
             relays,
@@ -84,7 +84,8 @@ impl Region {
 
     pub fn configure(&mut self, now: Mono, roster: &Roster, map: &ClusterMap) {
         self.limiter.configure(self.id, roster, &map.settings);
-        self.estimator.configure(self.limiter.feeders(), map.with_role(Role::Relay).nth(1).is_some());
+        let with_relays = |(feeder, enrolled)| Some((feeder, enrolled, map.placement(feeder)?.relays));
+        self.estimator.configure(&self.limiter.feeders().filter_map(with_relays).collect::<Vec<_>>());
         self.pace.configure(self.limiter.feeders().map(|(_, enrolled)| enrolled).sum());
         self.relays.retain(|_, until| now < *until);
         self.relays.values_mut().for_each(|until| *until = (now + RELAY_PARTING).min(*until));
@@ -115,18 +116,15 @@ impl Region {
         let parts @ Wanted { basis, response, answers_mhz, offset } =
             self.wanted(&map.settings, time, frequency_mhz);
         let wanted = parts.activation();
-        self.pace.advance(
-            now,
-            time,
-            f32::from(self.id) / map.settings.regions.len().max(1) as f32,
-            frequency_mhz,
-        );
-        let Some(reason) = self.pace.due(now, lease, wanted, self.binds) else { return };
+        let quota = self.estimator.quota();
+        let content = Content { activation: wanted, frequency_mhz, quota };
+        let turn = pace::last_turn(now, time, f32::from(self.id) / map.settings.regions.len().max(1) as f32);
+        let Some(reason) = self.pace.due(now, lease, content, self.binds, turn) else { return };
         if reason == Reason::Renewal && !self.renews {
             return;
         }
         let (boost, limits) = self.limiter.order(wanted);
-        self.pace.on_sent(now, lease, wanted, !limits.is_empty(), reason);
+        self.pace.on_sent(now, lease, content, !limits.is_empty());
         let changed = reason == Reason::Change;
         *(if changed { &mut self.changes } else { &mut self.renewals }) += 1;
         let purpose = if changed { Purpose::Change } else { Purpose::Renewal };
@@ -147,7 +145,7 @@ impl Region {
                 offset,
                 boost,
                 classes,
-                quota: Vote::NOMINAL_QUOTA,
+                quota,
                 hold_ms: MAX_HOLD_MS,
                 accept_us: at_least_us(lease.until.since(now)).try_into().expect("a lease is short"),
             };

@@ -1,313 +1,287 @@
-//! A region's frequency, from votes of which any minority may be wrong. `docs/control.md` explains it.
+//! A region's frequency, from the votes of known meters of which any minority may be wrong.
 //!
-//! The estimate stands until some span of fresh sample time holds more votes on one side of it than a minority
-//! could have cast. Gateways and relays are two paths for votes. Either may move the estimate, and only forwards
-//! in sample time, so the fresher one leads and the staler one can't pull it back.
+//! The estimate moves as far as [`rule`] proves. That one rule is put to three polls: the latest votes of the quick
+//! members, those of all members, and as a safety net a census, in which suspects count too. `docs/control.md`
+//! explains it.
 
-mod destination;
-mod evidence;
-mod frozen;
-mod search;
-mod sources;
-mod speeds;
-mod tally;
-mod turnout;
+mod members;
+mod rule;
+mod schedule;
 
-use nordlicht_core::message::control::Vote;
-use nordlicht_core::{ClusterTime, NodeId, Role};
+use std::time::Duration;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::digest::Vote;
 use nordlicht_wire::{FeederId, WINDOW_MS};
 
-use self::frozen::Frozen;
-use self::search::{Move, Search, Votes};
-use self::sources::Sources;
-use self::speeds::Speeds;
-use self::tally::{Ballot, Tally};
-use self::turnout::Turnout;
-use crate::panel::Panel;
-use crate::votes::{NOMINAL_MHZ, fresh_ms, gateway_share};
+use self::members::{Member, Members};
+use self::rule::{Direction, Poll};
+use self::schedule::{Schedule, Voters};
+use crate::panel::{NOMINAL_QUOTA, Panel};
 
-/// No older sample has a say, and no command rests on one.
-const OLDEST_MS: u64 = 270;
-/// Three times a meter's noise. Meters further apart disagree.
-const STEP_MHZ: u16 = 15;
-/// Doubt counts once it rests on this much sample time.
-const DOUBT_MS: u64 = 100;
-const REVIEW_MS: u64 = 8;
-/// Each with whether it looks for a step, or for a few mHz.
-const SEARCHES: [(Votes, bool); 5] = [
-    (Votes::Alarms, true),
-    (Votes::Sentinels, true),
-    (Votes::Gateways, true),
-    (Votes::Sentinels, false),
-    (Votes::Gateways, false),
-];
-/// Bad meters can keep a search busy without end. So one that finds nothing rests, by its effort.
-const EFFORT_PER_MS: u64 = 1000;
-const LONGEST_REST_MS: u64 = 24;
-const RANKING_MS: u64 = 500;
+const NOMINAL_MHZ: u16 = 50_000;
+/// A vote further from the estimate disagrees with it.
+const NEAR_MHZ: u16 = 20;
+const WINDOW_US: u64 = WINDOW_MS * 1000;
+/// A member is heard while its latest sample is no older. No command rests on an older one.
+const HEARD_US: u64 = 270_000;
+/// How much later than the quick members' a vote may be. One that is missing for longer is not waited for.
+const STALL_US: u64 = 42_000;
+/// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
+const ALIVE_US: u64 = 700_000;
+/// The fewest meters that speak for a region, unless it has fewer than twice as many.
+const QUORUM: u32 = 16;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
-const SILENCE_MS: u64 = 60;
-/// The most that a clock outside the panel can gain between two greetings.
-const DRIFT_MS: u64 = 60;
+const SILENCE_US: u64 = 60_000;
+/// All members are polled this often for each of them, so that the work grows no faster than the votes.
+const POLL_US_EACH: u64 = 1;
+const CENSUS_US_EACH: u64 = 8;
+const FEW_ROWS: usize = 500;
+const RESCHEDULE_US: u64 = 500_000;
+
+/// What the last census found.
+#[derive(Default)]
+struct Census {
+    at_us: u64,
+    heard: u32,
+    /// Those of them that had no say.
+    abstained: u32,
+    /// All meters that are alive, members or not.
+    meters: f32,
+    /// While enough are heard: the newest sample time.
+    known_us: Option<u64>,
+    /// Too few votes to move the estimate are still enough to stop it from being acted on.
+    is_doubted: bool,
+}
 
 pub struct Estimator {
-    gateways: Tally,
-    sentinels: Tally,
-    alarms: Tally,
-    sources: Sources,
-    speeds: Speeds,
-    frozen: Frozen,
-    turnout: Turnout,
-    /// Each relay hears half of a feeder's sentinels.
-    has_relay_pairs: bool,
-    /// Above 50 Hz.
-    estimate: i16,
-    /// The span that last moved the estimate. Earlier votes are history.
-    since_ms: u64,
-    until_ms: u64,
-    /// If the panel moved it, other meters' readings may be older than that span up to this date.
-    readings_since_ms: u64,
-    /// The start of the last such span that moved it by a whole step.
-    stepped_ms: u64,
-    /// Votes a whole step away have come since the last update.
-    is_stirred: bool,
-    last_vote_ms: u64,
-    /// When the newest digest of a relay was made.
-    relays_heard_ms: u64,
-    rests_until_ms: [u64; SEARCHES.len()],
-    reviewed_ms: u64,
-    ranked_ms: u64,
-    /// The newest sample time at which enough meters were heard.
-    known_ms: u64,
-    enough: bool,
-    /// Too few votes to move the estimate are still enough to stop it from being acted on.
-    doubted: bool,
+    panel: Panel,
+    quota: u8,
+    members: Members,
+    schedule: Schedule,
+    poll: Poll,
+    census: Census,
+    estimate_mhz: u16,
+    /// The start of the spans that last moved it down, and up. Earlier votes can't take that back.
+    moved_us: [u64; 2],
+    /// From the first sample that proved the latest step until the estimate moved.
+    decision: Option<Duration>,
+    last_vote_us: u64,
+    returned_us: u64,
+    has_news: bool,
+    polled_us: u64,
+    scheduled_us: u64,
 }
 
 impl Default for Estimator {
     fn default() -> Self {
-        Self::new()
+        let (panel, members, schedule, poll, census, moved_us, decision) = Default::default();
+        let (last_vote_us, returned_us, has_news, polled_us, scheduled_us) = Default::default();
+        Self {
+            panel,
+            quota: NOMINAL_QUOTA,
+            members,
+            schedule,
+            poll,
+            census,
+            estimate_mhz: NOMINAL_MHZ,
+            moved_us,
+            decision,
+            last_vote_us,
+            returned_us,
+            has_news,
+            polled_us,
+            scheduled_us,
+        }
     }
 }
 
 impl Estimator {
-    pub fn new() -> Self {
-        Self {
-            gateways: Tally::new(),
-            sentinels: Tally::new(),
-            alarms: Tally::new(),
-            sources: Sources::default(),
-            speeds: Speeds::new(0),
-            frozen: Frozen::new(),
-            turnout: Turnout::new(),
-            has_relay_pairs: false,
-            estimate: 0,
-            since_ms: 0,
-            until_ms: 0,
-            readings_since_ms: 0,
-            stepped_ms: 0,
-            is_stirred: false,
-            last_vote_ms: 0,
-            relays_heard_ms: 0,
-            rests_until_ms: [0; SEARCHES.len()],
-            reviewed_ms: 0,
-            ranked_ms: 0,
-            known_ms: 0,
-            enough: false,
-            doubted: false,
-        }
-    }
-
-    /// Takes the region's feeders with the devices enrolled on each, and whether each feeder has two relays.
-    pub fn configure(&mut self, feeders: impl Iterator<Item = (FeederId, u32)>, has_relay_pairs: bool) {
-        if self.sources.configure(feeders) {
-            self.speeds = Speeds::new(self.sources.sizes.len());
-        }
-        let (enrolled, panel) = (self.sources.enrolled, Panel::of(self.sources.enrolled));
-        self.gateways.configure(enrolled, gateway_share(enrolled));
-        self.sentinels.configure(enrolled, panel.share / f64::from(panel.every));
-        self.alarms.configure(enrolled, panel.share);
-        self.has_relay_pairs = has_relay_pairs;
-    }
-
-    /// Takes the votes of a digest that a gateway or a relay made at `made`.
-    pub fn on_votes(
-        &mut self,
-        now: ClusterTime,
-        sender: NodeId,
-        made: ClusterTime,
-        votes: impl IntoIterator<Item = Vote>,
-    ) {
-        let (now_ms, fresh_ms) = (now.ms(), fresh_ms(now));
-        if now_ms > self.last_vote_ms + OLDEST_MS {
-            self.turnout.on_return(now_ms);
-            let first_ms = now_ms.saturating_sub(OLDEST_MS);
-            self.move_to(Move { estimate: 0, first_ms, last_ms: first_ms });
-        }
-        // In a small region, relays have brought the same votes already.
-        let is_repeat = sender.role == Role::Gateway
-            && self.sentinels.share >= 1.0
-            && self.sources.relays(now_ms) > usize::from(self.has_relay_pairs);
-        let mut has_counted = false;
-        for vote in votes {
-            let time_ms = made.ms().saturating_add_signed(-i64::from(vote.age_ms));
-            if !fresh_ms.contains(&time_ms) {
-                continue;
-            }
-            let Some(feeder) = self.sources.on_vote(now_ms, vote.feeder) else { continue };
-            let tally = match sender.role {
-                Role::Relay if vote.is_alarm => &mut self.alarms,
-                Role::Relay => {
-                    self.speeds.take(feeder, vote.delay_ms);
-                    &mut self.sentinels
-                }
-                _ => &mut self.gateways,
-            };
-            let ballot = Ballot { mhz: vote.deviation_mhz, feeder, sender };
-            self.is_stirred |= tally.add(now_ms, time_ms, ballot, self.estimate, &self.frozen);
-            if !is_repeat {
-                self.frozen.take(ballot.mhz);
-            }
-            has_counted = true;
-        }
-        if has_counted {
-            self.last_vote_ms = now_ms;
-            self.sources.on_sender(now_ms, sender);
-            if sender.role == Role::Relay {
-                self.relays_heard_ms = self.relays_heard_ms.max(made.ms());
-            }
-        }
-    }
-
-    /// Call it after new votes, and at least every 25 ms. It costs little while they agree with the estimate.
-    pub fn update(&mut self, now: ClusterTime) {
-        let now_ms = now.ms();
-        let is_review = now_ms >= self.reviewed_ms + REVIEW_MS;
-        if !(std::mem::take(&mut self.is_stirred) || is_review) {
+    /// Takes the region's feeders in the order of their ids, each with the devices enrolled on it and its two relays.
+    pub fn configure(&mut self, feeders: &[(FeederId, u32, [u16; 2])]) {
+        if !self.members.configure(feeders.iter().copied()) {
             return;
         }
-        if self.frozen.inspect(now_ms, self.estimate) {
-            self.recount();
+        self.panel = Panel::of(self.members.feeders.iter().map(|feeder| feeder.enrolled).sum());
+        self.schedule.rebuild(&self.members, self.last_vote_us.saturating_sub(ALIVE_US));
+    }
+
+    /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
+    #[inline]
+    pub fn on_vote(&mut self, now: ClusterTime, relay: u16, vote: &Vote) {
+        if vote.rank >= self.quota || !Vote::is_fresh(vote.seat, vote.window, now) {
+            return;
         }
-        for (index, (votes, is_step)) in SEARCHES.into_iter().enumerate() {
-            if now_ms < self.rests_until_ms[index] || !(is_step || is_review) {
-                continue;
-            }
-            let mut search = Search { estimator: self, now_ms, votes, rising: false, is_step, effort: 0 };
-            let found = search.run().or_else(|| {
-                search.rising = true;
-                search.run()
-            });
-            match found {
-                Some(found) => {
-                    if votes != Votes::Gateways && self.alarms.share < 1.0 {
-                        self.readings_since_ms = found.first_ms + DRIFT_MS;
-                    }
-                    self.move_to(found);
-                }
-                None => {
-                    self.rests_until_ms[index] = now_ms + (search.effort / EFFORT_PER_MS).min(LONGEST_REST_MS)
-                }
-            }
+        if now.0.abs_diff(self.last_vote_us) > HEARD_US {
+            (self.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
+            (self.census, self.quota) = (Census::default(), NOMINAL_QUOTA);
         }
-        if is_review {
-            self.review(now_ms);
+        if self.members.take(relay, vote, self.estimate_mhz) {
+            (self.last_vote_us, self.has_news) = (now.0, true);
+        }
+    }
+
+    /// Notes that a relay has passed on all votes that reached it until `time`.
+    pub fn on_report(&mut self, relay: u16, time: ClusterTime) {
+        self.schedule.on_report(relay, time.0);
+    }
+
+    /// Call it after new votes, and at least every 25 ms.
+    pub fn update(&mut self, now: ClusterTime) {
+        let (now_us, rows) = (now.0, self.members.rows.len().max(FEW_ROWS) as u64);
+        if now_us.abs_diff(self.census.at_us) >= CENSUS_US_EACH * rows {
+            self.take_census(now_us);
+        }
+        if std::mem::take(&mut self.has_news) {
+            self.take_poll(Voters::Quick, now_us);
+        }
+        if now_us.abs_diff(self.polled_us) >= POLL_US_EACH * rows {
+            self.polled_us = now_us;
+            self.members.judge_feeders(now_us);
+            self.take_poll(Voters::All, now_us);
+            if self.poll.misses_many() {
+                self.take_poll(Voters::Remaining, now_us);
+            }
         }
     }
 
     /// `None` without enough fresh votes, and while most of them say that its activation has lost its cause.
     pub fn frequency_mhz(&self, now: ClusterTime) -> Option<u16> {
-        let frequency = (NOMINAL_MHZ + i32::from(self.estimate)).min(u16::MAX.into()) as u16;
-        if self.doubted {
-            return None;
-        }
-        (now.ms() < self.known_ms + OLDEST_MS).then_some(frequency)
+        let is_fresh = self.census.known_us.is_some_and(|known_us| now.0 < known_us + HEARD_US);
+        (is_fresh && !self.census.is_doubted).then_some(self.estimate_mhz)
     }
 
     /// Whether votes are flowing now. It fails well before [`Self::frequency_mhz`], to start a takeover early.
     pub fn is_sighted(&self, now: ClusterTime) -> bool {
-        let usual_gap_ms = 1.0 / (self.gateways.rate * self.turnout.alive);
-        let silence_ms = ((10.0 * usual_gap_ms) as u64).clamp(SILENCE_MS, OLDEST_MS);
-        self.enough && now.ms() < self.last_vote_ms + silence_ms
+        let silence_us = (20 * WINDOW_US / u64::from(self.census.heard.max(1))).clamp(SILENCE_US, HEARD_US);
+        self.census.known_us.is_some() && now.0 < self.last_vote_us + silence_us
     }
 
-    /// Whether most sentinels arrive, and agree. Then they are enough for an estimate.
-    pub fn has_all_sentinels(&self) -> bool {
-        self.turnout.has_all_sentinels
+    /// Devices whose rank is below it are to vote.
+    pub fn quota(&self) -> u8 {
+        self.quota
     }
 
-    /// The share of meters that are frozen, or lately disagreed with the rest.
+    /// The share of members that look frozen, or keep disagreeing with the rest.
     pub fn dissent(&self) -> f64 {
-        self.turnout.frozen + (1.0 - self.turnout.frozen) * self.turnout.dissent
+        f64::from(self.census.abstained) / f64::from(self.census.heard.max(1))
     }
 
-    /// The usual age of a vote when it arrives by the quicker path.
-    pub fn delay_ms(&self, now: ClusterTime) -> Option<f32> {
-        let is_heard = |tally: &&Tally| now.ms() < tally.newest_ms + OLDEST_MS;
-        let tally = [&self.sentinels, &self.gateways].into_iter().find(is_heard)?;
-        let median_ms = self.speeds.median_ms().filter(|_| is_heard(&&self.sentinels));
-        Some(median_ms.unwrap_or(now.ms().saturating_sub(tally.settled_ms(now.ms()))) as f32)
+    /// From a sample to its relay, for the median member.
+    pub fn delay(&self) -> Option<Duration> {
+        self.census.known_us.map(|_| Duration::from_micros(self.schedule.median_delay_us.max(0) as u64))
+    }
+
+    /// From the first sample that proved the latest step until the estimate moved.
+    pub fn decision_time(&self) -> Option<Duration> {
+        self.decision
     }
 
     pub fn dropped_votes(&self) -> u64 {
-        self.gateways.dropped + self.sentinels.dropped + self.alarms.dropped
+        self.members.dropped
     }
 
-    /// The share of sentinels whose relay has been heard since `from_ms`, for the feeders that have the most.
-    fn served(&self, from_ms: u64) -> f64 {
-        if self.has_relay_pairs && self.sources.relays(from_ms) == 1 { 0.5 } else { 1.0 }
-    }
-
-    /// The earliest sample time that has a say.
-    fn oldest_ms(&self, now_ms: u64, votes: Votes) -> u64 {
-        let readings_ms = if votes == Votes::Gateways { self.readings_since_ms } else { 0 };
-        self.since_ms.max(readings_ms).max(now_ms.saturating_sub(OLDEST_MS))
-    }
-
-    fn review(&mut self, now_ms: u64) {
-        if now_ms >= self.ranked_ms + RANKING_MS {
-            self.ranked_ms = now_ms;
-            self.speeds.rank(&self.sources.sizes, self.alarms.share);
+    fn take_poll(&mut self, voters: Voters, now_us: u64) {
+        for &suspects in self.members.suspects() {
+            self.poll.start(self.census.meters);
+            self.schedule.poll(voters, suspects, &self.members, &mut self.poll);
+            for direction in [Direction::Down, Direction::Up] {
+                let oldest_us =
+                    self.opposed_us(direction) + if voters != Voters::Quick { STALL_US } else { 0 };
+                if let Some((mhz, since_us)) = self.poll.furthest(self.estimate_mhz, direction, oldest_us) {
+                    self.move_to(mhz, direction, since_us, now_us);
+                }
+            }
         }
-        self.speeds.review();
-        let paths = [(&self.gateways, 1.0), (&self.sentinels, self.served(now_ms))];
-        let known = self.turnout.review(now_ms, paths, self.sources.enrolled, self.estimate, &self.frozen);
-        let newest_ms = self.gateways.newest_ms.max(self.sentinels.newest_ms);
-        self.known_ms = known.map_or(self.known_ms, |known_ms| known_ms.min(newest_ms));
-        (self.reviewed_ms, self.enough, self.doubted) = (now_ms, known.is_some(), self.is_doubted(now_ms));
     }
 
-    /// Whether most of the last window's votes doubt the estimate, on the path that hears the larger share.
-    fn is_doubted(&self, now_ms: u64) -> bool {
-        if self.since_ms + DOUBT_MS > now_ms || self.estimate == 0 {
-            return false;
+    fn take_census(&mut self, now_us: u64) {
+        let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
+        let suspects = self.members.suspects()[0];
+        let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
+        for row in self.members.rows.iter().filter(|row| row.sampled_us >= alive_us) {
+            (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
+            nominal += u32::from(row.rank < NOMINAL_QUOTA);
+            heard += u32::from(row.sampled_us >= heard_us);
+            abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects));
         }
-        let counts =
-            [(&self.gateways, Votes::Gateways), (&self.sentinels, Votes::Sentinels)].map(|(path, votes)| {
-                let first_ms = self.oldest_ms(now_ms, votes);
-                let last_ms = path.settled_ms(now_ms);
-                let count = path.sum(last_ms, (last_ms + 1).saturating_sub(first_ms).min(WINDOW_MS));
-                (f64::from(count.all) / path.share, count)
+        let asked = self.panel.members(self.quota);
+        let quorum = QUORUM.min(asked.div_ceil(2)).max(1);
+        let is_back = now_us >= self.returned_us + if 2 * heard > asked { WINDOW_US } else { ALIVE_US };
+        let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
+        let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota);
+        let known_us = is_enough.then_some(newest_us.min(now_us));
+        self.census = Census { at_us: now_us, heard, abstained, meters, known_us, is_doubted: false };
+        if is_back {
+            self.members.judge(heard_us);
+            self.count_all(now_us);
+        }
+        if is_enough {
+            self.quota = self.panel.quota(nominal);
+        }
+        let listed = self.schedule.members();
+        if now_us.abs_diff(self.scheduled_us) >= RESCHEDULE_US
+            || listed.abs_diff(alive as usize) > listed / 16
+        {
+            self.scheduled_us = now_us;
+            self.members.prune(now_us, self.quota);
+            self.schedule.rebuild(&self.members, alive_us);
+        }
+    }
+
+    /// The safety net. Silent members count against a move, so that liars who are left alone don't make one. But
+    /// those that are heard can doubt an activation, by saying that the frequency is under half as far from 50 Hz.
+    fn count_all(&mut self, now_us: u64) {
+        let heard_us = now_us.saturating_sub(HEARD_US);
+        for direction in [Direction::Down, Direction::Up] {
+            // Its last two votes must agree, since the minority of a moment ago may not be today's.
+            self.poll_everyone(direction, heard_us, 0, |row| {
+                if direction == Direction::Up {
+                    row.mhz.min(row.earlier_mhz)
+                } else {
+                    row.mhz.max(row.earlier_mhz)
+                }
             });
-        let (_, count) = counts[usize::from(counts[1].0 > counts[0].0)];
-        // A narrow majority comes and goes with each lost vote.
-        let percent = if self.doubted { 45 } else { 50 };
-        // Votes far beyond the estimate don't back it either.
-        let beyond = count.far[usize::from(self.estimate > 0)];
-        100 * count.doubts > percent * (count.all - count.frozen - beyond)
+            if let Some((mhz, _)) = self.poll.furthest(self.estimate_mhz, direction, 0) {
+                return self.move_to(mhz, direction, heard_us, now_us);
+            }
+            let deviation = i32::from(self.estimate_mhz) - i32::from(NOMINAL_MHZ);
+            if -deviation * direction as i32 > NEAR_MHZ.into() {
+                self.poll_everyone(direction, heard_us, heard_us, |row| row.mhz);
+                let halfway_mhz = i32::from(NOMINAL_MHZ) + deviation / 2 - 2 * direction as i32;
+                self.census.is_doubted = self.poll.proves(halfway_mhz, direction, 0).is_some();
+            }
+        }
     }
 
-    fn move_to(&mut self, Move { estimate, first_ms, last_ms }: Move) {
-        if estimate.abs_diff(self.estimate) >= STEP_MHZ {
-            self.stepped_ms = first_ms;
-        }
-        (self.estimate, self.since_ms, self.until_ms, self.doubted) = (estimate, first_ms, last_ms, false);
-        self.recount();
+    /// Polls the members that have voted since `listed_us`. Votes from before `heard_us` are missing.
+    fn poll_everyone(
+        &mut self,
+        direction: Direction,
+        heard_us: u64,
+        listed_us: u64,
+        vote: impl Fn(&Member) -> u16,
+    ) {
+        let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
+        let rows = self.members.rows.iter().filter(|row| row.sampled_us >= listed_us);
+        let listed = rows.clone().count();
+        self.poll.start(listed as f32 / self.panel.share(self.quota));
+        rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then(|| vote(row))));
+        self.poll.end_span(0, listed, listed as f32);
     }
 
-    fn recount(&mut self) {
-        for tally in [&mut self.gateways, &mut self.sentinels, &mut self.alarms] {
-            tally.recount(self.since_ms, self.estimate, &self.frozen);
+    /// The start of the span that last moved the estimate the other way.
+    fn opposed_us(&self, direction: Direction) -> u64 {
+        self.moved_us[usize::from(direction == Direction::Down)]
+    }
+
+    fn move_to(&mut self, mhz: u16, direction: Direction, since_us: u64, now_us: u64) {
+        if mhz.abs_diff(self.estimate_mhz) > NEAR_MHZ {
+            self.decision = Some(
+                Duration::from_micros(now_us.saturating_sub(since_us)) + self.delay().unwrap_or_default(),
+            );
         }
+        let moved_us = &mut self.moved_us[usize::from(direction == Direction::Up)];
+        (*moved_us, self.estimate_mhz, self.census.is_doubted) = (since_us.max(*moved_us), mhz, false);
     }
 }

@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::control::Listener;
+use nordlicht_core::message::control::{ControlMessage, Listener};
+use nordlicht_core::message::digest;
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
     FeederId, Hello, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Values, Vote, Welcome,
     Window, frames,
@@ -15,9 +16,8 @@ use rustc_hash::FxHashSet;
 
 use super::hello_limiter::HelloLimiter;
 use super::subscriptions::{Greeting, Subscriptions};
-use crate::digester::{Cadence, Digester};
-use crate::panel::Panel;
-use crate::votes::{is_fresh, region_sizes};
+use crate::digester::Digester;
+use crate::panel::{Panel, region_sizes};
 
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
 const RELIST: Duration = Duration::from_secs(1);
@@ -89,6 +89,7 @@ pub struct Reception {
     /// The seats that have voted in each window that can be fresh. Few are due, so it stays in the cache.
     voted: [(Window, FxHashSet<Seat>); 3],
     digester: Digester,
+    digest_due: Mono,
     /// The next welcome's nonce.
     unique: u128,
     /// The current second, and the refusals sent in it.
@@ -110,7 +111,8 @@ impl Reception {
             feeders: Vec::new(),
             regions: Vec::new(),
             voted: Default::default(),
-            digester: Digester::new(Cadence::RELAY),
+            digester: Digester::default(),
+            digest_due: Mono(0),
             unique: u128::from(boot) << 16,
             refusals: (0, 0),
             counters: Counters::default(),
@@ -127,7 +129,8 @@ impl Reception {
         }
         self.roster = Arc::clone(roster);
         let sizes = region_sizes(roster);
-        self.digester.configure(map, sizes.len());
+        let (homes, ids) = (Homes::of(map), (0..=RegionId::MAX).take(sizes.len()));
+        self.digester.configure(&ids.map(|region| homes.controllers(region)).collect::<Vec<_>>());
         self.regions.resize_with(sizes.len(), Region::default);
         for (region, panel) in self.regions.iter_mut().zip(sizes.into_iter().map(Panel::of)) {
             region.panel = panel;
@@ -182,12 +185,13 @@ impl Reception {
 
     /// Sends the digest that is due. Call it after each batch of datagrams.
     pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
-        self.digester.tick(now, time, out);
+        self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
+        self.digest_due = now + self.digester.due_in(time);
     }
 
-    /// While votes show a step: how soon more datagrams should be taken.
+    /// How soon the next digest is due, unless that has passed.
     pub fn urgency(&self, now: Mono) -> Option<Duration> {
-        self.digester.urgency(now)
+        (now < self.digest_due + Duration::from_millis(1)).then(|| self.digest_due.since(now))
     }
 
     /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].
@@ -317,14 +321,13 @@ impl Reception {
         };
         let region = self.feeders[usize::from(seat.feeder)].region;
         let (key, lot) = self.key.key_and_lot(run.first_device + (seat.index - run.first_seat));
-        let Vote { window, frequency_mhz, .. } = Vote::open(frame, &key)?;
+        let Vote { window, frequency_mhz, is_news, .. } = Vote::open(frame, &key)?;
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);
         }
-        let time_ms = window.start_ms() + u64::from(nordlicht_wire::phase_ms(seat));
-        let head = nordlicht_wire::ReadingHead { seat, time_ms, interval: Default::default(), boot: 0 };
-        // A meter that voted unasked would count for more than the others.
-        if !self.regions[usize::from(region)].panel.has(lot, arrived) || !is_fresh(arrived, &head) {
+        // A meter that voted unasked would count for more than the others, so controllers are told its rank.
+        let rank = self.regions[usize::from(region)].panel.rank(lot, arrived);
+        if rank == u8::MAX || !digest::Vote::is_fresh(seat, window, arrived) {
             self.counters.stray_votes += 1;
             return Ok(());
         }
@@ -334,7 +337,7 @@ impl Reception {
         }
         if voted.insert(seat) {
             self.counters.votes += 1;
-            self.digester.vote(arrived, region, &head, frequency_mhz, false);
+            self.digester.vote(region, digest::Vote { seat, rank, window, frequency_mhz, arrived }, is_news);
         } else {
             self.counters.replayed += 1;
         }

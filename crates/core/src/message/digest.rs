@@ -43,20 +43,21 @@ impl Vote {
 /// The votes that reached a relay since its last digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
-    /// The relay has passed on all that arrived until then. So a digest without votes says something too.
     pub time: ClusterTime,
+    /// The relay has passed on all that arrived until then. So a digest without votes says something too.
+    pub reported: ClusterTime,
     /// Flat, so that a controller allocates once.
     votes: Bytes,
 }
 
 impl Digest {
     /// So many fit the urgent lane.
-    pub const MAX_VOTES: usize = (Lane::URGENT_BYTES - 20) / Vote::LEN;
+    pub const MAX_VOTES: usize = (Lane::URGENT_BYTES - 24) / Vote::LEN;
     /// The unit of the time from a vote's arrival to the digest's.
     const TICK_US: u64 = 16;
 
     /// `votes` are fresh, and arrived in the second before `time`.
-    pub fn new(time: ClusterTime, votes: &[Vote]) -> Self {
+    pub fn new(time: ClusterTime, reported: ClusterTime, votes: &[Vote]) -> Self {
         let mut bytes = Vec::with_capacity(votes.len() * Vote::LEN);
         for vote in votes {
             let waited = (time.0.saturating_sub(vote.arrived.0) / Self::TICK_US).min(u16::MAX.into()) as u16;
@@ -66,7 +67,7 @@ impl Digest {
             bytes.extend(vote.frequency_mhz.to_le_bytes());
             bytes.extend(waited.to_le_bytes());
         }
-        Self { time, votes: bytes.into() }
+        Self { time, reported, votes: bytes.into() }
     }
 
     pub fn votes(&self) -> impl Iterator<Item = Vote> {
@@ -103,7 +104,7 @@ mod tests {
             arrived: ClusterTime(time.0 - index * 1600),
         };
         let votes: Vec<_> = (0..Digest::MAX_VOTES as u64).map(vote).collect();
-        let digest = Digest::new(time, &votes);
+        let digest = Digest::new(time, time, &votes);
         assert_eq!(digest.votes().collect::<Vec<_>>(), votes);
         assert!(postcard::to_stdvec(&digest).unwrap().len() + 2 <= Lane::URGENT_BYTES);
     }

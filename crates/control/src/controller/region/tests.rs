@@ -1,9 +1,12 @@
 use std::time::Duration;
 
-use nordlicht_core::message::control::{Load, Vote};
+use nordlicht_core::message::control::Load;
+use nordlicht_core::message::digest::Vote;
 use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::settings::{Droop, Manual};
 use nordlicht_core::{Lane, Placement, Roster};
+
+use nordlicht_wire::{Seat, phase_ms};
 
 use super::*;
 
@@ -17,6 +20,7 @@ struct Bench {
     relay_count: u16,
     clocks: Clocks,
     region: Region,
+    by_phase: Vec<Vec<Seat>>,
 }
 
 impl Bench {
@@ -36,7 +40,11 @@ impl Bench {
         };
         let mut region = Region::new(0);
         region.configure(Mono(0), &Roster::numbered(&[10; FEEDERS as usize], 1), &map);
-        Self { ms: START_MS, map, relay_count, clocks: Clocks::default(), region }
+        let mut by_phase = vec![Vec::new(); 200];
+        for seat in (0..FEEDERS).flat_map(|feeder| (0..10).map(move |index| Seat { feeder, index })) {
+            by_phase[usize::from(phase_ms(seat))].push(seat);
+        }
+        Self { by_phase, ms: START_MS, map, relay_count, clocks: Clocks::default(), region }
     }
 
     /// Runs with every meter at `deviation_mhz`, or silent. Returns the commands, with the relay of each.
@@ -53,20 +61,15 @@ impl Bench {
                     Stamp { boot: relay.into(), clock: now },
                 );
             }
-            if let Some(deviation_mhz) = deviation_mhz {
-                self.region.estimator.on_votes(
-                    time,
-                    Role::Gateway.node(0),
-                    time,
-                    (0..15).map(|turn| Vote {
-                        age_ms: 5,
-                        delay_ms: 5,
-                        is_alarm: false,
-                        feeder: (self.ms * 15 + turn) as u16 % FEEDERS,
-                        deviation_mhz,
-                    }),
-                );
+            let sampled = ClusterTime(time.0 - 5000);
+            for &seat in &self.by_phase[(sampled.ms() % 200) as usize] {
+                let relay = self.map.placements[usize::from(seat.feeder)].relays[seat.index as usize % 2];
+                if let Some(frequency_mhz) = deviation_mhz.map(|mhz| 50_000_u16.wrapping_add_signed(mhz)) {
+                    let vote = Vote { seat, rank: 0, window: sampled.window(), frequency_mhz, arrived: time };
+                    self.region.estimator.on_vote(time, relay, &vote);
+                }
             }
+            (0..self.relay_count).for_each(|relay| self.region.estimator.on_report(relay, time));
             self.region.estimator.update(time);
             let context = Context {
                 now,
@@ -104,7 +107,7 @@ impl Bench {
 #[test]
 fn operators_override_the_law_at_once() {
     let mut bench = Bench::new(2);
-    assert_eq!(bench.order_within(200), (1000, 15));
+    assert_eq!(bench.order_within(300), (1000, 15));
     let until = ClusterTime((bench.ms + 500) * 1000);
     bench.map.settings.regions[0].manual = Some(Manual { activation: -400, until });
     assert_eq!(bench.order_within(1), (-400, 15));
@@ -147,7 +150,7 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
             let load = Load { feeder, devices: 10, batteries: 3, power_w: 100_000, headroom_kw: 0 };
             bench.region.limiter.on_load(Mono(START_MS * 1000), &load);
         }
-        let sent = bench.run(150, Some(0));
+        let sent = bench.run(240, Some(0));
         for feeder in 0..FEEDERS {
             for relay in bench.map.placements[usize::from(feeder)].relays {
                 let commands = sent

@@ -15,15 +15,17 @@ const LATE_US: u64 = 1000;
 const EARLY_US: u64 = 3000;
 /// Members up to this much slower than the region's median are equally quick, so that being first gains little.
 const TIE_US: i32 = 2000;
-/// The longest span of the quick members. Over a longer one, all members give more votes.
-const QUICK_VOTES: usize = 200;
+/// The longest span of chosen members, so that no slight bias in their choice can add up to a lead.
+const SHORT_VOTES: usize = 200;
+/// So many slots show how densely members are due.
+const STRETCH: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Voters {
     /// The quicker half of each feeder's members. So no feeder has more say for its links.
     Quick,
     All,
-    /// All up to [`STALL_US`] ago, without those whose votes are missing still.
+    /// The quick ones up to [`STALL_US`] ago, without those whose votes are missing still.
     Remaining,
 }
 
@@ -89,13 +91,13 @@ impl Schedule {
 
     /// Adds the votes that were due, from the newest back, for at most one window.
     pub fn poll(&self, voters: Voters, suspects: Suspects, members: &Members, poll: &mut Poll) {
-        let slots = if voters == Voters::Quick { &self.quick } else { &self.all };
+        let slots = if voters == Voters::All { &self.all } else { &self.quick };
         let (newest_us, both_us) = self.horizons(members);
         let newest_us = newest_us.saturating_sub(if voters == Voters::Remaining { STALL_US } else { 0 });
         let both_us = both_us.min(newest_us);
         let phase_us = ((newest_us + EARLY_US) % WINDOW_US) as u32;
         let (earlier, later) = slots.split_at(slots.partition_point(|slot| slot.due_us <= phase_us));
-        let (mut listed, mut span_ends) = (0, 1);
+        let (mut listed, mut span_ends) = (0, if is_thin(slots, earlier.len()) { STRETCH } else { 1 });
         for (left, slot) in (0..slots.len()).rev().zip(earlier.iter().rev().chain(later.iter().rev())) {
             let age_us = phase_us + if slot.due_us > phase_us { WINDOW_US as u32 } else { 0 } - slot.due_us;
             let due_us = (newest_us + EARLY_US).saturating_sub(age_us.into());
@@ -120,7 +122,7 @@ impl Schedule {
                 let length_us = (newest_us.saturating_sub(due_us) + both_us.saturating_sub(due_us)) / 2;
                 poll.end_span(due_us, listed, slots.len() as f32 * length_us as f32 / WINDOW_US as f32);
                 span_ends = listed + 1 + listed / 32;
-                if voters == Voters::Quick && listed >= QUICK_VOTES {
+                if (voters != Voters::All || suspects == Suspects::AndFrozen) && listed >= SHORT_VOTES {
                     return;
                 }
             }
@@ -141,4 +143,16 @@ impl Schedule {
     fn reported(&self, relay: u16) -> u64 {
         self.reported_us.get(usize::from(relay)).copied().unwrap_or(0)
     }
+}
+
+/// Whether far fewer members than usual are due around this slot. Then whole feeders may be stalled at this point of
+/// every window, and a short span would not be a fair sample.
+fn is_thin(slots: &[Slot], at: usize) -> bool {
+    let due_us = |index: usize| u64::from(slots[index % slots.len()].due_us);
+    let is_long = |last: usize| {
+        let length_us = (due_us(last) + WINDOW_US - due_us(last - STRETCH)) % WINDOW_US;
+        10 * length_us * slots.len() as u64 > 14 * STRETCH as u64 * WINDOW_US
+    };
+    slots.len() > 2 * STRETCH
+        && (0..STRETCH).step_by(STRETCH / 8).any(|ahead| is_long(slots.len() + at + ahead))
 }

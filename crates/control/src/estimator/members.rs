@@ -7,7 +7,7 @@ use nordlicht_wire::{FeederId, Seat};
 use rustc_hash::FxHashMap;
 
 use super::{NEAR_MHZ, WINDOW_US};
-use crate::known::panel::MEMBERS;
+use crate::panel::MEMBERS;
 
 /// More than the highest quota admits. Votes of any more members are dropped and counted.
 const MAX_MEMBERS: usize = 20 * MEMBERS as usize;
@@ -21,6 +21,8 @@ const LATE_VOTES: u8 = 5;
 const FROZEN_REPEATS: u8 = 3;
 /// and for this long after.
 const FROZEN_US: u64 = 5_000_000;
+/// After so many new values in a row, one repeat is enough.
+const LIVELY_CHANGES: u8 = 4;
 /// A feeder dissents once so many of its votes in a row are far from the estimate, over at least so long.
 const FEEDER_DISSENT: (u32, u64) = (16, 20_000);
 
@@ -50,6 +52,8 @@ pub struct Member {
     pub delay_us: i32,
     late_votes: u8,
     repeats: u8,
+    /// The new values in a row before those repeats.
+    changes: u8,
     far_votes: u8,
     frozen_until_us: u64,
     is_dissenter: bool,
@@ -70,7 +74,7 @@ impl Member {
     }
 
     fn looks_frozen(&self) -> bool {
-        self.sampled_us < self.frozen_until_us
+        self.sampled_us < self.frozen_until_us || (self.repeats > 0 && self.changes >= LIVELY_CHANGES)
     }
 }
 
@@ -132,7 +136,11 @@ impl Members {
         if (sampled_us..=sampled_us + 2 * WINDOW_US).contains(&row.sampled_us) {
             return false;
         }
-        row.repeats = if mhz == row.mhz { row.repeats.saturating_add(1) } else { 0 };
+        (row.repeats, row.changes) = match (mhz == row.mhz, row.repeats) {
+            (true, repeats) => (repeats.saturating_add(1), row.changes),
+            (false, 0) => (0, row.changes.saturating_add(1)),
+            (false, _) => (0, 1),
+        };
         if row.repeats >= FROZEN_REPEATS {
             row.frozen_until_us = sampled_us + FROZEN_US;
         }
@@ -179,7 +187,7 @@ impl Members {
             sides[usize::from(row.offset_mhz > 0)] += u32::from(row.is_far());
         }
         // A little over half, since a minority of the meters can be that much of the panel.
-        self.has_frozen = (5 * heard..=55 * heard).contains(&(100 * suspects));
+        self.has_frozen = (10 * heard..=55 * heard).contains(&(100 * suspects));
         if 2 * sides[0].max(sides[1]) >= heard {
             return;
         }
@@ -204,8 +212,8 @@ impl Members {
             return None;
         }
         let (seat, late_votes, place) = (vote.seat, 0, self.rows.len() as u32);
-        let (mhz, earlier_mhz) = (vote.frequency_mhz, vote.frequency_mhz);
-        let (rank, relay, sampled_us, offset_mhz, repeats, far_votes, frozen_until_us, is_dissenter) =
+        let (mhz, earlier_mhz) = (super::NOMINAL_MHZ, super::NOMINAL_MHZ);
+        let (rank, relay, sampled_us, offset_mhz, repeats, changes, far_votes, frozen_until_us, is_dissenter) =
             Default::default();
         self.rows.push(Member {
             seat,
@@ -219,6 +227,7 @@ impl Members {
             delay_us,
             late_votes,
             repeats,
+            changes,
             far_votes,
             frozen_until_us,
             is_dissenter,

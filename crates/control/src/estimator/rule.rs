@@ -54,7 +54,7 @@ impl Poll {
     pub fn end_span(&mut self, since_us: u64, listed: usize, usual: f32) {
         let (listed, slack) = (listed.max(1) as f32, usual.sqrt() / 2.0 + 1.0);
         let due = self.votes.len() as f32 + self.missing as f32;
-        let fair = due * listed.clamp(usual - slack, usual + slack) / listed;
+        let fair = due * listed.clamp(usual - 2.0 * slack, usual + slack) / listed;
         // A smaller region takes worse odds, which put as many devices at risk.
         let unanimous = (2.0 * self.meters.log2() + 1.0).min(UNANIMOUS);
         // The more of all meters have voted, the less is left to chance.
@@ -126,7 +126,7 @@ mod tests {
     #[test]
     fn a_census_gives_the_median_and_finds_it_between_coarse_steps() {
         assert_eq!(moved(5, &[(2, Some(45_000)), (1, Some(49_800)), (2, Some(50_000))], None), Some(49_800));
-        assert_eq!(moved(100, &[(49, Some(45_000)), (51, Some(50_000))], None), Some(49_996));
+        assert_eq!(moved(100, &[(49, Some(45_000)), (51, Some(50_000))], None), Some(49_995));
         assert_eq!(moved(100, &[(50, Some(49_790)), (50, Some(49_800))], None), Some(49_795));
     }
 
