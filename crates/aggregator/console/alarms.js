@@ -84,6 +84,8 @@ export class Alarms {
   #data(status) {
     this.#regions(status, "grave", "STALE DATA", (it) => it.stale);
     this.#regions(status, "warning", "UNDER 90% HEARD", (it) => it.partial && !it.stale && it.enrolled > 0);
+    const away = status.no_copy.filter((feeder) => this.#lasts(`away ${feeder}`, true));
+    if (away.length) this.#raise("grave", `NO COPY IN REACH: ${some("feeder", away)}.`);
     for (const { at, feeders } of status.losses)
       this.#raise("grave", `BOTH COPIES LOST at ${date(at)} UTC: ${some("feeder", feeders)}.`);
     const single = status.one_copy.filter((feeder) => this.#lasts(`copy ${feeder}`, true, MOVE_MS));

@@ -49,6 +49,7 @@ interface Status {
   nodes: ClusterNode[];
   regions: Region[];
   one_copy: number[];
+  no_copy: number[];
   emergency_stop: boolean;
   losses: { at: number; feeders: number[] }[];
   loop_time: { total_ms: number; sense_ms: number; fan_out_ms: number; downlink_ms: number } | null;

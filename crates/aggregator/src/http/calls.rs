@@ -56,6 +56,7 @@ impl Calls {
             (Role::Coordinator, Message::Admin(AdminMessage::Reply { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Page { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Failed { id, .. })) => id,
+            (Role::Gateway, Message::Query(QueryMessage::Contact { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Stamped { id, .. })) => id,
             _ => return Some(message),
         };

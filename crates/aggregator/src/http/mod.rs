@@ -6,6 +6,7 @@ mod calls;
 mod clients;
 mod connection;
 mod console;
+mod devices;
 mod dispatch;
 mod enrol;
 mod failure;
@@ -130,6 +131,7 @@ fn router(api: Arc<Api>) -> Router {
     let parts = [
         windows::routes,
         nodes::routes,
+        devices::routes,
         readings::routes,
         orders::routes,
         dispatch::routes,

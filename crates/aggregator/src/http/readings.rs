@@ -229,7 +229,7 @@ async fn fetch_archived(
 }
 
 /// Every seat that the device has ever held.
-fn seats_of(roster: &Roster, device: DeviceId) -> Vec<(FeederId, Run)> {
+pub fn seats_of(roster: &Roster, device: DeviceId) -> Vec<(FeederId, Run)> {
     let rolls = (0..=FeederId::MAX).zip(roster.feeders());
     let runs = rolls.flat_map(|(feeder, roll)| roll.runs.iter().map(move |run| (feeder, *run)));
     runs.filter(|(_, run)| device.checked_sub(run.first_device).is_some_and(|place| place < run.count))

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::DiskStamp;
@@ -35,9 +35,41 @@ pub enum QueryMessage {
         id: u64,
         stamp: DiskStamp,
     },
+    /// Asks a feeder's owner what it knows of one device.
+    AskContact {
+        id: u64,
+        feeder: FeederId,
+        seat: SeatId,
+    },
+    Contact {
+        id: u64,
+        contact: Contact,
+    },
     /// Asks for the totals of these feeders in a span of 10 s.
     Recount {
         span: u64,
         feeders: Vec<FeederId>,
     },
+}
+
+/// When a device was last heard and last refused, if that was after `since_ms`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Contact {
+    pub since_ms: u64,
+    pub heard_ms: Option<u64>,
+    pub refused: Option<(u64, Cause)>,
+}
+
+/// Why a gateway refused a frame.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    TooOld,
+    FutureDated,
+    Invalid,
+    NotEnrolled,
+    Moved,
+    SlotTaken,
+    /// Anyone may have sent it.
+    WrongKey,
 }

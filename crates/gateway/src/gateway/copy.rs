@@ -145,6 +145,18 @@ impl Gateway {
             QueryMessage::Recount { span, feeders } if self.files.is_checked() => {
                 self.reads.push(Read::Recount { to: from, span: Span(span), feeders });
             }
+            QueryMessage::AskContact { id, feeder, seat } => {
+                let owned = self.owned.get(usize::from(feeder)).and_then(Option::as_ref);
+                let answer = match owned.zip(self.ledgers.all_mut().get_mut(usize::from(feeder))) {
+                    Some((owned, ledger)) => {
+                        QueryMessage::Contact { id, contact: owned.desk.contacts.of(seat, ledger) }
+                    }
+                    None => {
+                        QueryMessage::Failed { id, cause: format!("feeder {feeder} is moving; try again") }
+                    }
+                };
+                out.send(from, Message::Query(answer));
+            }
             QueryMessage::Stamp { id } => {
                 out.send(from, Message::Query(QueryMessage::Stamped { id, stamp: self.files.stamp }))
             }

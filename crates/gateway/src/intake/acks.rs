@@ -1,5 +1,6 @@
 //! Turns what a desk has taken since its last commit into sealed acks.
 
+use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{Ack, Kind, Refusal, Seat, SeatId, Verdict, Window};
 
@@ -37,6 +38,7 @@ impl Desk {
         let (mut fresh, mut sealed) = (Acks::default(), 0);
         let stragglers = 2 * (self.late.len() + self.repeats.len());
         fresh.frames.reserve(self.rows.len().min(self.chairs.len()) + stragglers);
+        self.contacts.on_commit(now, self.chairs.len());
         for seat in 0..self.chairs.len() {
             prefetch_at(&self.chairs, seat + LOOK_AHEAD);
             let chair = &mut self.chairs[seat];
@@ -45,6 +47,7 @@ impl Desk {
             if slots == 0 {
                 continue;
             }
+            self.contacts.on_heard(seat as SeatId);
             prefetch_at(&self.rows, 2 * sealed);
             prefetch_at(&fresh.frames, sealed + DRAFTS + LOOK_AHEAD);
             fresh.push(draft(Note { seat: seat as SeatId, source, first: self.first, slots }));
@@ -53,6 +56,8 @@ impl Desk {
                 sealed += 1;
             }
         }
+        self.late.iter().for_each(|note| self.contacts.on_heard(note.seat));
+        self.rivals.iter().for_each(|note| self.contacts.on_refused(note.seat, Cause::SlotTaken));
         // A retry's ack goes out twice while there are few, so that a second loss seldom costs another commit.
         for notes in [&mut self.late, &mut self.repeats] {
             if notes.len() <= 8 + self.chairs.len() / 8 {

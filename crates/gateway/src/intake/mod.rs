@@ -1,6 +1,7 @@
 //! An owner's desk for one feeder: its seats, and what they have sent since the last commit.
 
 mod acks;
+mod contacts;
 mod readings;
 mod rejects;
 #[cfg(test)]
@@ -10,6 +11,7 @@ use std::net::SocketAddr;
 
 use nordlicht_control::live::Tally;
 use nordlicht_core::ClusterTime;
+use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::Roll;
 use nordlicht_store::Row;
 use nordlicht_wire::{
@@ -18,6 +20,7 @@ use nordlicht_wire::{
 };
 
 use self::acks::Note;
+use self::contacts::Contacts;
 use crate::admission::{Quota, shed};
 use crate::counters::Counters;
 use crate::crew::Hand;
@@ -97,6 +100,7 @@ pub struct Desk {
     rivals: Vec<Note>,
     joins: usize,
     pub headrooms: Headrooms,
+    pub contacts: Contacts,
 }
 
 impl Desk {
@@ -115,6 +119,7 @@ impl Desk {
             rivals,
             joins,
             headrooms: Headrooms::default(),
+            contacts: Contacts::new(now),
         }
     }
 
@@ -153,7 +158,11 @@ impl Desk {
             return shed(&mut counters.shed_joins);
         }
         chair.quota.joined = Join::open(frame, &chair.key).is_ok();
-        if chair.quota.joined { Some(chair.key) } else { shed(&mut counters.rejected_forged) }
+        if !chair.quota.joined {
+            self.contacts.on_refused(seat, Cause::WrongKey);
+            return shed(&mut counters.rejected_forged);
+        }
+        Some(chair.key)
     }
 
     pub fn take_headroom(&mut self, seat: SeatId, frame: &[u8], counters: &mut Counters) {

@@ -1,5 +1,6 @@
 //! The hot path: from a reading's frame to its row.
 
+use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_wire::{Ack, Reading, ReadingHead, Window};
 
@@ -89,6 +90,7 @@ impl Desk {
             };
             let Ok(values) = Reading::open_values(frame, &chair.key) else {
                 counters.rejected_forged += 1;
+                self.contacts.on_refused(seat, Cause::WrongKey);
                 continue;
             };
             genuine = true;

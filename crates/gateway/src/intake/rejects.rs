@@ -1,5 +1,6 @@
 //! Answers to authenticated readings that are not new, or can't count.
 
+use nordlicht_core::message::query::Cause;
 use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict};
 
 use super::acks::{bit, note};
@@ -78,13 +79,19 @@ impl Desk {
     #[cold]
     fn refuse(&mut self, head: &ReadingHead, verdict: Verdict, source: u32, context: &mut Context<'_>) {
         let counters = &mut context.hand.counters;
-        *match verdict {
-            Verdict::Refused(Refusal::TooOld) => &mut counters.refused_too_old,
-            Verdict::Refused(Refusal::FutureDated) => &mut counters.refused_future_dated,
-            Verdict::Refused(Refusal::Invalid) => &mut counters.refused_invalid,
-            Verdict::Refused(Refusal::NotEnrolled) => &mut counters.refused_not_enrolled,
-            Verdict::Moved | Verdict::Saved => &mut counters.refused_moved,
-        } += 1;
+        let (counter, cause) = match verdict {
+            Verdict::Refused(Refusal::TooOld) => (&mut counters.refused_too_old, Cause::TooOld),
+            Verdict::Refused(Refusal::FutureDated) => {
+                (&mut counters.refused_future_dated, Cause::FutureDated)
+            }
+            Verdict::Refused(Refusal::Invalid) => (&mut counters.refused_invalid, Cause::Invalid),
+            Verdict::Refused(Refusal::NotEnrolled) => {
+                (&mut counters.refused_not_enrolled, Cause::NotEnrolled)
+            }
+            Verdict::Moved | Verdict::Saved => (&mut counters.refused_moved, Cause::Moved),
+        };
+        *counter += 1;
+        self.contacts.on_refused(head.seat.index, cause);
         let chair = &mut self.chairs[head.seat.index as usize];
         if chair.quota.refusals < MOST_REFUSALS {
             chair.quota.refusals += 1;

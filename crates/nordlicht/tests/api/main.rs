@@ -6,6 +6,7 @@ mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
 mod crowds;
+mod devices;
 mod orders;
 mod power;
 mod windows;

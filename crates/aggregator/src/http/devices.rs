@@ -1,0 +1,116 @@
+//! Why a device is silent.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::Path;
+use nordlicht_core::message::query::{Cause, Contact, QueryMessage};
+use nordlicht_core::{Message, Role};
+use nordlicht_wire::{DeviceId, Seat, Window};
+use serde::Serialize;
+use utoipa::ToSchema;
+use utoipa_axum::routes;
+
+use super::admission::QUERIES;
+use super::auth::Viewer;
+use super::readings::seats_of;
+use super::{Api, Failure, Routes, aside};
+
+const GATEWAY_PATIENCE: Duration = Duration::from_secs(3);
+/// A device reports five times a second, and repeats what is lost.
+const SILENT_MS: u64 = 5000;
+
+pub fn routes() -> Routes {
+    Routes::new().routes(routes!(device))
+}
+
+/// A device's newest enrolment, and what its feeder's gateway knows of it.
+#[derive(Serialize, ToSchema)]
+struct Device {
+    id: DeviceId,
+    state: DeviceState,
+    feeder: u16,
+    region: u16,
+    enrolled_from: u64,
+    /// Null unless it has been revoked.
+    enrolled_until: Option<u64>,
+    gateway: u16,
+    /// Since when that gateway has owned the feeder. A null below says nothing of earlier times.
+    watched_since: u64,
+    /// When a reading of it was last accepted, to the second.
+    last_heard: Option<u64>,
+    last_refusal: Option<DeviceRefusal>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum DeviceState {
+    Revoked,
+    /// A reading was accepted in the last 5 s.
+    Reporting,
+    /// None was, and one was refused since the last that was.
+    Refused,
+    Silent,
+}
+
+#[derive(Serialize, ToSchema)]
+struct DeviceRefusal {
+    /// To the second.
+    time: u64,
+    /// `too_old`, `future_dated`, `invalid`, `not_enrolled`, `moved`, `slot_taken` or `wrong_key`.
+    #[schema(value_type = String)]
+    cause: Cause,
+}
+
+/// A device's enrolment, when it was last heard, and its last refusal.
+#[utoipa::path(get, path = "/v1/devices/{id}", responses((status = OK, body = Device)))]
+async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>, Failure> {
+    let Viewer { api, view, .. } = caller;
+    api.admission.enter(QUERIES)?;
+    let roster = view.census.roster.clone();
+    let newest =
+        aside(move || seats_of(&roster, id)).await.into_iter().max_by_key(|(_, run)| (run.until, run.from));
+    let (feeder, run) =
+        newest.ok_or_else(|| Failure::not_found(format!("device {id} was never enrolled")))?;
+    let placed = view.map.placements.get(usize::from(feeder)).zip(view.census.roster.roll(feeder));
+    let (placement, roll) =
+        placed.ok_or_else(|| Failure::unavailable(format!("feeder {feeder} has no gateway yet")))?;
+    let seat = Seat { feeder, index: run.first_seat + (id - run.first_device) };
+    let Contact { since_ms, heard_ms, refused } = ask(&api, placement.owner, seat).await?;
+    let enrolled_until = (run.until != Window::NEVER).then(|| run.until.start_ms());
+    let state = if enrolled_until.is_some() {
+        DeviceState::Revoked
+    } else if heard_ms.is_some_and(|heard| heard + SILENT_MS > view.time.ms()) {
+        DeviceState::Reporting
+    } else if refused.is_some_and(|(time, _)| Some(time) > heard_ms) {
+        DeviceState::Refused
+    } else {
+        DeviceState::Silent
+    };
+    Ok(Json(Device {
+        id,
+        state,
+        feeder,
+        region: roll.region,
+        enrolled_from: run.from.start_ms(),
+        enrolled_until,
+        gateway: placement.owner,
+        watched_since: since_ms,
+        last_heard: heard_ms,
+        last_refusal: refused.map(|(time, cause)| DeviceRefusal { time, cause }),
+    }))
+}
+
+async fn ask(api: &Api, gateway: u16, seat: Seat) -> Result<Contact, Failure> {
+    let (id, gateway) = (rand::random(), Role::Gateway.node(gateway));
+    let question = Message::Query(QueryMessage::AskContact { id, feeder: seat.feeder, seat: seat.index });
+    match api.calls.open(id).ask(gateway, &question, GATEWAY_PATIENCE).await {
+        Some(Message::Query(QueryMessage::Contact { contact, .. })) => Ok(contact),
+        Some(Message::Query(QueryMessage::Failed { cause, .. })) => {
+            Err(Failure::unavailable(format!("{gateway}: {cause}")))
+        }
+        _ => Err(Failure::unavailable(format!(
+            "the device's {gateway} did not answer within {GATEWAY_PATIENCE:?}"
+        ))),
+    }
+}

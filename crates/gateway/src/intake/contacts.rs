@@ -1,0 +1,63 @@
+//! When each of a feeder's devices was last heard and last refused, to tell an operator why one is silent.
+
+use nordlicht_core::message::query::{Cause, Contact};
+use nordlicht_wire::{HORIZON_WINDOWS, SeatId, Window};
+
+use crate::ledger::Ledger;
+
+/// Times are seconds since 1970.
+pub struct Contacts {
+    since: Window,
+    /// Of the last commit.
+    now: u32,
+    /// By seat, and 0 for never.
+    heard: Vec<u32>,
+    /// By seat. Most feeders have none.
+    refused: Vec<Option<(u32, Cause)>>,
+}
+
+impl Contacts {
+    pub fn new(now: Window) -> Self {
+        Self { since: now, now: second(now), heard: Vec::new(), refused: Vec::new() }
+    }
+
+    pub fn on_commit(&mut self, now: Window, seats: usize) {
+        self.now = second(now);
+        self.heard.resize(seats, 0);
+    }
+
+    /// The commit has a new reading of this seat.
+    #[inline]
+    pub fn on_heard(&mut self, seat: SeatId) {
+        self.heard[seat as usize] = self.now;
+    }
+
+    /// The seat must exist.
+    #[cold]
+    pub fn on_refused(&mut self, seat: SeatId, cause: Cause) {
+        self.refused.resize(self.refused.len().max(seat as usize + 1), None);
+        self.refused[seat as usize] = Some((self.now, cause));
+    }
+
+    /// The ledger knows of the last minutes before this gateway owned the feeder.
+    pub fn of(&self, seat: SeatId, ledger: &mut Ledger) -> Contact {
+        let ms = |second: u32| u64::from(second) * 1000;
+        let heard = self.heard.get(seat as usize).copied().filter(|second| *second > 0).or_else(|| {
+            let mut windows = (0..HORIZON_WINDOWS).map(|back| self.since.minus(back));
+            let is_set = |window: &Window| {
+                (0..8).any(|slot| ledger.bit(*window, slot, seat).is_some_and(|bit| bit.is_set()))
+            };
+            windows.find(is_set).map(second)
+        });
+        let refused = self.refused.get(seat as usize).copied().flatten();
+        Contact {
+            since_ms: self.since.start_ms(),
+            heard_ms: heard.map(ms),
+            refused: refused.map(|(second, cause)| (ms(second), cause)),
+        }
+    }
+}
+
+fn second(window: Window) -> u32 {
+    (window.start_ms() / 1000) as u32
+}
