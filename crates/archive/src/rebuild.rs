@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Loss};
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_store::Archive;
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, Window};
 use rayon::prelude::*;
 
 use crate::record::{Manifest, Record};
@@ -16,6 +16,7 @@ const REQUESTS: usize = 32;
 
 pub struct Rebuilt {
     pub catalogue: Catalogue,
+    pub complete_until: Window,
     pub roster: Roster,
     pub settings: Settings,
 }
@@ -59,5 +60,5 @@ pub fn rebuild(archive: &Archive, now: ClusterTime, each_file: impl Fn(usize) + 
     });
     // The catalogue no longer has the files whose return would withdraw them.
     catalogue.losses = losses.into_iter().map(|loss| Loss { sealed: false, ..loss }).collect();
-    Ok(Rebuilt { catalogue, roster, settings })
+    Ok(Rebuilt { catalogue, complete_until, roster, settings })
 }

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use nordlicht_core::Role;
 use nordlicht_runtime::NodeConfig;
 
-use crate::driver;
+use crate::{driver, rebuild};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -19,12 +19,22 @@ pub enum Command {
         #[arg(long)]
         form: bool,
     },
+    /// Prepare a new cluster with the readings, roster and settings of the archive, after all disks were lost
+    Rebuild {
+        /// The cluster's folder, with its old admin/
+        #[arg(long)]
+        dir: PathBuf,
+    },
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Self::Coordinator { config, form } = self;
-        driver::run(&NodeConfig::load_for(Role::Coordinator, &config)?, form)?;
+        match self {
+            Self::Coordinator { config, form } => {
+                driver::run(&NodeConfig::load_for(Role::Coordinator, &config)?, form)?
+            }
+            Self::Rebuild { dir } => rebuild::run(&dir)?,
+        }
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -8,7 +8,7 @@ use anyhow::Context;
 use nordlicht_core::member::REPORT;
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
-use nordlicht_runtime::{Node, NodeConfig};
+use nordlicht_runtime::{Initial, Node, NodeConfig};
 use serde::Serialize;
 
 use crate::raft::{LOG_FILE, Leadership, Options, Provenance, Replica};
@@ -47,13 +47,8 @@ impl Driver {
     pub fn start(config: &NodeConfig, form: bool) -> anyhow::Result<Self> {
         let token_key = config.secrets.token_public_key()?;
         let initial = if form { Some(config.initial()?) } else { config.initial().ok() };
-        let founding = initial.map(|initial| {
-            Arc::new(Founding {
-                nodes: initial.nodes(),
-                roster: initial.roster(),
-                settings: initial.settings(),
-            })
-        });
+        let first = |initial: &Initial| Founding::new(initial.nodes(), initial.roster(), initial.settings());
+        let founding = crate::rebuild::founding(&config.data)?.or_else(|| initial.map(first)).map(Arc::new);
         let node = Node::start(config)?;
         let (poster, waker) = (node.handle(), node.waker());
         let log = config.data.join(LOG_FILE).metadata().ok();

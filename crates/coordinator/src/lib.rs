@@ -12,6 +12,7 @@ mod peers;
 pub mod placement;
 pub mod raft;
 mod reboots;
+mod rebuild;
 mod requests;
 pub mod state;
 pub mod timekeeper;

@@ -71,6 +71,7 @@ impl World {
                 })
                 .collect(),
             founding: Arc::new(Founding {
+                archived: None,
                 nodes: plan.nodes.iter().copied().map(info).collect(),
                 roster,
                 settings,

@@ -20,6 +20,9 @@ pub struct Epochs {
     pub voters: Voters,
     pub ceiling: u64,
     founded: Option<ClusterTime>,
+    /// The age with which the cluster was founded.
+    #[serde(default)]
+    base: u64,
     /// Each coordinator's latest boot, and its floor.
     boots: BTreeMap<u16, (u64, u64)>,
 }
@@ -35,9 +38,16 @@ impl Epochs {
         self.founded
     }
 
+    /// For a cluster that takes over another's devices. Each of that one's epochs was below its age, and so below this.
+    pub fn outrank_all_before(&mut self, at: ClusterTime) {
+        (self.base, self.voters.floor) = (at.ms(), at.ms());
+        self.boots.values_mut().for_each(|(_, floor)| *floor = at.ms());
+        self.reserve(at.ms());
+    }
+
     /// No epoch above this is granted at `time`.
     pub fn age_ms(&self, time: ClusterTime) -> u64 {
-        self.founded.map_or(0, |founded| time.ms().saturating_sub(founded.ms()))
+        self.founded.map_or(0, |founded| self.base + time.ms().saturating_sub(founded.ms()))
     }
 
     pub fn boot(&mut self, coordinator: u16, boot: u64, at: ClusterTime) {

@@ -86,6 +86,15 @@ pub struct Founding {
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     pub roster: Roster,
     pub settings: Settings,
+    /// For a cluster that is rebuilt: what its archive has, and up to when that is everything.
+    #[serde(default)]
+    pub archived: Option<(Catalogue, ClusterTime)>,
+}
+
+impl Founding {
+    pub fn new(nodes: BTreeMap<NodeId, NodeInfo>, roster: Roster, settings: Settings) -> Self {
+        Self { nodes, roster, settings, archived: None }
+    }
 }
 
 /// The leader's changes to the map. It is void unless the map is still the one that it was made for.
@@ -147,6 +156,10 @@ impl State {
                     cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect(),
                 );
                 self.cluster = Some(cluster);
+                if let Some((_, complete_until)) = founding.archived {
+                    self.epochs.outrank_all_before(at);
+                    restore::stop(self, index, at, complete_until);
+                }
             }
             Command::Found { .. } => {}
             Command::Boot { coordinator, boot, .. } if self.epochs.floor(coordinator, boot).is_some() => {}
@@ -246,7 +259,8 @@ impl Cluster {
             settings: founding.settings.clone(),
         };
         placement::place_new_feeders(&mut map, &roster);
-        let mut catalogue = Catalogue::default();
+        let mut catalogue =
+            founding.archived.as_ref().map(|(catalogue, _)| catalogue.clone()).unwrap_or_default();
         catalogue.follow(version, at, &map.placements);
         Self {
             map: Arc::new(map),

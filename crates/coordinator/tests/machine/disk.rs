@@ -15,6 +15,8 @@ pub struct Disk {
     pub files: BTreeSet<FileId>,
     pub is_full: bool,
     pub archive_is_down: bool,
+    /// It has no readings from this window on.
+    pub silent_from: Option<Window>,
     /// How many files it has fetched.
     pub fetched: usize,
     log_found: u64,
@@ -54,7 +56,8 @@ impl Disk {
             !jobs.deletes.contains(id) && !jobs.abandoned.contains(&id.attempt()) && id.until > jobs.kept_from
         });
         self.unrecorded.retain(|id| !jobs.recorded.contains(id) && self.files.contains(id));
-        let log_from = Window::of_ms(WALL_US / 1000);
+        let is_silent = self.silent_from.is_some_and(|from| from <= jobs.sealed_until);
+        let log_from = if is_silent { Window::NEVER } else { Window::of_ms(WALL_US / 1000) };
         SealedMessage::Progress(Progress {
             stamp: self.stamp,
             spare_bytes: if self.is_full { 0 } else { 1 << 40 },

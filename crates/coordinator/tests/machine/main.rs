@@ -3,6 +3,7 @@
 mod disk;
 mod enrolment;
 mod placement;
+mod retention;
 mod symptoms;
 mod time;
 mod upgrade;

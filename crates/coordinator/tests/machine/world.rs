@@ -42,6 +42,7 @@ pub fn founding(gateways: u16, relays: u16, feeders: u32, regions: u16) -> Arc<F
     let ids = counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| role.node(index)));
     let sizes: Vec<u32> = (0..feeders).map(|rank| (20_000.0 / f64::from(rank + 20).sqrt()) as u32).collect();
     Arc::new(Founding {
+        archived: None,
         nodes: (1..).zip(ids).map(|(port, node)| (node, info(port, node.index % 3))).collect(),
         roster: Roster::numbered(&sizes, regions),
         settings: Settings::new(regions, Droop::default()),
@@ -96,6 +97,10 @@ pub struct World {
 
 impl World {
     pub fn start(founding: Arc<Founding>) -> Self {
+        Self::start_with(founding, Thresholds::default())
+    }
+
+    pub fn start_with(founding: Arc<Founding>, thresholds: Thresholds) -> Self {
         let mut world = Self {
             now: 1_000_000,
             state: Arc::default(),
@@ -115,7 +120,7 @@ impl World {
             founding: founding.clone(),
             marks: Default::default(),
             disks: BTreeMap::new(),
-            thresholds: Thresholds::default(),
+            thresholds,
         };
         founding.nodes.keys().for_each(|&node| world.boot(node));
         world.run(3000);

@@ -1,0 +1,98 @@
+//! Forming a cluster from its archive. `nordlicht rebuild` puts the [`Founding`] into the `form-cluster` file.
+
+use std::fs::{self, OpenOptions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use nordlicht_archive::Rebuilt;
+use nordlicht_core::{ClusterTime, Role, Settings};
+use nordlicht_runtime::{ClusterDir, FORM_CLUSTER};
+
+use crate::raft::LOG_FILE;
+use crate::state::Founding;
+
+const MAGIC_AND_VERSION: [u8; 4] = [0xD7, b'N', b'F', 2];
+
+pub fn run(dir: &Path) -> Result<()> {
+    let cluster = ClusterDir::open(dir)?;
+    let config =
+        cluster.spec.archive.as_ref().context("the cluster file has no [archive] to rebuild from")?;
+    let coordinators = cluster.spec.with_role(Role::Coordinator).filter(|_| cluster.spec.data_root.is_none());
+    let folders: Vec<_> = coordinators.map(|node| cluster.data_path(node.id)).collect();
+    for log in folders.iter().map(|folder| folder.join(LOG_FILE)) {
+        ensure!(!log.exists(), "{} exists; restore from it, or empty every data folder first", log.display());
+    }
+    let (secrets, bar) = (cluster.archive_secrets()?, ProgressBar::no_length());
+    let archive = nordlicht_archive::open(config, secrets.archive_key()?, &secrets.cluster())?;
+    let now = ClusterTime(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);
+    let Rebuilt { catalogue, complete_until, roster, settings } =
+        nordlicht_archive::rebuild(&archive, now, |files| {
+            bar.set_length(files as u64);
+            bar.inc(1);
+        })?;
+    bar.finish_and_clear();
+    ensure!(
+        catalogue.sealed_until <= now.window(),
+        "the archive has readings of the future; set this machine's clock"
+    );
+    let summary = format!(
+        "The archive has {} readings in {} files, and is complete up to {} s ago.",
+        catalogue.files().map(|file| file.seal.readings).sum::<u64>(),
+        catalogue.files().count(),
+        now.ms().saturating_sub(complete_until.start_ms()) / 1000
+    );
+    let founding = Founding {
+        nodes: cluster.spec.nodes.iter().map(|node| (node.id, node.info())).collect(),
+        roster,
+        settings: Settings { restored_to: None, ..settings },
+        archived: Some((catalogue, ClusterTime(complete_until.start_ms() * 1000))),
+    };
+    let mut bytes = MAGIC_AND_VERSION.to_vec();
+    ciborium::into_writer(&founding, &mut bytes)?;
+    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    let places = if folders.is_empty() { vec![cluster.path.clone()] } else { folders.clone() };
+    for folder in places {
+        let path = folder.join(FORM_CLUSTER);
+        let write = || {
+            fs::create_dir_all(&folder)?;
+            let mut file =
+                OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
+            file.write_all(&bytes).and_then(|()| file.sync_all())
+        };
+        write().with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    println!("{summary}");
+    if folders.is_empty() {
+        println!(
+            "Copy {} into the empty data folder of every coordinator.",
+            cluster.path.join(FORM_CLUSTER).display()
+        );
+    }
+    println!("Start all nodes. The cluster starts with the emergency stop on.");
+    Ok(())
+}
+
+/// None if the folder has no such file, or an ordinary one.
+pub fn founding(data: &Path) -> Result<Option<Founding>> {
+    let path = data.join(FORM_CLUSTER);
+    let bytes = match fs::read(&path) {
+        Ok(bytes) if bytes.starts_with(&MAGIC_AND_VERSION[..3]) => bytes,
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            return Err(error).context(path.display().to_string());
+        }
+        _ => return Ok(None),
+    };
+    let body =
+        bytes.split_last_chunk().filter(|(body, checksum)| crc32c::crc32c(body).to_le_bytes() == **checksum);
+    let founding =
+        body.and_then(|(body, _)| ciborium::from_reader(body.strip_prefix(&MAGIC_AND_VERSION)?).ok());
+    founding
+        .with_context(|| {
+            format!("{} is damaged; run `nordlicht rebuild` again, and copy it whole", path.display())
+        })
+        .map(Some)
+}

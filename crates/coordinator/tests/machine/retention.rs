@@ -1,0 +1,100 @@
+//! Sealed files expire, and move to the archive, as the limits say.
+
+use std::time::Duration;
+
+use nordlicht_coordinator::{Limits, Thresholds};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File};
+use nordlicht_core::{ClusterTime, Role};
+use nordlicht_wire::Window;
+
+use crate::world::{Devices, WALL_US, World, founding};
+
+const MINUTE_MS: u64 = 60_000;
+
+/// Periods are a minute long, and the first is sealed after 12.
+fn world(limits: Limits) -> World {
+    let mut world = World::start_with(
+        founding(3, 2, 6, 1),
+        Thresholds { period_windows: 300, limits, ..Thresholds::default() },
+    );
+    world.devices = Devices::Running;
+    world
+}
+
+fn catalogue(world: &World) -> &Catalogue {
+    &world.state.cluster.as_ref().unwrap().catalogue
+}
+
+fn kept_minutes(world: &World) -> usize {
+    catalogue(world).periods.len()
+}
+
+fn minutes(count: u64) -> Option<Duration> {
+    Some(Duration::from_secs(60 * count))
+}
+
+#[test]
+fn readings_go_at_their_age_and_no_sooner_for_a_leap_of_the_clocks() {
+    let mut world = world(Limits { age: minutes(17), ..Limits::default() });
+    world.run(21 * MINUTE_MS);
+    let before: Vec<_> = catalogue(&world).files().map(|file| file.id).collect();
+    assert!((6..=7).contains(&kept_minutes(&world)), "{}", kept_minutes(&world));
+    assert!(world.disks.values().flat_map(|disk| &disk.files).all(|id| before.contains(id)));
+
+    let nodes = Vec::from_iter(world.map().nodes.keys().copied());
+    nodes.iter().for_each(|node| world.kill(*node));
+    let cut = Window::of_ms((WALL_US + world.now) / 1000);
+    world.disks.values_mut().for_each(|disk| disk.silent_from = Some(cut));
+    (world.wall_steps_s, world.devices) = ([30 * 86_400; 3], Devices::Few);
+    nodes.iter().for_each(|node| world.boot(*node));
+    world.run(MINUTE_MS);
+    assert!(catalogue(&world).sealed_until > cut.plus(432_000), "the time has leapt");
+    assert!(catalogue(&world).kept_from <= before[0].until, "one minute has really passed");
+}
+
+#[test]
+fn the_fullest_gateway_decides_what_a_size_limit_keeps() {
+    // Each holds four of the six feeders: 2,400 bytes a minute.
+    let mut world = world(Limits { bytes: Some(10_000), ..Limits::default() });
+    world.run(20 * MINUTE_MS);
+    assert_eq!(kept_minutes(&world), 4);
+}
+
+#[test]
+fn files_leave_the_gateways_only_once_the_archive_has_them() {
+    let mut world = world(Limits { age: None, bytes: Some(10_000), archive_after: minutes(13) });
+    world.disks.values_mut().for_each(|disk| disk.archive_is_down = true);
+    world.run(20 * MINUTE_MS);
+    assert!(
+        kept_minutes(&world) >= 9
+            && catalogue(&world).files().all(|file| file.holders.len() == 2 && !file.is_archived())
+    );
+
+    world.disks.values_mut().for_each(|disk| disk.archive_is_down = false);
+    world.run(5000);
+    let files: Vec<File> = catalogue(&world).files().cloned().collect();
+    let (oldest, newest) = (&files[0], &files[files.len() - 1]);
+    assert!(files.iter().all(File::is_archived) && oldest.holders == [ARCHIVE] && newest.holders.len() == 3);
+    assert!(world.disks.values().all(|disk| !disk.files.contains(&oldest.id)));
+
+    let audit = |world: &mut World, stock| {
+        let edit = Edit {
+            basis: catalogue(world).version,
+            at: ClusterTime(0),
+            changes: vec![Change::Audited(stock)],
+        };
+        world.commit(&nordlicht_coordinator::state::Command::Catalogue(edit));
+        world.run(3000);
+        (catalogue(world).losses.len(), catalogue(world).file(newest.id).unwrap().is_archived())
+    };
+    assert_eq!(
+        audit(&mut world, ArchiveStock { missing: vec![oldest.id, newest.id], found: vec![] }),
+        (1, true)
+    );
+    assert_eq!(audit(&mut world, ArchiveStock { missing: vec![], found: vec![oldest.id] }), (0, true));
+
+    let fetched = |world: &World| world.disks.values().map(|disk| disk.fetched).sum::<usize>();
+    world.kill(Role::Gateway.node(0));
+    world.run(11 * MINUTE_MS);
+    assert_eq!(fetched(&world), 0, "what is archived is not copied again");
+}
