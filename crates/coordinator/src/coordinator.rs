@@ -119,6 +119,7 @@ impl Coordinator {
         self.floor = state.epochs.floor(self.me.index, self.boot);
         self.ceiling = self.ceiling.max(state.epochs.ceiling);
         self.state = state;
+        self.requests.on_state(&self.state);
         self.answer_requests(now, out);
         if let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.floor.is_some()) {
             self.founding = None;
@@ -269,7 +270,7 @@ impl Coordinator {
     fn answer_requests(&mut self, now: Mono, out: &mut Outbox) {
         let in_force = |voter| self.peers.recent(now, voter).map(|gossip| gossip.settings_in_force);
         let in_force = self.voters().majority(in_force).unwrap_or(0);
-        self.requests.answer(&self.state, in_force, out);
+        self.requests.answer(in_force, out);
     }
 
     fn on_member(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {

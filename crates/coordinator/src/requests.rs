@@ -39,6 +39,26 @@ struct Waiting {
     since: Mono,
     /// The order, and the map version that its sender has seen.
     order: Option<(Order, u64)>,
+    /// The settings that must be in force first, and the reply.
+    fate: Option<(u64, Result<Reply, Refusal>)>,
+}
+
+impl Waiting {
+    fn follow(&mut self, id: u64, state: &State) {
+        if self.fate.is_some() {
+            return;
+        }
+        self.fate = match (state.outcome(id), &self.order) {
+            (Some(done @ Ok(Reply::Done { map_version })), _) => {
+                Some((state.settings_version().min(*map_version), done.clone()))
+            }
+            (Some(outcome), _) => Some((0, outcome.clone())),
+            (None, Some((order, seen))) if state.supersedes(order, *seen) => {
+                Some((0, Err(Refusal::Superseded { map_version: state.map_version() })))
+            }
+            (None, _) => None,
+        };
+    }
 }
 
 enum Step {
@@ -69,6 +89,7 @@ impl Requests {
         self.waiting.retain(|_, waiting| now.since(waiting.since) < WAIT);
         let order =
             if let Request::Order(order) = &request { Some((order.clone(), proviso.seen)) } else { None };
+        let state = context.as_ref().map(|context| context.state);
         let step = context
             .ok_or(Refusal::Unavailable)
             .and_then(|context| self.judge(id, &token, request, proviso, context));
@@ -76,7 +97,9 @@ impl Requests {
             Ok(Step::Answer(reply)) => Ok(reply),
             Err(refusal) => Err(refusal),
             Ok(step) => {
-                self.waiting.insert((id, from), Waiting { since: now, order });
+                let mut waiting = Waiting { since: now, order, fate: None };
+                state.inspect(|state| waiting.follow(id, state));
+                self.waiting.insert((id, from), waiting);
                 return if let Step::Propose(command) = step { Some(command) } else { None };
             }
         };
@@ -84,20 +107,15 @@ impl Requests {
         None
     }
 
+    pub fn on_state(&mut self, state: &State) {
+        self.waiting.iter_mut().for_each(|((id, _), waiting)| waiting.follow(*id, state));
+    }
+
     /// Answers those whose fate is known. No controller commands on settings older than `in_force`.
-    pub fn answer(&mut self, state: &State, in_force: u64, out: &mut Outbox) {
+    pub fn answer(&mut self, in_force: u64, out: &mut Outbox) {
         self.waiting.retain(|&(id, aggregator), waiting| {
-            let reply = match (state.outcome(id), &waiting.order) {
-                (Some(Ok(Reply::Done { map_version })), _)
-                    if in_force < state.settings_version().min(*map_version) =>
-                {
-                    return true;
-                }
-                (Some(outcome), _) => outcome.clone(),
-                (None, Some((order, seen))) if state.supersedes(order, *seen) => {
-                    Err(Refusal::Superseded { map_version: state.map_version() })
-                }
-                (None, _) => return true,
+            let Some((_, reply)) = waiting.fate.take_if(|(needed, _)| *needed <= in_force) else {
+                return true;
             };
             out.send(aggregator, Message::Admin(AdminMessage::Reply { id, reply }));
             false

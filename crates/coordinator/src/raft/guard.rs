@@ -123,10 +123,9 @@ impl Guard {
 
     /// None while too few have answered. `seen_version` is the newest map that any node has shown, or 0.
     pub fn bar(&self, now: Mono, own: &Standing, seen_version: u64) -> Option<Bar> {
-        // A log that is not named yet may be a stranger's, so an empty coordinator takes none while logs differ.
+        // An empty coordinator can't tell which is the stranger, so it takes no log while they differ.
         let differs = |(_, one): &(Index, &Standing)| {
-            let mut others =
-                self.recent(now).map(|(_, other)| other).filter(|_| own.origin.is_none() && !one.named);
+            let mut others = self.recent(now).map(|(_, other)| other).filter(|_| own.origin.is_none());
             Origin::differ(own.origin, one.origin)
                 || others.any(|other| Origin::differ(one.origin, other.origin))
         };

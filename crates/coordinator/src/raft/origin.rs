@@ -87,7 +87,8 @@ pub fn judge(
     let unopposed =
         foreign.is_empty() && is_majority(1 + kin.len()) && (!patient || 1 + kin.len() >= configured.len());
     let vouched = kin.values().any(|other| other.trusted);
-    if own.named || is_majority(1 + alike) || unopposed || vouched {
+    // A log from a cluster of one needs no votes, so even a named one first gives the others time to object.
+    if own.named && !patient || is_majority(1 + alike) || unopposed || vouched {
         Verdict::Own
     } else {
         Verdict::Undecided

@@ -158,6 +158,8 @@ impl Order {
     /// Whether it can matter which of the two comes first.
     pub fn overlaps(&self, other: &Self) -> bool {
         match (self.subject(), other.subject()) {
+            // So that no stop has to wait for another.
+            (Subject::Stop, Subject::Stop) => self != other,
             (Subject::Region(None), Subject::Region(_)) | (Subject::Region(_), Subject::Region(None)) => true,
             (one, other) => one == other,
         }

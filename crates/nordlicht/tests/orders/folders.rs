@@ -71,3 +71,22 @@ fn a_released_strangers_log_is_refused_after_a_blackout_too() {
     cluster.start_all();
     assert_eq!(cluster.audit(), ["emergency stop"]);
 }
+
+#[test]
+fn the_log_of_an_earlier_cluster_with_the_same_keys_is_refused() {
+    let (_turn, mut cluster) = (turn(), Cluster::start(&spec()));
+    cluster.run("setpoint all --activation -1 --for-s 3600");
+    let coordinator = cluster.leader();
+    cluster.kill_all();
+    let trial = cluster.files(coordinator);
+    for node in cluster.nodes() {
+        let marker = (node.role == Role::Coordinator).then(|| ("form-cluster".to_owned(), Vec::new()));
+        cluster.put_files(node, &marker.into_iter().collect());
+    }
+    cluster.start_all();
+    cluster.run("emergency-stop");
+    cluster.kill(coordinator);
+    cluster.put_files(coordinator, &trial);
+    assert!(cluster.refuses_to_start(coordinator).contains("of another cluster"));
+    assert_eq!(cluster.audit(), ["emergency stop"]);
+}

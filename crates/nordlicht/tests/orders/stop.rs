@@ -1,10 +1,12 @@
 //! The emergency stop is always there.
 
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use nordlicht_aggregator::reply::Basis;
+use nordlicht_aggregator::reply::{Basis, Done};
 use nordlicht_core::Role;
 
-use crate::cluster::{Cluster, spec, turn};
+use crate::cluster::{Cluster, eventually, spec, turn};
 
 #[test]
 fn it_needs_no_aggregator() {
@@ -55,4 +57,28 @@ fn orders_work_in_every_step_of_a_rotation_of_tokens_and_certificates() {
         }
         assert!(!with_token(&cluster, &old_token));
     }
+}
+
+#[test]
+fn a_stream_of_other_orders_does_not_keep_it_out() {
+    let (_turn, cluster, done) = (turn(), Cluster::start(&spec()), AtomicBool::new(false));
+    let (client, given) = (cluster.client(), AtomicU32::new(0));
+    let post = |path| client.post::<Done>(path, "application/json", b"");
+    let stops: Vec<_> = std::thread::scope(|threads| {
+        for _ in 0..16 {
+            threads.spawn(|| {
+                while !done.load(Relaxed) {
+                    given.fetch_add(post("/v1/regions/all/arm").is_ok().into(), Relaxed);
+                }
+            });
+        }
+        let stop = || {
+            eventually("other orders", || (given.load(Relaxed) > 16).then_some(()));
+            post("/v1/emergency-stop").map(drop).map_err(|error| error.to_string())
+        };
+        let stops = [(); 16].map(|()| threads.spawn(stop)).map(|stop| stop.join().ok());
+        done.store(true, Relaxed);
+        stops.into()
+    });
+    assert_eq!(stops, vec![Some(Ok(())); 16]);
 }
