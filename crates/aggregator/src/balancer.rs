@@ -17,6 +17,8 @@ use crate::reply::activation;
 const ARRIVED_MS: u64 = 190;
 /// What arrives later is left out, and the coverage shows it.
 const OPEN_WINDOWS: u64 = 15;
+/// Just after a start, it has not heard every gateway or the commands in force. Other aggregators have these windows.
+const WARMING_WINDOWS: u64 = 5;
 
 #[derive(Default)]
 struct Open {
@@ -30,6 +32,7 @@ pub struct Balancer {
     open: BTreeMap<Window, Open>,
     /// Every window before it has had its first balance.
     next: Window,
+    first: Option<Window>,
 }
 
 impl Balancer {
@@ -62,7 +65,8 @@ impl Balancer {
         if first_new.plus(1) == due {
             self.open.entry(first_new).or_default().changed = true;
         }
-        self.open.retain(|window, _| window.plus(OPEN_WINDOWS) >= time.window());
+        let first = *self.first.get_or_insert(time.window().plus(WARMING_WINDOWS));
+        self.open.retain(|window, _| *window >= first.max(time.window().minus(OPEN_WINDOWS)));
         for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
             open.changed = false;
             let (balances, regions): (Vec<_>, Vec<_>) =

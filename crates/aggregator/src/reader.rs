@@ -183,9 +183,12 @@ impl<'a> Reader<'a> {
 
     fn row(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
         let found = match self.view.and_then(|view| view.found(start)).filter(|_| step == Step::Window) {
-            // The gateways publish totals again after a restart, but what an earlier life knew of reserves is on disk.
-            Some(mut in_memory) if self.view.is_some_and(|view| start <= view.started) => {
-                if let Some(chunk) = self.chunk(step, start)? {
+            // The gateways publish totals again after a restart, but balances from before it are only on disk.
+            Some(mut in_memory)
+                if in_memory.row.balances.is_empty()
+                    && self.view.is_some_and(|view| start < view.current) =>
+            {
+                if let Ok(Some(chunk)) = self.chunk(step, start) {
                     let (_, stored) = &chunk.rows[chunk.key.row_of(start)];
                     Arc::make_mut(&mut in_memory.row).revise_balances(&stored.balances);
                 }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod history;
+mod power;
 mod tokens;
 mod windows;
 mod world;

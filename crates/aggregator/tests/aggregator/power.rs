@@ -1,0 +1,79 @@
+//! A region's megawatts: at every step, across a restart, and from the other aggregator.
+
+use nordlicht_aggregator::Reader;
+use nordlicht_aggregator::client::Scope;
+use nordlicht_aggregator::reply::{Aggregate, Step};
+use nordlicht_core::message::power::{ClassPower, FeederPower, Headroom, PowerMessage};
+use nordlicht_core::{Message, Role};
+
+use crate::world::{SIZES, World};
+
+/// Half of feeder 3's devices have reported. Its region is asked for an activation of 0.5.
+fn run_s(world: &mut World, seconds: u64) {
+    let headroom = |up_w| Headroom { up_w, down_w: 2 * up_w };
+    let batteries =
+        ClassPower { offered: headroom(1_000_000), following: headroom(800_000), delivered_w: 390_000 };
+    let classes = [batteries, ClassPower::default(), ClassPower::default(), ClassPower::default()];
+    for _ in 0..5 * seconds {
+        let (window, heard_eighths, known_eighths) = (world.window().minus(1), 8 * SIZES[3], 4 * SIZES[3]);
+        let power = FeederPower {
+            feeder: 3,
+            window,
+            heard_eighths,
+            known_eighths,
+            classes,
+            ..FeederPower::default()
+        };
+        for index in 0..2 {
+            world.deliver(Role::Gateway.node(1), index, Message::Power(PowerMessage::Feeders(vec![power])));
+        }
+        world.run_s(0.2);
+    }
+}
+
+fn read(world: &World, index: usize, step: Step, (from_s, to_s): (u64, u64)) -> Vec<Aggregate> {
+    let (view, shelf) = (world.view(index), &world.replicas[index].as_ref().unwrap().shelf);
+    let region = view.select(Scope::Regions, &[1]).unwrap();
+    let windows = Reader::new(shelf, &view)
+        .windows(&region, step, World::span(from_s, to_s), usize::MAX)
+        .unwrap()
+        .windows;
+    assert_eq!(windows.len() as u64, (to_s - from_s) * 5 / step.windows());
+    windows
+}
+
+fn assert_known(world: &World, index: usize, seconds: (u64, u64)) {
+    for window in Step::ALL.into_iter().flat_map(|step| read(world, index, step, seconds)) {
+        let figures = [window.reserve_up_w, window.reserve_down_w, window.asked_w, window.delivered_w];
+        assert_eq!(figures, [8e5, 16e5, 5e5, 39e4].map(Some), "{window:?}");
+        assert_eq!(window.class_balance.unwrap().battery.delivered_w, 39e4);
+        assert!((0.49..0.5).contains(&window.headroom_coverage.unwrap()), "{window:?}");
+    }
+}
+
+#[test]
+fn they_outlast_a_restart_and_memory_and_come_from_the_other_aggregator() {
+    let mut world = World::after(2.0);
+    world.holder = Some(0);
+    run_s(&mut world, 130);
+    assert_known(&world, 0, (60, 120));
+    world.kill(0);
+    run_s(&mut world, 120);
+    world.start(0);
+    run_s(&mut world, 60);
+    assert_known(&world, 0, (60, 300));
+    run_s(&mut world, 800);
+    assert_known(&world, 0, (60, 300));
+}
+
+#[test]
+fn silent_devices_are_no_reserve_and_a_time_without_aggregators_is_unknown() {
+    let mut world = World::after(20.0);
+    let figures = |window: &Aggregate| [window.headroom_coverage, window.reserve_up_w, window.asked_w];
+    assert_eq!(figures(&read(&world, 0, Step::Second, (10, 11))[0]), [Some(0.0), Some(0.0), None]);
+    (0..2).for_each(|index| world.kill(index));
+    run_s(&mut world, 10);
+    world.start(0);
+    run_s(&mut world, 60);
+    assert_eq!(figures(&read(&world, 0, Step::Second, (25, 26))[0]), [None; 3]);
+}
