@@ -47,5 +47,6 @@ The first version scrambled a device's number with an invertible hash. It was dr
 the order of ids, and the simulator and the record know devices by seat. So each feeder's ids now rise with its seats, spread over all
 32 bits and mixed among the other feeders'. To the servers that is any set of ids.
 
-A key in the cluster file could have founded the cluster with them. It would have served only drills, and 20 million runs don't fit
-the one message that founds a cluster. The drill enrols through the API, as an operator does.
+The drill enrols them through the API, as an operator does. Founding the cluster with them would not do in general: 20 million runs don't fit
+the one message that founds it. But with `history`, all 180 past minutes of a trial then stayed stale, since they held readings of devices that
+were not enrolled yet. So the cluster file takes `ids` for up to a million devices, and a drill with a past uses that.

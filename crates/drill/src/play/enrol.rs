@@ -1,4 +1,4 @@
-//! Enrols a fleet with scattered ids through the API, as an operator would. A cluster is founded only with numbered ones.
+//! Enrols a fleet with scattered ids through the API, as an operator would.
 
 use std::fmt::Write;
 

@@ -11,7 +11,7 @@ use nordlicht_aggregator::client::{Client, Scope};
 use nordlicht_aggregator::reply::{Aggregate, Placements, Status};
 use nordlicht_record::servers::Published;
 use nordlicht_record::{Micros, SECOND, TableWriter};
-use nordlicht_scenario::{Fleet, Ids};
+use nordlicht_scenario::Fleet;
 use nordlicht_wire::{FeederId, RegionId, Window};
 
 use super::Setup;
@@ -58,7 +58,8 @@ impl Watch {
             std::thread::spawn(move || watcher.follow_regions());
         }
         let table = TableWriter::create(&setup.folders.record)?;
-        let enrolled_from = if fleet.ids == Ids::Scattered { Window::NEVER } else { Window(1) };
+        let enrolled_from =
+            if crate::rig::enrols(&setup.script.scenario) { Window::NEVER } else { Window(1) };
         Ok(Self { client, regions: fleet.regions, heard, eager, table, windows_seen: None, enrolled_from })
     }
 

@@ -43,10 +43,19 @@ pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
     }
 }
 
+/// Whether the fleet is enrolled once the cluster is up. One with a past must have been there from the start.
+pub fn enrols(scenario: &Scenario) -> bool {
+    scenario.fleet.ids == Ids::Scattered && scenario.history.is_none()
+}
+
 fn fleet(scenario: &Scenario) -> Fleet {
-    // Scattered ids are enrolled once the cluster is up.
-    let founded = |size| if scenario.fleet.ids == Ids::Scattered { 0 } else { size };
-    Fleet::numbered(scenario.fleet.sizes().into_iter().map(founded).collect(), scenario.fleet.regions)
+    let fleet = &scenario.fleet;
+    if enrols(scenario) {
+        return Fleet::numbered(vec![0; fleet.feeders.len()], fleet.regions);
+    }
+    let ids =
+        (fleet.ids == Ids::Scattered).then(|| (0..fleet.devices).map(|device| fleet.id(device)).collect());
+    Fleet { ids, ..Fleet::numbered(fleet.sizes(), fleet.regions) }
 }
 
 /// Keeps a second `drill` or `up` out of the folder, for as long as the returned file is open.

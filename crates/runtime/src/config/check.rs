@@ -13,6 +13,8 @@ use toml::Spanned;
 use super::{ClusterSpec, Fleet, NodeSpec, Retention};
 use crate::files::Source;
 
+/// They are in every coordinator's config, and in one entry of the log.
+const MAX_FOUNDING_IDS: usize = 1_000_000;
 /// A seat's index has three bytes on the wire.
 const MAX_FEEDER_SIZE: u32 = 1 << 24;
 
@@ -168,6 +170,16 @@ impl Fleet {
         require(sizes.iter().try_fold(0u32, |sum, &size| sum.checked_add(size)).is_some(), || {
             format!("a fleet has at most {} devices", u32::MAX)
         })?;
+        if let Some(ids) = &self.ids {
+            let (devices, distinct) =
+                (sizes.iter().sum::<u32>() as usize, ids.iter().collect::<BTreeSet<_>>().len());
+            require(devices <= MAX_FOUNDING_IDS, || {
+                format!("`ids` lists at most {MAX_FOUNDING_IDS} devices; add more with `nordlicht enrol`")
+            })?;
+            require(ids.len() == devices && distinct == devices, || {
+                format!("`ids` has {} entries, {distinct} of them distinct, for {devices} devices", ids.len())
+            })?;
+        }
         require(self.limit_w_per_device != Some(0), || "`limit_w_per_device` must be above 0".into())
     }
 }

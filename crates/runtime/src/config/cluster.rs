@@ -4,9 +4,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use nordlicht_core::roster::{Roll, Run};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Roster, Settings};
-use nordlicht_wire::RegionId;
+use nordlicht_wire::{DeviceId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use super::{ArchiveConfig, ConcentratorConfig};
@@ -89,6 +90,8 @@ pub struct Fleet {
     pub devices: Option<u32>,
     /// In place of `devices`: how many each feeder has.
     pub sizes: Option<Vec<u32>>,
+    /// In place of numbers from 0: every device's id, in the order of feeders.
+    pub ids: Option<Vec<DeviceId>>,
     /// A feeder's load limit for each enrolled device.
     pub limit_w_per_device: Option<u32>,
 }
@@ -96,7 +99,7 @@ pub struct Fleet {
 impl Fleet {
     pub fn numbered(sizes: Vec<u32>, regions: RegionId) -> Self {
         let feeders = u16::try_from(sizes.len()).unwrap_or(u16::MAX);
-        Self { regions, feeders, devices: None, sizes: Some(sizes), limit_w_per_device: None }
+        Self { regions, feeders, devices: None, sizes: Some(sizes), ids: None, limit_w_per_device: None }
     }
 
     /// The number of devices on each feeder.
@@ -107,7 +110,22 @@ impl Fleet {
     }
 
     pub fn roster(&self) -> Roster {
-        Roster::numbered(&self.feeder_sizes(), self.regions)
+        let numbered = Roster::numbered(&self.feeder_sizes(), self.regions);
+        let Some(ids) = &self.ids else { return numbered };
+        let seats = |&run: &Run| {
+            let first_device = move |seat| ids[(run.first_device + seat) as usize];
+            (0..run.count).map(move |seat| Run {
+                first_seat: seat,
+                first_device: first_device(seat),
+                count: 1,
+                ..run
+            })
+        };
+        let roll = |roll: &Roll| Roll {
+            region: roll.region,
+            runs: roll.runs.iter().flat_map(seats).collect::<Vec<_>>().into(),
+        };
+        Roster::new(numbered.version, numbered.feeders().iter().map(roll).collect())
     }
 
     pub fn settings(&self, droop: Droop) -> Settings {

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use nordlicht_record::{Micros, SECOND};
-use nordlicht_scenario::{Ids, MAX_DRAIN_S};
+use nordlicht_scenario::MAX_DRAIN_S;
 use nordlicht_wire::{WINDOW_MS, Window};
 
 use super::Drill;
@@ -60,7 +60,7 @@ impl Drill<'_> {
         trouble(self, Health::Ready).map_or(Ok(()), |cause| bail!("the cluster did not come up: {cause}"))?;
 
         self.set_laws()?;
-        if self.scenario.fleet.ids == Ids::Scattered {
+        if crate::rig::enrols(self.scenario) {
             self.enrol()?;
         }
         self.crew.give(Cue::Attach);
