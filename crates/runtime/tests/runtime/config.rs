@@ -15,6 +15,7 @@ fn load(text: &str) -> anyhow::Result<ClusterSpec> {
 fn a_mistake_in_the_cluster_file_is_named_with_its_line() {
     let mistakes = [
         ("regions = 12", "regoins = 12", "unknown field `regoins`", "regions = 12"),
+        ("regions = 12", "regions = 12\nids = [7, 7]", "`ids` has 2 entries, 1 of them distinct", "[fleet]"),
         ("regions = 12", "regions = 0", "`regions` (0) must be", "[fleet]"),
         ("full_mhz = 200", "full_mhz = 20", "must exceed", "[droop]"),
         ("readings_age_s = 604_800", "readings_age_s = 5", "at least 600", "[retention]"),
