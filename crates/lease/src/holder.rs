@@ -10,13 +10,10 @@ use nordlicht_wire::RegionId;
 use crate::tenure::Tenure;
 use crate::{Contact, RENEW, RoundTrips, TERM};
 
-/// How often a claim, or a renewal that is overdue, is repeated.
-const RETRY: Duration = Duration::from_millis(15);
-/// With half as much again, an overdue renewal is still noticed before the next one goes, which would put off a
-/// takeover by [`RENEW`].
+/// With a longer one, commands begin to lack the time to reach slow devices.
 const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(32);
 /// If the newest answered request is older, commands get too little of the lease to reach slow devices.
-const USABLE_AGE: Duration = Duration::from_millis(200);
+const USABLE_AGE: Duration = Duration::from_millis(100);
 /// How long each standby gives the one before it in line.
 const TURN: Duration = Duration::from_millis(20);
 /// The same where no coordinator remembers a holder: controllers that start together become able a little apart.
@@ -136,16 +133,12 @@ impl Holder {
         assert!(map.settings.version >= self.settings, "the settings went back");
         // An order succeeds only when the coordinators have seen that the holder has it.
         let has_news = std::mem::replace(&mut self.settings, map.settings.version) < self.settings;
-        let mut interval = if has_news { Duration::ZERO } else { RENEW };
+        let mut is_due = has_news || self.last_sent.is_none_or(|sent| now.since(sent) >= RENEW);
         for (region, tenure) in (0..=RegionId::MAX).zip(&mut self.tenures) {
             let wait = |last_holder| wait_in_line(self.me, map, region, last_holder);
-            if tenure.expire(now) || tenure.claim(now, able(region), &self.voters, wait) {
-                interval = Duration::ZERO;
-            } else if tenure.is_anxious(now) {
-                interval = interval.min(RETRY);
-            }
+            is_due |= tenure.expire(now) || tenure.claim(now, able(region), &self.voters, wait);
         }
-        if self.last_sent.is_none_or(|sent| now.since(sent) >= interval) {
+        if is_due {
             self.send(now, map, able, out);
         }
     }

@@ -17,15 +17,15 @@ use nordlicht_wire::MAX_DRIFT_PPM;
 
 /// How long a promise stands, on the coordinator's clock, from the latest moment at which its request can have been
 /// sent. It sets the time that a takeover needs.
-pub const PROMISE: Duration = Duration::from_millis(400);
+pub const PROMISE: Duration = Duration::from_millis(220);
 /// How long the holder relies on it, from the request, on a clock that may be as slow as the other is fast.
 pub const TERM: Duration = PROMISE.saturating_sub(drift(PROMISE));
 /// Outlasts, on any clock, a promise that another clock is timing.
 pub const SIT_OUT: Duration = PROMISE.saturating_add(drift(PROMISE));
 /// How often a holder renews, and a standby looks.
-pub const RENEW: Duration = Duration::from_millis(50);
+pub const RENEW: Duration = Duration::from_millis(20);
 /// A coordinator grants nothing to a request whose stamp is older.
-pub const STAMP_LIFE: Duration = Duration::from_millis(300);
+pub const STAMP_LIFE: Duration = Duration::from_millis(160);
 /// How long a holder may take to fetch new settings, before its renewals are refused.
 pub const SETTINGS_GRACE: Duration = Duration::from_secs(1);
 

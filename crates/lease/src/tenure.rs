@@ -129,13 +129,4 @@ impl Tenure {
         self.phase = Phase::Claiming { epoch: self.last_claimed, since: now };
         true
     }
-
-    /// Whether the next request should not wait for the usual interval.
-    pub fn is_anxious(&self, now: Mono) -> bool {
-        match self.phase {
-            Phase::Watching => false,
-            Phase::Claiming { .. } => true,
-            Phase::Holding(lease) => lease.until.since(now) < STAMP_LIFE,
-        }
-    }
 }

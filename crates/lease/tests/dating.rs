@@ -31,7 +31,7 @@ fn a_promise_outlasts_the_lease_and_not_by_the_delay() {
         let clock = |true_us: f64| (true_us * grantors_rate) as u64;
         // Only the first request is prompt.
         for (round, at) in (1000 * MS..11_000 * MS).step_by(250_000).enumerate() {
-            let (at, delay) = (at as f64, if round == 0 { 0.0 } else { rng.random_range(0.0..240e3) });
+            let (at, delay) = (at as f64, if round == 0 { 0.0 } else { rng.random_range(0.0..100e3) });
             let sent = 7_000_000_000 + (at * holders_rate) as u64;
             let end = renew(&mut grantor, sent, clock(at), clock(at + delay));
             assert!(end >= clock(at + TERM.as_micros() as f64 / holders_rate));
@@ -44,5 +44,5 @@ fn a_promise_outlasts_the_lease_and_not_by_the_delay() {
 fn a_clock_that_stood_still_shortens_no_later_promise() {
     let mut grantor = Grantor::new(Mono(0), 1);
     renew(&mut grantor, 100 * MS, 1000 * MS, 1000 * MS);
-    assert_eq!(renew(&mut grantor, 150 * MS, 3000 * MS, 3000 * MS), 3400 * MS);
+    assert_eq!(renew(&mut grantor, 150 * MS, 3000 * MS, 3000 * MS), 3220 * MS);
 }

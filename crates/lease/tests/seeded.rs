@@ -216,7 +216,7 @@ fn no_fault_gives_a_region_two_holders_and_every_one_heals() {
 }
 
 #[test]
-fn a_takeover_leaves_50_ms_for_the_first_command() {
+fn a_takeover_takes_at_most_250_ms() {
     for seed in 0..120 {
         let mut world = World::new(seed, 3, 1);
         world.run(1000 + seed);
@@ -229,13 +229,13 @@ fn a_takeover_leaves_50_ms_for_the_first_command() {
             1 => world.unable = BTreeSet::from([old]),
             _ => world.deaf = BTreeSet::from([Role::Controller.node(old)]),
         }
-        world.run(450);
+        world.run(250);
         assert!(world.holder(0).is_some_and(|new| new.0 != old && new.1 > epoch), "seed {seed}");
     }
 }
 
 #[test]
-fn jitter_and_loss_leave_200_ms_to_accept_a_command() {
+fn jitter_and_loss_cost_no_lease_and_leave_time_to_accept_a_command() {
     let mut world = World::new(1, 2, 1);
     world.run(1000);
     let first = world.holder(0).unwrap();
@@ -243,10 +243,12 @@ fn jitter_and_loss_leave_200_ms_to_accept_a_command() {
     for _ in 0..300 {
         let node = world.any_node();
         world.pause(node, 100);
-        for _ in 0..40 {
+        for step in 0..40 {
             world.run(5);
             let (clock, holder) = &world.holders[usize::from(first.0)];
-            let lease = holder.held(0, clock.read(world.now + 200 * MS));
+            // A paused holder signs nothing, and renews when it wakes.
+            let needed_ms = if node == Role::Controller.node(first.0) && step < 25 { 0 } else { 140 };
+            let lease = holder.held(0, clock.read(world.now + needed_ms * MS));
             assert_eq!(lease.map(|lease| lease.epoch), Some(first.1));
         }
     }
@@ -273,9 +275,9 @@ fn a_handover_waits_for_a_calm_moment_but_not_for_ever() {
     world.run(1000);
     let first = world.holder(0).unwrap();
     world.map.nodes.get_mut(&Role::Controller.node(first.0)).unwrap().state = NodeState::Draining;
-    for round in 0..16 {
-        world.run(300);
-        assert!(round > 12 || world.holder(0) == Some(first), "round {round}");
+    for round in 0..32 {
+        world.run(150);
+        assert!(round > 25 || world.holder(0) == Some(first), "round {round}");
         let (clock, holder) = &mut world.holders[usize::from(first.0)];
         holder.postpone_handover(clock.read(world.now));
     }

@@ -11,7 +11,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(20);
 /// Three probes lost in a row. It adds to a lease's term in a takeover.
 const SILENCE: Duration = Duration::from_millis(70);
 /// A command that travels longer has expired at most devices.
-const USABLE_ROUND_TRIP: Duration = Duration::from_millis(250);
+const USABLE_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// With a longer one the loop's deadline is at risk, and a controller with a quicker link should take over.
 const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(28);
 /// A link that loses two probes in a row, and again within this, is not prompt until it has lost none for as long.
