@@ -113,13 +113,14 @@ impl<'a> Aggregates<'a> {
                 last.insert((scope, row.window, row.aggregator), row);
             }
         }
-        let can_settle = health.can_settle(crate::throughput::ended(self.record));
-        self.check_final(last.into_values().collect(), can_settle, findings);
+        self.check_final(last.into_values().collect(), health, findings);
         self.check_live(health, findings);
     }
 
-    /// Afterwards every window must be there. If the cluster `can_settle`, it has every acked reading and says so.
-    fn check_final(&self, rows: Vec<&Published>, can_settle: bool, findings: &mut Findings) {
+    /// Afterwards every window must be there. If the cluster can settle, it has every acked reading and says so.
+    fn check_final(&self, rows: Vec<&Published>, health: &Health, findings: &mut Findings) {
+        let can_settle = health.can_settle(crate::throughput::ended(self.record));
+        let may_be_stale = !can_settle || health.stays_out_of_touch();
         // Whether some answer was not stale.
         let mut answers: FxHashMap<_, bool> = FxHashMap::default();
         for row in rows {
@@ -127,7 +128,7 @@ impl<'a> Aggregates<'a> {
             let incomplete = can_settle && row.readings < truth.acked;
             // One that admits to being out of touch is no lie, but neither does it publish the window.
             if !(incomplete && row.stale) {
-                *answers.entry((Scope::of(row), row.window)).or_default() |= !(can_settle && row.stale);
+                *answers.entry((Scope::of(row), row.window)).or_default() |= may_be_stale || !row.stale;
                 findings.add(Kind::WrongTotals, incomplete.into(), self.windows.start(row.window), || {
                     format!("{}, after the run: {}", source(row), counts(row, &truth))
                 });

@@ -58,19 +58,16 @@ pub fn check(record: &Record, health: &Health, evidence: Evidence, slack: Micros
     check_pages(record, health, slack, findings);
 }
 
-/// The longest time for which no aggregator said that every feeder has two copies.
+/// The longest time for which no aggregator said that every feeder has two copies, until the last claim.
 pub fn longest_on_one_copy(record: &Record) -> Micros {
     let mut claims: Vec<_> = record.claims.iter().filter(|claim| claim.at_us >= 0).collect();
     claims.sort_by_key(|claim| claim.at_us);
     let (mut longest, mut since) = (0, None);
     for claim in claims {
-        if !claim.one_copy.0.is_empty() {
-            since.get_or_insert(claim.at_us);
-        } else if let Some(since) = since.take() {
-            longest = longest.max(claim.at_us - since);
-        }
+        longest = since.map_or(longest, |since| longest.max(claim.at_us - since));
+        since = since.or(Some(claim.at_us)).filter(|_| !claim.one_copy.0.is_empty());
     }
-    if since.is_some() { Micros::MAX } else { longest }
+    longest
 }
 
 /// The listed readings that were acked, unless they are so old that a gateway may have dropped its copy since.
@@ -119,7 +116,13 @@ impl Seen {
             let before = claims.iter().filter(|claim| claim.at_us < outage.until);
             let old: BTreeSet<_> = before.filter_map(|claim| pid(claim)).collect();
             let booted = claims.iter().find(|claim| pid(claim).is_some_and(|pid| !old.contains(&pid)));
-            (outage.until, booted.map_or(NEVER, |claim| claim.asked_us).min(outage.from + NOTICE + slack))
+            (
+                outage.until,
+                booted
+                    .map_or(NEVER, |claim| claim.asked_us)
+                    .max(outage.down_from)
+                    .min(outage.down_from + NOTICE + slack),
+            )
         });
         let former_disks: Vec<_> = outages.collect();
         let down: Spans = former_disks.iter().map(|&(restart, shows)| (shows, restart)).collect();
@@ -194,7 +197,7 @@ fn check_pages(record: &Record, health: &Health, slack: Micros, findings: &mut F
         acked.entry((reading.feeder, reading.seat)).and_modify(|all| all.push(reading));
     }
     let unnoticed: Spans =
-        health.gateway_outages().map(|it| (it.from, it.until.min(it.from + NOTICE + slack))).collect();
+        health.gateway_outages().map(|it| (it.from, it.until.min(it.down_from + NOTICE + slack))).collect();
     let judged = |page: &&Page| {
         !page.stale
             && page.from_window >= record.run.retained_from_window

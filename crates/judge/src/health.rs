@@ -89,6 +89,8 @@ pub fn gateways_gone(run: &Run) -> impl Iterator<Item = (u16, Micros)> {
 pub struct Outage {
     pub gateway: u16,
     pub from: Micros,
+    /// It was surely down from then on. Of a fault from outside, only the end is sure.
+    pub down_from: Micros,
     /// Its restart.
     pub until: Micros,
     /// It came back with less on its disk.
@@ -104,7 +106,14 @@ pub fn gateway_outages(run: &Run) -> impl Iterator<Item = Outage> {
         Role::Gateway.nodes(run).filter(|node| node.is_among(&fault.nodes)).map(|node| {
             let (from, until) = span_for(fault, node);
             let (damaged, unnoticed) = (damages_disk(fault, node), fault.disk.as_deref() == Some("corrupt"));
-            Outage { gateway: node.1, from, until, damaged, unnoticed }
+            Outage {
+                gateway: node.1,
+                from,
+                down_from: if fault.outside { until } else { from },
+                until,
+                damaged,
+                unnoticed,
+            }
         })
     })
 }
@@ -320,6 +329,14 @@ impl<'a> Health<'a> {
     /// Whether the scenario leaves enough for every window to become whole after `ended`.
     pub fn can_settle(&self, ended: Micros) -> bool {
         !self.no_saving.lasting_longer_by(RECOVERY).contains(ended)
+    }
+
+    /// Whether a gateway may still be saving readings of which an aggregator doesn't hear.
+    pub fn stays_out_of_touch(&self) -> bool {
+        let aggregators = || Role::Aggregator.nodes(self.run);
+        self.faults().filter(|fault| fault.until_us.is_none()).any(|fault| {
+            Role::Gateway.nodes(self.run).any(|gateway| aggregators().all(|it| drops(fault, gateway, it)))
+        })
     }
 
     pub fn gateway_outages(&self) -> impl Iterator<Item = Outage> {

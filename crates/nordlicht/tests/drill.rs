@@ -154,6 +154,22 @@ fn a_site_is_cut_off_and_then_loses_power() {
 }
 
 #[test]
+fn the_past_of_a_site_that_stays_dead_is_copied_again() {
+    let (_turn, folder) = (turn(), in_three_sites("[[fault]]\nat = 1\ndo = 'kill'\nnode = 'site:1'\n"));
+    let (folder, path) = (folder.path(), folder.path().join("s.toml"));
+    let history = "history = { hours = 1, every_s = 30 }\nrepair_after_s = 1\n";
+    fs::write(&path, history.to_owned() + &fs::read_to_string(&path).unwrap()).unwrap();
+    assert_safe_and_live(folder, &nordlicht(folder, "drill s.toml --out out").output().unwrap());
+    let report = json(&folder.join("out/report.json"));
+    let [history, copied] = ["history_bytes", "copied_bytes"].map(|key| report[key].as_u64().unwrap());
+    assert!(history > 900 * 120 && copied > history / 3, "{history} {copied}");
+    assert_eq!(
+        fs::read_to_string(folder.join("out/logs/gateway-1.log")).unwrap().matches("started").count(),
+        1
+    );
+}
+
+#[test]
 fn every_server_loses_power() {
     assert_eq!(
         play(&[fault(2.0, 3.0, "do = 'kill'; node = 'all'")])[0]["nodes"].as_array().unwrap().len(),
@@ -181,7 +197,9 @@ fn faults_overlap_and_find_their_nodes_without_an_aggregator() {
 fn a_host_loses_power_and_rejoins() {
     let _turn = turn();
     let folder = scenario(&fault(2.0, 5.0, "do = 'kill'; node = 'gateway:2'; outside = true"));
-    let folder = folder.path();
+    let (folder, path) = (folder.path(), folder.path().join("s.toml"));
+    let history = "history = { hours = 0.1, every_s = 5 }\n";
+    fs::write(&path, history.to_owned() + &fs::read_to_string(&path).unwrap()).unwrap();
     // Addresses of its own keep the fixed ports clear of any other run on this machine.
     let [.., high, low] = std::process::id().to_be_bytes();
     let hosts = format!(

@@ -106,6 +106,8 @@ pub struct Fault {
     pub delay_ms: Option<f64>,
     /// For `kill`: `intact`, `empty`, `old`, `torn` or `corrupt`.
     pub disk: Option<String>,
+    /// Something else carried it out, at some time between its start and its end.
+    pub outside: bool,
     /// Why it could not be carried out.
     pub failed: Option<String>,
 }

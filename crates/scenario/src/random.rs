@@ -12,10 +12,12 @@ pub fn random_scenario(seed: u64, devices: u32) -> String {
     author.line(format!(
         "# nordlicht scenario --seed {seed} --devices {devices}\nseed = {seed}\nduration_s = {DURATION_S}"
     ));
-    author.cluster_and_fleet(devices);
+    author.history(seed);
+    author.cluster_and_fleet(seed, devices);
     author.meters(seed);
     author.grid();
     author.island(seed);
+    author.site_fault(seed);
     // Faults gather around a few moments, so that they overlap and strike during each other's recovery.
     for _ in 0..author.whole(1..=2) {
         let moment = author.real(1.0..=8.0);
@@ -35,6 +37,7 @@ struct Shape {
     feeders: u32,
     regions: u32,
     bundled: bool,
+    in_sites: bool,
     /// Some meters may lie, so all device faults together must leave most of each region alone.
     liars: bool,
 }
@@ -53,7 +56,16 @@ impl Author {
         Self { draws, drawn: 0, text: String::new(), shape: Shape::default(), spent: Vec::new() }
     }
 
-    fn cluster_and_fleet(&mut self, devices: u32) {
+    fn history(&mut self, seed: u64) {
+        let mut author = Self::new(Draws::new(seed, "history"));
+        if author.chance(0.25) {
+            let (hours, every_s) = author.pick(&[(0.02, 0.2), (0.5, 7.0), (6.0, 60.0)]);
+            self.line(format!("history = {{ hours = {hours:?}, every_s = {every_s:?} }}"));
+            self.line(format!("repair_after_s = {}", author.pick(&[0, 1, 3, 600])));
+        }
+    }
+
+    fn cluster_and_fleet(&mut self, seed: u64, devices: u32) {
         let roles = vec![
             ("gateway", self.pick(&[2, 3, 3, 3, 4, 5])),
             ("aggregator", self.pick(&[1, 2, 2, 2, 3])),
@@ -63,11 +75,23 @@ impl Author {
         ];
         self.line("\n[cluster]");
         roles.iter().for_each(|(role, count)| self.line(format!("{role}s = {count}")));
+        let mut author = Self::new(Draws::new(seed, "sites"));
+        let in_sites = roles[0].1 >= 3 && author.chance(0.4);
+        if in_sites {
+            self.line(format!("sites = 3\nsite_rtt_ms = {}", author.pick(&[1, 6, 6, 10])));
+        }
         let regions = self.whole(1..=3);
         let feeders = regions * self.whole(5..=8);
         self.line(format!("\n[fleet]\ndevices = {devices}\nfeeders = {feeders}\nregions = {regions}"));
-        self.shape =
-            Shape { roles, devices, feeders, regions, bundled: self.chance(0.75), liars: self.chance(0.25) };
+        self.shape = Shape {
+            roles,
+            devices,
+            feeders,
+            regions,
+            in_sites,
+            bundled: self.chance(0.75),
+            liars: self.chance(0.25),
+        };
         if !self.shape.bundled {
             self.line("access = \"direct\"");
         }
@@ -135,6 +159,32 @@ impl Author {
         }
     }
 
+    fn site_fault(&mut self, seed: u64) {
+        let mut author = Self::new(Draws::new(seed, "site fault"));
+        if !self.shape.in_sites || author.chance(0.25) {
+            return;
+        }
+        let (site, action) =
+            (author.below(3), author.pick(&["kill", "kill", "kill", "cut", "cut", "stop", "pause"]));
+        let loses = action == "kill" && author.chance(0.7);
+        // Some aggregator must be left to read the windows from.
+        let for_good = loses && self.shape.roles[1].1 > 1 && author.chance(0.4);
+        // Disks are lost first of all, since other faults might have forced both copies into this site.
+        let at = author.real(if loses { 0.5..=1.0 } else { 1.0..=8.0 });
+        author.heading(at, action, !for_good);
+        author.line(format!("node = \"site:{site}\""));
+        if action == "cut" {
+            let others = [1, 2].map(|step| format!("site:{}", (site + step) % 3));
+            let (others, direction) =
+                (&others[..author.pick(&[1, 2, 2])], author.pick(&["both", "both", "in", "out"]));
+            author.line(format!("from = {others:?}\ndirection = \"{direction}\""));
+        } else if loses && !for_good {
+            author.line("disk = \"empty\"");
+        }
+        self.spent.extend(self.shape.roles.iter().filter(|_| loses).map(|role| role.0.to_owned()));
+        self.text += &author.text;
+    }
+
     fn node_fault(&mut self, at: f64) {
         let role = self.pick(&[0, 0, 0, 1, 2, 2, 3, 4, 4]);
         let (role, count) = self.shape.roles[role];
@@ -187,6 +237,7 @@ impl Author {
             "coordinator"
                 if self.chance(0.35)
                     && !self.text.contains("coordinator:")
+                    && !self.text.contains("site:")
                     && !self.text.contains("\"all\"") =>
             {
                 "follower".into()
@@ -313,13 +364,17 @@ mod tests {
 
     #[test]
     fn every_seed_is_valid_and_every_fault_turns_up() {
-        let mut seen = BTreeSet::new();
+        let (mut seen, mut on_sites, mut with_history) = (BTreeSet::new(), BTreeSet::new(), 0);
         for seed in 0..1000 {
             let text = random_scenario(seed, 1000);
             let scenario =
                 Scenario::parse(&text, Path::new("x")).unwrap_or_else(|error| panic!("{text}{error}"));
             seen.extend(scenario.faults.iter().map(|fault| fault.name()));
+            let of_site = scenario.faults.first().filter(|_| text.contains("site:"));
+            on_sites.extend(of_site.map(|fault| (fault.name(), fault.until.is_some())));
+            with_history += u32::from(scenario.history.is_some());
         }
         assert_eq!(seen.len(), 18, "{seen:?}");
+        assert!(on_sites.len() == 5 && with_history > 100, "{on_sites:?}");
     }
 }

@@ -30,7 +30,6 @@ struct Status {
     nodes: Vec<Node>,
     regions: Vec<Region>,
     one_copy: Vec<FeederId>,
-    #[serde(default)]
     no_copy: Vec<FeederId>,
     losses: Vec<Loss>,
 }

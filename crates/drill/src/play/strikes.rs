@@ -48,7 +48,11 @@ impl Strikes {
     }
 
     fn none(fault: &Fault) -> Self {
-        let entry = nordlicht_record::Fault { action: fault.name().into(), ..Default::default() };
+        let entry = nordlicht_record::Fault {
+            action: fault.name().into(),
+            outside: fault.outside,
+            ..Default::default()
+        };
         Self { on_servers: Vec::new(), on_simulator: None, entry }
     }
 }

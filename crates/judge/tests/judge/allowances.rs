@@ -279,9 +279,14 @@ fn what_cannot_be_read_back_is_not_live() {
 }
 
 #[test]
-fn a_whole_window_that_stays_stale_is_not_live() {
-    let verdict = judged(Stage::default(), |record| {
-        record.published.iter_mut().for_each(|row| row.stale = row.window == FIRST_WINDOW + 9);
-    });
-    assert_eq!((found(&verdict), verdict.report.safe), (vec![("windows left stale", 6)], true));
+fn a_whole_window_that_stays_stale_is_not_live_unless_a_gateway_stays_unheard() {
+    let stale = |from: &str| {
+        found(&judged(Stage::default(), |record| {
+            record.published.iter_mut().for_each(|row| row.stale = row.window == FIRST_WINDOW + 9);
+            record.run.cluster.gateways = 3;
+            let cut = fault("cut", &["gateway:2"], 1000..1000);
+            record.run.faults = vec![Fault { until_us: None, from: vec![from.into()], ..cut }];
+        }))
+    };
+    assert_eq!([stale("aggregator:0"), stale("aggregator")], [vec![("windows left stale", 6)], vec![]]);
 }

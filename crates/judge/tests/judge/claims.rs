@@ -30,6 +30,11 @@ fn a_death_may_take_a_second_to_show() {
     assert_eq!(two_copies, [false, true, true, false]);
     assert!(!is_false(killed, claim(3010, &ALL, "10 -")));
     assert!(is_false(killed, claim(3010, &ALL[1..], "10 -")));
+    let from_outside = |record: &mut Record| {
+        killed(record);
+        record.run.faults[0].outside = true;
+    };
+    assert!(!is_false(from_outside, claim(3010, &[], "10 12")));
 }
 
 #[test]
@@ -90,5 +95,5 @@ fn the_time_on_one_copy_ends_when_any_aggregator_claims_two() {
         |claims: Vec<Claim>| judged(Stage::default(), |record| record.claims = claims).report.one_copy_s;
     let other = Claim { aggregator: 1, ..claim(3000, &[], "") };
     assert_eq!(one_copy_s(vec![claim(1000, &[1], ""), claim(2000, &[2], ""), other]), Figure(2.0));
-    assert_eq!(one_copy_s(vec![claim(1000, &[1], "")]), Figure(f64::INFINITY));
+    assert_eq!(one_copy_s(vec![claim(1000, &[1], ""), claim(8000, &[1], "")]), Figure(7.0));
 }
