@@ -35,7 +35,7 @@ use anyhow::Context;
 use nordlicht_record::Record;
 
 pub use findings::{Finding, Findings, Kind};
-pub use read_back::{GatewayFolder, read_back, read_sealed};
+pub use read_back::{GatewayFolder, read_archive, read_back, read_sealed};
 pub use report::{Edge, Figure, Grid, Readings, Report, Violations};
 pub use verdict::{Verdict, judge};
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use nordlicht_core::catalogue::ARCHIVE;
 use nordlicht_record::past::{PastFile, PastMinute, SealedCopy};
 use nordlicht_record::{Micros, Record};
 use rustc_hash::FxHashMap;
@@ -59,7 +60,7 @@ impl<'a> Past<'a> {
         (self.record.past_files.iter().map(bytes).sum::<u64>() / REPAIR_RATE) as Micros
     }
 
-    /// If the repair is not `due`, a file may be on one running gateway.
+    /// If the repair is not `due`, a file may be on one running gateway. One in the archive needs none.
     pub fn check_files(&self, health: &Health, due: bool, findings: &mut Findings) -> Evidence {
         let run = &self.record.run;
         let gone: BTreeSet<_> = gateways_gone(run).map(|gone| gone.0).collect();
@@ -78,6 +79,9 @@ impl<'a> Past<'a> {
                         file.file, copy.gateway
                     )
                 });
+            }
+            if kept().filter(is_right).any(|copy| copy.gateway == ARCHIVE) {
+                continue;
             }
             let running: Vec<_> =
                 kept().filter(is_right).map(|it| it.gateway).filter(|it| !gone.contains(it)).collect();

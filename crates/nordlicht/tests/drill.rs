@@ -25,7 +25,7 @@ fn turn() -> MutexGuard<'static, ()> {
 
 fn nordlicht(folder: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_nordlicht"));
-    command.current_dir(folder).args(arguments.split(' '));
+    command.env_remove("NORDLICHT_ARCHIVE_URL").current_dir(folder).args(arguments.split(' '));
     command
 }
 

@@ -179,6 +179,6 @@ impl Addresses<'_> {
             }
         }
         nodes.sort_by_key(|node| node.id);
-        ClusterSpec { drill: true, ..rig::spec(scenario, nodes) }
+        rig::for_drill(rig::spec(scenario, nodes))
     }
 }

@@ -11,7 +11,7 @@ use nordlicht_aggregator::client::Client;
 use nordlicht_core::{Role, lock};
 use nordlicht_record::servers::{Claim, Page};
 use nordlicht_record::{Micros, Numbers, SECOND, is_traced, trace_one_in, write_table};
-use nordlicht_scenario::{Draws, Ids};
+use nordlicht_scenario::Draws;
 use nordlicht_wire::{DeviceId, FeederId, Seat, Window};
 use serde::Deserialize;
 
@@ -58,7 +58,7 @@ struct Shared {
     client: Client,
     gateways: u16,
     traced: Vec<(Seat, DeviceId)>,
-    /// Windows of the past to ask for, by their number.
+    /// Some windows of the past that have readings.
     past: Vec<Window>,
     draws: Draws,
     alert: AtomicBool,
@@ -79,13 +79,16 @@ impl Claims {
         let (fleet, draws) = (&scenario.fleet, Draws::new(scenario.seed, "pages"));
         let one_in = trace_one_in(fleet.devices.into(), scenario.duration_s);
         let devices = (0..fleet.devices).map(|device| (fleet.seat(device), fleet.id(device)));
-        // Scattered ids are enrolled after the past, so it has none of their readings.
-        let history = setup.history.filter(|_| fleet.ids == Ids::Consecutive);
         let shared = Arc::new(Shared {
             client: client.clone(),
             gateways: scenario.cluster.gateways,
             traced: devices.filter(|(seat, _)| is_traced(scenario.seed, one_in, *seat)).collect(),
-            past: history.iter().flat_map(|it| it.windows_in(0..u64::MAX).step_by(7)).map(Window).collect(),
+            past: setup
+                .history
+                .iter()
+                .flat_map(|it| it.windows_in(0..u64::MAX).step_by(7))
+                .map(Window)
+                .collect(),
             draws,
             alert: AtomicBool::new(false),
             heard: Mutex::default(),

@@ -23,7 +23,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use nordlicht_core::NodeId;
 use nordlicht_record::past::History;
-use nordlicht_runtime::{ClusterDir, ClusterSpec, provision};
+use nordlicht_runtime::{ClusterDir, provision};
 use nordlicht_scenario::Scenario;
 use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
@@ -88,7 +88,7 @@ pub fn on_this_machine(options: &DrillOptions) -> Result<ExitCode> {
         nodes: scenario.cluster.nodes().collect(),
         feeders: scenario.fleet.feeder_ids().collect(),
     };
-    let cluster = provision(&ClusterSpec { drill: true, ..rig::loopback_spec(scenario)? }, &folders.cluster)?;
+    let cluster = provision(&rig::for_drill(rig::loopback_spec(scenario)?), &folders.cluster)?;
     play(&Setup {
         script: &script,
         parts: &[part],

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use nordlicht_aggregator::client::{self, Client, Scope};
 use nordlicht_aggregator::reply::{Aggregate, BlockPage, Step};
 use nordlicht_core::{NodeId, NodeState, Role};
@@ -152,9 +152,15 @@ pub fn local_storage(setup: &Setup) -> Result<()> {
     nordlicht_judge::read_back(&setup.folders.record, &gateways_here(setup))
 }
 
-/// Every host reads those of its own gateways, once they have stopped.
+/// Every host reads those of its own gateways, once they have stopped. The first also reads the archive.
 pub fn sealed_files(setup: &Setup) -> Result<()> {
-    nordlicht_judge::read_sealed(&setup.folders.record, &gateways_here(setup))
+    nordlicht_judge::read_sealed(&setup.folders.record, &gateways_here(setup))?;
+    let Some(config) = setup.cluster.spec.archive.as_ref().filter(|_| setup.crew.is_first()) else {
+        return Ok(());
+    };
+    let secrets = setup.cluster.archive_secrets()?;
+    let archive = nordlicht_archive::open(config, secrets.archive_key()?, &secrets.cluster())?;
+    nordlicht_judge::read_archive(&setup.folders.record, &archive).context("cannot read the archive back")
 }
 
 /// On several hosts, each reads its own simulator's feeders. It fetches their blocks from every running gateway

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail};
 use nordlicht_core::settings::Droop;
-use nordlicht_runtime::{ClusterSpec, Counts, Fleet, NodeSpec, Retention};
+use nordlicht_runtime::{ArchiveConfig, ClusterSpec, Counts, Fleet, NodeSpec, Retention};
 use nordlicht_scenario::{Ids, Law, Scenario};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
@@ -46,6 +46,16 @@ pub fn spec(scenario: &Scenario, mut nodes: Vec<NodeSpec>) -> ClusterSpec {
 /// Whether the fleet is enrolled once the cluster is up. One with a past must have been there from the start.
 pub fn enrols(scenario: &Scenario) -> bool {
     scenario.fleet.ids == Ids::Scattered && scenario.history.is_none()
+}
+
+/// With the wrappers that carry out faults, and with the archive that the environment names, if any.
+pub fn for_drill(spec: ClusterSpec) -> ClusterSpec {
+    let url = std::env::var("NORDLICHT_ARCHIVE_URL").ok().filter(|url| !url.is_empty());
+    ClusterSpec {
+        drill: true,
+        archive: url.map(|url| ArchiveConfig { url, region: None, after_s: 0 }),
+        ..spec
+    }
 }
 
 fn fleet(scenario: &Scenario) -> Fleet {

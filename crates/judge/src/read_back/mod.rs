@@ -22,7 +22,7 @@ use nordlicht_wire::{FeederId, Window};
 use rayon::prelude::*;
 
 use self::fsyncs::Fsyncs;
-pub use self::sealed::read_sealed;
+pub use self::sealed::{read_archive, read_sealed};
 use self::union::{Holder, Union};
 
 pub struct GatewayFolder {

@@ -49,6 +49,7 @@ fn each_file_stays_whole_on_two_gateways_in_two_sites() {
     assert_eq!(found(&with_past(|record| record.sealed[0].kept = false)), [("lost", 50)]);
     assert_eq!(found(&with_past(|record| record.sealed[0].readings = 49)), [("lost", 50)]);
     assert_eq!(found(&with_past(|record| record.sealed[0].checksum = 8)), [("lost", 50), ("invented", 1)]);
+    assert_eq!(found(&with_past(|record| record.sealed = vec![copy(u16::MAX, None)])), []);
     let in_one_site = with_past(|record| (record.run.sites, record.sealed[1]) = (2, copy(0, Some(100))));
     assert_eq!(found(&in_one_site), [("lost", 50)]);
     assert_eq!(

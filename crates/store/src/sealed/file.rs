@@ -10,8 +10,8 @@ use nordlicht_wire::FeederId;
 
 use super::folder::Held;
 use super::index::{Entry, FOOTER, Index};
-use crate::block::packed::Unpacker;
-use crate::{Damage, Row};
+use crate::block::packed::{MAGIC_AND_VERSION, Unpacker};
+use crate::{Block, Damage, Row};
 
 pub(super) type ReadAt = Box<dyn Fn(Range<u64>) -> io::Result<Bytes> + Send + Sync>;
 
@@ -62,10 +62,17 @@ impl SealedFile {
     /// Decodes it block by block, and stops at the first damage.
     pub fn for_each_block(&self, mut visit: impl FnMut(FeederId, &[Row])) -> io::Result<()> {
         let (mut unpacker, mut rows) = (Unpacker::default(), Vec::new());
-        for span in self.index.entries.chunk_by(|a, b| a.key.0 == b.key.0) {
-            for block in self.blocks(span)? {
+        for entries in self.index.entries.chunks(1024) {
+            for bytes in self.blocks(entries)? {
                 rows.clear();
-                visit(unpacker.rows(&block, |_| true, &mut rows)?, &rows);
+                let feeder = if bytes.starts_with(&MAGIC_AND_VERSION) {
+                    unpacker.rows(&bytes, |_| true, &mut rows)?
+                } else {
+                    let block = Block::parse(bytes)?;
+                    block.rows(&mut rows)?;
+                    block.feeder()
+                };
+                visit(feeder, &rows);
             }
         }
         Ok(())
