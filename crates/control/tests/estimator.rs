@@ -265,3 +265,29 @@ fn clocks_that_drift_neither_hold_a_step_back_nor_take_it_back() {
         }
     }
 }
+
+#[test]
+fn a_relay_that_stays_dead_holds_no_step_back() {
+    for (seed, relays, devices, most_ms) in [(1, 2, 25_000, 14), (2, 3, 25_000, 14), (3, 2, 300, 55)] {
+        let world = World { relays, dead_relays: (400, 1), ..World::new(seed, devices) };
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= most_ms), "{world:?}");
+    }
+}
+
+#[test]
+fn feeders_that_freeze_or_turn_just_before_a_step_do_not_hold_it_back() {
+    for (seed, (share, mhz)) in (0..).zip([(0.4, 0), (0.49, 300)]) {
+        let bad = stuck(share, Who::OneFeeder, mhz).map(|bad| Bad { from_ms: 1420, ..bad });
+        assert!(
+            World { bad, ..World::new(seed, 10_000) }.step_ms(-250).is_some_and(|ms| ms <= 20),
+            "{bad:?}"
+        );
+    }
+}
+
+#[test]
+fn meters_that_have_mended_do_not_hide_those_that_froze_next() {
+    let world = World { bad: stuck(0.4875, Who::Redrawn, 21), ..World::new(1, 40_000) };
+    let estimates = world.run(3600, |ms| if ms < 3500.0 { 0.0 } else { -300.0 });
+    assert!(estimates[3530].is_some_and(|mhz| mhz < -150), "{:?}", estimates[3530]);
+}

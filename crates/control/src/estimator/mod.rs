@@ -7,6 +7,7 @@
 mod members;
 mod rule;
 mod schedule;
+mod suspects;
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use nordlicht_wire::{FeederId, WINDOW_MS};
 use self::members::{Member, Members};
 use self::rule::{Direction, Poll};
 use self::schedule::{Schedule, Voters};
+use self::suspects::Suspects;
 use crate::panel::{NOMINAL_QUOTA, Panel};
 
 const NOMINAL_MHZ: u16 = 50_000;
@@ -44,7 +46,8 @@ const RESCHEDULE_US: u64 = 500_000;
 struct Census {
     at_us: u64,
     heard: u32,
-    /// Those of them that had no say.
+    suspects: &'static [Suspects],
+    /// Those heard that had no say.
     abstained: u32,
     /// All meters that are alive, members or not.
     meters: f32,
@@ -134,14 +137,14 @@ impl Estimator {
         }
         if std::mem::take(&mut self.has_news) {
             self.take_poll(Voters::Quick, now_us);
+            if self.poll.misses_many() {
+                self.take_poll(Voters::Remaining, now_us);
+            }
         }
         if now_us.abs_diff(self.polled_us) >= POLL_US_EACH * rows {
             self.polled_us = now_us;
             self.members.judge_feeders(now_us);
             self.take_poll(Voters::All, now_us);
-            if self.poll.misses_many() {
-                self.take_poll(Voters::Remaining, now_us);
-            }
         }
     }
 
@@ -182,7 +185,7 @@ impl Estimator {
     }
 
     fn take_poll(&mut self, voters: Voters, now_us: u64) {
-        for &suspects in self.members.suspects() {
+        for &suspects in self.census.suspects {
             self.poll.start(self.census.meters);
             self.schedule.poll(voters, suspects, &self.members, &mut self.poll);
             for direction in [Direction::Down, Direction::Up] {
@@ -197,13 +200,13 @@ impl Estimator {
 
     fn take_census(&mut self, now_us: u64) {
         let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
-        let suspects = self.members.suspects()[0];
+        let suspects = self.members.judge(heard_us);
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
-        for row in self.members.rows.iter().filter(|row| row.sampled_us >= alive_us) {
+        for row in self.members.heard(alive_us) {
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
             heard += u32::from(row.sampled_us >= heard_us);
-            abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects));
+            abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects[0]));
         }
         let asked = self.panel.members(self.quota);
         let quorum = QUORUM.min(asked.div_ceil(2)).max(1);
@@ -211,9 +214,9 @@ impl Estimator {
         let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
         let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota);
         let known_us = is_enough.then_some(newest_us.min(now_us));
-        self.census = Census { at_us: now_us, heard, abstained, meters, known_us, is_doubted: false };
+        self.census =
+            Census { at_us: now_us, heard, suspects, abstained, meters, known_us, is_doubted: false };
         if is_back {
-            self.members.judge(heard_us);
             self.count_all(now_us);
         }
         if is_enough {
@@ -263,7 +266,7 @@ impl Estimator {
         vote: impl Fn(&Member) -> u16,
     ) {
         let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
-        let rows = self.members.rows.iter().filter(|row| row.sampled_us >= listed_us);
+        let rows = self.members.heard(listed_us);
         let listed = rows.clone().count();
         self.poll.start(listed as f32 / self.panel.share(self.quota));
         rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then(|| vote(row))));

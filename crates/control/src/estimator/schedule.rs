@@ -5,8 +5,9 @@ use std::hash::BuildHasher;
 use nordlicht_wire::phase_ms;
 use rustc_hash::FxBuildHasher;
 
-use super::members::{Members, Suspects};
+use super::members::Members;
 use super::rule::Poll;
+use super::suspects::Suspects;
 use super::{HEARD_US, STALL_US, WINDOW_US};
 
 /// A vote is missing once it is this much later than usual.
@@ -35,6 +36,7 @@ struct Slot {
     due_us: u32,
     delay_us: i32,
     row: u32,
+    feeder_members: u32,
 }
 
 #[derive(Default)]
@@ -68,7 +70,12 @@ impl Schedule {
         all.clear();
         all.extend(heard.map(|(row, member)| {
             let due_us = i32::from(phase_ms(member.seat)) * 1000 + member.delay_us;
-            Slot { due_us: due_us.rem_euclid(WINDOW_US as i32) as u32, delay_us: member.delay_us, row }
+            Slot {
+                due_us: due_us.rem_euclid(WINDOW_US as i32) as u32,
+                delay_us: member.delay_us,
+                row,
+                feeder_members: 1,
+            }
         }));
         if let Some(middle) = all.len().checked_sub(1).map(|last| last / 2) {
             self.median_delay_us = all.select_nth_unstable_by_key(middle, |slot| slot.delay_us).1.delay_us;
@@ -81,8 +88,10 @@ impl Schedule {
         });
         quick.clear();
         let mut listed = 0;
-        for slots in all.chunk_by(|a, b| member(a).feeder == member(b).feeder) {
-            listed += slots.len();
+        for slots in all.chunk_by_mut(|a, b| member(a).feeder == member(b).feeder) {
+            let count = slots.len();
+            slots.iter_mut().for_each(|slot| slot.feeder_members = count as u32);
+            listed += count;
             quick.extend(&slots[..listed / 2 - quick.len()]);
         }
         quick.sort_unstable_by_key(|slot| slot.due_us);
@@ -105,21 +114,27 @@ impl Schedule {
             let behind_us =
                 due_us.saturating_sub(member.sampled_us.saturating_add_signed(slot.delay_us.into()));
             let has_voted = behind_us < WINDOW_US / 2;
-            // Where a relay lags, each feeder has only the half of its members that use its other one.
-            let is_reported = due_us.min(newest_us) <= both_us || {
-                let [one, other] = members.feeders[usize::from(member.feeder)].relays;
-                member.relay == if self.reported(one) >= self.reported(other) { one } else { other }
-            };
-            if is_reported && (has_voted || due_us + LATE_US <= newest_us) {
+            let feeder = &members.feeders[usize::from(member.feeder)];
+            if has_voted || due_us + LATE_US <= newest_us {
                 listed += 1;
-                // A member that also missed its last vote is not waited for.
-                let is_awaited = behind_us <= WINDOW_US && voters != Voters::Remaining;
-                if (has_voted || is_awaited) && !members.abstains(member, suspects) {
+                // Where a relay lags, each feeder has only the half of its members that use its other one.
+                let is_reported = due_us.min(newest_us) <= both_us || {
+                    let [one, other] = feeder.relays;
+                    member.relay == if self.reported(one) >= self.reported(other) { one } else { other }
+                };
+                // It is not waited for if it also missed its last vote, or if its feeder has fallen silent.
+                let is_awaited = || {
+                    let patience_us = STALL_US + 6 * WINDOW_US / u64::from(slot.feeder_members);
+                    voters != Voters::Remaining
+                        && behind_us <= WINDOW_US
+                        && newest_us < feeder.heard_us + patience_us
+                };
+                if is_reported && (has_voted || is_awaited()) && !members.abstains(member, suspects) {
                     poll.add(has_voted.then_some(member.mhz));
                 }
             }
             if listed >= span_ends || (left == 0 && listed > 0) {
-                let length_us = (newest_us.saturating_sub(due_us) + both_us.saturating_sub(due_us)) / 2;
+                let length_us = newest_us.saturating_sub(due_us);
                 poll.end_span(due_us, listed, slots.len() as f32 * length_us as f32 / WINDOW_US as f32);
                 span_ends = listed + 1 + listed / 32;
                 if (voters != Voters::All || suspects == Suspects::AndFrozen) && listed >= SHORT_VOTES {

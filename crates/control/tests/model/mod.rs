@@ -37,6 +37,8 @@ pub enum Who {
     Early,
     /// Whole feeders. Every 700 ms they mend, and as many other feeders start to lie.
     FeedersByTurns,
+    /// Scattered. After 1.5 s they mend, and as many are drawn afresh.
+    Redrawn,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -160,6 +162,7 @@ impl World {
         };
         let is_lying = |bad: &Bad| match stamp_ms.checked_sub(bad.from_ms) {
             Some(ms) if bad.who == Who::FeedersByTurns && ms / 700 % 2 == 1 => device.is_next_bad,
+            Some(1500..) if bad.who == Who::Redrawn => device.is_next_bad,
             Some(_) => device.is_bad,
             None => false,
         };
@@ -201,7 +204,7 @@ impl World {
             self.bad.map_or((None, 0), |bad| (Some(bad.who), (bad.share * f64::from(self.devices)) as u32));
         // The first devices are bad as whole feeders, and the other bad ones are drawn from the rest.
         let in_feeders = match who {
-            Some(Who::Scattered | Who::Crowding | Who::Early) => 0,
+            Some(Who::Scattered | Who::Redrawn | Who::Crowding | Who::Early) => 0,
             Some(Who::Mixed) => bad * 4 / 5,
             _ => bad,
         };
