@@ -144,6 +144,11 @@ impl Client {
         self.get_fresh("/v1/placement", QUICK, |_| false)
     }
 
+    /// The same, with `read_from` for these windows only.
+    pub fn placement_of(&self, range: &Range<Window>) -> Result<Placements, Error> {
+        self.get(&format!("/v1/placement?from={}&to={}", range.start.start_ms(), range.end.start_ms()))
+    }
+
     pub fn roster(&self) -> Result<Roster, Error> {
         self.get("/v1/roster")
     }

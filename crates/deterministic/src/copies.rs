@@ -8,6 +8,7 @@ use nordlicht_store::{Block, Retention, Sealed, Store};
 use nordlicht_wire::Window;
 
 use crate::Micros;
+use crate::past::is_past;
 
 /// The copies of one reading.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,6 +39,23 @@ impl Copies {
     }
 }
 
+/// Every block that a restart would find, in the log or in sealed files.
+pub fn durable_blocks(disk: &MemoryDisk) -> Vec<Block> {
+    let copy = MemoryDisk::new();
+    copy.restore(&disk.snapshot());
+    let copy = Arc::new(copy);
+    let log = Store::open(copy.clone(), Retention::FOREVER).expect("a healthy disk opens").reader();
+    let (sealed, mut blocks, mut cursor) = (Sealed::new(copy), Vec::new(), Some(0));
+    while let Some(at) = cursor {
+        // The scan that finds a file damaged fails, and the next leaves out what is lost of it.
+        if let Ok(page) = sealed.scan(&log, &[], Window(0)..Window::NEVER, at, usize::MAX) {
+            blocks.extend(page.blocks.into_iter().map(|bytes| Block::parse(bytes).expect("a checked block")));
+            cursor = page.next;
+        }
+    }
+    blocks
+}
+
 /// Follows the ends of one gateway's segments.
 #[derive(Default)]
 pub struct Tail {
@@ -46,24 +64,10 @@ pub struct Tail {
 }
 
 impl Tail {
-    /// Every block that a restart would find. The tail goes on from there.
+    /// Those of the run itself. The tail goes on from there.
     pub fn all_blocks(&mut self, disk: &MemoryDisk) -> Vec<Block> {
-        let (snapshot, copy) = (disk.snapshot(), MemoryDisk::new());
-        copy.restore(&snapshot);
-        self.read = snapshot.0.into_iter().map(|(name, bytes)| (name, bytes.len())).collect();
-        let copy = Arc::new(copy);
-        let log = Store::open(copy.clone(), Retention::FOREVER).expect("a healthy disk opens").reader();
-        let (sealed, mut blocks, mut cursor) = (Sealed::new(copy), Vec::new(), Some(0));
-        while let Some(at) = cursor {
-            // The scan that finds a file damaged fails, and the next leaves out what is lost of it.
-            if let Ok(page) = sealed.scan(&log, &[], Window(0)..Window::NEVER, at, usize::MAX) {
-                blocks.extend(
-                    page.blocks.into_iter().map(|bytes| Block::parse(bytes).expect("a checked block")),
-                );
-                cursor = page.next;
-            }
-        }
-        blocks
+        self.read = disk.snapshot().0.into_iter().map(|(name, bytes)| (name, bytes.len())).collect();
+        durable_blocks(disk).into_iter().filter(|block| !is_past(block)).collect()
     }
 
     /// The blocks that have become durable since the last call.
@@ -79,7 +83,7 @@ impl Tail {
                 && let Ok(block) = Block::parse(bytes.split_to(len))
             {
                 *read += len;
-                blocks.push(block);
+                blocks.extend((!is_past(&block)).then_some(block));
             }
         }
         blocks

@@ -11,6 +11,7 @@ mod log;
 mod meters;
 mod network;
 mod oracle;
+mod past;
 mod plan;
 mod server;
 mod substation;

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, State};
+use nordlicht_coordinator::state::{Cluster, Command, State};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::Order;
 use rand::Rng;
@@ -61,9 +61,17 @@ impl Log {
 
     pub fn propose(&mut self, by: u16, command: &Command) {
         if self.leader == Some(by) {
-            let mut state = State::clone(&self.states[self.states.len() - 1]);
-            state.apply(self.states.len() as u64, command);
-            self.states.push(Arc::new(state));
+            self.append(command);
         }
+    }
+
+    pub fn append(&mut self, command: &Command) {
+        let mut state = State::clone(&self.states[self.states.len() - 1]);
+        state.apply(self.states.len() as u64, command);
+        self.states.push(Arc::new(state));
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        self.states[self.states.len() - 1].cluster.as_ref().expect("the cluster is founded")
     }
 }

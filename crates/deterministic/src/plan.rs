@@ -7,6 +7,7 @@
 use std::fmt;
 use std::ops::Range;
 
+use nordlicht_coordinator::Thresholds;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_scenario::MeterKind;
 use nordlicht_wire::{FeederId, Interval};
@@ -24,6 +25,8 @@ const FAULTY_FOR: Micros = 10 * SECOND;
 const REPAIR: Micros = SECOND;
 /// One seed in this many runs past the ten-minute horizon before its faults begin.
 const LONG_ONE_IN: u64 = 500;
+/// One seed in this many has a past.
+const PAST_ONE_IN: u64 = 3;
 const LONE_ONE_IN: u64 = 8;
 /// One seed in this many cuts the power of servers and devices together.
 const ALL_DARK_ONE_IN: u64 = 16;
@@ -101,6 +104,8 @@ pub struct Plan {
     pub misdates: bool,
     /// Coordinators learn no device's uptime, as with firmware that only counts its hellos.
     pub hides_uptime: bool,
+    /// If set, the cluster starts with a past, and seals and repairs it by these.
+    pub thresholds: Option<Thresholds>,
 }
 
 impl Plan {
@@ -108,6 +113,9 @@ impl Plan {
         // A stream of its own, so that a kept seed keeps the faults with which it found its bug.
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(32) ^ 0x5eed);
         let mut plan = Self::overlapping(seed);
+        if seed % PAST_ONE_IN == 1 && seed % LONG_ONE_IN != LONG_ONE_IN - 1 {
+            plan.thresholds = Some(crate::past::draw_thresholds(&mut SmallRng::seed_from_u64(seed ^ 0x9a57)));
+        }
         if rng.random() {
             plan.bundled = (0..FEEDER_SIZES.len() as FeederId).filter(|_| rng.random_ratio(2, 3)).collect();
         }
@@ -324,6 +332,7 @@ impl Plan {
             loses_time: false,
             misdates: false,
             hides_uptime: false,
+            thresholds: None,
         }
     }
 
@@ -386,6 +395,7 @@ impl fmt::Display for Plan {
         let names: Vec<String> = self.nodes.iter().map(NodeId::to_string).collect();
         writeln!(f, "{}, concentrators on {:?}", names.join(" "), self.bundled)?;
         writeln!(f, "meters: {:?}", self.meters)?;
+        writeln!(f, "a past: {:?}", self.thresholds)?;
         for (during, fault) in &self.faults {
             writeln!(f, "{} to {} ms: {fault:?}", during.start / MS, during.end / MS)?;
         }

@@ -9,7 +9,7 @@ use nordlicht_control::controller::Controller;
 use nordlicht_control::relay::{Dispatch, Hearsay, Reception, Relay};
 use nordlicht_coordinator::state::Founding;
 use nordlicht_coordinator::timekeeper::{MARK_EVERY, Mark};
-use nordlicht_coordinator::{Coordinator, Setup};
+use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Mono, NodeId, Outbox, Role};
@@ -122,7 +122,7 @@ impl Server {
     }
 
     /// A gateway whose log can't be opened stays down, and is started again later.
-    pub fn start(&mut self, founding: &Arc<Founding>, network: &mut Network) {
+    pub fn start(&mut self, founding: &Arc<Founding>, thresholds: Thresholds, network: &mut Network) {
         (self.clock, self.told) = (Clock::draw(&mut network.rng), None);
         let (me, random): (NodeId, u128) = (self.id, network.rng.random());
         let boot = random as u64;
@@ -170,7 +170,7 @@ impl Server {
                     token_key,
                     wall_us,
                     mark: self.mark,
-                    thresholds: Default::default(),
+                    thresholds,
                 };
                 Machine::Coordinator(Box::new(Coordinator::new(self.now(network.now), setup)))
             }

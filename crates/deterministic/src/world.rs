@@ -92,6 +92,9 @@ impl World {
         let changes = self.plan.faults.iter().flat_map(|(during, _)| [during.start, during.end]);
         let changes: BTreeSet<Micros> = changes.chain([0]).map(|at| at.next_multiple_of(STEP)).collect();
         let obeying = self.plan.healed + TO_OBEY;
+        if self.plan.thresholds.is_some() {
+            self.write_past();
+        }
         for now in (0..=obeying + TO_DRAIN).step_by(STEP as usize) {
             while let Some(packet) = self.network.next(now) {
                 self.deliver(packet);
@@ -110,6 +113,7 @@ impl World {
             }
             if now.is_multiple_of(SECOND / 2) {
                 self.demand_true_time();
+                self.demand_true_claims();
                 self.shown(|current| current.minus(4))
                     .iter()
                     .flatten()
@@ -125,6 +129,7 @@ impl World {
             self.oracle.failure.take().map_or(Ok(()), Err)?;
         }
         self.demand_recovery();
+        self.demand_two_copies();
         self.oracle.failure.map_or(Ok(self.oracle.tally), Err)
     }
 
@@ -165,7 +170,7 @@ impl World {
         for index in 0..self.servers.len() {
             let server = &mut self.servers[index];
             if server.has_power && server.machine.is_none() {
-                server.start(&self.founding, &mut self.network);
+                server.start(&self.founding, self.plan.thresholds.unwrap_or_default(), &mut self.network);
                 if let Some(Machine::Gateway(_)) = server.machine {
                     self.oracle.on_disk(now, server.id.index, &server.durable_blocks(), now);
                 }

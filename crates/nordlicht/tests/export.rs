@@ -11,7 +11,7 @@ use common::eventually;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_core::Role;
+use nordlicht_core::{NodeState, Role};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::Window;
 
@@ -70,7 +70,10 @@ impl Cluster {
         let client = Client::open(&self.path("cluster")).unwrap();
         let pids: Vec<u32> = eventually("the gateways' pids", || {
             let nodes = client.nodes().ok()?.nodes.into_iter();
-            nodes.filter(|node| node.role == Role::Gateway && chosen(node.id)).map(|node| node.pid).collect()
+            nodes
+                .filter(|node| node.role == Role::Gateway && chosen(node.id))
+                .map(|node| node.pid.filter(|_| node.state == NodeState::Up))
+                .collect()
         });
         pids.into_iter().for_each(|pid| kill(Pid::from_raw(pid as i32), Signal::SIGKILL).unwrap());
     }

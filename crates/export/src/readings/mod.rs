@@ -54,7 +54,8 @@ pub fn export(
 ) -> Result<Doubts> {
     let windows = fetch::first_window(client, selection)?..selection.windows.end;
     let first = windows.start;
-    let plan = Plan::new(selection, windows, &retry(|_| Ok(client.placement()?))?);
+    let wanted = first..windows.end.max(first.plus(1));
+    let plan = Plan::new(selection, windows, &retry(|_| Ok(client.placement_of(&wanted)?))?);
     bar.set_length(plan.parts());
     let (next_part, recorded) = Default::default();
     let export = Export { client, selection, allow_missing, plan, first, next_part, recorded, bar };

@@ -1,0 +1,160 @@
+//! A past for some seeds, so that sealing and repair happen under their faults, and what is demanded of it.
+//!
+//! Its older part is sealed. The newer is in the logs, and passes the horizon span by span during the run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_coordinator::Thresholds;
+use nordlicht_coordinator::state::Command;
+use nordlicht_core::catalogue::{SPAN_WINDOWS, settled_before};
+use nordlicht_core::disk::Disk;
+use nordlicht_core::{ClusterTime, Role};
+use nordlicht_store::{Block, Encoder, Row, Store, Union};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+use rand::Rng;
+
+use crate::plan::{Damage, FEEDER_SIZES, Fault};
+use crate::server::{Machine, WALL_AT_START_US};
+use crate::world::World;
+use crate::{Micros, SECOND};
+
+const START: Window = ClusterTime(WALL_AT_START_US).window();
+const PERIOD: u64 = 3000;
+/// Spans in the logs that can be sealed at once, and those that can later.
+const LOGGED_SPANS: Range<i64> = -6..3;
+/// How long a claim of two copies may outlive one of them.
+const TO_SHOW: Micros = 1200 * SECOND / 1000;
+
+/// No reading of the run itself is this old.
+pub fn is_past(block: &Block) -> bool {
+    block.windows().end <= START.minus(HORIZON_WINDOWS)
+}
+
+pub fn draw_thresholds(rng: &mut impl Rng) -> Thresholds {
+    Thresholds {
+        repair_after: Duration::from_millis(rng.random_range(300..3000)),
+        period_windows: SPAN_WINDOWS * rng.random_range(1..=3),
+        ..Thresholds::default()
+    }
+}
+
+fn span_at(offset: i64) -> Window {
+    Window(settled_before(START).0.wrapping_add_signed(offset * SPAN_WINDOWS as i64))
+}
+
+/// Every seat, in the first window of the span that begins there.
+fn block(feeder: FeederId, window: Window) -> Block {
+    let rows = (0..FEEDER_SIZES[usize::from(feeder)]).map(|seat| Row { window, seat, ..Row::default() });
+    Encoder::default().encode(feeder, &Vec::from_iter(rows))
+}
+
+/// The first windows of the spans that have readings: one in each of three sealed periods, and those in the logs.
+fn spans() -> impl Iterator<Item = Window> {
+    let sealed_until = span_at(LOGGED_SPANS.start);
+    (1..=3).rev().map(move |periods| sealed_until.minus(periods * PERIOD)).chain(LOGGED_SPANS.map(span_at))
+}
+
+impl World {
+    /// The coordinators are founded before it, and learn of its sealed files from the gateways.
+    pub fn write_past(&mut self) {
+        let (first, sealed_until) = (spans().next().expect("a span"), span_at(LOGGED_SPANS.start));
+        let at = ClusterTime(first.start_ms() * 1000);
+        self.log.append(&Command::Found { founding: self.founding.clone(), at });
+        let placements = self.log.cluster().map.placements.clone();
+        let gateways = self.servers.iter().filter(|server| server.id.role == Role::Gateway);
+        let disks: BTreeMap<u16, Arc<dyn Disk>> =
+            gateways.map(|server| (server.id.index, Arc::new(server.disk.clone()) as _)).collect();
+        let sealed = |feeders: &[FeederId], windows: Range<Window>| {
+            let window = spans().find(|window| *window == windows.start);
+            window.iter().flat_map(|window| feeders.iter().map(|feeder| block(*feeder, *window))).collect()
+        };
+        nordlicht_store::past::write(&placements, &disks, first..sealed_until, sealed)
+            .expect("a healthy disk");
+        for (gateway, disk) in disks {
+            let mut log = Store::open(disk, nordlicht_store::Retention::FOREVER).expect("a healthy disk");
+            let held = (0..).zip(&placements).filter(|(_, it)| [it.owner, it.copy].contains(&gateway));
+            for (feeder, _) in held {
+                LOGGED_SPANS.for_each(|offset| log.append(block(feeder, span_at(offset))));
+            }
+            log.commit().expect("a healthy disk");
+        }
+    }
+
+    /// For each feeder, the fewest gateways that hold any of its spans whole.
+    fn copies_of_the_past(&self) -> Vec<usize> {
+        let mut copies = BTreeMap::<(FeederId, Window), usize>::new();
+        for server in self.servers.iter().filter(|server| server.id.role == Role::Gateway) {
+            let (mut union, mut readings) = (Union::default(), BTreeMap::<_, u32>::new());
+            for block in crate::copies::durable_blocks(&server.disk).iter().filter(|it| is_past(it)) {
+                let new = union.add_new(block).expect("a parsed block decodes").map_or(0, |it| it.readings());
+                *readings.entry((block.feeder(), block.windows().start)).or_default() += new;
+            }
+            readings.retain(|(feeder, _), count| *count == FEEDER_SIZES[usize::from(*feeder)]);
+            readings.into_keys().for_each(|key| *copies.entry(key).or_default() += 1);
+        }
+        let of = |feeder| spans().map(|window| copies.get(&(feeder, window)).copied().unwrap_or(0)).min();
+        (0..FEEDER_SIZES.len() as FeederId).filter_map(of).collect()
+    }
+
+    /// What each running aggregator says: the feeders short of a copy, and whether any readings are lost.
+    fn claims(&self) -> Vec<(BTreeSet<FeederId>, bool)> {
+        let views = self.servers.iter().filter(|server| server.is_running()).filter_map(|server| {
+            let Some(Machine::Aggregator(aggregator)) = &server.machine else { return None };
+            aggregator.view(server.now(self.network.now))
+        });
+        views.map(|view| (view.copies.one_copy(), !view.copies.losses().is_empty())).collect()
+    }
+
+    /// Only one gateway is ever damaged, so nothing is lost. Nor may a copy be claimed that doesn't exist.
+    pub fn demand_true_claims(&mut self) {
+        let (now, claims) = (self.network.now, self.claims());
+        self.oracle.require(claims.iter().all(|(_, lost)| !lost), now, || "a loss is claimed".into());
+        if self.plan.thresholds.is_none() {
+            return;
+        }
+        let copies = self.copies_of_the_past();
+        self.oracle.require(!copies.contains(&0), now, || format!("the past has only {copies:?} copies"));
+        // Damage within a file shows only once that is read. A report that is held up speaks of its own time.
+        let may_hide = self.plan.faults.iter().any(|(during, fault)| match *fault {
+            Fault::PowerCut(node, Damage::Torn | Damage::Corrupt) => {
+                node.role == Role::Gateway && during.start <= now
+            }
+            Fault::PowerCut(_, Damage::Empty | Damage::Old) => {
+                (during.start..self.plan.unnoticed_until(during.start) + TO_SHOW).contains(&now)
+            }
+            _ => false,
+        });
+        let is_false = |short: &BTreeSet<FeederId>| {
+            (0..).zip(&copies).any(|(it, count)| *count < 2 && !short.contains(&it))
+        };
+        let holds = may_hide || !claims.iter().any(|(short, _)| is_false(short));
+        self.oracle
+            .require(holds, now, || format!("the past has {copies:?} copies, but {claims:?} is claimed"));
+    }
+
+    pub fn demand_two_copies(&mut self) {
+        let (now, claims) = (self.network.now, self.claims());
+        let is_whole = claims.iter().all(|(short, _)| short.is_empty());
+        self.oracle.require(is_whole, now, || {
+let catalogue = &self.log.cluster().catalogue;
+let tenures: Vec<_> = claims.iter().flat_map(|(short, _)| short).map(|it| catalogue.tenures(*it)).collect();
+format!("still short of a copy: {claims:?}, with {tenures:?}, sealed until {:?}", catalogue.sealed_until)
+});
+        if self.plan.thresholds.is_none() {
+            return;
+        }
+        let (copies, catalogue) = (self.copies_of_the_past(), self.log.cluster().catalogue.clone());
+        self.oracle
+            .require(copies.iter().all(|it| *it >= 2), now, || format!("the past has {copies:?} copies"));
+        let due = spans().filter(|window| *window < catalogue.sealed_until).count() as u64;
+        let sealed: u64 =
+            catalogue.files_in(&(Window(0)..START.minus(HORIZON_WINDOWS))).map(|it| it.seal.readings).sum();
+        let is_sealed = due >= 9 && sealed == due * u64::from(FEEDER_SIZES.iter().sum::<u32>());
+        self.oracle.require(is_sealed, now, || format!("{sealed} readings of {due} spans are sealed"));
+        let surplus = catalogue.files().find(|file| file.holders.len() != 2);
+        self.oracle.require(surplus.is_none(), now, || format!("{surplus:?} should have two holders"));
+    }
+}
