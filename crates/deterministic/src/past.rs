@@ -27,6 +27,7 @@ const PERIOD: u64 = 3000;
 const LOGGED_SPANS: Range<i64> = -6..3;
 /// How long a claim of two copies may outlive one of them.
 const TO_SHOW: Micros = 1200 * SECOND / 1000;
+const TO_RESTORE: Micros = 7 * SECOND;
 
 /// No reading of the run itself is this old.
 pub fn is_past(block: &Block) -> bool {
@@ -112,6 +113,10 @@ impl World {
     pub fn demand_true_claims(&mut self) {
         let (now, claims) = (self.network.now, self.claims());
         self.oracle.require(claims.iter().all(|(_, lost)| !lost), now, || "a loss is claimed".into());
+        // A move by choice makes its feeder short for a moment, at any time.
+        let short = claims.iter().flat_map(|(short, _)| short).copied();
+        self.short =
+            short.filter(|it| now < self.plan.healed + TO_RESTORE || self.short.contains(it)).collect();
         if self.plan.thresholds.is_none() {
             return;
         }
@@ -136,13 +141,8 @@ impl World {
     }
 
     pub fn demand_two_copies(&mut self) {
-        let (now, claims) = (self.network.now, self.claims());
-        let is_whole = claims.iter().all(|(short, _)| short.is_empty());
-        self.oracle.require(is_whole, now, || {
-let catalogue = &self.log.cluster().catalogue;
-let tenures: Vec<_> = claims.iter().flat_map(|(short, _)| short).map(|it| catalogue.tenures(*it)).collect();
-format!("still short of a copy: {claims:?}, with {tenures:?}, sealed until {:?}", catalogue.sealed_until)
-});
+        let (now, short) = (self.network.now, &self.short);
+        self.oracle.require(short.is_empty(), now, || format!("feeders {short:?} are still short of a copy"));
         if self.plan.thresholds.is_none() {
             return;
         }

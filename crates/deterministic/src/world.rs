@@ -44,6 +44,8 @@ pub struct World {
     pub oracle: Oracle,
     pub owed: VecDeque<Owed>,
     pub told: Told,
+    /// The feeders that some aggregator has found short of a copy at every look since the faults ended.
+    pub short: BTreeSet<FeederId>,
     command_key: VerifyingKey,
     verified: BTreeSet<Vec<u8>>,
 }
@@ -84,6 +86,7 @@ impl World {
             substations: BTreeMap::new(),
             owed: VecDeque::new(),
             told: Told::default(),
+            short: BTreeSet::new(),
             plan,
         }
     }
