@@ -2,6 +2,7 @@
 
 mod disk;
 mod enrolment;
+mod history;
 mod placement;
 mod retention;
 mod symptoms;

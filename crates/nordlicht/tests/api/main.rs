@@ -5,6 +5,7 @@ mod alerts;
 mod cluster;
 #[path = "../common/mod.rs"]
 mod common;
+mod copies;
 mod crowds;
 mod devices;
 mod orders;

@@ -1,0 +1,117 @@
+//! Sealing and repair. Each file in `testdata` is a script with its expected output, which `REWRITE=1` makes anew.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+
+use nordlicht_core::catalogue::Catalogue;
+use nordlicht_core::message::admin::{Order, Proviso};
+use nordlicht_core::{NodeId, Role};
+
+use crate::placement::gateway;
+use crate::world::{World, founding};
+
+fn catalogue(world: &World) -> &Catalogue {
+    &world.state.cluster.as_ref().unwrap().catalogue
+}
+
+/// The files by their holders, and what each gateway has fetched.
+fn show(world: &World) -> String {
+    let (catalogue, mut text) = (catalogue(world), String::new());
+    let mut files = BTreeMap::<&[u16], usize>::new();
+    catalogue.files().for_each(|file| *files.entry(&file.holders).or_default() += 1);
+    writeln!(text, "periods: {}", catalogue.periods.len()).unwrap();
+    writeln!(text, "files by holders: {files:?}").unwrap();
+    let fetched =
+        world.disks.iter().filter(|(_, disk)| disk.fetched > 0).map(|(it, disk)| (it, disk.fetched));
+    writeln!(text, "fetched: {:?}", BTreeMap::from_iter(fetched)).unwrap();
+    for loss in &catalogue.losses {
+        writeln!(
+            text,
+            "lost, {}: feeders {:?}",
+            if loss.sealed { "sealed" } else { "in logs" },
+            loss.feeders
+        )
+        .unwrap();
+    }
+    for (index, disk) in world.disks.iter().filter(|(it, _)| world.members.contains_key(&gateway(**it))) {
+        let listed = catalogue.files().filter(|file| file.holders.contains(index)).map(|file| file.id);
+        assert_eq!(BTreeSet::from_iter(listed), disk.files, "gateway {index} and the catalogue");
+    }
+    text
+}
+
+fn play(world: &mut World, line: &str) -> String {
+    let words: Vec<_> = line.split(' ').collect();
+    let node = || words[1].parse::<NodeId>().unwrap();
+    let proviso =
+        Proviso { seen: world.map().version, force: words.contains(&"--force"), ..Proviso::default() };
+    let mut order = |order| {
+        world.order_with(order, proviso).map_or_else(|it| format!("refused: {it}\n"), |_| "done\n".into())
+    };
+    match words[0] {
+        "drain" => return order(Order::DrainNode { node: node() }),
+        "remove" => return order(Order::RemoveNode { node: node() }),
+        "show" => return show(world),
+        "wait" => world.run(words[1].parse::<u64>().unwrap() * 1000),
+        "kill" => world.kill(node()),
+        "start" => world.boot(node()),
+        "empty" => drop(world.disks.remove(&node().index)),
+        "fill" => world.disks.get_mut(&node().index).unwrap().is_full = true,
+        other => panic!("no such step: {other}"),
+    }
+    String::new()
+}
+
+/// Six gateways in three sites, which have run for 31 minutes.
+fn transcript(name: &str) {
+    let path = format!("{}/tests/machine/testdata/{name}.txt", env!("CARGO_MANIFEST_DIR"));
+    let (expected, mut got) = (std::fs::read_to_string(&path).unwrap(), String::new());
+    let mut world = World::start(founding(6, 3, 12, 3));
+    world.run(31 * 60_000);
+    for line in expected.lines().filter(|line| !line.starts_with("    ")) {
+        writeln!(got, "{line}").unwrap();
+        if !line.is_empty() && !line.starts_with('#') {
+            play(&mut world, line).lines().for_each(|line| writeln!(got, "    {line}").unwrap());
+        }
+    }
+    match std::env::var_os("REWRITE") {
+        Some(_) => std::fs::write(path, got).unwrap(),
+        None => assert_eq!(got, expected),
+    }
+}
+
+#[test]
+fn a_restart_copies_no_sealed_file() {
+    transcript("restart");
+}
+
+#[test]
+fn a_lost_gateway_is_repaired_in_two_sites_and_a_double_loss_is_named() {
+    transcript("repair");
+}
+
+#[test]
+fn a_drain_moves_the_files_and_keeps_the_cluster_able_to_lose_a_site() {
+    transcript("drain");
+}
+
+#[test]
+fn disks_replaced_in_turn_are_no_loss_however_short_the_downtime() {
+    for downtime_ms in [20, 300, 1000, 3000] {
+        let mut world = World::start(founding(3, 2, 30, 3));
+        for index in (0..3).cycle().take(9) {
+            world.kill(gateway(index));
+            world.run(downtime_ms);
+            world.disks.remove(&index);
+            world.boot(Role::Gateway.node(index));
+            let is_whole = |world: &World| {
+                let catalogue = catalogue(world);
+                catalogue.has_checked(index, world.disks[&index].stamp)
+                    && catalogue.tenures.iter().flatten().all(|tenure| tenure.holders.len() == 2)
+            };
+            let waited = (0..500).position(|_| (world.run(20), is_whole(&world)).1);
+            assert!(waited.is_some(), "{:?}", catalogue(&world).tenures);
+        }
+        assert_eq!(catalogue(&world).losses, []);
+    }
+}

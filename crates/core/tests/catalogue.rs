@@ -1,0 +1,94 @@
+//! The catalogue at the size of the full fleet, and its replicas.
+
+use std::time::Instant;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::{Catalogue, Change, Edit, File, FileId, Holdings, Replica, Seal};
+use nordlicht_wire::Window;
+
+/// 2,400 feeders on 75 pairs of 15 gateways.
+fn catalogue(periods: u64) -> Catalogue {
+    let mut catalogue = Catalogue::default();
+    for period in 0..periods {
+        let windows = Window(period * 3000)..Window((period + 1) * 3000);
+        let file = |number: u16| File {
+            id: FileId::new(windows.clone(), 1_800_000_000_000 + period, number),
+            feeders: Vec::from_iter((number..2400).step_by(75)).into(),
+            seal: Seal { readings: 160_000_000, fingerprint: u64::MAX, bytes: 320_000_000 },
+            holders: vec![number % 5, 5 + number % 10],
+        };
+        catalogue.version += 1;
+        catalogue.seal(windows.end, (0..75).map(file).collect());
+    }
+    catalogue
+}
+
+fn apply(catalogue: &mut Catalogue, change: Change) {
+    let edit = Edit { basis: catalogue.version, at: ClusterTime(0), changes: vec![change] };
+    catalogue.apply(catalogue.version + 1, &edit);
+}
+
+fn check(gateway: u16, files: Vec<FileId>) -> Change {
+    Change::Checked {
+        gateway,
+        stamp: Default::default(),
+        log_is_whole: true,
+        log_saved: 0,
+        files: files.into(),
+    }
+}
+
+/// Returns whether that was the last page.
+fn fetch(replica: &mut Replica, catalogue: &Catalogue) -> bool {
+    let update = catalogue.update(replica.cursor()).unwrap();
+    let is_last = update.is_last();
+    assert!(replica.on_update(update));
+    is_last
+}
+
+#[test]
+fn a_replica_shows_only_whole_states_while_the_catalogue_changes_between_its_pages() {
+    let (mut catalogue, mut replica) = (catalogue(100), Replica::default());
+    assert!(!fetch(&mut replica, &catalogue));
+    apply(&mut catalogue, check(3, Vec::new()));
+    assert!(!fetch(&mut replica, &catalogue) && replica.catalogue().is_none());
+    apply(&mut catalogue, Change::Expire { before: Window(30_000) });
+    while !fetch(&mut replica, &catalogue) {}
+    assert_eq!((replica.catalogue(), catalogue.periods.len()), (Some(&catalogue), 90));
+
+    let file = catalogue.files().next().unwrap().id;
+    apply(&mut catalogue, Change::Copied { gateway: 14, files: vec![file] });
+    assert!(fetch(&mut replica, &catalogue), "one period has changed");
+    assert_eq!(replica.catalogue(), Some(&catalogue));
+}
+
+#[test]
+fn the_loss_of_sealed_files_is_withdrawn_when_their_disk_turns_up() {
+    let mut catalogue = catalogue(3);
+    let held = Vec::from_iter(catalogue.files().filter(|file| file.holders.contains(&5)).map(|file| file.id));
+    apply(&mut catalogue, check(0, Vec::new()));
+    assert_eq!(catalogue.losses, []);
+    apply(&mut catalogue, check(5, Vec::new()));
+    let all = Window(0)..Window::NEVER;
+    assert!(catalogue.has_lost(10, &all) && !catalogue.has_lost(11, &all));
+    apply(&mut catalogue, check(5, held));
+    assert_eq!(catalogue.losses, []);
+}
+
+#[test]
+#[ignore = "measures"]
+fn a_month_of_the_full_fleet() {
+    let (mut catalogue, mut last) = (catalogue(30 * 144), Instant::now());
+    let mut lap =
+        |what: &str| println!("{what}: {:?}", std::mem::replace(&mut last, Instant::now()).elapsed());
+    let bytes = postcard::to_stdvec(&catalogue).unwrap().len();
+    lap(&format!("{} files, encoded in {bytes} bytes", catalogue.files().count()));
+    let page = postcard::to_stdvec(&catalogue.update(Replica::default().cursor())).unwrap();
+    lap(&format!("a replica's page of {} bytes", page.len()));
+    let sets = Holdings::new(&catalogue, &(Window(0)..Window::NEVER)).sets().count();
+    lap(&format!("{sets} sets of holders"));
+    let before = catalogue.clone();
+    apply(&mut catalogue, check(3, Vec::new()));
+    lap("an empty disk");
+    assert_ne!(before.version, catalogue.version);
+}
