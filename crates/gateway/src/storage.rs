@@ -99,7 +99,7 @@ pub struct LogState {
     pub bytes: u64,
     pub damaged: u64,
     /// The log has been trimmed up to here.
-    pub oldest: Window,
+    pub trimmed: Window,
     /// Some of its files were deleted from outside, so the gateway has to start again.
     pub vanished: bool,
 }
@@ -129,10 +129,10 @@ impl Writer {
 
     pub fn state(&self) -> LogState {
         let Self { store, committed, failed, .. } = self;
-        let (position, bytes, damaged, oldest) =
-            (store.position(), store.bytes(), store.damaged(), store.oldest());
+        let (position, bytes, damaged, trimmed) =
+            (store.position(), store.bytes(), store.damaged(), store.reader().trimmed());
         let vanished = store.has_vanished();
-        LogState { committed: *committed, failed: *failed, position, bytes, damaged, oldest, vanished }
+        LogState { committed: *committed, failed: *failed, position, bytes, damaged, trimmed, vanished }
     }
 
     /// Does these writes with one fsync. What fails is tried again with the next call.

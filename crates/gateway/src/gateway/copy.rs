@@ -172,7 +172,7 @@ impl Gateway {
         differing: &[SpanMark],
         out: &mut Outbox,
     ) {
-        let kept = differing.iter().filter(|mark| Span(mark.span).windows().start >= self.log.state.oldest);
+        let kept = differing.iter().filter(|mark| Span(mark.span).windows().start >= self.log.state.trimmed);
         let wanted = kept.filter(|mark| self.fetcher.want_span(from.index, **mark)).count();
         match purpose {
             _ if wanted > 0 || self.log.state.failed => {}

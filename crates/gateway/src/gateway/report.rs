@@ -52,7 +52,7 @@ impl Gateway {
             gathered: self.gathered.clone(),
             busy: self.busy,
             commit_ms: self.log.commit_ms(now),
-            log_from: self.log.state.oldest,
+            log_from: self.log.state.trimmed,
             log_found: self.log.found,
             log_saved: self.log.state.position,
             disk_failed: self.log.state.failed,

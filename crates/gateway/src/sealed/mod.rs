@@ -116,7 +116,7 @@ impl Files {
         if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
             let settled = settled_before(time.window());
             self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));
-        } else if log.state.oldest < sealed_until {
+        } else if log.state.trimmed < sealed_until {
             // Only now, since trimming makes every file of that time part of the answer to a query.
             log.writes.push(Write::Trim(sealed_until));
         }
@@ -198,6 +198,6 @@ impl Files {
         self.tasks.extend(self.looking.take(now).then_some(Task::Look(now)));
         self.uploading.tick(now, &mut self.tasks);
         self.sealing.tick(now, log, &mut self.tasks, out);
-        self.copying.ask(now, log.state.oldest, &mut self.tasks, out);
+        self.copying.ask(now, log.state.trimmed, &mut self.tasks, out);
     }
 }
