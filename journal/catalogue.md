@@ -22,7 +22,9 @@ A week has 145 million pairs of feeder and span, so the unit had to be far coars
 The deciding fact: a move copies the horizon, so a period that is no longer than the horizon is always whole with the pair that was in office just
 after its end. Both holders then seal from their own logs, the same readings give the same bytes, and no data moves.
 
-@MEASURED@
+A month of that is 33 MB encoded. On a loaded machine, in the dev profile: encoding it takes 126 ms and striking an empty disk from it 160 ms, both on Raft's thread; grouping it by holders, which an
+aggregator does once for each change that is asked about, 41 ms; a replica's page 0.9 ms. The thread that grants leases does only the last, and a sweep of 4,000 files ten times a second. A thread of its own for
+the leader's planning was not needed.
 
 ## What is not sealed
 
