@@ -75,8 +75,8 @@ impl Logged {
             feeders: (issued.first_feeder, issued.last_feeder),
             limited_feeders: issued.limits.len() as u32,
             limits: told.collect(),
-            dispatch: 0,
-            dispatch_w: 0,
+            dispatch: issued.dispatch.0,
+            dispatch_w: issued.dispatch.1,
         }
     }
 

@@ -275,6 +275,7 @@ impl World {
                 time,
                 frequency_mhz: 49_890,
                 activation: 500,
+                dispatch: (0, 0),
                 boost: 0,
                 classes: 1,
                 limits: Vec::new(),

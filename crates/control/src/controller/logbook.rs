@@ -97,6 +97,7 @@ mod tests {
                     time,
                     frequency_mhz: 50_000,
                     activation: 0,
+                    dispatch: (0, 0),
                     boost: 0,
                     classes: 1,
                     limits: vec![Limit { feeder: 0, low: 0, high: 0 }; limits],

@@ -1,6 +1,7 @@
 //! The controller. It estimates the regions in whose line it is, and commands those whose lease it holds.
 
 mod clocks;
+pub mod dispatch;
 pub(crate) mod driver;
 mod fitness;
 pub mod limits;
@@ -17,6 +18,7 @@ use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::digest::{Digest, Vote};
 use nordlicht_core::message::lease::{LeaseMessage, Stamp};
 use nordlicht_core::message::member::Report;
+use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::{Homes, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_lease::Holder;
 use nordlicht_wire::{RegionId, SigningKey};
@@ -103,6 +105,13 @@ impl Controller {
                     if let Some(region) = roll.and_then(|roll| self.regions.get_mut(usize::from(roll.region)))
                     {
                         region.limiter.on_load(now, load);
+                    }
+                }
+            }
+            (Role::Aggregator, Message::Power(PowerMessage::Regions { window, regions })) => {
+                for power in &regions {
+                    if let Some(region) = self.regions.get_mut(usize::from(power.region)) {
+                        region.dispatcher.on_power(now, window, power);
                     }
                 }
             }

@@ -12,6 +12,7 @@ use nordlicht_wire::{
 };
 
 use super::clocks::{Clocks, at_least_us};
+use super::dispatch::Dispatcher;
 use super::fitness::Line;
 use super::limits::Limiter;
 use super::logbook::Logbook;
@@ -37,6 +38,8 @@ struct Wanted {
     /// The frequency nearest to 50 Hz for which the law gives `response`.
     answers_mhz: u16,
     offset: i16,
+    /// What a dispatch asks, for which `offset` stands.
+    dispatch_w: i64,
 }
 
 impl Wanted {
@@ -51,6 +54,7 @@ pub struct Region {
     id: RegionId,
     pub estimator: Estimator,
     pub limiter: Limiter,
+    pub dispatcher: Dispatcher,
     pace: Pace,
     /// Each with the time until which it gets commands.
     relays: BTreeMap<u16, Mono>,
@@ -71,6 +75,7 @@ impl Region {
             id,
             estimator: Estimator::default(),
             limiter,
+            dispatcher: Dispatcher::default(),
             pace,
             relays,
             line: Line::default(),
@@ -113,7 +118,7 @@ impl Region {
     pub fn command(&mut self, context: &Context<'_>, lease: Lease, logbook: &mut Logbook, out: &mut Outbox) {
         let Context { now, time, map, .. } = *context;
         let Some(frequency_mhz) = self.estimator.frequency_mhz(time) else { return };
-        let parts @ Wanted { basis, response, answers_mhz, offset } =
+        let parts @ Wanted { basis, response, answers_mhz, offset, dispatch_w } =
             self.wanted(&map.settings, time, frequency_mhz);
         let wanted = parts.activation();
         let quota = self.estimator.quota();
@@ -164,6 +169,7 @@ impl Region {
                 time,
                 frequency_mhz,
                 activation: head.activation(),
+                dispatch: (if basis == Basis::Droop { offset } else { 0 }, dispatch_w),
                 boost,
                 classes,
                 limits: limits.to_vec(),
@@ -174,8 +180,8 @@ impl Region {
         }
     }
 
-    fn wanted(&self, settings: &Settings, time: ClusterTime, frequency_mhz: u16) -> Wanted {
-        let nothing = |basis| Wanted { basis, response: 0, answers_mhz: 50_000, offset: 0 };
+    fn wanted(&mut self, settings: &Settings, time: ClusterTime, frequency_mhz: u16) -> Wanted {
+        let nothing = |basis| Wanted { basis, response: 0, answers_mhz: 50_000, offset: 0, dispatch_w: 0 };
         if settings.emergency_stop {
             return nothing(Basis::EmergencyStop);
         }
@@ -188,7 +194,9 @@ impl Region {
         let full_mhz = region.droop.full_mhz;
         let answers_mhz =
             frequency_mhz.clamp(50_000u16.saturating_sub(full_mhz), full_mhz.saturating_add(50_000));
-        Wanted { response: region.droop.activation(frequency_mhz), answers_mhz, ..nothing(Basis::Droop) }
+        let response = region.droop.activation(frequency_mhz);
+        let (offset, dispatch_w) = self.dispatcher.offset(region.dispatch, time, response);
+        Wanted { basis: Basis::Droop, response, answers_mhz, offset, dispatch_w }
     }
 }
 

@@ -87,6 +87,8 @@ pub struct Issued {
     /// The controller's estimate.
     pub frequency_mhz: u16,
     pub activation: i16,
+    /// The part of `activation` that serves a dispatch, and what that asks.
+    pub dispatch: (i16, i64),
     pub boost: i16,
     /// The classes that act. None do in a disarmed region.
     pub classes: u8,
