@@ -304,3 +304,15 @@ tests:
         exp_samples:
           - { labels: 'ALERTS{alertname="DiskFilling",alertstate="firing",node="gateway:0",severity="warning"}', value: 1 }
           - { labels: 'ALERTS{alertname="DiskFilling",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_archive_behind_seconds{node="aggregator:0"}', values: 600x119 7800x120 }
+      - { series: 'nordlicht_archive_unlisted_files{node="aggregator:0"}', values: 0x119 3x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname=~"Archive.*"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname=~"Archive.*"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="ArchiveBehind",alertstate="firing",severity="warning"}', value: 1 }
+          - { labels: 'ALERTS{alertname="ArchiveUnlisted",alertstate="firing",severity="warning"}', value: 1 }

@@ -183,6 +183,22 @@ groups:
           summary: "The disk of {{ $labels.node }} is over 85% full, or will be full within a day"
           runbook: docs/runbook.md#diskfilling
 
+      - alert: ArchiveBehind
+        expr: max(nordlicht_archive_behind_seconds) > 7200
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Sealed readings have waited over two hours for the archive"
+          runbook: docs/runbook.md#archivebehind
+
+      - alert: ArchiveUnlisted
+        expr: max(nordlicht_archive_unlisted_files) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive has readings that the cluster doesn't know"
+          runbook: docs/runbook.md#archiveunlisted
+
       - alert: HistoryNotSaved
         expr: max by (node) (rate(nordlicht_history_write_failures_total[1m])) > 0
         for: 1m

@@ -15,12 +15,18 @@ use crate::http::Views;
 
 const EVERY: Duration = Duration::from_secs(2);
 
+const NAMES: [&str; 4] =
+    ["archive_bytes", "archive_awaited_bytes", "archive_behind_seconds", "archive_unlisted_files"];
+
+/// In the order of [`NAMES`]. Without an archive they stay 0.
 #[derive(Clone, Default)]
-pub struct Gauges(Arc<Mutex<Vec<(&'static str, f64)>>>);
+pub struct Gauges(Arc<Mutex<[u64; 4]>>);
 
 impl Gauges {
     pub fn add_to(&self, report: &mut Report) {
-        report.gauges.extend(lock(&self.0).iter().map(|(name, value)| ((*name).to_owned(), *value)));
+        report
+            .gauges
+            .extend(NAMES.map(str::to_owned).into_iter().zip(lock(&self.0).map(|value| value as f64)));
     }
 }
 
@@ -52,12 +58,7 @@ fn tend(upkeep: &mut Upkeep, view: &View, node: &Handle, gauges: &Gauges) -> std
         (bytes(true), bytes(false))
     });
     let behind = catalogue.sealed_until.minus(upkeep.complete_until(catalogue).0);
-    *lock(&gauges.0) = vec![
-        ("archive_bytes", archived as f64),
-        ("archive_awaited_bytes", awaited as f64),
-        ("archive_behind_seconds", behind.start_ms() as f64 / 1000.0),
-        ("archive_unlisted_files", upkeep.unlisted() as f64),
-    ];
+    *lock(&gauges.0) = [archived, awaited, behind.start_ms() / 1000, upkeep.unlisted() as u64];
     if let Some(stock) = upkeep.audit(node.now(), catalogue)? {
         tracing::warn!(
             missing = stock.missing.len(),

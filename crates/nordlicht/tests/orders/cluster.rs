@@ -83,6 +83,13 @@ impl Cluster {
     }
 
     pub fn start_devices(&mut self) {
+        self.spawn_devices();
+        self.await_status("control of every region", |status| {
+            status.regions.iter().all(|region| !region.window.partial && region.activation.is_some())
+        });
+    }
+
+    pub fn spawn_devices(&mut self) {
         let (scenario, dir, path) = (scenario(), &self.dir, self.path("plan.json"));
         let plan = Plan {
             feeders: scenario.fleet.feeder_ids().collect(),
@@ -107,9 +114,6 @@ impl Cluster {
         let start = serde_json::to_string(&Order::Start { zero_us: true_monotonic_us() }).unwrap();
         writeln!(child.stdin.as_mut().unwrap(), "{start}").unwrap();
         self.devices = Some(Process(child));
-        self.await_status("control of every region", |status| {
-            status.regions.iter().all(|region| !region.window.partial && region.activation.is_some())
-        });
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

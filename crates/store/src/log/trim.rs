@@ -55,6 +55,9 @@ impl Trimmer {
         while let Some(name) = self.leftovers.last() {
             unless_missing(disk.remove(&name.to_string()))?;
             self.leftovers.pop();
+            if self.leftovers.is_empty() {
+                disk.sync_folder()?;
+            }
         }
         Ok(())
     }

@@ -1,0 +1,46 @@
+//! Logs of the last release become sealed files of the catalogue.
+
+use std::time::Duration;
+
+use crate::*;
+
+#[test]
+fn old_logs_are_sealed_whole_through_power_cuts() {
+    let _turn = cluster::turn();
+    let mut cluster = with_old_data(&spec());
+    // Each life ends a little later in the work than the one before.
+    for stage in [".sealed", ".trimmed"] {
+        cluster.nodes().into_iter().for_each(|node| cluster.start_node(node));
+        let deadline = std::time::Instant::now() + Duration::from_secs(90);
+        let is_reached = |name: &String| stage == ".sealed" || !name.starts_with("readings-0000000000-");
+        while !gateway_files(&cluster, stage).iter().any(is_reached) {
+            assert!(
+                std::time::Instant::now() < deadline,
+                "timed out waiting for a file that ends in {stage}"
+            );
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        cluster.kill_all();
+    }
+    cluster.start_all();
+    await_sealing(&cluster);
+    let status = cluster.await_status("two copies", |status| status.one_copy.is_empty());
+    assert!(status.losses.is_empty(), "{:?}", status.losses);
+    assert_exports_all(&cluster, "");
+
+    let mut copies = BTreeMap::<_, u32>::new();
+    gateway_files(&cluster, ".sealed").into_iter().for_each(|name| *copies.entry(name).or_default() += 1);
+    assert!(copies.values().all(|count| *count == 2), "{copies:?}");
+}
+
+#[test]
+fn retention_deletes_sealed_files_beyond_the_size_limit() {
+    let _turn = cluster::turn();
+    let retention = nordlicht_runtime::Retention { readings_bytes: Some(1), ..Default::default() };
+    let mut cluster = with_old_data(&ClusterSpec { retention, ..spec() });
+    cluster.start_all();
+    await_sealing(&cluster);
+    eventually("the sealed files to go", || gateway_files(&cluster, ".sealed").is_empty().then_some(()));
+    assert!(cluster.refused("export readings --from 0 --out all.csv").contains("Retention"));
+    assert!(cluster.client().status().unwrap().losses.is_empty());
+}
