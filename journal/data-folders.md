@@ -46,3 +46,5 @@ would have made that file a place that every change must edit.
 Entries are harder than snapshots: they are replayed by today's code, and each coordinator has its snapshot at another index. Freezing the old
 state machine too would have cost about 600 lines. Instead new refusals apply only after the first boot of the new release is in the log, and
 new fields are derived at that same entry on every coordinator.
+
+With 4 million scattered ids, a log of 100 MB, a coordinator's first start took 3.8 s of CPU and 730 MB, and its second 1.6 s and 360 MB.

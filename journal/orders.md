@@ -49,6 +49,19 @@ A stale view needs no round trip: the refusal names the version, and the aggrega
 The subcommands don't rely on a close arriving. They send `If-Match: "0"` and learn the version from the 412. A `GET` first would
 have queued among the readers, and the stop must not.
 
+## Results
+
+| Check | Result |
+|---|---|
+| The sleeping standby, `TRIES=50`, four at once, twice | The stop stood in 400 tries of 400 |
+| The same test with the lease's rule taken out | Failed in the fourth try |
+| Three clients under 30 rounds of pauses and kills | 600 orders: 587 succeeded, and 5 more took effect after their sender had given up. None was out of order |
+| The same without the proviso | The very first abandoned order undid a later one |
+| 100 stops and resumes, then 400 orders on one region from 40 clients | All succeeded, and no region changed its epoch |
+
+The first version let two stops void each other, so a crowd that pressed the button would have queued. It also looked up every waiting
+order's outcome at every message, on the thread that grants leases. Both were found by reading.
+
 ## The stop without an aggregator
 
 | Option | Why not |
