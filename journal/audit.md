@@ -221,7 +221,7 @@ Each of the six that failed under that load was then run once on the idle machin
 starvation is likely and not proved.
 
 **328** is the judge's mistake. A `stop` of all nodes has one end, that of the slowest, and gateways took a second longer than relays and controllers. The judge took the controller for blind in that second,
-while it had sentinels. `audit/check` passes the record. The record needs an end for each node, which is not built.
+while it had sentinels. `audit/check` passes the record. The record [now has](honest-drills.md) an end for each node.
 
 **122105** is not fixed. After a blackout, two of a region's three feeders were unheard, and the third, 16 of its 60 meters, spoke for it. Then all 16 froze at a false frequency, and 228 ms later the
 region activated. Frozen meters are known by others that scatter, and there were none. Following nobody unless a majority is heard would end it, and would also make every region with a large outage revert.
