@@ -6,6 +6,8 @@ import { PROMISED_MS } from "./timeline.js";
 
 /** A takeover or an election is over sooner. */
 const BRIEF_MS = 1000;
+/** A shorter lull ends no condition, or one that flickers would never be raised. */
+const LULL_MS = 3000;
 /** A feeder that is held at its limit strays this far beyond it. */
 const OVERLOAD = 1.05;
 /** A routine move is over sooner. */
@@ -18,16 +20,16 @@ function some(noun, items) {
 }
 
 export class Alarms {
-  /** When each condition began, and those that still hold. @type {Map<string, number>} */
-  #since = new Map();
-  /** @type {Map<string, number>} */
-  #holding = new Map();
+  /** When each condition began, and when it last held. @type {Map<string, [number, number]>} */
+  #spells = new Map();
   /** @type {HTMLElement[]} */
   #raised = [];
 
   /** @param {Picture} picture @param {string[]} urgent what is wrong with the page itself, or with an order */
   draw(picture, urgent) {
-    [this.#since, this.#holding, this.#raised] = [this.#holding, new Map(), []];
+    for (const [key, [, last]] of this.#spells)
+      if (performance.now() - last > LULL_MS) this.#spells.delete(key);
+    this.#raised = [];
     for (const text of urgent) this.#raise("grave", text);
     const { status } = picture;
     if (status) {
@@ -129,11 +131,12 @@ export class Alarms {
       this.#raise(kind, `${title}: ${ids.length === regions.length ? "every region" : some("region", ids)}.`);
   }
 
-  /** Whether a condition has held at every look for some time. @param {string} key @param {boolean} holds */
+  /** Whether a condition holds, and began some time ago. @param {string} key @param {boolean} holds */
   #lasts(key, holds, afterMs = BRIEF_MS) {
-    const since = this.#since.get(key) ?? performance.now();
-    if (holds) this.#holding.set(key, since);
-    return holds && performance.now() - since >= afterMs;
+    if (!holds) return false;
+    const since = this.#spells.get(key)?.[0] ?? performance.now();
+    this.#spells.set(key, [since, performance.now()]);
+    return performance.now() - since >= afterMs;
   }
 
   /** @param {string} kind @param {string} text */

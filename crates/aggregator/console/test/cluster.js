@@ -1,6 +1,7 @@
 // A cluster of 2,400 feeders whose aggregators speak TLS, run by `nordlicht up`.
 
 import { execFileSync, spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
@@ -28,12 +29,11 @@ export const status = () => JSON.parse(run("status", "--json"));
 async function freePorts(count) {
   const ports = new Set();
   while (ports.size < count) {
-    const [port, server] = [10_000 + Math.floor(Math.random() * 20_000), createServer()];
-    await once(server.listen(port, "127.0.0.1"), "listening").then(
-      () => ports.add(port),
-      () => {},
-    );
-    server.close();
+    const port = 10_000 + Math.floor(Math.random() * 20_000);
+    const both = [createServer().listen(port, "127.0.0.1"), createSocket("udp4").bind(port, "127.0.0.1")];
+    const bound = await Promise.allSettled(both.map((socket) => once(socket, "listening")));
+    if (bound.every(({ status }) => status === "fulfilled")) ports.add(port);
+    for (const socket of both) socket.close();
   }
   return [...ports];
 }

@@ -4,7 +4,8 @@
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { delimiter, join } from "node:path";
-import { after, before, test } from "node:test";
+import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import { run, start, status, stop, whilePaused } from "./cluster.js";
 
@@ -49,6 +50,8 @@ before(async () => {
   api = await start();
 });
 
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
+
 after(async () => {
   await browser?.close();
   await stop();
@@ -68,7 +71,7 @@ test("a reader sees live data, no orders, and its name as text", async () => {
   assert.equal(new URL(page.url()).hash, "");
   await page.getByText(/2,400 feeders · \d+ partial · 0 stale/).waitFor();
   await page.locator(".node", { hasText: "leader" }).waitFor();
-  await page.locator(".tile", { hasText: /Reserve, MW↑.* ↓/ }).waitFor();
+  await page.locator(".tile", { hasText: /Reserve, MW↑[1-9][\d.]* ↓[1-9]/ }).waitFor();
   await page.locator(".tile", { hasText: /Asked, MW.*now \+\d+% at 49\./ }).waitFor();
   await click(page, "2");
   await page.getByRole("heading", { name: "Region 2" }).waitFor();
@@ -110,7 +113,9 @@ test("it looks back, zooms, and gives the values under the cursor", async () => 
   const page = await openAs("viewer");
   const chart = await page.locator("#frequency .u-over").boundingBox();
   const point = (share) => page.mouse.move(chart.x + chart.width * share, chart.y + 20);
-  const end = status().regions[0].window_start - 1000;
+  // The cursor goes a little over 3 s before this, when the fleet was reporting.
+  const end = Date.parse(`${(await page.locator("#cursor").textContent()).slice(0, 21)}Z`) + 5000;
+  while (status().regions[0].window_start < end + 2000) await sleep(200);
   const until = new Date(end - (end % 1000) - (end % 60_000 < 1000 ? 1000 : 0)).toISOString().slice(0, 19);
   await page.getByLabel("Until, in UTC").fill(until);
   await page.getByText("PAST: by 200ms").waitFor();
