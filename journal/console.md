@@ -17,3 +17,6 @@ Looking back is limited to 1,500 points, so the step follows from the span. A da
 
 The screenshots found what the assertions didn't. Marks were cut to "PA" in narrow tiles, the only time axis was below the first screen,
 a reserve that no device had reported showed as 0.0, and "every region is under control" stood above a table of partial windows.
+
+On a starved machine a feeder at 3,000 times its limit raised nothing for a minute. I take the cause to be that its readings came and
+went, so the condition never held for 2 s on end. A lull of under 3 s now ends no condition.

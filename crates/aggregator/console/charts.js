@@ -151,7 +151,7 @@ export class Charts {
     const options = {
       width: 400,
       height,
-      padding: [4, 8, hasTimes ? 0 : 4, 0],
+      padding: [7, 8, hasTimes ? 0 : 4, 0],
       legend: { show: false },
       tzDate: (seconds) => window.uPlot.tzDate(new Date(seconds * 1000), "UTC"),
       cursor: {
