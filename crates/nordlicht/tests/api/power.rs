@@ -1,6 +1,9 @@
 //! What operators see of the loop: who follows, a frequency that they can trust, and megawatts.
 
-use nordlicht_aggregator::reply::Region;
+use nordlicht_aggregator::client::Scope;
+use nordlicht_aggregator::reply::{Aggregate, Region};
+use nordlicht_core::Role;
+use nordlicht_wire::Window;
 
 use crate::cluster::{Cluster, eventually};
 
@@ -51,4 +54,111 @@ fn stuck_meters_move_no_median_an_island_is_named_and_a_region_that_does_not_fol
     metric("nordlicht_region_not_following{region=\"1\"} 0\n");
     cluster.run("disarm 3");
     metric("nordlicht_region_not_following{region=\"3\"} 0\n");
+}
+
+/// Windows of 200 ms whose readings and headroom are nearly all in, from `from_ms` on.
+fn await_windows(cluster: &Cluster, from_ms: u64, count: usize) -> Vec<Aggregate> {
+    eventually("whole windows", || {
+        let mut windows =
+            cluster.client.windows(Scope::Regions, &[0], Window::of_ms(from_ms)..Window::NEVER).ok()?;
+        windows.retain(|it| {
+            it.coverage == 1.0 && it.headroom_coverage == Some(1.0) && it.following == Some(1.0)
+        });
+        Some(windows.get(..count)?.to_vec())
+    })
+}
+
+fn now_ms(cluster: &Cluster) -> u64 {
+    cluster.client.nodes().unwrap().time
+}
+
+fn mean_power_w(windows: &[Aggregate]) -> f64 {
+    windows.iter().map(|window| window.power_w).sum::<f64>() / windows.len() as f64
+}
+
+fn is_near(value: f64, expected: f64, share: f64) -> bool {
+    (value / expected - 1.0).abs() <= share
+}
+
+/// The saved readings are the witness: what the fleet gives is how far their sum has moved.
+#[test]
+fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeover() {
+    let cluster = Cluster::playing(&format!(
+        r#"{CLUSTER}fleet = {{ devices = 2000, feeders = 4, regions = 1, links = "ideal", {METERS} }}"#
+    ));
+    let (start_ms, calm) = (now_ms(&cluster), await_windows(&cluster, now_ms(&cluster), 10));
+    let (calm_w, up_w, down_w) =
+        (mean_power_w(&calm), calm[0].reserve_up_w.unwrap(), calm[0].reserve_down_w.unwrap());
+    let await_given = |what: &str, expected_w: f64, share: f64| {
+        eventually(what, || {
+            let windows = await_windows(&cluster, now_ms(&cluster), 5);
+            let given_w = calm_w - mean_power_w(&windows);
+            let delivered_w = windows.iter().filter_map(|window| window.delivered_w).sum::<f64>() / 5.0;
+            is_near(given_w, expected_w, share)
+                .then(|| assert!(is_near(delivered_w, given_w, 0.05), "{delivered_w} of {given_w} W"))
+        })
+    };
+
+    assert!(
+        cluster
+            .refused(&format!("dispatch 0 --mw {} --for-s 60", 1.02 * up_w / 1e6))
+            .contains("beyond the reserve")
+    );
+    assert!(cluster.refused("dispatch all --mw 0.01 --for-s 60").contains("for one region"));
+    assert!(cluster.refused("dispatch 0 --mw 0.01 --for-s 5 --ramp-s 6").contains("doesn't fit"));
+    for power_w in [up_w / 5.0, -down_w / 5.0] {
+        cluster.run(&format!("dispatch 0 --mw {} --for-s 600", power_w / 1e6));
+        await_given("the dispatch", power_w, 0.05);
+    }
+    await_status(&cluster, "Region 0: dispatch of -0.");
+    let before = await_region(&cluster, 0, "a holder", |region| {
+        region.controller.is_some() && region.activation.is_some()
+    });
+    let paused = cluster.pause(Role::Controller.node(before.controller.unwrap()));
+    let (last, first) = eventually("a successor's command", || {
+        let commands =
+            cluster.client.command_pages(before.window.window()..Window::NEVER).next()?.ok()?.commands;
+        let place = commands.iter().position(|command| command.epoch > before.epoch)?;
+        Some((commands[..place].last()?.dispatch, commands[place].dispatch))
+    });
+    assert!(is_near(first, last, 0.05), "the offset stepped from {last} to {first}");
+    await_given("the dispatch under its successor", -down_w / 5.0, 0.05);
+    drop(paused);
+
+    cluster.run("setpoint 0 --activation 1 --for-s 600");
+    assert!(cluster.refused("dispatch 0 --mw 0.01 --for-s 60").contains("clear it first"));
+    await_given("full activation", up_w, 0.1);
+
+    let range = format!("report --from {start_ms}");
+    cluster.run(&format!("{range} --out report.html"));
+    cluster.run(&format!("{range} --out report.csv"));
+    assert!(cluster.refused(&format!("{range} --out report.pdf")).contains(".html or .csv"));
+    let read = |name| std::fs::read_to_string(cluster.dir().join(name)).unwrap();
+    assert!(read("report.html").contains("<caption>Events: ") && !read("report.html").contains(" src="));
+    let table = read("report.csv");
+    let last: Vec<_> = table.lines().rfind(|line| line.starts_with("0,all,")).unwrap().split(',').collect();
+    let figure = |name| {
+        last[table.lines().next().unwrap().split(',').position(|it| it == name).unwrap()].parse::<f64>()
+    };
+    assert!(figure("event").unwrap() >= 3.0 && figure("response_50_s").is_ok(), "{last:?}");
+
+    // Under this limit a feeder can only be held at no load.
+    cluster.run("clear-setpoint 0");
+    cluster.run("clear-dispatch all");
+    cluster.run("default-limit --w-per-device 4 --force");
+    let limited = await_region(&cluster, 0, "limits", |region| region.limited_feeders.len() == 4);
+    await_status(&cluster, "Region 0: LIMITED feeders 0 told ");
+    let commands = cluster
+        .client
+        .command_pages(limited.window.window()..Window::NEVER)
+        .next()
+        .unwrap()
+        .unwrap()
+        .commands;
+    assert!(commands.iter().any(|command| command.limits == limited.limited_feeders));
+    let reserve = await_windows(&cluster, now_ms(&cluster), 1)[0];
+    assert!(
+        reserve.reserve_up_w.unwrap() + reserve.reserve_down_w.unwrap() < (up_w + down_w) / 4.0,
+        "{reserve:?}"
+    );
 }
