@@ -35,6 +35,38 @@ tests:
 
   - interval: 5s
     input_series:
+      - { series: 'nordlicht_feeders_with_no_copy', values: 0x119 7x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="ReadingsOutOfReach"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="ReadingsOutOfReach"}'
+        eval_time: 11m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="ReadingsOutOfReach",alertstate="firing",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_sites', values: 3x400 }
+      - { series: 'nordlicht_vital_sites{part="leases"}', values: 0x119 1x280 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="SiteLossNotSurvivable"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="SiteLossNotSurvivable"}'
+        eval_time: 30m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="SiteLossNotSurvivable",alertstate="firing",part="leases",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_cluster_time_seconds', values: 2000+5x400 }
+      - { series: 'nordlicht_sealed_until_seconds', values: 0x400 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="SealingStalled"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="SealingStalled"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="SealingStalled",alertstate="firing",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
       - { series: 'nordlicht_feeders_with_one_copy', values: 0x119 7x120 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="FeedersWithOneCopy"}', eval_time: 9m, exp_samples: [] }

@@ -37,6 +37,14 @@ groups:
           summary: "Both copies of some feeders were lost in the last hour"
           runbook: docs/runbook.md#readingslost
 
+      - alert: ReadingsOutOfReach
+        expr: min(nordlicht_feeders_with_no_copy) > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "Some acked readings are on no running gateway"
+          runbook: docs/runbook.md#readingsoutofreach
+
       - alert: FeedersWithOneCopy
         expr: min(nordlicht_feeders_with_one_copy) > 0
         for: 1m
@@ -44,6 +52,22 @@ groups:
         annotations:
           summary: "Some feeders have only one copy"
           runbook: docs/runbook.md#feederswithonecopy
+
+      - alert: SiteLossNotSurvivable
+        expr: min by (part) (nordlicht_vital_sites) > 0 and on () max(nordlicht_sites) > 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The loss of one site would cost {{ $labels.part }}"
+          runbook: docs/runbook.md#sitelossnotsurvivable
+
+      - alert: SealingStalled
+        expr: min(nordlicht_cluster_time_seconds - nordlicht_sealed_until_seconds) > 2700
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "No readings have been sealed for half an hour"
+          runbook: docs/runbook.md#sealingstalled
 
       - alert: GatewayDiskFailed
         expr: max by (node) (nordlicht_gateway_disk_failed) == 1
