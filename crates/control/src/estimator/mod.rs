@@ -35,16 +35,17 @@ const ALIVE_US: u64 = 700_000;
 const QUORUM: u32 = 16;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
 const SILENCE_US: u64 = 60_000;
-/// All members are polled this often for each of them, so that the work grows no faster than the votes.
-const POLL_US_EACH: u64 = 1;
-const CENSUS_US_EACH: u64 = 8;
-const FEW_ROWS: usize = 500;
-const RESCHEDULE_US: u64 = 500_000;
+/// Between polls of all members, and how far back those go. A small region's are cheap, and come sooner.
+const POLL_US: u64 = 1 << 12;
+const POLL_VOTES: usize = 1000;
+/// With each census comes a poll of a whole window.
+const POLLS_TO_A_CENSUS: u64 = 8;
+/// A multiple of the time between censuses.
+const RESCHEDULE_US: u64 = 1 << 19;
 
 /// What the last census found.
 #[derive(Default)]
 struct Census {
-    at_us: u64,
     heard: u32,
     suspects: &'static [Suspects],
     /// Those heard that had no say.
@@ -71,15 +72,15 @@ pub struct Estimator {
     decision: Option<Duration>,
     last_vote_us: u64,
     returned_us: u64,
-    has_news: bool,
-    polled_us: u64,
-    scheduled_us: u64,
+    /// Votes have come since the quick members were polled, and since all were.
+    has_news: [bool; 2],
+    updated_us: u64,
 }
 
 impl Default for Estimator {
     fn default() -> Self {
         let (panel, members, schedule, poll, census, moved_us, decision) = Default::default();
-        let (last_vote_us, returned_us, has_news, polled_us, scheduled_us) = Default::default();
+        let (last_vote_us, returned_us, has_news, updated_us) = Default::default();
         Self {
             panel,
             quota: NOMINAL_QUOTA,
@@ -93,8 +94,7 @@ impl Default for Estimator {
             last_vote_us,
             returned_us,
             has_news,
-            polled_us,
-            scheduled_us,
+            updated_us,
         }
     }
 }
@@ -120,7 +120,7 @@ impl Estimator {
             (self.census, self.quota) = (Census::default(), NOMINAL_QUOTA);
         }
         if self.members.take(relay, vote, self.estimate_mhz) {
-            (self.last_vote_us, self.has_news) = (now.0, true);
+            (self.last_vote_us, self.has_news) = (now.0, [true; 2]);
         }
     }
 
@@ -131,20 +131,24 @@ impl Estimator {
 
     /// Call it after new votes, and at least every 25 ms.
     pub fn update(&mut self, now: ClusterTime) {
-        let (now_us, rows) = (now.0, self.members.rows.len().max(FEW_ROWS) as u64);
-        if now_us.abs_diff(self.census.at_us) >= CENSUS_US_EACH * rows {
-            self.take_census(now_us);
-        }
-        if std::mem::take(&mut self.has_news) {
+        let (now_us, before_us) = (now.0, std::mem::replace(&mut self.updated_us, now.0));
+        // Each region has its own point in each period, so that no command waits for the work of all.
+        let shift_us = self.members.feeders.first().map_or(0, |feeder| u64::from(feeder.id) * 123_457);
+        let is_due = |period_us: u64| (now_us + shift_us) / period_us != (before_us + shift_us) / period_us;
+        let poll_us = POLL_US.min(self.members.rows.len().max(500).next_power_of_two() as u64);
+        if std::mem::take(&mut self.has_news[0]) {
             self.take_poll(Voters::Quick, now_us);
             if self.poll.misses_many() {
                 self.take_poll(Voters::Remaining, now_us);
             }
         }
-        if now_us.abs_diff(self.polled_us) >= POLL_US_EACH * rows {
-            self.polled_us = now_us;
+        if is_due(poll_us) && std::mem::take(&mut self.has_news[1]) {
             self.members.judge_feeders(now_us);
-            self.take_poll(Voters::All, now_us);
+            self.take_poll(Voters::All(POLL_VOTES), now_us);
+        }
+        if is_due(POLLS_TO_A_CENSUS * poll_us) {
+            self.take_poll(Voters::All(usize::MAX), now_us);
+            self.take_census(now_us, is_due(RESCHEDULE_US));
         }
     }
 
@@ -198,7 +202,7 @@ impl Estimator {
         }
     }
 
-    fn take_census(&mut self, now_us: u64) {
+    fn take_census(&mut self, now_us: u64, reschedules: bool) {
         let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
         let suspects = self.members.judge(heard_us);
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
@@ -214,8 +218,7 @@ impl Estimator {
         let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
         let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota);
         let known_us = is_enough.then_some(newest_us.min(now_us));
-        self.census =
-            Census { at_us: now_us, heard, suspects, abstained, meters, known_us, is_doubted: false };
+        self.census = Census { heard, suspects, abstained, meters, known_us, is_doubted: false };
         if is_back {
             self.count_all(now_us);
         }
@@ -223,10 +226,7 @@ impl Estimator {
             self.quota = self.panel.quota(nominal);
         }
         let listed = self.schedule.members();
-        if now_us.abs_diff(self.scheduled_us) >= RESCHEDULE_US
-            || listed.abs_diff(alive as usize) > listed / 16
-        {
-            self.scheduled_us = now_us;
+        if reschedules || listed.abs_diff(alive as usize) > listed / 16 {
             self.members.prune(now_us, self.quota);
             self.schedule.rebuild(&self.members, alive_us);
         }

@@ -55,8 +55,8 @@ impl Poll {
         let (listed, slack) = (listed.max(1) as f32, usual.sqrt() / 2.0 + 1.0);
         let due = self.votes.len() as f32 + self.missing as f32;
         let fair = due * listed.clamp(usual - 2.0 * slack, usual + slack) / listed;
-        // A smaller region takes worse odds, which put as many devices at risk.
-        let unanimous = (2.0 * self.meters.log2() + 1.0).min(UNANIMOUS);
+        // A small region would wait too long for so many votes, and takes worse odds.
+        let unanimous = (2.0 * self.meters.log2() + 3.0).min(UNANIMOUS);
         // The more of all meters have voted, the less is left to chance.
         let margin = (unanimous * fair * (1.0 - fair / self.meters).max(0.0)).sqrt();
         self.spans.push(Span {

@@ -25,7 +25,8 @@ const STRETCH: usize = 100;
 pub enum Voters {
     /// The quicker half of each feeder's members. So no feeder has more say for its links.
     Quick,
-    All,
+    /// All members, back to so many votes.
+    All(usize),
     /// The quick ones up to [`STALL_US`] ago, without those whose votes are missing still.
     Remaining,
 }
@@ -100,7 +101,11 @@ impl Schedule {
 
     /// Adds the votes that were due, from the newest back, for at most one window.
     pub fn poll(&self, voters: Voters, suspects: Suspects, members: &Members, poll: &mut Poll) {
-        let slots = if voters == Voters::All { &self.all } else { &self.quick };
+        let slots = if matches!(voters, Voters::All(_)) { &self.all } else { &self.quick };
+        let depth = match (voters, suspects) {
+            (Voters::All(depth), Suspects::Dissenters) => depth,
+            _ => SHORT_VOTES,
+        };
         let (newest_us, both_us) = self.horizons(members);
         let newest_us = newest_us.saturating_sub(if voters == Voters::Remaining { STALL_US } else { 0 });
         let both_us = both_us.min(newest_us);
@@ -137,7 +142,7 @@ impl Schedule {
                 let length_us = newest_us.saturating_sub(due_us);
                 poll.end_span(due_us, listed, slots.len() as f32 * length_us as f32 / WINDOW_US as f32);
                 span_ends = listed + 1 + listed / 32;
-                if (voters != Voters::All || suspects == Suspects::AndFrozen) && listed >= SHORT_VOTES {
+                if listed >= depth {
                     return;
                 }
             }
