@@ -6,6 +6,10 @@ use nordlicht_store::{Block, Encoder, Union};
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let _ = Block::parse(bytes.to_vec().into());
+    let packed = [b"\xD7NP\x02", &crc32c::crc32c(bytes).to_le_bytes(), bytes].concat();
+    if let Ok(block) = Block::parse(packed.into()) {
+        block.rows(&mut Vec::new()).unwrap();
+    }
     let Ok(block) = Block::parse(nordlicht_fuzz::sealed_block(bytes).into()) else { return };
     assert_eq!(block.planes().flat_map(|plane| plane.seats()).count(), block.readings() as usize);
     let _ = (block.windows(), block.fingerprint());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_fuzz::{block_of, sealed_block};
-use nordlicht_store::{Encoder, Retention, Row, Span, Store};
+use nordlicht_store::{Encoder, Row, Span, Store};
 use nordlicht_wire::Window;
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, &[u8])>, Option<&[u8]>)| {
@@ -32,14 +32,14 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<(u8, &[u8])>, Option<&[u8]>)| {
     let disk = MemoryDisk::new();
     disk.restore(&files);
 
-    let mut store = Store::open(Arc::new(disk.clone()), Retention::FOREVER).unwrap();
+    let mut store = Store::open(Arc::new(disk.clone())).unwrap();
     let new = Encoder::default().encode(2, &[Row::default()]);
     store.append(new.clone());
     store.commit().unwrap();
     store.maintain(Window(100)).unwrap();
     disk.power_cut();
 
-    let reader = Store::open(Arc::new(disk), Retention::FOREVER).unwrap().reader();
+    let reader = Store::open(Arc::new(disk)).unwrap().reader();
     let found = reader.scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).unwrap().blocks;
     assert!(found.contains(&new));
     assert!(index.is_some() || good.iter().all(|block| found.contains(block)), "an intact block is lost");

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Retention, Sealed, Store};
+use nordlicht_store::{Block, Sealed, Store};
 use nordlicht_wire::Window;
 
 use crate::Micros;
@@ -44,7 +44,7 @@ pub fn durable_blocks(disk: &MemoryDisk) -> Vec<Block> {
     let copy = MemoryDisk::new();
     copy.restore(&disk.snapshot());
     let copy = Arc::new(copy);
-    let log = Store::open(copy.clone(), Retention::FOREVER).expect("a healthy disk opens").reader();
+    let log = Store::open(copy.clone()).expect("a healthy disk opens").reader();
     let (sealed, mut blocks, mut cursor) = (Sealed::new(copy), Vec::new(), Some(0));
     while let Some(at) = cursor {
         // The scan that finds a file damaged fails, and the next leaves out what is lost of it.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
+use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::{Lane, Message, NodeId, Role};
 use nordlicht_wire::{DeviceId, FeederId};
 use rand::Rng;
@@ -77,6 +78,8 @@ pub struct Network {
     pub rng: SmallRng,
     /// The faults in force.
     pub faults: Vec<Fault>,
+    /// The object store, for seeds that have an archive.
+    pub archive: MemoryDisk,
     transit: BTreeMap<(Micros, u64), Packet>,
     sent: u64,
     /// The last arrival on each stream, which nothing overtakes.
@@ -85,7 +88,15 @@ pub struct Network {
 
 impl Network {
     pub fn new(rng: SmallRng) -> Self {
-        Self { now: 0, rng, faults: Vec::new(), transit: BTreeMap::new(), sent: 0, streams: BTreeMap::new() }
+        Self {
+            now: 0,
+            rng,
+            faults: Vec::new(),
+            archive: MemoryDisk::new(),
+            transit: BTreeMap::new(),
+            sent: 0,
+            streams: BTreeMap::new(),
+        }
     }
 
     /// The delay that cuts add, or `None` if one loses everything.

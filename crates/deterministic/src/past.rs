@@ -1,4 +1,4 @@
-//! A past for some seeds, so that sealing and repair happen under their faults, and what is demanded of it.
+//! A past for some seeds, so that sealing, repair and archiving happen under their faults, and what is demanded of it.
 //!
 //! Its older part is sealed. The newer is in the logs, and passes the horizon span by span during the run.
 
@@ -7,12 +7,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_coordinator::Thresholds;
 use nordlicht_coordinator::state::Command;
-use nordlicht_core::catalogue::{SPAN_WINDOWS, settled_before};
+use nordlicht_coordinator::{Limits, Thresholds};
+use nordlicht_core::catalogue::{ARCHIVE, File, SPAN_WINDOWS, settled_before};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::{ClusterTime, Role};
-use nordlicht_store::{Block, Encoder, Row, Store, Union};
+use nordlicht_store::{Archive, Block, Encoder, Row, Store, Union};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use rand::Rng;
 
@@ -38,7 +38,10 @@ pub fn draw_thresholds(rng: &mut impl Rng) -> Thresholds {
     Thresholds {
         repair_after: Duration::from_millis(rng.random_range(300..3000)),
         period_windows: SPAN_WINDOWS * rng.random_range(1..=3),
-        ..Thresholds::default()
+        limits: Limits {
+            archive_after: rng.random_ratio(1, 3).then_some(Duration::ZERO),
+            ..Limits::default()
+        },
     }
 }
 
@@ -75,7 +78,7 @@ impl World {
         nordlicht_store::past::write(&placements, &disks, first..sealed_until, sealed)
             .expect("a healthy disk");
         for (gateway, disk) in disks {
-            let mut log = Store::open(disk, nordlicht_store::Retention::FOREVER).expect("a healthy disk");
+            let mut log = Store::open(disk).expect("a healthy disk");
             let held = (0..).zip(&placements).filter(|(_, it)| [it.owner, it.copy].contains(&gateway));
             for (feeder, _) in held {
                 LOGGED_SPANS.for_each(|offset| log.append(block(feeder, span_at(offset))));
@@ -84,7 +87,7 @@ impl World {
         }
     }
 
-    /// For each feeder, the fewest gateways that hold any of its spans whole.
+    /// For each feeder, the fewest gateways that hold any of its spans whole. The archive counts as two.
     fn copies_of_the_past(&self) -> Vec<usize> {
         let mut copies = BTreeMap::<(FeederId, Window), usize>::new();
         for server in self.servers.iter().filter(|server| server.id.role == Role::Gateway) {
@@ -95,6 +98,17 @@ impl World {
             }
             readings.retain(|(feeder, _), count| *count == FEEDER_SIZES[usize::from(*feeder)]);
             readings.into_keys().for_each(|key| *copies.entry(key).or_default() += 1);
+        }
+        let archive = Archive(Arc::new(self.network.archive.clone()));
+        for (id, bytes) in Archive::files(&self.network.archive.files()) {
+            let page = archive.scan([(id, bytes)].into_iter(), &[], id.windows(), 0, usize::MAX);
+            for bytes in page.expect("the archive has only sound files").blocks {
+                let block = Block::parse(bytes).expect("a checked block");
+                let is_whole =
+                    is_past(&block) && block.readings() == FEEDER_SIZES[usize::from(block.feeder())];
+                *copies.entry((block.feeder(), block.windows().start)).or_default() +=
+                    2 * usize::from(is_whole);
+            }
         }
         let of = |feeder| spans().map(|window| copies.get(&(feeder, window)).copied().unwrap_or(0)).min();
         (0..FEEDER_SIZES.len() as FeederId).filter_map(of).collect()
@@ -120,6 +134,8 @@ impl World {
         if self.plan.thresholds.is_none() {
             return;
         }
+        // The archive is down for two seconds in every five, while anything else may be.
+        self.network.archive.set_full(now < self.plan.healed && now % (5 * SECOND) >= 3 * SECOND);
         let copies = self.copies_of_the_past();
         self.oracle.require(!copies.contains(&0), now, || format!("the past has only {copies:?} copies"));
         // Damage within a file shows only once that is read. A report that is held up speaks of its own time.
@@ -154,7 +170,14 @@ impl World {
             catalogue.files_in(&(Window(0)..START.minus(HORIZON_WINDOWS))).map(|it| it.seal.readings).sum();
         let is_sealed = due >= 9 && sealed == due * u64::from(FEEDER_SIZES.iter().sum::<u32>());
         self.oracle.require(is_sealed, now, || format!("{sealed} readings of {due} spans are sealed"));
-        let surplus = catalogue.files().find(|file| file.holders.len() != 2);
-        self.oracle.require(surplus.is_none(), now, || format!("{surplus:?} should have two holders"));
+        let has_archive = self.plan.thresholds.is_some_and(|it| it.limits.archive_after.is_some());
+        let is_placed = |file: &File| match has_archive {
+            true => file.holders == [ARCHIVE] || file.id.until > span_at(0),
+            false => file.holders.len() == 2,
+        };
+        let surplus = catalogue.files().find(|file| !is_placed(file));
+        self.oracle.require(surplus.is_none(), now, || {
+            format!("{surplus:?} should be on two gateways, or in the archive")
+        });
     }
 }

@@ -13,10 +13,10 @@ use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Mono, NodeId, Outbox, Role};
-use nordlicht_gateway::sealed::Worker;
+use nordlicht_gateway::sealed::{Task, Worker, upload};
 use nordlicht_gateway::storage::{Done, Stored, Write, Writer};
 use nordlicht_gateway::{Gateway, Ledgers, Replies};
-use nordlicht_store::{Block, Retention, Sealed, Store};
+use nordlicht_store::{Archive, Block, Sealed, Store};
 use nordlicht_wire::{MasterKey, SigningKey};
 use rand::Rng;
 
@@ -129,7 +129,7 @@ impl Server {
         let coordinators = founding.nodes.keys().copied().filter(|it| it.role == Role::Coordinator).collect();
         self.machine = Some(match me.role {
             Role::Gateway => {
-                let Ok(store) = Store::open(Arc::new(self.disk.clone()), Retention::FOREVER) else { return };
+                let Ok(store) = Store::open(Arc::new(self.disk.clone())) else { return };
                 let (reader, writer) = (store.reader(), Writer::new(store));
                 let Ok(ledgers) = Ledgers::load(&reader) else { return };
                 let gateway = Gateway::new(me, coordinators, TELEMETRY, random, ledgers, writer.state());
@@ -287,7 +287,15 @@ impl GatewayProcess {
             let done = self.writer.write(self.queued.drain(..));
             self.gateway.on_done(now, done, out);
         }
-        let mut outcomes: Vec<_> = tasks.into_iter().filter_map(|task| self.worker.perform(task)).collect();
+        let mut outcomes: Vec<_> = tasks
+            .into_iter()
+            .filter_map(|task| match task {
+                Task::Upload(file) => {
+                    Some(upload(Some(&Archive(Arc::new(network.archive.clone()))), &self.stored.sealed, file))
+                }
+                task => self.worker.perform(task),
+            })
+            .collect();
         outcomes.extend(self.worker.step());
         let reads = reads.into_iter().filter_map(|read| read.perform(&self.stored));
         for done in reads.chain(outcomes.into_iter().map(Done::Files)) {

@@ -12,7 +12,7 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::{Outbox, Role};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random};
 use nordlicht_store::Sealed;
-use nordlicht_store::{Archive, Retention, Store};
+use nordlicht_store::{Archive, Store};
 use nordlicht_wire::{Ack, Reading};
 
 use crate::crew::MOST_HANDS;
@@ -82,9 +82,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
 /// None once the node is stopping.
 fn open_log(node: &Node) -> Option<(Ledgers, Store)> {
     while !node.stopping() {
-        match Store::open(node.disk(), Retention::FOREVER)
-            .and_then(|it| Ok((Ledgers::load(&it.reader())?, it)))
-        {
+        match Store::open(node.disk()).and_then(|it| Ok((Ledgers::load(&it.reader())?, it))) {
             Ok(opened) => return Some(opened),
             Err(error) => tracing::error!("can't open the log, and will try again: {error}"),
         }

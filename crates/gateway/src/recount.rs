@@ -41,14 +41,14 @@ mod tests {
 
     use nordlicht_core::disk::MemoryDisk;
     use nordlicht_store::Sealed;
-    use nordlicht_store::{Encoder, Retention, Row, Store};
+    use nordlicht_store::{Encoder, Row, Store};
     use nordlicht_wire::Interval;
 
     use super::*;
 
     #[test]
     fn it_counts_each_device_once_across_blocks() {
-        let mut store = Store::open(Arc::new(MemoryDisk::new()), Retention::FOREVER).unwrap();
+        let mut store = Store::open(Arc::new(MemoryDisk::new())).unwrap();
         let (before, after) = (Span(180_000_000), Span(180_000_360));
         for (span, seat, offset_ms) in [(before, 1, 0), (after, 1, 0), (after, 1, 100), (after, 2, 0)] {
             let window = span.windows().start;

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Check, Encoder, Retention, Row, Sealed, Span, Store};
+use nordlicht_store::{Block, Check, Encoder, Row, Sealed, Span, Store};
 use nordlicht_wire::{Class, Interval, Seat, State, Values, Window, phase_ms};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -115,7 +115,7 @@ fn time(rows: usize, mut pass: impl FnMut()) -> f64 {
 
 fn stored_bytes(blocks: &[Block]) -> u64 {
     let disk = MemoryDisk::new();
-    let open = || Store::open(Arc::new(disk.clone()), Retention::FOREVER).unwrap();
+    let open = || Store::open(Arc::new(disk.clone())).unwrap();
     let mut store = open();
     blocks.iter().for_each(|block| store.append(block.clone()));
     store.commit().unwrap();

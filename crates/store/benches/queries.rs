@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Encoder, Retention, Row, Span, Store};
+use nordlicht_store::{Encoder, Row, Span, Store};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 const FEEDERS: u16 = 340;
@@ -23,7 +23,7 @@ fn time(what: &str, mut query: impl FnMut() -> usize) {
 
 fn main() {
     let disk = Arc::new(MemoryDisk::new());
-    let open = || Store::open(disk.clone(), Retention::FOREVER).unwrap();
+    let open = || Store::open(disk.clone()).unwrap();
     let (mut store, mut encoder) = (open(), Encoder::default());
     for window in (0..END.0).step_by(2).map(Window) {
         for feeder in 0..FEEDERS {

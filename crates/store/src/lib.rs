@@ -11,7 +11,7 @@ mod sealed;
 mod union;
 
 pub use block::{Block, Damage, Encoder, Plane};
-pub use log::{Location, Page, Reader, Retention, Store, Summary, locate_blocks, locate_blocks_after};
+pub use log::{Location, Page, Reader, Store, Summary, locate_blocks, locate_blocks_after};
 pub use row::{Row, Span, fingerprint};
 pub use sealed::{
     Archive, Bucket, Check, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile, SealedWriter, Sealer,

@@ -11,7 +11,7 @@ use nordlicht_core::disk::Disk;
 use nordlicht_wire::{FeederId, Window};
 use rayon::prelude::*;
 
-use crate::{Block, Retention, Sealed, Span, Store};
+use crate::{Block, Sealed, Span, Store};
 
 /// Ten minutes.
 const PERIOD_WINDOWS: u64 = 3000;
@@ -83,7 +83,7 @@ pub fn write(
         catalogue.seal(until, files);
     }
     for disk in disks.values() {
-        Store::open(disk.clone(), Retention::FOREVER)?.trim(windows.end)?;
+        Store::open(disk.clone())?.trim(windows.end)?;
     }
     Ok(catalogue)
 }

@@ -9,7 +9,7 @@ use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::totals::Counter;
-use nordlicht_store::{Block, Check, Damage, Encoder, Retention, Row, Sealed, Span, Store, fingerprint};
+use nordlicht_store::{Block, Check, Damage, Encoder, Row, Sealed, Span, Store, fingerprint};
 use nordlicht_wire::{Interval, Seat, State, Values, Window, phase_ms};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -63,7 +63,7 @@ fn resealed(mut bytes: Vec<u8>) -> Bytes {
 /// Seals blocks of these rows, and reads the packed block back.
 fn packed<'a>(blocks: impl IntoIterator<Item = &'a [Row]>) -> Bytes {
     let (disk, id) = (Arc::new(MemoryDisk::new()), FileId::new(SPAN.windows(), 1, 0));
-    let (sealed, mut log) = (Sealed::new(disk.clone()), Store::open(disk, Retention::FOREVER).unwrap());
+    let (sealed, mut log) = (Sealed::new(disk.clone()), Store::open(disk).unwrap());
     let mut writer = sealed.create(id, &[FEEDER]).unwrap();
     writer.push(blocks.into_iter().map(|rows| Encoder::default().encode(FEEDER, rows)).collect()).unwrap();
     assert_eq!(writer.finish().unwrap(), sealed.verify(id, Check::Readings).ok());

@@ -1,4 +1,4 @@
-//! Retention, scrubbing, and what a log costs as it grows.
+//! Trimming, damage, and what a log costs as it grows.
 
 mod common;
 
@@ -6,28 +6,27 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use common::{Id, block, contents, ids, open, scan};
 use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk, Snapshot, Space};
-use nordlicht_store::{Retention, Span, Store, locate_blocks};
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_store::{Span, Store, locate_blocks};
+use nordlicht_wire::Window;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 const HOUR: u64 = 18_000;
-const AN_HOUR: Retention = Retention { max_age: Duration::from_secs(3600), ..Retention::FOREVER };
 
 fn readings(window: u64, seats: u32) -> Vec<Id> {
     (0..seats).map(|seat| Id { feeder: 1, window: Window(window), slot: 0, seat }).collect()
 }
 
-/// Commits and maintains once a span, up to window `end`.
+/// Commits once a span, up to window `end`, and keeps an hour.
 fn run(store: &mut Store, end: u64, seats: u32) -> BTreeSet<Id> {
     let mut all = BTreeSet::new();
     for window in (0..end).step_by(50) {
         store.append(block(&readings(window, seats)));
         store.commit().unwrap();
+        store.trim(Window(window).minus(HOUR)).unwrap();
         store.maintain(Window(window)).unwrap();
         all.extend(readings(window, seats));
     }
@@ -44,78 +43,61 @@ fn size(disk: &MemoryDisk) -> u64 {
 }
 
 #[test]
-fn age_deletes_soon_after_the_limit_and_never_before() {
+fn a_log_that_is_trimmed_stays_small() {
     let disk = MemoryDisk::new();
-    let mut store = open(&disk, AN_HOUR);
-    let written = run(&mut store, 3 * HOUR, 3);
-    let oldest = store.oldest();
-    assert!((2 * HOUR - HOUR / 10..=2 * HOUR).contains(&oldest.0), "{oldest:?}");
-    assert_eq!(store.reader().spans(), Some(Span::of(oldest)..Span::of(Window(3 * HOUR))));
+    let written = run(&mut open(&disk), 3 * HOUR, 3);
     assert!(disk.files().len() < 70);
-
     disk.power_cut();
-    let store = open(&disk, AN_HOUR);
-    assert_eq!(store.oldest(), oldest);
-    assert_whole_since_oldest(&store, &written);
-}
-
-#[test]
-fn size_deletes_the_oldest() {
-    let disk = MemoryDisk::new();
-    let mut store = open(&disk, Retention { max_bytes: 100_000, ..Retention::FOREVER });
-    let written = run(&mut store, 2 * HOUR, 100);
-    assert!((90_000..=100_000).contains(&store.bytes()));
-    assert!(size(&disk) < 110_000);
-    assert_whole_since_oldest(&store, &written);
-}
-
-#[test]
-fn no_limit_deletes_what_a_device_may_resend() {
-    let mut store = open(&MemoryDisk::new(), Retention { max_age: Duration::ZERO, max_bytes: 0 });
-    let written = run(&mut store, HOUR, 3);
-    assert!((1..=HOUR - HORIZON_WINDOWS).contains(&store.oldest().0));
+    let store = open(&disk);
+    assert_eq!(store.reader().spans(), Some(Span::of(Window(2 * HOUR - 50))..Span::of(Window(3 * HOUR))));
     assert_whole_since_oldest(&store, &written);
 }
 
 #[test]
 fn a_crash_inside_a_deletion_leaves_oldest_true_and_no_litter() {
     let disk = MemoryDisk::new();
-    let written = run(&mut open(&disk, AN_HOUR), HOUR + HOUR / 4, 3);
+    let written = run(&mut open(&disk), HOUR + HOUR / 4, 3);
     let before = disk.snapshot();
     for changes in 0..40 {
         disk.restore(&before);
-        let mut store = open(&disk, AN_HOUR);
+        let mut store = open(&disk);
         disk.stop_after(Some(changes));
-        let _ = store.maintain(Window(2 * HOUR));
+        let _ = store.trim(Window(HOUR));
         disk.power_cut();
 
-        let mut store = open(&disk, AN_HOUR);
+        let mut store = open(&disk);
         assert_whole_since_oldest(&store, &written);
-        (0..4).for_each(|_| store.maintain(Window(9 * HOUR)).unwrap());
+        (0..4).for_each(|_| store.trim(Window(9 * HOUR)).unwrap());
+        disk.power_cut();
         assert_eq!((disk.files().len(), size(&disk)), (1, 0));
     }
 }
 
 #[test]
-fn retention_frees_a_disk_that_was_full_at_the_restart() {
+fn a_log_that_the_last_release_cut_short_keeps_its_position_and_all_that_is_left() {
+    let left = block(&readings(7, 3));
+    let files = [
+        ("readings-0000000004.seg".into(), left.bytes().to_vec()),
+        ("readings-0000000005-900.deleted".into(), Vec::new()),
+    ];
     let disk = MemoryDisk::new();
-    let written = run(&mut open(&disk, AN_HOUR), HOUR, 3);
-    disk.power_cut();
-    disk.set_full(true);
-    let (mut store, before) = (open(&disk, AN_HOUR), size(&disk));
-    assert_eq!(contents(&store), written);
-    (0..2).for_each(|_| drop(store.maintain(Window(HOUR + HOUR / 2))));
-    assert!(size(&disk) < before * 2 / 3);
+    disk.restore(&Snapshot(files.into()));
+    for _ in 0..2 {
+        let mut store = open(&disk);
+        assert_eq!((store.position(), contents(&store)), ((6 << 32) - 1, ids([&left])));
+        store.maintain(Window(0)).unwrap();
+        disk.power_cut();
+    }
 }
 
 #[test]
 fn the_position_falls_only_when_the_end_is_lost() {
     let disk = MemoryDisk::new();
-    assert_eq!(open(&disk, AN_HOUR).position(), 0);
+    assert_eq!(open(&disk).position(), 0);
     let mut position = 0;
-    // The second segment is the older one, so retention deletes it first.
+    // The second segment is the older one, so trimming deletes it first.
     for window in [2 * HOUR, 0] {
-        let mut store = open(&disk, AN_HOUR);
+        let mut store = open(&disk);
         assert_eq!(store.position(), position);
         store.append(block(&readings(window, 3)));
         store.commit().unwrap();
@@ -124,21 +106,21 @@ fn the_position_falls_only_when_the_end_is_lost() {
     }
     let whole = disk.snapshot();
     disk.tear("readings-0000000002.seg", 1);
-    assert!(open(&disk, AN_HOUR).position() < position);
+    assert!(open(&disk).position() < position);
 
     disk.restore(&whole);
     for now in [2 * HOUR, 9 * HOUR] {
-        open(&disk, AN_HOUR).maintain(Window(now)).unwrap();
+        open(&disk).trim(Window(now - HOUR)).unwrap();
         disk.power_cut();
-        assert!(open(&disk, AN_HOUR).position() >= position);
+        assert!(open(&disk).position() >= position);
     }
-    assert_eq!(open(&disk, AN_HOUR).bytes(), 0);
+    assert_eq!(open(&disk).bytes(), 0);
 }
 
 #[test]
 fn a_commit_syncs_once() {
     let disk = MemoryDisk::new();
-    let mut store = open(&disk, AN_HOUR);
+    let mut store = open(&disk);
     run(&mut store, 1, 3);
     let before = disk.syncs();
     (1..9).for_each(|window| store.append(block(&readings(window, 3))));
@@ -156,28 +138,29 @@ fn what_a_dead_process_left_unsynced_is_durable_once_the_log_is_open() {
         if its_sync_failed {
             disk.set_failing_syncs(true);
             assert!(file.sync().is_err());
-            assert!(Store::open(Arc::new(disk.clone()), AN_HOUR).is_err());
+            assert!(Store::open(Arc::new(disk.clone())).is_err());
             disk.set_failing_syncs(false);
         }
-        open(&disk, AN_HOUR);
+        open(&disk);
         disk.power_cut();
-        assert_eq!(contents(&open(&disk, AN_HOUR)).len(), 3);
+        assert_eq!(contents(&open(&disk)).len(), 3);
     }
 }
 
 #[test]
-fn scrubbing_finds_damage_that_nobody_reads() {
+fn a_damaged_block_leaves_the_index_for_good() {
     let disk = MemoryDisk::new();
-    let mut store = open(&disk, AN_HOUR);
+    let mut store = open(&disk);
     let written = run(&mut store, HOUR, 3);
     let place = &locate_blocks(&disk).unwrap()[30];
     disk.flip_bit(&place.file, place.offset * 8 + 200);
-    (0..20).for_each(|_| store.maintain(Window(HOUR)).unwrap());
+    scan(&store.reader(), &[], Span(30).windows(), 1 << 20);
+    store.maintain(Window(HOUR)).unwrap();
     assert_eq!(store.damaged(), 1);
     assert_eq!(store.reader().summarize(&[1], Span(29)..Span(32)).unwrap().len(), 2);
 
     disk.power_cut();
-    let store = open(&disk, AN_HOUR);
+    let store = open(&disk);
     assert_eq!((store.damaged(), contents(&store).len()), (0, written.len() - 3));
 }
 
@@ -212,7 +195,7 @@ impl Disk for Counted {
 /// A segment for each span from 10,000 on. Each also holds a copied block from 10,000 spans earlier.
 fn long_history(segments: u64) -> (Store, Arc<Counted>) {
     let disk = MemoryDisk::new();
-    let mut store = open(&disk, Retention { max_bytes: 0, ..Retention::FOREVER });
+    let mut store = open(&disk).with_segment_bytes(4096);
     for span in 0..segments {
         store.append(block(&readings(50 * span, 3)));
         store.append(block(&readings(50 * (span + 10_000), 1500)));
@@ -220,7 +203,7 @@ fn long_history(segments: u64) -> (Store, Arc<Counted>) {
     }
     store.maintain(Window(0)).unwrap();
     let counted = Arc::new(Counted(disk, AtomicU64::new(0)));
-    (Store::open(counted.clone(), Retention::FOREVER).unwrap(), counted)
+    (Store::open(counted.clone()).unwrap(), counted)
 }
 
 #[test]
@@ -244,13 +227,13 @@ fn a_repair_is_not_counted_beside_old_damage_after_a_crash() {
     store.unite(&[block(&readings(0, 3))]).unwrap();
     store.commit().unwrap();
     disk.0.power_cut();
-    let summaries = open(&disk.0, Retention::FOREVER).reader().summarize(&[], Span(0)..Span(1)).unwrap();
+    let summaries = open(&disk.0).reader().summarize(&[], Span(0)..Span(1)).unwrap();
     assert_eq!(summaries, common::summaries(&readings(0, 3)));
 }
 
 #[test]
 fn readers_see_whole_commits_while_segments_come_and_go() {
-    let mut store = open(&MemoryDisk::new(), Retention { max_bytes: 0, ..AN_HOUR });
+    let mut store = open(&MemoryDisk::new()).with_segment_bytes(4096);
     let reader = store.reader();
     let store = std::thread::scope(|scope| {
         let writer = scope.spawn(|| {
@@ -278,6 +261,6 @@ proptest! {
         let files = [("readings-0000000001.seg".into(), segment), ("readings-0000000001-0-1-9.idx".into(), index)];
         let disk = MemoryDisk::new();
         disk.restore(&Snapshot(files.into()));
-        prop_assert_eq!(contents(&open(&disk, AN_HOUR)), ids([&first, &second]));
+        prop_assert_eq!(contents(&open(&disk)), ids([&first, &second]));
     }
 }

@@ -9,14 +9,13 @@ use std::sync::Arc;
 
 use common::{Id, block, contents, ids, open, scan, summaries};
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Retention, Span, Store, locate_blocks};
+use nordlicht_store::{Block, Span, Store, locate_blocks};
 use nordlicht_wire::Window;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-/// Small segments, and no deletion: all windows are within the horizon.
-const RETENTION: Retention = Retention { max_bytes: 0, ..Retention::FOREVER };
+const SEGMENT_BYTES: u64 = 4096;
 
 struct Trial {
     rng: StdRng,
@@ -93,11 +92,13 @@ impl Trial {
         if self.rng.random_bool(0.7) {
             self.disk.power_cut_keeping(|| self.rng.random_bool(0.7));
         }
-        self.store = Store::open(Arc::new(self.disk.clone()), RETENTION).unwrap_or_else(|error| {
-            assert_eq!(error.to_string(), "the sync failed");
-            self.disk.set_failing_syncs(false);
-            open(&self.disk, RETENTION)
-        });
+        self.store = Store::open(Arc::new(self.disk.clone()))
+            .unwrap_or_else(|error| {
+                assert_eq!(error.to_string(), "the sync failed");
+                self.disk.set_failing_syncs(false);
+                open(&self.disk)
+            })
+            .with_segment_bytes(SEGMENT_BYTES);
         let summarized = self.store.reader().summarize(&[], Span(0)..Span(9)).unwrap();
         let found = contents(&self.store);
         assert_eq!(summarized, summaries(&found), "opening left damage to be found");
@@ -130,7 +131,7 @@ impl Trial {
         if tear {
             self.disk.tear(&name, size - at);
             // A running log takes a shortened file for a deleted one, and must be opened again.
-            self.store = open(&self.disk, RETENTION);
+            self.store = open(&self.disk).with_segment_bytes(SEGMENT_BYTES);
         } else if inside || name.ends_with(".idx") {
             self.disk.flip_bit(&name, at * 8 + self.rng.random_range(0..8));
         }
@@ -171,7 +172,7 @@ impl Trial {
         assert!(self.commit());
         assert_eq!(self.store.reader().summarize(&[], Span(0)..Span(9)).unwrap(), summaries(&self.ever));
         self.disk.power_cut();
-        assert_eq!(contents(&open(&self.disk, RETENTION)), self.ever);
+        assert_eq!(contents(&open(&self.disk)), self.ever);
     }
 }
 
@@ -183,7 +184,7 @@ fn a_log_holds_each_committed_reading_once() {
         let disk = MemoryDisk::new();
         let mut trial = Trial {
             rng: StdRng::seed_from_u64(seed),
-            store: open(&disk, RETENTION),
+            store: open(&disk).with_segment_bytes(SEGMENT_BYTES),
             disk,
             committed: BTreeSet::new(),
             buffered: BTreeSet::new(),

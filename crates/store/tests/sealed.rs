@@ -12,7 +12,7 @@ use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::{Mono, Placement};
 use nordlicht_store::{
-    Archive, Block, Check, Encoder, Retention, Scrub, Sealed, Span, Store, is_damage, locate_blocks, past,
+    Archive, Block, Check, Encoder, Scrub, Sealed, Span, Store, is_damage, locate_blocks, past,
 };
 use nordlicht_wire::{FeederId, Window};
 use rand::rngs::StdRng;
@@ -29,11 +29,7 @@ struct Gateway {
 
 impl Gateway {
     fn on(disk: &MemoryDisk) -> Self {
-        Self {
-            disk: disk.clone(),
-            log: open(disk, Retention::FOREVER),
-            sealed: Sealed::new(Arc::new(disk.clone())),
-        }
+        Self { disk: disk.clone(), log: open(disk), sealed: Sealed::new(Arc::new(disk.clone())) }
     }
 
     /// The seed decides how the readings are cut into blocks, and their order.
@@ -339,19 +335,19 @@ fn a_block_that_does_not_decode_stops_neither_uniting_nor_sealing() {
 fn trimming_survives_a_crash_frees_a_full_disk_and_keeps_the_position() {
     let disk = MemoryDisk::new();
     for window in [0, 50, 100] {
-        let mut log = open(&disk, Retention::FOREVER);
+        let mut log = open(&disk);
         log.append(block(&Vec::from_iter(readings(0..1, window..window + 1, 3))));
         log.commit().unwrap();
     }
-    let (before, position) = (disk.snapshot(), open(&disk, Retention::FOREVER).position());
+    let (before, position) = (disk.snapshot(), open(&disk).position());
     for changes in 0..12 {
         disk.restore(&before);
-        let mut log = open(&disk, Retention::FOREVER);
+        let mut log = open(&disk);
         disk.set_full(true);
         disk.stop_after(Some(changes));
         let outcome = log.trim(Window(100));
         disk.power_cut();
-        let mut log = open(&disk, Retention::FOREVER);
+        let mut log = open(&disk);
         assert_eq!(contents(&log).len(), if log.oldest() == Window(100) { 3 } else { 9 });
         assert!(outcome.is_err() || log.oldest() == Window(100));
 
@@ -361,7 +357,7 @@ fn trimming_survives_a_crash_frees_a_full_disk_and_keeps_the_position() {
         log.commit().unwrap();
         log.maintain(Window(0)).unwrap();
         assert_eq!(disk.files(), [("readings-0000000003-150.trimmed".into(), 0)]);
-        assert!(open(&disk, Retention::FOREVER).position() >= position);
+        assert!(open(&disk).position() >= position);
     }
 }
 

@@ -15,7 +15,7 @@ use nordlicht_record::past::PastMinute;
 use nordlicht_record::{read_table, write_table};
 use nordlicht_runtime::RealDisk;
 use nordlicht_scenario::Draws;
-use nordlicht_store::{Block, Retention, Store};
+use nordlicht_store::{Block, Store};
 use nordlicht_wire::{FeederId, WINDOW_MS, Window};
 use rayon::prelude::*;
 
@@ -212,7 +212,7 @@ fn fetch(
     windows: &Range<Window>,
     into: &Path,
 ) -> Result<()> {
-    let mut store = Store::open(Arc::new(RealDisk::open(into)?), Retention::FOREVER)?;
+    let mut store = Store::open(Arc::new(RealDisk::open(into)?))?;
     let ids = feeders.iter().map(FeederId::to_string).collect::<Vec<_>>().join(",");
     let (from, to) = (windows.start.start_ms(), windows.end.start_ms());
     let mut next = Some(0);

@@ -7,7 +7,7 @@ use nordlicht_control::live::Tally;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::roster::{Roll, Run};
-use nordlicht_store::{Encoder, Retention, Store};
+use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
 use crate::crew::Hand;
@@ -155,7 +155,7 @@ fn a_slot_from_before_the_start_is_acked_only_to_the_reading_that_the_log_has() 
     let mut bench = bench();
     let saved = [0, 1, 2, 3].map(|seat| reading(seat, 2000));
     bench.take(&saved.map(sealed));
-    let mut store = Store::open(Arc::new(MemoryDisk::default()), Retention::FOREVER).unwrap();
+    let mut store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     store.append(Encoder::default().encode(0, &bench.desk.rows[..3]));
     store.commit().unwrap();
     bench.desk.close(NOW, CREDIT);
@@ -186,7 +186,7 @@ fn a_second_device_with_the_same_id_is_not_acked_for_the_readings_of_the_first()
     let first = [0, 200, 400].map(|age_ms| reading(0, age_ms));
     let second = first.map(|it| Reading { values: Values { power_w: 2000, ..it.values }, ..it });
     bench.take(&[first[0], first[1], first[2], second[0]].map(sealed));
-    let mut store = Store::open(Arc::new(MemoryDisk::default()), Retention::FOREVER).unwrap();
+    let mut store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
     bench.desk.rows.iter().for_each(|row| store.append(Encoder::default().encode(0, &[*row])));
     store.commit().unwrap();
     bench.desk.close(NOW, CREDIT);

@@ -13,7 +13,7 @@ use nordlicht_judge::{GatewayFolder, Verdict, judge, read_back, read_sealed};
 use nordlicht_record::servers::{Claim, Grant, Page, Published};
 use nordlicht_record::*;
 use nordlicht_runtime::RealDisk;
-use nordlicht_store::{Encoder, Retention, Row, Store};
+use nordlicht_store::{Encoder, Row, Store};
 use nordlicht_wire::*;
 
 pub const SEATS: u32 = 50;
@@ -236,7 +236,7 @@ impl Stage {
     fn store(&self, dir: &Path, gateway: u16, blocks: &BTreeMap<(u64, FeederId), Vec<Row>>) -> GatewayFolder {
         let (data, witness) =
             (dir.join(format!("gateway-{gateway}")), dir.join(format!("witness-{gateway}")));
-        let mut store = Store::open(Arc::new(RealDisk::open(&data).unwrap()), Retention::FOREVER).unwrap();
+        let mut store = Store::open(Arc::new(RealDisk::open(&data).unwrap())).unwrap();
         let (mut fsyncs, mut end) = (Vec::new(), 0);
         for (&(window, feeder), rows) in blocks {
             let mut rows = rows.clone();

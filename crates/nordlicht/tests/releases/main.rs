@@ -10,9 +10,10 @@ use nordlicht_aggregator::history::{self, Keeper, Shelf};
 use nordlicht_aggregator::reply::Step;
 use nordlicht_coordinator::raft::{Options, Replica};
 use nordlicht_coordinator::timekeeper::Mark;
+use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::{Mono, Outbox};
-use nordlicht_store::{Retention, Store};
+use nordlicht_store::{Block, Check, Sealed, Store};
 use nordlicht_wire::Window;
 
 struct Release {
@@ -47,8 +48,10 @@ impl Release {
         let copy = |folder: &PathBuf| {
             let disk = MemoryDisk::new();
             for file in paths(folder) {
-                disk.create(name(&file)).unwrap().write_all_at(&std::fs::read(&file).unwrap(), 0).unwrap();
+                let copy = disk.create(name(&file)).unwrap();
+                copy.write_all_at(&std::fs::read(&file).unwrap(), 0).and_then(|()| copy.sync()).unwrap();
             }
+            disk.sync_folder().unwrap();
             Arc::new(disk)
         };
         let disks: Vec<_> =
@@ -72,7 +75,7 @@ fn gateways_hold_two_copies_of_every_exported_reading() {
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for disk in release.disks("gateway") {
             assert!(disk.list().unwrap().iter().any(|name| name.ends_with(".idx")));
-            let store = Store::open(disk, Retention::FOREVER).unwrap();
+            let store = Store::open(disk).unwrap();
             for block in store.reader().scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).unwrap().blocks {
                 assert!(block.planes().all(|plane| !plane.totals.has_breakdown()), "format 1 has none");
                 let mut rows = Vec::new();
@@ -90,6 +93,46 @@ fn gateways_hold_two_copies_of_every_exported_reading() {
         let power = copies.values().map(|it| i64::from(it[0].power_w)).sum();
         let frequency = copies.values().map(|it| i64::from(it[0].frequency_mhz)).sum();
         assert_eq!([copies.len() as i64, power, frequency], release.sums());
+    }
+}
+
+#[test]
+fn sealing_an_old_log_keeps_every_reading_wherever_the_power_fails() {
+    let seal = |disk: &Arc<MemoryDisk>| {
+        let (mut log, sealed) = (Store::open(disk.clone())?, Sealed::new(disk.clone()));
+        let Some(spans) = log.reader().spans() else { return Ok(()) };
+        let id = FileId::new(spans.start.windows().start..spans.end.windows().start, 1, 0);
+        sealed.seal(&log.reader(), id, &Vec::from_iter(0..12))?.finish()?;
+        sealed.verify(id, Check::Readings).and_then(|_| log.trim(id.until))
+    };
+    let rows = |disk: &Arc<MemoryDisk>| {
+        let (log, mut all) = (Store::open(disk.clone()).unwrap().reader(), Vec::new());
+        for bytes in
+            Sealed::new(disk.clone()).scan(&log, &[], Window(0)..Window::NEVER, 0, usize::MAX).unwrap().blocks
+        {
+            let (block, mut rows) = (Block::parse(bytes).unwrap(), Vec::new());
+            block.rows(&mut rows).unwrap();
+            all.extend(rows.into_iter().map(|row| (block.feeder(), row)));
+        }
+        all.sort_by_key(|(feeder, row)| (*feeder, row.seat, row.time_ms()));
+        all
+    };
+    for old in releases().iter().flat_map(|release| release.disks("gateway")) {
+        let expected = rows(&old);
+        for changes in 0.. {
+            let disk = Arc::new(MemoryDisk::new());
+            disk.restore(&old.snapshot());
+            disk.stop_after(Some(changes));
+            let is_done = seal(&disk).is_ok();
+            disk.power_cut();
+            assert!(rows(&disk) == expected, "after {changes} changes");
+            seal(&disk).unwrap();
+            assert!(rows(&disk) == expected, "after {changes} changes, and a second try");
+            if is_done {
+                assert!(disk.files().iter().all(|(name, _)| !name.ends_with(".seg")));
+                break;
+            }
+        }
     }
 }
 

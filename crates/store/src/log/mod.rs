@@ -6,7 +6,6 @@ mod inspect;
 mod names;
 mod open;
 mod reader;
-mod retention;
 mod segment;
 mod store;
 mod trim;
@@ -17,7 +16,6 @@ use std::ops::Range;
 pub use inspect::{Location, locate_blocks, locate_blocks_after};
 pub(crate) use reader::Feeders;
 pub use reader::{Page, Reader, Summary};
-pub use retention::Retention;
 pub use store::Store;
 
 /// Rises with each segment, and is never used again.

@@ -14,7 +14,7 @@ pub enum Name {
     Segment(SegmentId),
     /// With bounds on the segment's spans, and its size.
     Index(SegmentId, Range<Span>, u64),
-    /// Retention's mark: the highest segment that it has deleted, and the first window that it has spared.
+    /// From 0.2: the highest segment that its retention has deleted, and the first window that it has spared.
     Deleted(SegmentId, Window),
     /// The highest segment that trimming has deleted, and the window at which the log now starts.
     Trimmed(SegmentId, Window),

@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 
 use nordlicht_core::disk::Disk;
-use nordlicht_wire::Window;
 
 use super::SegmentId;
 use super::catalog::{Catalog, Segment, Shared};
@@ -20,10 +19,7 @@ pub struct Recovered {
     pub shared: Shared,
     /// The newest segment that there has been, and the end of its last intact block.
     pub end: (SegmentId, u32),
-    pub oldest: Window,
     pub trimmer: Trimmer,
-    /// Files that a deletion left behind, the newest `Deleted` last.
-    pub leftovers: Vec<Name>,
     /// Segments that could not be settled for lack of space. No commit succeeds until they are.
     pub doubtful: Vec<SegmentId>,
 }
@@ -36,7 +32,7 @@ pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
             catalog.segments.insert(*id, Segment::default());
         }
     }
-    let (mut last_id, mut leftovers) = (0, Vec::new());
+    let mut last_id = 0;
     let mut trimmer = Trimmer::default();
     for name in names {
         let (Name::Segment(id) | Name::Index(id, ..) | Name::Deleted(id, _) | Name::Trimmed(id, _)) = name;
@@ -50,26 +46,16 @@ pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
                 trimmer.leftovers.extend(trimmer.mark.map(|(id, window)| Name::Trimmed(id, window)));
                 (trimmer.mark, catalog.trimmed) = (Some((id, window)), Span::of(window));
             }
-            _ => leftovers.push(name),
+            _ => trimmer.leftovers.push(name),
         }
     }
-    let spared = |name: &Name| if let Name::Deleted(id, window) = name { Some((*window, *id)) } else { None };
-    leftovers.sort_by_key(spared);
-    let oldest = leftovers.last().and_then(spared).unwrap_or_default().0;
 
     let shared = Shared::new(disk, catalog);
     let doubtful = verify_newest(&shared)?;
-    let deleted = leftovers.iter().any(|name| matches!(name, Name::Deleted(id, _) if *id == last_id));
+    let deleted = trimmer.leftovers.iter().any(|name| matches!(name, Name::Deleted(id, _) if *id == last_id));
     let deleted = deleted || trimmer.mark.is_some_and(|(id, _)| id > 0 && id == last_id);
     let intact = shared.entries(last_id)?.last().map_or(0, |entry| entry.end() as u32);
-    Ok(Recovered {
-        shared,
-        end: (last_id, if deleted { u32::MAX } else { intact }),
-        oldest,
-        trimmer,
-        leftovers,
-        doubtful,
-    })
+    Ok(Recovered { shared, end: (last_id, if deleted { u32::MAX } else { intact }), trimmer, doubtful })
 }
 
 /// Checks the newest blocks, and all in segments that have no index. Returns the doubtful segments.

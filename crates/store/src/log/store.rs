@@ -11,17 +11,18 @@ use super::catalog::Shared;
 use super::index::Entry;
 use super::names::Name;
 use super::open::{Recovered, recover};
-use super::retention::Pruner;
 use super::segment::{MAX_UNSYNCED, Source};
 use super::trim::Trimmer;
-use super::{Reader, Retention, SegmentId, overlap};
+use super::{Reader, SegmentId, overlap};
 use crate::{Block, Union};
 
+const SEGMENT_BYTES: u64 = 128 << 20;
+/// Two minutes. Trimming frees only whole segments.
+const SEGMENT_WINDOWS: u64 = 600;
 /// Bounds an index when blocks are small.
 const SEGMENT_BLOCKS: usize = 1 << 15;
 const UNITED_PAGE_BYTES: usize = 4 << 20;
 const LOOKED_FOR_PER_CALL: usize = 256;
-const SCRUBBED_PER_CALL: u64 = 4 << 20;
 
 /// A log that holds each reading at most once.
 pub struct Store {
@@ -33,13 +34,11 @@ pub struct Store {
     /// The newest segment, and how much of it is committed.
     end: (SegmentId, u32),
     doubtful: Vec<SegmentId>,
-    pruner: Pruner,
+    segment_bytes: u64,
     trimmer: Trimmer,
     vanished: bool,
     /// The last segment whose file was looked for.
     looked_for: SegmentId,
-    /// The segment and offset at which scrubbing goes on. It works from the newest segment back.
-    scrubbed: (SegmentId, u32),
 }
 
 struct OpenSegment {
@@ -51,8 +50,8 @@ struct OpenSegment {
 
 impl Store {
     /// It works on a full disk and on damaged files. It fails if the disk can't read or sync; try again later.
-    pub fn open(disk: Arc<dyn Disk>, retention: Retention) -> io::Result<Self> {
-        let Recovered { shared, end, oldest, trimmer, leftovers, doubtful } = recover(disk)?;
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let Recovered { shared, end, trimmer, doubtful } = recover(disk)?;
         Ok(Self {
             shared: Arc::new(shared),
             buffer: Vec::new(),
@@ -60,12 +59,16 @@ impl Store {
             open: None,
             end,
             doubtful,
-            pruner: Pruner::new(retention, oldest, leftovers),
+            segment_bytes: SEGMENT_BYTES,
             trimmer,
             vanished: false,
             looked_for: 0,
-            scrubbed: (SegmentId::MAX, 0),
         })
+    }
+
+    /// For tests, which want many segments.
+    pub fn with_segment_bytes(self, segment_bytes: u64) -> Self {
+        Self { segment_bytes, ..self }
     }
 
     pub fn reader(&self) -> Reader {
@@ -152,28 +155,26 @@ impl Store {
         self.look_for([(id, committed)])?;
         self.end.1 = end;
         let blocks = self.shared.lock().extend(id, &entries, committed);
-        let is_full = committed >= self.pruner.retention.segment_bytes() || blocks >= SEGMENT_BLOCKS;
+        let is_full = committed >= self.segment_bytes || blocks >= SEGMENT_BLOCKS;
         self.open = self.open.take().filter(|_| !is_full).map(|open| OpenSegment { committed, ..open });
         self.buffer.clear();
         self.buffered_bytes = 0;
         Ok(())
     }
 
-    /// Call it each second. It applies retention, writes indexes, and checks the next 4 MiB of blocks.
+    /// Call it each second. It deletes trimmed segments, looks for deleted ones, and writes indexes.
     pub fn maintain(&mut self, now: Window) -> io::Result<()> {
         // A commit that failed must be repeated in the same place, so only an idle segment is closed.
         if let Some(open) = &mut self.open
-            && now >= open.since.get_or_insert(now).plus(self.pruner.retention.segment_windows())
+            && now >= open.since.get_or_insert(now).plus(SEGMENT_WINDOWS)
             && self.buffer.is_empty()
         {
             self.open = None;
         }
-        // None of these may keep the others from running: a full disk needs retention most.
-        let pruned = self.pruner.prune(&self.shared, self.open_id(), now);
-        let pruned = pruned.and(self.trim(Window(0))).and(self.look_for_some());
-        let scrubbed = self.scrub();
+        // None of these may keep the others from running: a full disk needs trimming most.
+        let (trimmed, present) = (self.trim(Window(0)), self.look_for_some());
         let saved = self.settle().and_then(|()| self.save_indexes(|_| true));
-        pruned.and(scrubbed).and(saved)
+        trimmed.and(present).and(saved)
     }
 
     /// Durably drops all spans before that of `before`, and any blocks of them that come later.
@@ -193,9 +194,9 @@ impl Store {
         self.shared.lock().damaged
     }
 
-    /// No reading of this window or a later one has been deleted or trimmed.
+    /// No reading of this window or a later one has been trimmed.
     pub fn oldest(&self) -> Window {
-        self.pruner.oldest.max(self.reader().trimmed())
+        self.reader().trimmed()
     }
 
     /// The size of all segments. Their indexes add about 18 bytes a block.
@@ -256,26 +257,5 @@ impl Store {
             closed.filter(|id| chosen(catalog.segments[id].index_name.is_some())).collect()
         };
         due.into_iter().try_for_each(|id| self.shared.save_index(id))
-    }
-
-    fn scrub(&mut self) -> io::Result<()> {
-        let (at, offset) = self.scrubbed;
-        let id = {
-            let segments = &self.shared.lock().segments;
-            let Some((&id, _)) = segments.range(..=at).next_back().or(segments.last_key_value()) else {
-                return Ok(());
-            };
-            id
-        };
-        let from = if id == at { offset } else { 0 };
-        // Move on first, so that a segment that keeps failing doesn't stop the rest from being checked.
-        self.scrubbed = (id.wrapping_sub(1), 0);
-        let entries = self.shared.entries(id)?;
-        let rest = &entries[entries.partition_point(|entry| entry.offset < from)..];
-        let count = rest.partition_point(|entry| u64::from(entry.offset - from) < SCRUBBED_PER_CALL);
-        if let Some(next) = rest.get(count) {
-            self.scrubbed = (id, next.offset);
-        }
-        self.shared.read(id, &rest[..count], drop)
     }
 }

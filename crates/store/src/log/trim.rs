@@ -34,15 +34,17 @@ impl Trimmer {
             }
             catalog.trimmed.windows().start
         };
-        let segment = |name: &Name| if let Name::Segment(id) = name { Some(*id) } else { None };
-        let (old, doomed) = (self.mark.unwrap_or_default(), self.leftovers.iter().filter_map(segment).max());
-        let new = (old.0.max(doomed.unwrap_or(0)), before);
+        let segment =
+            |name: &Name| if let Name::Segment(id) | Name::Deleted(id, _) = name { Some(*id) } else { None };
+        let doomed =
+            self.leftovers.iter().filter(|name| segment(name).is_some()).max_by_key(|name| segment(name));
+        let old = self.mark.unwrap_or_default();
+        let new = (old.0.max(doomed.and_then(segment).unwrap_or(0)), before);
 
         let (disk, name) = (&shared.disk, Name::Trimmed(new.0, new.1).to_string());
         if new != old {
             // A renaming needs no free space.
-            let source =
-                self.mark.map(|(id, window)| Name::Trimmed(id, window)).or(doomed.map(Name::Segment));
+            let source = self.mark.map(|(id, window)| Name::Trimmed(id, window)).or(doomed.cloned());
             source.map_or(Ok(()), |source| unless_missing(disk.rename(&source.to_string(), &name)))?;
             (self.mark, self.synced) = (Some(new), false);
         }

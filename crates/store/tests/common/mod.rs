@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Encoder, Reader, Retention, Row, Span, Store, Summary, fingerprint};
+use nordlicht_store::{Block, Encoder, Reader, Row, Span, Store, Summary, fingerprint};
 use nordlicht_wire::{FeederId, Interval, SeatId, State, Values, Window};
 
 pub const ALL_WINDOWS: std::ops::Range<Window> = Window(0)..Window::NEVER;
@@ -27,8 +27,8 @@ impl Id {
     }
 }
 
-pub fn open(disk: &MemoryDisk, retention: Retention) -> Store {
-    Store::open(Arc::new(disk.clone()), retention).unwrap()
+pub fn open(disk: &MemoryDisk) -> Store {
+    Store::open(Arc::new(disk.clone())).unwrap()
 }
 
 /// `ids` share a feeder and a span.
