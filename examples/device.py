@@ -4,8 +4,8 @@
     nordlicht device-keys --dir DIR 900000 > keys.json
     examples/device.py keys.json
 
-It prints what it does as JSON lines. It talks to the servers directly, never through a concentrator, and its
-meter is made up. All times are microseconds.
+It prints what it does as JSON lines. It talks to the servers directly, never through a concentrator. Its
+battery is made up, and its meter reads 50 Hz or what `--meter FILE` says. All times are microseconds.
 """
 
 import argparse
@@ -19,7 +19,7 @@ import socket
 import struct
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from cryptography.exceptions import InvalidSignature
@@ -29,10 +29,11 @@ from pyaegis import Aegis128L, DecryptionError
 Address = tuple[str, int]
 
 MS, SECOND, WINDOW = 1_000, 1_000_000, 200_000
-READING, ACK, JOIN, ROUTE, HELLO, WELCOME, SENTINEL, COMMAND, KEY_LIST = range(0x10, 0xA0, 0x10)
+READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x52, 0x60
+KEY_LIST, COMMAND, HEADROOM, VOTE = 0x90, 0xA2, 0xB0, 0xC0
 LENGTHS = {ACK: 32, ROUTE: 76, WELCOME: 153, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
-BATTERY, HEADROOM_W = 0, 3_000
+BATTERY, FOLLOWING, OVERRULING = 0, 0x04, 0x84
 CIPHER = Aegis128L(tag_size=16)
 
 
@@ -59,6 +60,15 @@ def number(data: bytes) -> int:
     return int.from_bytes(data, "little")
 
 
+def clamp(order: int) -> int:
+    return max(-1000, min(order, 1000))
+
+
+def fast(span: int) -> int:
+    """The most that another clock can advance while ours advances by `span`."""
+    return span + span // 499
+
+
 def addresses(data: bytes) -> list[Address]:
     found = ((ipaddress.IPv6Address(ip), port) for ip, port in struct.iter_unpack("<16sH", data))
     return [(str(ip.ipv4_mapped or ip), port) for ip, port in found]
@@ -75,35 +85,122 @@ class Seat:
     def phase_ms(self) -> int:
         return ((self.index + self.feeder * 7919) * 0x9E3779B9 % 2**32) * 200 >> 32
 
-    def is_sentinel(self, window: int, every: int) -> bool:
-        turn = ((self.index ^ self.feeder << 16) * 0x85EBCA6B % 2**32) >> 12
-        return every != 0 and (turn + window) % 2**32 % every == 0
+    def greeting_offset(self) -> int:
+        return self.feeder * 61 + self.index // 2000 * 7 + self.phase_ms() // 20 * 10
+
+
+@dataclass(frozen=True)
+class Command:
+    anchors: list[tuple[int, int, int]]
+    limits: list[tuple[int, int, int]]
+    region: int
+    first_feeder: int
+    last_feeder: int
+    epoch: int
+    seq: int
+    frequency_mhz: int
+    response: int
+    offset: int
+    boost: int
+    classes: int
+    quota: int
+    hold_ms: int
+    accept: int
+
+    @staticmethod
+    def parse(data: bytes) -> "Command | None":
+        if len(data) < 105 or len(data) != 105 + 20 * data[39] + 6 * data[40]:
+            return None
+        split = 41 + 20 * data[39]
+        anchors = list(struct.iter_unpack("<QQI", data[41:split]))
+        limits = list(struct.iter_unpack("<Hhh", data[split:-64]))
+        return Command(anchors, limits, *struct.unpack_from("<HHHQQHhhhBBHI", data, 1))
+
+    def is_contradicted(self, frequency_mhz: int) -> bool:
+        above = frequency_mhz - self.frequency_mhz
+        return (self.response > 0 and above > 50) or (self.response < 0 and above < -50)
+
+    def order(self, feeder: int, overruled: bool) -> int:
+        order = clamp(self.offset) if overruled else clamp(self.response + self.offset) + self.boost
+        for limited, low, high in self.limits:
+            if limited == feeder:
+                order = min(max(order, low), high)
+        return clamp(order)
 
 
 @dataclass
-class Alarm:
-    frequency_mhz: int = 0
-    activation: int = 0
-    quiet: tuple[bool, ...] = ()
+class Clocks:
+    """Upper bounds on the servers' clocks, which date commands. Each is kept as `reading - fast(at) + 1`."""
 
-    def on_vote(self, frequency_mhz: int, activation: int) -> bool:
-        """True for a jump that follows no run of them, unless a command has answered it already."""
-        jumped = abs(frequency_mhz - self.frequency_mhz) >= 25
-        is_alarm = jumped and sum(self.quiet) >= 2 and abs(activation - self.activation) < 25
-        self.frequency_mhz, self.activation = frequency_mhz, activation
-        self.quiet = (*self.quiet[-2:], not jumped)
-        return is_alarm
+    bounds: dict[int, int] = field(default_factory=dict)
+    of_relay: dict[Address, int] = field(default_factory=dict)
+    taught: list[int] = field(default_factory=list)
+    first_heard: dict[int, int] = field(default_factory=dict)
+
+    def learn(self, clock: int, reading: int, at: int) -> None:
+        bound = reading - fast(at) + 1
+        self.bounds[clock] = min(bound, self.bounds.get(clock, bound))
+
+    def disprove(self, now: int, clock: int, reading: int) -> bool:
+        wrong = clock in self.bounds and self.bounds[clock] + fast(now) < reading
+        if wrong:
+            del self.bounds[clock]
+        return wrong
+
+    def on_welcome(self, now: int, relay: Address, asked: int, clock: int, reading: int) -> None:
+        if self.disprove(now, clock, reading):
+            self.bounds = {c: bound for c, bound in self.bounds.items() if c not in self.taught}
+            self.taught = []
+        self.of_relay[relay] = clock
+        self.first_heard.setdefault(clock, reading)
+        self.learn(clock, reading, asked)
+        self.prune()
+
+    def age(self, now: int, command: Command, is_first: bool) -> int | None:
+        """The first command after a boot must be younger than a welcome, or it might have been applied before."""
+        for clock, issued, _ in command.anchors:
+            self.disprove(now, clock, issued)
+        ages = [
+            self.bounds[clock] + fast(now) - issued
+            for clock, issued, _ in command.anchors
+            if clock in self.bounds and not (is_first and issued < self.first_heard.get(clock, 2**64))
+        ]
+        return min(ages, default=None)
+
+    def on_applied(self, now: int, command: Command, age: int) -> None:
+        self.taught = [clock for clock, _, _ in command.anchors[:3]]
+        for clock, issued, slack in command.anchors:
+            self.learn(clock, issued + slack + fast(age) + 1, now)
+        self.prune()
+
+    def keep_relays(self, relays: list[Address]) -> None:
+        self.of_relay = {relay: clock for relay, clock in self.of_relay.items() if relay in relays}
+        self.prune()
+
+    def prune(self) -> None:
+        kept = {*self.of_relay.values(), *self.taught}
+        self.bounds = {clock: bound for clock, bound in self.bounds.items() if clock in kept}
+        self.first_heard = {clock: first for clock, first in self.first_heard.items() if clock in kept}
 
 
-@dataclass
-class RelayClock:
-    boot: int
-    first: int
-    clock: int
-    asked: int
+class Battery:
+    """The hardware. Left alone it idles, and that is its safe default."""
 
-    def latest(self, now: int) -> int:
-        return self.clock + (now - self.asked) + (now - self.asked) // 499 + 1
+    charge = 8
+
+    def __init__(self, meter: Path | None = None) -> None:
+        self.meter = meter
+
+    def frequency_mhz(self) -> int:
+        return round(random.gauss(1000 * float(self.meter.read_text()) if self.meter else 50_000, 5))
+
+    def power_w(self, order: int) -> int:
+        baseline, up, down = self.headroom_w()
+        return round(random.gauss(baseline - order * (up if order > 0 else down) / 1000, 20))
+
+    def headroom_w(self) -> tuple[int, int, int]:
+        """Its baseline, and how far it can go up and down."""
+        return 0, 3_000, 3_000
 
 
 @dataclass
@@ -123,7 +220,7 @@ class Device:
         boot_count: int,
         now: int,
         send: Callable[[bytes, Address], object],
-        meter: Callable[[int | None], tuple[int, int, int]],
+        battery: Battery,
         report: Callable[..., object],
     ) -> None:
         self.id, self.boot_count, self.booted = int(keys["id"]), boot_count, now
@@ -132,40 +229,64 @@ class Device:
         self.root_key = bytes.fromhex(keys.get("root_public_key") or "")
         self.key_list = bytes.fromhex(keys.get("key_list") or "0000" + 2 * keys["command_public_key"])
         self.last_signer: bytes | None = None
-        self.send, self.meter, self.report = send, meter, report
+        self.send, self.battery, self.report = send, battery, report
 
         listed = [relay.rpartition(":") for relay in keys["relays"]]
-        self.factory_relays = [(host.strip("[]"), int(port)) for host, _, port in listed]
+        self.flashed_relays = [(host.strip("[]"), int(port)) for host, _, port in listed]
         self.relays: list[Address] = []
         self.gateways: list[Address] = []
-        self.clocks: dict[Address, RelayClock] = {}
-        self.hellos: dict[int, tuple[Address, int]] = {}
         self.seat: Seat | None = None
         self.welcomed_seat: Seat | None = None
         self.region: int | None = None
         self.clock_offset: int | None = None
-        self.hello_counter = self.join_counter = self.round_trip = 0
-        self.map_version = self.sentinel_every = self.next_window = 0
-        self.greeted = self.joined = now - 60 * SECOND
-        self.acked = self.applied = self.quiet_until = now
+        self.map_version = self.rank = self.round_trip = self.counter = 0
+
+        self.hellos: dict[int, tuple[Address, int]] = {}
+        self.unanswered: set[Address] = set()
+        self.disowned_by: set[Address] = set()
+        self.slow: set[Address] = set()
+        self.hello_counter = self.failed_tries = self.troubled_windows = 0
+        self.window, self.welcomed, self.must_greet = -1, False, True
+        self.joined = self.greeted = now - 60 * SECOND
 
         self.unacked: dict[int, Reading] = {}
-        self.credit, self.answered_sent = 1, 0
-        self.alarm, self.activation = Alarm(), 0
+        self.sampled_window = self.next_window = self.answered_sent = 0
+        self.credit, self.acked, self.is_refused = 1, now, False
+        self.frequency_mhz = self.voted_mhz = 50_000
+        self.headroom: tuple[int, int, int] | None = None
+        self.headroom_sent = now
+
+        self.clocks = Clocks()
+        self.named: set[int] | None = None
+        self.command: Command | None = None
         self.highest = (0, 0)
-        self.anchored: set[int] = set()
-        self.order: int | None = None
-        self.hold_until = now
+        self.applied = self.hold_until = now
+        self.has_applied = self.overruled = self.undated = False
+
+    @property
+    def order(self) -> int | None:
+        """In thousandths of the headroom, or None for the safe default."""
+        if self.command is None or self.welcomed_seat is None or not self.command.classes >> BATTERY & 1:
+            return None
+        return self.command.order(self.welcomed_seat.feeder, self.overruled)
 
     def tick(self, now: int) -> None:
         self.expire(now)
-        if now >= self.quiet_until and now - self.greeted >= self.greeting_interval(now):
+        cluster_time = now - self.booted if self.clock_offset is None else now + self.clock_offset
+        if cluster_time // WINDOW != self.window:
+            self.window = cluster_time // WINDOW
+            offset = self.seat.greeting_offset() if self.seat else 0
+            self.must_greet |= (self.window + offset) % self.greeting_period(now) == 0
+        if self.must_greet:
             self.greet(now)
         if self.seat is None or self.clock_offset is None:
             return
-        self.sample(now, self.seat, now + self.clock_offset)
+        if self.window != self.sampled_window and cluster_time % WINDOW >= (self.seat.phase_ms() - 2) * MS:
+            self.sample(now, self.seat)
+            self.tell_headroom(now, self.seat)
         if now - self.acked > SECOND and now - self.joined >= 400 * MS:
-            self.join(now, self.seat)
+            self.joined = now
+            self.send(seal(self.telemetry_key, self.counted(JOIN, self.seat)), self.gateways[1])
 
     def receive(self, now: int, datagram: bytes) -> None:
         self.expire(now)
@@ -184,116 +305,169 @@ class Device:
             except DecryptionError:
                 continue
             if kind == WELCOME:
-                self.on_welcome(now, header[0] != WELCOME, plaintext)
+                self.on_welcome(now, header, plaintext)
             elif self.seat is not None and header[1:6] == bytes(self.seat):
                 if kind == ACK:
                     self.on_ack(now, header)
-                else:
-                    self.follow(number(plaintext[:8]), plaintext[8:])
+                elif number(plaintext[:8]) >= self.map_version:
+                    self.map_version = number(plaintext[:8])
+                    (self.take_gateways if header[0] == ROUTE else self.take_relays)(addresses(plaintext[8:]))
 
     # Joining
 
-    def greeting_interval(self, now: int) -> int:
-        if self.clock_offset is None or any(relay not in self.clocks for relay in self.relays):
-            return 300 * MS
-        silences = (now - self.applied, 900 * MS), (now - self.acked, 3 * SECOND)
-        waits = [min(max(patience, silence // 3), 8 * SECOND) for silence, patience in silences if silence > patience]
-        return min(waits, default=(6 if self.sentinel_every else 30) * SECOND)
+    def greeting_period(self, now: int) -> int:
+        """Call it once a window. A direct device is always active, so it greets both relays."""
+        lacking = [self.named is not None and self.clocks.of_relay.get(r) not in self.named for r in self.relays]
+        starved = now - self.applied > 900 * MS or all(lacking)
+        if self.unanswered or self.slow or (starved and not self.disowned_by):
+            self.troubled_windows += 1
+            return max(period for period in (1, 2, 4) if period == 1 or period <= self.troubled_windows // 2)
+        self.troubled_windows = 0
+        return 16 if now - self.acked > 3 * SECOND or self.disowned_by or any(lacking) else 100
 
     def greet(self, now: int) -> None:
-        self.greeted = now
+        if not self.welcomed:
+            counter = 2 * ((now - self.booted) // WINDOW) + 2
+            if counter <= self.hello_counter:
+                return
+            self.hello_counter = counter - 1
+        self.must_greet, self.greeted = False, now
         self.hellos = {c: hello for c, hello in self.hellos.items() if now - hello[1] < 5 * SECOND}
-        if not self.round_trip:
-            self.hello_counter = max(self.hello_counter, 2 * ((now - self.booted) // WINDOW) + 1)
-        for relay in self.relays or random.sample(self.factory_relays, min(2, len(self.factory_relays))):
+        self.failed_tries = self.failed_tries + 1 if self.unanswered else 0
+        relays = self.relays or [self.flashed_relay(self.failed_tries // 5 + n) for n in (0, 1)]
+        self.unanswered = set(relays)
+        if self.seat and self.failed_tries and self.failed_tries % 5 == 0:
+            relays = [*relays, self.flashed_relay(self.failed_tries // 5)]
+            self.send(seal(self.telemetry_key, self.counted(JOIN + 1, self.seat)), self.gateways[0])
+        for relay in dict.fromkeys(relays):
             self.hello_counter += 1
             self.hellos[self.hello_counter] = (relay, now)
             trip_ms = min(self.round_trip // MS, 255)
             header = struct.pack("<BIIIB", HELLO, self.id, self.boot_count, self.hello_counter, trip_ms)
             self.send(seal(self.control_key, header + self.key_list[:2]), relay)
 
-    def on_welcome(self, now: int, enrolled: bool, body: bytes) -> None:
+    def flashed_relay(self, turn: int) -> Address:
+        return self.flashed_relays[(self.id + turn) % len(self.flashed_relays)]
+
+    def on_welcome(self, now: int, header: bytes, body: bytes) -> None:
         boot_count, counter, relay_boot, relay_clock, cluster_time = struct.unpack_from("<IIQQQ", body)
         if boot_count != self.boot_count or counter not in self.hellos:
             return
         relay, asked = self.hellos.pop(counter)
-        self.round_trip = now - asked
-        if not enrolled:
+        self.unanswered.discard(relay)
+        if header[0] == WELCOME:
             self.report("not_enrolled")
-            self.region, self.hold_until, self.quiet_until = None, now, now + 5 * SECOND
+            self.disowned_by.add(relay)
+            if self.disowned_by >= set(self.relays):
+                self.clocks = Clocks()
             return
-        region, self.sentinel_every, version = struct.unpack_from("<HHQ", body, 37)
+        self.disowned_by, self.welcomed, self.rank = set(), True, header[15]
+        region, _, version = struct.unpack_from("<HHQ", body, 37)
         if version >= self.map_version:
             if region != self.region:
-                self.region, self.hold_until, self.highest, self.clocks = region, now, (0, 0), {}
+                self.forget_commands(now)
+            self.region, self.map_version = region, version
             self.welcomed_seat = Seat(number(body[32:34]), number(body[34:37]))
-            self.relays = addresses(body[85:121])
-            self.follow(version, body[49:85])
+            self.take_gateways(addresses(body[49:85]))
+            self.take_relays(addresses(body[85:121]))
             self.change_seat()
+        if relay in self.relays:
+            self.clocks.on_welcome(now, relay, asked, relay_boot, relay_clock)
+            if self.clocks.bounds[relay_boot] + fast(now) - relay_clock > 120 * MS:
+                self.slow.add(relay)
+            else:
+                self.slow.discard(relay)
+        self.set_time(now, asked, cluster_time)
 
-        known = self.clocks.get(relay)
-        if known is None or known.boot != relay_boot:
-            self.clocks[relay] = RelayClock(relay_boot, relay_clock, relay_clock, asked)
-        elif asked > known.asked:
-            known.clock, known.asked = relay_clock, asked
+    def set_time(self, now: int, asked: int, cluster_time: int) -> None:
+        trip, usual = now - asked, self.round_trip
+        if self.clock_offset is None and trip <= 400 * MS:
+            boot = cluster_time - (asked - self.booted)
+            self.next_window, self.acked = -(-(boot + 600 * MS) // WINDOW), now
+        if trip <= (400 * MS if self.clock_offset is None else usual + 5 * MS):
+            self.clock_offset = cluster_time + min(trip // 2, 40 * MS) - now
+        elif self.clock_offset is not None:
+            self.clock_offset = min(max(now + self.clock_offset, cluster_time), cluster_time + trip) - now
+        self.round_trip = trip if not usual or trip <= usual * 3 // 2 + 5 * MS else usual + usual // 8
 
-        if self.round_trip <= 400 * MS:
-            if self.clock_offset is None:
-                boot = cluster_time - (asked - self.booted)
-                self.next_window, self.acked = -(-(boot + 600 * MS) // WINDOW), now
-            self.clock_offset = cluster_time + min(self.round_trip // 2, 40 * MS) - now
+    def take_gateways(self, gateways: list[Address]) -> None:
+        if gateways[:1] != self.gateways[:1]:
+            self.headroom = None
+        self.gateways = gateways
+
+    def take_relays(self, relays: list[Address]) -> None:
+        greeted = self.relays or [*self.unanswered, *(relay for relay, _ in self.hellos.values())]
+        self.must_greet |= any(relay not in greeted for relay in relays)
+        self.relays = relays
+        self.unanswered &= set(relays)
+        self.slow &= set(relays)
+        self.clocks.keep_relays(relays)
 
     def change_seat(self) -> None:
-        if self.welcomed_seat not in (None, self.seat) and all(r.moved for r in self.unacked.values()):
-            self.seat = self.welcomed_seat
+        may_leave = self.is_refused or all(reading.moved for reading in self.unacked.values())
+        if self.welcomed_seat not in (None, self.seat) and may_leave:
+            self.seat, self.headroom = self.welcomed_seat, None
             for reading in self.unacked.values():
                 reading.moved = False
             self.report("seated", region=self.region, **vars(self.seat))
 
-    def join(self, now: int, seat: Seat) -> None:
-        self.joined, self.join_counter = now, self.join_counter + 1
-        header = struct.pack("<B5sII", JOIN, bytes(seat), self.boot_count, self.join_counter)
-        self.send(seal(self.telemetry_key, header), self.gateways[1])
-
-    def follow(self, version: int, gateways: bytes) -> None:
-        if version >= self.map_version:
-            self.map_version, self.gateways = version, addresses(gateways)
+    def counted(self, kind: int, seat: Seat) -> bytes:
+        """The header of a join, a vote or a headroom report."""
+        self.counter += 1
+        return struct.pack("<B5sII", kind, bytes(seat), self.boot_count, self.counter)
 
     # Readings
 
-    def sample(self, now: int, seat: Seat, cluster_time: int) -> None:
-        window = cluster_time // WINDOW
-        if window < self.next_window or cluster_time % WINDOW < seat.phase_ms() * MS - 5 * MS:
-            return
-        self.next_window = window + 1
-        time_ms = window * 200 + seat.phase_ms()
-        frequency_mhz, state, power_w = self.meter(self.order)
-        values = struct.pack("<HB", frequency_mhz, state) + power_w.to_bytes(3, "little", signed=True)
-        self.report("sampled", time=time_ms, frequency_mhz=frequency_mhz, state=state, power_w=power_w)
-        self.unacked[window] = Reading(time_ms, values, now)
-        self.transmit(now, seat, self.unacked[window])
-        is_alarm = self.alarm.on_vote(frequency_mhz, self.activation) and self.sentinel_every != 0
-        if is_alarm or seat.is_sentinel(window, self.sentinel_every):
-            sentinel = seal(self.control_key, self.header(SENTINEL, seat, time_ms), values[:2])
-            self.send(sentinel, self.relays[seat.index % 2])
+    def sample(self, now: int, seat: Seat) -> None:
+        self.sampled_window, self.frequency_mhz = self.window, self.battery.frequency_mhz()
+        if self.command:
+            self.overruled = self.command.is_contradicted(self.frequency_mhz)
+        if self.window >= self.next_window:
+            self.next_window = self.window + 1
+            self.take_reading(now, seat)
+            self.retry(now, seat)
+        if self.rank < (self.command.quota if self.command else 16):
+            is_news, self.voted_mhz = abs(self.frequency_mhz - self.voted_mhz) >= 25, self.frequency_mhz
+            vote = self.window.to_bytes(5, "little") + self.frequency_mhz.to_bytes(2, "little")
+            self.send(seal(self.control_key, self.counted(VOTE + is_news, seat), vote), self.relays[seat.index % 2])
 
-        self.unacked = {w: r for w, r in self.unacked.items() if window - w < 600 * SECOND // WINDOW}
-        waiting = [r for r in self.unacked.values() if not r.moved]
-        due = [r for r in waiting if now - r.sent > 1200 * MS]
+    def take_reading(self, now: int, seat: Seat) -> None:
+        time_ms, power_w = self.window * 200 + seat.phase_ms(), self.battery.power_w(self.order or 0)
+        mode = 0 if self.order is None else OVERRULING if self.overruled else FOLLOWING
+        state = BATTERY | mode | self.battery.charge << 3
+        values = struct.pack("<HB", self.frequency_mhz, state) + power_w.to_bytes(3, "little", signed=True)
+        self.report("sampled", time=time_ms, frequency_mhz=self.frequency_mhz, state=state, power_w=power_w)
+        self.unacked[self.window] = Reading(time_ms, values, now)
+        self.transmit(now, seat, self.unacked[self.window])
+
+    def retry(self, now: int, seat: Seat) -> None:
+        self.unacked = {w: r for w, r in self.unacked.items() if self.window - w < 600 * SECOND // WINDOW}
+        due = [r for r in self.unacked.values() if not r.moved and now - r.sent > 1200 * MS]
         if now - self.acked < SECOND:
-            due = [r for r in due if r.sent < self.answered_sent][: self.credit]
+            most = min(self.credit, max(2, len(self.unacked) // 8))
+            due = [r for r in due if r.sent < self.answered_sent][:most]
         else:
-            due = due[:1] if window % 5 == 0 else []
+            due = due[:1] if now - self.acked < 2 * SECOND or self.window % 5 == 0 else []
         for reading in due:
             self.transmit(now, seat, reading)
 
-    def header(self, kind: int, seat: Seat, time_ms: int) -> bytes:
-        return struct.pack("<B5s6sI", kind, bytes(seat), time_ms.to_bytes(6, "little"), self.boot_count)
-
     def transmit(self, now: int, seat: Seat, reading: Reading) -> None:
         reading.sent = now
-        header = self.header(READING, seat, reading.time_ms)
+        header = struct.pack("<B5s6sI", READING, bytes(seat), reading.time_ms.to_bytes(6, "little"), self.boot_count)
         self.send(seal(self.telemetry_key, header, reading.values), self.gateways[0])
+
+    def tell_headroom(self, now: int, seat: Seat) -> None:
+        figures = self.battery.headroom_w()
+        if self.headroom is not None and (self.window + seat.feeder + seat.index) % 100:
+            pairs = zip(figures, self.headroom, strict=True)
+            changed = any(abs(new - old) > max(50, abs(old) / 20) for new, old in pairs)
+            if not changed or now - self.headroom_sent < 5 * SECOND:
+                return
+        self.headroom, self.headroom_sent = figures, now
+        baseline, up, down = figures
+        scale = next(s for s in range(6) if abs(baseline) >> s < 2**15 and max(up, down) >> s < 2**16)
+        report = struct.pack("<hHH", baseline >> scale, up >> scale, down >> scale)
+        self.send(seal(self.telemetry_key, self.counted(HEADROOM + scale, seat), report), self.gateways[0])
 
     def on_ack(self, now: int, header: bytes) -> None:
         if header[0] - ACK >= len(VERDICTS):
@@ -303,16 +477,18 @@ class Device:
             reading = self.unacked.get(first + offset)
             if reading is None or not slots >> 8 * offset & 1:
                 continue
+            if now - self.acked > SECOND:
+                self.headroom = None
             self.acked, self.credit = now, header[15]
+            self.is_refused = verdict == "not_enrolled" or (self.is_refused and verdict != "saved")
             self.answered_sent = max(self.answered_sent, reading.sent)
             if verdict == "moved":
                 reading.moved = True
             else:
                 del self.unacked[first + offset]
                 self.report("acked", time=reading.time_ms, verdict=verdict)
-            patience = 5 * SECOND if verdict == "not_enrolled" else 300 * MS
-            if verdict in ("moved", "future_dated", "not_enrolled") and now - self.greeted > patience:
-                self.greet(now)
+            if verdict in ("moved", "future_dated", "not_enrolled"):
+                self.must_greet |= now - self.greeted > (16 if self.disowned_by else 2) * WINDOW
         self.change_seat()
 
     # Commands
@@ -326,60 +502,62 @@ class Device:
         self.key_list = key_list
         self.report("key_list", key_list=key_list.hex())
         if self.last_signer and self.last_signer not in self.command_keys():
-            self.last_signer, self.hold_until, self.highest, self.clocks = None, now, (0, 0), {}
+            self.last_signer, self.must_greet = None, True
+            self.forget_commands(now)
 
-    def on_command(self, now: int, command: bytes) -> str | None:
+    def forget_commands(self, now: int) -> None:
+        self.hold_until, self.highest, self.clocks, self.named = now, (0, 0), Clocks(), None
+        self.has_applied = False
+        self.expire(now)
+
+    def on_command(self, now: int, datagram: bytes) -> str | None:
         """Applies the command, or returns why not."""
-        if len(command) < 96 or len(command) != 96 + 20 * command[30] + 6 * command[31]:
+        command, seat = Command.parse(datagram), self.welcomed_seat
+        if command is None:
             return "malformed"
-        region, first, last, epoch, seq, activation, boost, classes, hold_ms, count = struct.unpack_from(
-            "<HHHQQhhBHB", command, 1
-        )
-        if self.welcomed_seat is None or region != self.region or not first <= self.welcomed_seat.feeder <= last:
+        if not seat or command.region != self.region or not command.first_feeder <= seat.feeder <= command.last_feeder:
             return "not_mine"
-        if (epoch, seq) <= self.highest:
+        if (command.epoch, command.seq) <= self.highest:
             return "superseded"
-        if not (signer := next((key for key in self.command_keys() if is_signed(command, key)), None)):
+        if not (signer := next((key for key in self.command_keys() if is_signed(datagram, key)), None)):
             return "forged"
-        self.last_signer = signer
+        self.last_signer, self.named = signer, {clock for clock, _, _ in command.anchors}
 
-        anchors = list(struct.iter_unpack("<QQI", command[32 : 32 + 20 * count]))
-        anchored = {boot for boot, _, _ in anchors}
-        clocks = [self.clocks[relay] for relay in self.relays if relay in self.clocks]
-        if anchored != self.anchored and any(clock.boot not in anchored for clock in clocks):
-            self.greet(now)
-        self.anchored = anchored
-        ages = [
-            age
-            for boot, issued, accept in anchors
-            for clock in clocks
-            if boot == clock.boot and issued >= clock.first
-            if (age := max(0, clock.latest(now) - issued)) < accept
-        ]
-        if not ages:
-            if now - self.greeted >= 900 * MS:
-                self.greet(now)
+        age = self.clocks.age(now, command, is_first=not self.has_applied)
+        if age is None and not self.undated:
+            self.undated, self.troubled_windows = True, 0
+        if age is None or age >= command.accept:
             return "stale"
-
-        order, self.activation = activation + boost, activation
-        for feeder, low, high in struct.iter_unpack("<Hhh", command[32 + 20 * count : -64]):
-            if feeder == self.welcomed_seat.feeder:
-                order = min(max(order, low), high)
-        hold = max(0, min(hold_ms, 2000) * MS - min(ages))
-        self.highest, self.applied, self.hold_until = (epoch, seq), now, now + hold - hold // 499
-        self.order = max(-1000, min(order, 1000)) if classes >> BATTERY & 1 else None
-        self.report("applied", epoch=epoch, seq=seq, order=self.order, hold_us=self.hold_until - now)
+        self.clocks.on_applied(now, command, age)
+        hold = max(0, min(command.hold_ms, 2000) * MS - age)
+        self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + hold - hold // 499
+        self.applied, self.has_applied, self.undated = now, True, False
+        self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)
+        facts = {name: getattr(command, name) for name in ("epoch", "seq", "response", "offset", "quota")}
+        self.report("applied", **facts, order=self.order, overruled=self.overruled, hold_us=self.hold_until - now)
+        self.expire(now)
         return None
 
     def expire(self, now: int) -> None:
-        if self.order is not None and now >= self.hold_until:
-            self.order = None
-            self.report("reverted")
+        if self.command is not None and now >= self.hold_until:
+            if self.order is not None:
+                self.report("reverted")
+            self.command, self.overruled = None, False
 
 
-def clock() -> int:
-    """Unlike `time.monotonic`, this counts sleep."""
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
+class UnslewedClock:
+    """It counts sleep, unlike `time.monotonic`, and NTP can't change its rate."""
+
+    suspended_ns = 0
+
+    def __call__(self) -> int:
+        # Time that passes between these two reads only lowers the difference, so the highest one is right.
+        suspended_ns = time.clock_gettime_ns(time.CLOCK_BOOTTIME) - time.clock_gettime_ns(time.CLOCK_MONOTONIC)
+        self.suspended_ns = max(self.suspended_ns, suspended_ns)
+        return (time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + self.suspended_ns) // 1000
+
+
+clock = UnslewedClock()
 
 
 def save(flash: Path, value: object) -> None:
@@ -400,16 +578,16 @@ def raise_boot_count(flash: Path) -> int:
     return count
 
 
-def battery_meter(order: int | None) -> tuple[int, int, int]:
-    """Frequency in mHz, state and power in W. The safe default is to idle."""
-    state = BATTERY | (order is not None) << 2 | 8 << 3
-    return round(random.gauss(50_000, 5)), state, round(random.gauss(-(order or 0) * HEADROOM_W / 1000, 20))
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("keys", type=Path, help="a line of `nordlicht device-keys`; its flash is beside it")
-    path = parser.parse_args().keys
+    parser.add_argument("--meter", type=Path, metavar="FILE", help="holds the frequency in Hz; read at each sample")
+    arguments = parser.parse_args()
+    path, battery = arguments.keys, Battery(arguments.meter)
+    try:
+        battery.frequency_mhz()
+    except (OSError, ValueError) as error:
+        parser.error(f"{arguments.meter}: {error}")
     try:
         keys = json.loads(path.read_text())
         listed = path.with_name(path.name + ".list")
@@ -429,7 +607,7 @@ def main() -> None:
             save(listed, facts["key_list"])
         print(json.dumps({"at_us": clock(), "event": event, **facts}), flush=True)
 
-    device = Device(keys, boot_count, clock(), send, battery_meter, report)
+    device = Device(keys, boot_count, clock(), send, battery, report)
     while True:
         if select.select([link], [], [], 0.004)[0]:
             datagram = link.recv(1200)

@@ -6,21 +6,39 @@ NORDLICHT=target/release/nordlicht python3 -m unittest discover -s examples
 import os
 import re
 import signal
+import struct
 import tempfile
 import time
 import unittest
 from pathlib import Path
+from unittest import mock
 
-from device import MS, SECOND, Address, Alarm, Device, Seat
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from device import FOLLOWING, MS, OVERRULING, SECOND, Address, Battery, Command, Device, Seat
 from testbed import Cluster, DeviceProcess, Json, wait_for
 
 PAGE = Path(__file__).parents[1] / "docs" / "protocol.md"
-NAMES = "reading sentinel ack join route hello waiting welcome public_key command root list"
+NAMES = "reading vote ack join headroom route hello waiting welcome public_key command root list"
+LOW_REGION = "[[grid]]\nat = 0\nregions = [3]\nhz = 49.85\n"
 
 
 def vectors() -> dict[str, bytes]:
     block = PAGE.read_text().split("```")[-2]
     return dict(zip(NAMES.split(), map(bytes.fromhex, re.split(r"(?m)(?:^#.*\n)+", block)[1:]), strict=True))
+
+
+class StillBattery(Battery):
+    charge, measured_mhz = 9, 49_987
+
+    def frequency_mhz(self) -> int:
+        return self.measured_mhz
+
+    def power_w(self, order: int) -> int:
+        return -2_500
+
+    def headroom_w(self) -> tuple[int, int, int]:
+        return -400, 3_000, 4_500
 
 
 class Vectors(unittest.TestCase):
@@ -30,6 +48,7 @@ class Vectors(unittest.TestCase):
         self.vectors = vectors()
         self.sent: list[tuple[bytes, Address]] = []
         self.events: list[Json] = []
+        self.battery = StillBattery()
         keys: Json = {
             "id": 70000,
             "telemetry_key": bytes(range(16)).hex(),
@@ -43,10 +62,10 @@ class Vectors(unittest.TestCase):
             boot_count=3,
             now=0,
             send=lambda datagram, address: self.sent.append((datagram, address)),
-            meter=lambda _: (49987, 0x4C, -2500),
+            battery=self.battery,
             report=lambda event, **facts: self.events.append({"event": event, **facts}),
         )
-        self.device.hello_counter, self.device.round_trip = 1, 10 * MS
+        self.device.hello_counter, self.device.round_trip, self.device.welcomed = 1, 10 * MS, True
         self.device.greet(SECOND)
         self.device.receive(SECOND, self.vectors["welcome"])
 
@@ -56,17 +75,18 @@ class Vectors(unittest.TestCase):
         self.assertEqual(self.device.relays, [("192.0.2.3", 7003), ("192.0.2.4", 7004)])
 
     def test_a_hello_before_any_welcome_tells_the_uptime(self) -> None:
-        self.device.round_trip = 0
+        self.device.round_trip, self.device.welcomed = 0, False
         self.device.greet(5 * SECOND)
         self.assertEqual(self.sent[1][0], self.vectors["waiting"])
 
-    def test_reading_sentinel_and_ack(self) -> None:
-        due = [w for w in range(9_000_000_000, 9_000_000_100) if Seat(17, 1234).is_sentinel(w, 100)]
-        self.assertEqual(due, [9_000_000_069])
-        self.device.sentinel_every = 1
-        self.device.tick(SECOND + 48 * MS)
-        self.assertEqual(self.sent[1], (self.vectors["reading"], ("192.0.2.1", 7001)))
-        self.assertEqual(self.sent[2], (self.vectors["sentinel"], ("192.0.2.3", 7003)))
+    def test_reading_vote_headroom_and_ack(self) -> None:
+        self.device.command, self.device.hold_until = Command.parse(self.vectors["command"]), 2 * SECOND
+        self.device.counter = 1
+        with mock.patch.object(Command, "is_contradicted", return_value=False):  # The vector's device follows.
+            self.device.tick(SECOND + 48 * MS)
+        gateway, relay = ("192.0.2.1", 7001), ("192.0.2.3", 7003)
+        expected = ("reading", gateway), ("vote", relay), ("headroom", gateway)
+        self.assertEqual(self.sent[-3:], [(self.vectors[name], address) for name, address in expected])
         self.device.receive(SECOND + 60 * MS, self.vectors["ack"])
         self.assertEqual(self.events[-1], {"event": "acked", "time": 1_800_000_000_048, "verdict": "saved"})
         self.assertEqual(self.device.credit, 4)
@@ -76,19 +96,35 @@ class Vectors(unittest.TestCase):
             for window in windows:
                 self.device.acked = SECOND + 200 * MS * window
                 self.device.tick(self.device.acked + 48 * MS)
-            return [datagram for datagram, _ in self.sent].count(self.vectors["reading"])
+            return sum(datagram[:16] == self.vectors["reading"][:16] for datagram, _ in self.sent)
 
         self.assertEqual(sent_for(range(10)), 1)
         self.device.on_ack(3 * SECOND, b"\x20" + bytes(5) + (9_000_000_001).to_bytes(5, "little") + b"\1\0\0\0\4")
         self.assertEqual(sent_for(range(10, 12)), 2)
 
-    def test_a_ramp_raises_two_alarms_and_none_if_answered(self) -> None:
-        for activation, alarms in (0, 2), (100, 0):
-            alarm, votes = (
-                Alarm(),
-                [(50_000, 0)] * 3 + [(50_000 - 30 * step, activation * step) for step in range(1, 6)],
-            )
-            self.assertEqual(sum(alarm.on_vote(*vote) for vote in votes), alarms)
+    def test_a_sample_that_contradicts_the_order_leaves_only_the_offset(self) -> None:
+        self.device.receive(SECOND + 150 * MS, self.vectors["command"])
+        for window, (mhz, order, mode) in enumerate([(50_060, -200, 0x04), (50_059, 100, 0x84), (50_300, -200, 0x04)]):
+            self.battery.measured_mhz = mhz
+            self.device.tick(SECOND + (248 + 200 * window) * MS)
+            self.assertEqual((self.device.order, self.events[-1]["state"] & 0x84), (order, mode))
+
+    def test_a_command_teaches_the_clocks_that_it_names(self) -> None:
+        def command(seq: int, *anchors: tuple[int, int]) -> bytes:
+            head = self.vectors["command"][:15] + seq.to_bytes(8, "little") + self.vectors["command"][23:39]
+            body = head + bytes([len(anchors), 0]) + b"".join(struct.pack("<QQI", *a, 700) for a in anchors)
+            return body + Ed25519PrivateKey.from_private_bytes(bytes(range(32, 64))).sign(body)
+
+        for at_ms, datagram, event in (
+            (110, command(1, (7, 100 * MS)), "rejected"),
+            (120, command(2, (99, 5_100 * MS), (7, 100 * MS)), "applied"),
+            (420, command(3, (7, 400 * MS)), "applied"),
+            (920, command(4, (7, 700 * MS)), "rejected"),  # It is 220 ms old.
+            (930, command(5, (7, 2 * SECOND)), "rejected"),  # That disproves the bound,
+            (940, command(6, (7, 920 * MS)), "rejected"),  # which is gone.
+        ):
+            self.device.receive(SECOND + at_ms * MS, datagram)
+            self.assertEqual(self.events[-1]["event"], event, at_ms)
 
     def test_join_and_route(self) -> None:
         self.device.tick(2 * SECOND + MS)
@@ -98,6 +134,7 @@ class Vectors(unittest.TestCase):
         self.assertEqual(self.device.gateways, [("192.0.2.1", 7001), ("2001:db8::2", 7002)])
 
     def test_command_is_held_and_its_copy_renews_nothing(self) -> None:
+        self.battery.measured_mhz = 50_110
         self.device.receive(SECOND + 150 * MS, self.vectors["command"])
         self.device.receive(SECOND + 300 * MS, self.vectors["command"])
         self.assertEqual(self.events[-1]["reason"], "superseded")
@@ -137,9 +174,10 @@ class RealCluster(unittest.TestCase):
         folder = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         cls.cluster = Cluster(Path(os.environ["NORDLICHT"]).resolve(), folder, devices=600)
         cls.addClassCleanup(cls.cluster.stop)
+        cls.cluster.restart_with_grid(LOW_REGION)
 
-    def attach(self, number: int, region: int) -> DeviceProcess:
-        self.cluster.enrol([number], feeder=region, region=region)
+    def attach(self, number: int, region: int, feeder: int | None = None) -> DeviceProcess:
+        self.cluster.enrol([number], feeder=feeder or region, region=region)
         device = DeviceProcess(self.cluster, number)
         self.addCleanup(device.stop)
         wait_for("an ack", lambda: device.events("acked", verdict="saved"))
@@ -166,6 +204,37 @@ class RealCluster(unittest.TestCase):
         self.cluster.cli("setpoint", "1", "--activation", "0.437", "--for-s", "600")
         wait_for("the setpoint", lambda: device.events("applied", order=437))
 
+    def test_it_drops_a_response_that_its_meter_contradicts(self) -> None:
+        device = self.attach(900_006, region=3)
+
+        def answer_to(hz: float, mode: int, gives: bool) -> Json:
+            since = len(device.events())
+            device.measure(hz)
+            return wait_for(
+                f"its answer to {hz} Hz",
+                lambda: [
+                    sample
+                    for sample in device.events("sampled", since)
+                    if sample["state"] & 0x84 == mode and (sample["power_w"] < -1500) == gives
+                ],
+            )[0]
+
+        answer_to(49.85, FOLLOWING, gives=True)
+        start = answer_to(50, OVERRULING, gives=False)["time"] // 200 * 200
+        path = f"/v1/feeders/windows?ids=3&from={start}&to={start + 200}"
+        wait_for("its count", lambda: [w for w in self.cluster.get(path)["windows"] if w["overruling_devices"]])
+        answer_to(49.85, FOLLOWING, gives=True)
+
+    def test_its_headroom_is_counted(self) -> None:
+        """It is the only device of its region, so its votes alone keep the commands coming."""
+        self.attach(900_007, region=4, feeder=len(self.cluster.get("/v1/placement")["feeders"]))
+
+        def reserve() -> tuple[int, int] | None:
+            balance = self.cluster.get("/v1/regions/4")["class_balance"]
+            return balance and (balance["battery"]["reserve_up_w"], balance["battery"]["reserve_down_w"])
+
+        wait_for("its reserve", lambda: reserve() == (3_000, 3_000))
+
     def test_it_reverts_and_rejects_commands_that_waited_too_long(self) -> None:
         device = self.attach(900_002, region=2)
         device.process.send_signal(signal.SIGSTOP)
@@ -177,7 +246,7 @@ class RealCluster(unittest.TestCase):
         self.assertTrue(device.events("reverted"))
 
     def test_it_reverts_without_controllers_though_acks_go_on(self) -> None:
-        device = self.attach(900_003, region=3)
+        device = self.attach(900_003, region=2)
         controllers = [node["pid"] for node in self.cluster.status()["nodes"] if node["role"] == "controller"]
         try:
             for pid in controllers:
@@ -208,7 +277,7 @@ class RealCluster(unittest.TestCase):
         self.cluster.enrol([device.id], feeder=1, region=1, action="revoke")
         wait_for("a refusal", lambda: device.events("acked", since, verdict="not_enrolled"))
         since = len(device.events())
-        self.cluster.enrol([device.id], feeder=1, region=1)
+        self.cluster.enrol([device.id], feeder=1, region=1, action="reinstate")
         wait_for("its new seat", lambda: device.events("seated", since))
         since = len(device.events())
         wait_for("an ack there", lambda: device.events("acked", since, verdict="saved"))

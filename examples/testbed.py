@@ -12,6 +12,8 @@ from http.client import HTTPResponse
 from pathlib import Path
 from typing import Any, TypeVar
 
+from device import save
+
 T = TypeVar("T")
 Json = dict[str, Any]
 
@@ -31,10 +33,13 @@ def wait_for(what: str, probe: Callable[[], T | None], deadline_s: float = 90) -
 
 class Cluster:
     def __init__(self, binary: Path, folder: Path, devices: int) -> None:
-        self.binary, self.folder, self.dir = binary, folder, folder / "cluster"
+        self.binary, self.folder, self.dir, self.devices = binary, folder, folder / "cluster", devices
         self.http = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with (folder / "up.log").open("w") as log:
-            command = [str(binary), "up", "--dir", str(self.dir), "--devices", str(devices)]
+        self.start()
+
+    def start(self) -> None:
+        with (self.folder / "up.log").open("a") as log:
+            command = [str(self.binary), "up", "--dir", str(self.dir), "--devices", str(self.devices)]
             self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         try:
             wait_for("a controller in every region", lambda: all(r["epoch"] for r in self.status()["regions"]))
@@ -43,6 +48,12 @@ class Cluster:
         except BaseException:
             self.stop()
             raise
+
+    def restart_with_grid(self, entries: str) -> None:
+        self.stop()
+        fleet = self.dir / "fleet.toml"
+        fleet.write_text(fleet.read_text().partition("\n[[grid]]")[0] + "\n" + entries)
+        self.start()
 
     def cli(self, command: str, *arguments: str) -> str:
         line = [str(self.binary), command, "--dir", str(self.dir), *arguments]
@@ -69,11 +80,11 @@ class Cluster:
         return rows + self.pages(path, key, page["next"], end_ms, api) if page.get("next") else rows
 
     def enrol(self, ids: list[int], feeder: int, region: int, action: str = "enrol") -> int:
-        """Returns the cluster time, in ms, from which the change holds."""
+        """Returns the cluster time, in ms, from which the change holds. The region may be a new one."""
         rows = self.folder / "enrol.csv"
         lines = "".join(f"{device},{feeder},{region},{action}\n" for device in ids)
         rows.write_text("device,feeder,region,action\n" + lines)
-        since = self.cli("enrol", str(rows)).split()[-1].removesuffix(".")
+        since = self.cli("enrol", "--force", str(rows)).split()[-1].removesuffix(".")
         return round(datetime.fromisoformat(since).timestamp() * 1000)
 
     def stop(self) -> None:
@@ -88,14 +99,19 @@ class DeviceProcess:
         self.id = device
         self.keys = cluster.folder / f"device-{device}.json"
         self.log = self.keys.with_suffix(".jsonl")
+        self.meter = self.keys.with_suffix(".hz")
         self.keys.write_text(cluster.cli("device-keys", str(device)))
+        self.measure(50)
         self.start()
+
+    def measure(self, hz: float) -> None:
+        save(self.meter, hz)
 
     def start(self) -> None:
         with self.log.open("a") as log:
             print(json.dumps({"event": "boot"}), file=log, flush=True)
             script = Path(__file__).with_name("device.py")
-            self.process = subprocess.Popen([sys.executable, script, self.keys], stdout=log)
+            self.process = subprocess.Popen([sys.executable, script, self.keys, "--meter", self.meter], stdout=log)
 
     def events(self, event: str | None = None, since: int = 0, **facts: object) -> list[Json]:
         """The events with these facts, from position `since` in the log on."""

@@ -3,17 +3,12 @@
 import contextlib
 import json
 import threading
-import time
 from collections.abc import Callable
 from http.client import HTTPException
 from pathlib import Path
 
+from device import clock
 from testbed import Cluster, Json
-
-
-def clock() -> int:
-    """The devices' clock, in microseconds."""
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
 
 
 class Journal:
