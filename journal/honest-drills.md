@@ -51,8 +51,16 @@ Every copy is still decoded whole.
 The readings are a function of the seed, so each host makes its own nodes' share and nothing is sent. The coordinators adopt files that they don't know, so no catalogue has to be made beforehand.
 Writing that week took 44 s, and the whole attempt 345 CPU-seconds. The cluster then took 5 s to adopt it.
 
+The full `history-loss` and `history-restart` never became steady on the loaded machine. With 10,000 devices on 240 feeders and one window in 12 s, which is half their readings, all runs were safe and void:
+
+| Drill | History | Copied | On one copy | Ack p99 |
+|---|---|---|---|---|
+| `history-loss` | 3,658 MB | 3,687 MB | 17.8 s | 922 ms |
+| `history-restart` | 3,658 MB | 6.4 MB | 2.6 s | 565 ms |
+| The same, with a tenth | 366 MB | 6.4 MB | 3.8 s | 573 ms |
+
 - The drill's disk wrapper walked all files at each opening, which was harmless with ten files and would not have been with 20,000.
-- Packed seat by seat, one window a minute took 7.3 bytes a reading. The store now keeps such spans as ordinary blocks. The judge's reader did not know them, and called every such file lost.
+- Packed seat by seat, one window a minute took 7.3 bytes a reading. The store now keeps such spans as ordinary blocks: 3.8 bytes at 167 devices a feeder, and still 7.3 at 42. The judge's reader did not know them, and called every such file lost.
 
 ## The distance between sites
 
