@@ -4,6 +4,7 @@
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower};
+use nordlicht_runtime::prefetch_at;
 use nordlicht_store::Row;
 use nordlicht_wire::{Class, FeederId, Headroom, HeadroomReport, Mode, ScaledHeadroom, Window};
 
@@ -49,6 +50,8 @@ pub struct Headrooms {
     opened: usize,
 }
 
+const _: () = assert!(size_of::<Option<ScaledHeadroom>>() == 8);
+
 impl Headrooms {
     /// Whether to open another frame. More than one for each seat in 50 ms are a flood.
     pub fn admit(&mut self, seats: usize) -> bool {
@@ -68,6 +71,11 @@ impl Headrooms {
             (self.reported[seat], self.ages[seat]) = (Some(report.headroom), (report.number, SWEEPS_KEPT));
         }
         is_news
+    }
+
+    #[inline(always)]
+    pub fn warm(&self, seat: usize) {
+        prefetch_at(&self.reported, seat);
     }
 
     /// Takes new readings.

@@ -1,5 +1,7 @@
 //! What a device could give and take, and what it would draw if left alone.
 
+use core::num::NonZeroU8;
+
 use crate::bytes::Reader;
 use crate::frame::{open, seal};
 use crate::{HEADER, Key, Kind, Reading, Rejected, Seat, TAG, Values};
@@ -13,18 +15,22 @@ pub struct Headroom {
     pub down_w: u32,
 }
 
-/// A [`Headroom`] as it travels, in units of `2^scale` watts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// A [`Headroom`] as it travels, in units of a power of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScaledHeadroom {
     baseline: i16,
     up: u16,
     down: u16,
-    scale: u8,
+    unit_w: NonZeroU8,
 }
 
 impl ScaledHeadroom {
     /// Enough for [`Values::MAX_POWER_W`], and for headroom of twice that.
     const MAX_SCALE: u8 = 5;
+
+    fn unit_w(scale: u8) -> Option<NonZeroU8> {
+        NonZeroU8::new(1 << scale.min(7)).filter(|_| scale <= Self::MAX_SCALE)
+    }
 }
 
 const _: () = assert!((i16::MAX as i32) << ScaledHeadroom::MAX_SCALE >= Values::MAX_POWER_W);
@@ -36,17 +42,23 @@ impl From<Headroom> for ScaledHeadroom {
         let scale = (16u32.saturating_sub(largest.leading_zeros()) as u8).min(Self::MAX_SCALE);
         let side = |watts: u32| u16::try_from(watts >> scale).unwrap_or(u16::MAX);
         let baseline = (baseline_w >> scale).clamp(i16::MIN.into(), i16::MAX.into()) as i16;
-        Self { baseline, up: side(up_w), down: side(down_w), scale }
+        Self {
+            baseline,
+            up: side(up_w),
+            down: side(down_w),
+            unit_w: Self::unit_w(scale).expect("it is capped"),
+        }
     }
 }
 
 impl From<ScaledHeadroom> for Headroom {
     #[inline(always)]
-    fn from(ScaledHeadroom { baseline, up, down, scale }: ScaledHeadroom) -> Self {
+    fn from(ScaledHeadroom { baseline, up, down, unit_w }: ScaledHeadroom) -> Self {
+        let unit_w = unit_w.get();
         Self {
-            baseline_w: i32::from(baseline) << scale,
-            up_w: u32::from(up) << scale,
-            down_w: u32::from(down) << scale,
+            baseline_w: i32::from(baseline) * i32::from(unit_w),
+            up_w: u32::from(up) * u32::from(unit_w),
+            down_w: u32::from(down) * u32::from(unit_w),
         }
     }
 }
@@ -65,8 +77,8 @@ impl HeadroomReport {
     pub const LEN: usize = HEADER + 6 + TAG;
 
     pub fn seal(&self, key: &Key) -> [u8; Self::LEN] {
-        let ScaledHeadroom { baseline, up, down, scale } = self.headroom;
-        seal(key, Kind::Headroom as u8 | scale, |writer| {
+        let ScaledHeadroom { baseline, up, down, unit_w } = self.headroom;
+        seal(key, Kind::Headroom as u8 | unit_w.ilog2() as u8, |writer| {
             writer.seat(self.seat).uint::<4>(self.number.0).uint::<4>(self.number.1).uint::<2>(0u8);
             writer.uint::<2>(baseline.cast_unsigned()).uint::<2>(up).uint::<2>(down);
         })
@@ -75,11 +87,9 @@ impl HeadroomReport {
     pub fn open(frame: &[u8], key: &Key) -> Result<Self, Rejected> {
         let plain = open::<{ Self::LEN }>(key, Kind::Headroom, frame)?;
         let (mut head, mut body) = (Reader(&plain), Reader(&plain[HEADER..]));
-        let scale = Some(head.u8() & 15)
-            .filter(|scale| *scale <= ScaledHeadroom::MAX_SCALE)
-            .ok_or(Rejected::Malformed)?;
+        let unit_w = ScaledHeadroom::unit_w(head.u8() & 15).ok_or(Rejected::Malformed)?;
         let headroom =
-            ScaledHeadroom { baseline: body.u16().cast_signed(), up: body.u16(), down: body.u16(), scale };
+            ScaledHeadroom { baseline: body.u16().cast_signed(), up: body.u16(), down: body.u16(), unit_w };
         Ok(Self { seat: head.seat(), number: (head.u32(), head.u32()), headroom })
     }
 }

@@ -44,7 +44,9 @@ impl Desk {
 
     #[inline(always)]
     fn warm_chair(&self, frame: &[u8; Reading::LEN]) {
-        prefetch_at(&self.chairs, Reading::head_of(frame).seat.index as usize);
+        let seat = Reading::head_of(frame).seat.index as usize;
+        prefetch_at(&self.chairs, seat);
+        self.headrooms.warm(seat);
     }
 
     #[inline(always)]
