@@ -60,3 +60,7 @@ battery, four overloads, three activations and both directions, 1,200 cases with
 
 Dropping the full order altogether was not tried again: "Empty batteries" is why it exists. Under a narrow limit with
 weak batteries it can still come once, seconds late, when the formula has used up enough of the swing.
+
+The sweep then showed a second way to oscillate. With batteries of 20 kW, four times the assumed swing, 228 of 240 cases
+flipped, under wide limits too. No fixed guess is safe for every fleet, so the swing is now also at least what the devices report
+as headroom, over 1.2. That leaves the usual fleet's figures as they were, and all 1,440 cases are steady.

@@ -50,6 +50,7 @@ fn seal(frame: &[u8]) -> Vec<u8> {
 fn openers(frame: &[u8]) -> usize {
     let opened = [
         Reading::open(frame, &KEY).is_ok(),
+        HeadroomReport::open(frame, &KEY).is_ok(),
         Ack::open(frame, &KEY).is_ok(),
         Join::open(frame, &KEY).is_ok(),
         Route::open(frame, &KEY).is_ok(),

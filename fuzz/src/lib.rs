@@ -3,10 +3,10 @@
 use nordlicht_store::{Block, Encoder, Row};
 use nordlicht_wire::{Interval, State, Values, Window};
 
-/// A block's prefix, with the right length and checksum, and then `body`.
+/// A block's prefix, with the right length and checksum, and then `body`, whose length chooses the version.
 pub fn sealed_block(body: &[u8]) -> Vec<u8> {
     let checked = [&((Block::PREFIX + body.len()) as u32).to_le_bytes(), body].concat();
-    [b"\xD7NB\x01", &crc32c::crc32c(&checked).to_le_bytes(), &checked[..]].concat()
+    [&b"\xD7NB"[..], &[1 + body.len() as u8 % 2][..], &crc32c::crc32c(&checked).to_le_bytes(), &checked[..]].concat()
 }
 
 /// A good block of whatever rows `bytes` spell, and those rows.

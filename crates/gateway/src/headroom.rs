@@ -54,7 +54,9 @@ const _: () = assert!(size_of::<Option<ScaledHeadroom>>() == 8);
 
 impl Headrooms {
     /// Whether to open another frame. More than one for each seat in 50 ms are a flood.
-    pub fn admit(&mut self, seats: usize) -> bool {
+    pub fn admit(&mut self, seat: usize, seats: usize) -> bool {
+        prefetch_at(&self.reported, seat);
+        prefetch_at(&self.ages, seat);
         self.opened += 1;
         self.opened <= seats
     }

@@ -169,7 +169,7 @@ impl Desk {
         let seats = self.chairs.len();
         *match self.chairs.get(seat as usize) {
             None => &mut counters.rejected_unknown_seat,
-            Some(_) if !self.headrooms.admit(seats) => &mut counters.shed_headroom_reports,
+            Some(_) if !self.headrooms.admit(seat as usize, seats) => &mut counters.shed_headroom_reports,
             Some(chair) => match HeadroomReport::open(frame, &chair.key) {
                 Ok(report) if self.headrooms.on_report(&report, seats) => &mut counters.headroom_reports,
                 Ok(_) => &mut counters.shed_headroom_reports,
