@@ -348,3 +348,14 @@ tests:
         exp_samples:
           - { labels: 'ALERTS{alertname="ArchiveBehind",alertstate="firing",severity="warning"}', value: 1 }
           - { labels: 'ALERTS{alertname="ArchiveUnlisted",alertstate="firing",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_devices_with_old_firmware{node="relay:0"}', values: 0x59 3x60 }
+      - { series: 'nordlicht_devices_with_old_firmware{node="relay:1"}', values: 0x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="OldFirmware"}', eval_time: 4m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="OldFirmware"}'
+        eval_time: 9m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="OldFirmware",alertstate="firing",severity="warning"}', value: 1 }

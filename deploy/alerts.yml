@@ -277,3 +277,11 @@ groups:
         annotations:
           summary: "Feeders of region {{ $labels.region }} have a frequency of their own"
           runbook: docs/runbook.md#feedersdisagree
+
+      - alert: OldFirmware
+        expr: sum(max by (node) (nordlicht_devices_with_old_firmware)) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Some devices report, but can't follow commands"
+          runbook: docs/runbook.md#oldfirmware

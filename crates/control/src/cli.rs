@@ -12,7 +12,7 @@ use crate::{concentrator, controller, relay};
 pub enum Command {
     /// Run a controller: it decides and signs the commands of the regions whose lease it holds
     Controller(Config),
-    /// Run a relay: it carries commands to devices, and their sentinels to the controllers
+    /// Run a relay: it carries commands to devices, and their votes to the controllers
     Relay(Config),
     /// Run a concentrator: it bundles the frames of up to 2,000 devices, and fans their commands out
     Concentrator(Config),

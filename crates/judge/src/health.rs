@@ -28,7 +28,7 @@ impl Role {
         ["gateway", "aggregator", "controller", "relay", "coordinator", "devices"][self as usize]
     }
 
-    /// Whom it must reach to do its job. Sentinels make up for a cut between gateways and controllers.
+    /// Whom it must reach to do its job. Votes go by relays, so gateways and controllers need no link.
     fn needs(self) -> &'static [Self] {
         use Role::*;
         match self {
