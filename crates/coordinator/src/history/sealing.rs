@@ -122,13 +122,9 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
             (Step::Seal(from..until), until)
         }
     };
-    // A holder that may soon be back is waited for, since going without it would copy its share.
-    let is_ready = |tenure: &Tenure| {
-        let is_present = |holder: &u16| states.present(*holder).is_some();
-        tenure.holders.iter().any(is_present)
-            && tenure.holders.iter().all(|it| is_present(it) || states.is_lost(*it))
-    };
-    (from < until && tenures_in(catalogue, &(from..until)).all(is_ready)).then_some(step)
+    // One that is away is not waited for: going without it copies no more than its failover did.
+let is_ready = |tenure: &Tenure| tenure.holders.iter().any(|holder| states.present(*holder).is_some());
+(from < until && tenures_in(catalogue, &(from..until)).all(is_ready)).then_some(step)
 }
 
 /// Takes over the periods that the gateways have sealed and the catalogue doesn't know.
