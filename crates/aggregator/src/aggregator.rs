@@ -171,6 +171,7 @@ impl Aggregator {
             next_seen: now,
         });
         serving.feeds.follow(map, window);
+        self.cluster.catalogue().into_iter().for_each(|catalogue| serving.feeds.follow_catalogue(catalogue));
         let restored_from = serving.feeds.restored_from().max(serving.started.minus(HORIZON_WINDOWS));
         serving.known_from = serving.known_from.min(restored_from);
         if serving.census.roster.version != roster.version {

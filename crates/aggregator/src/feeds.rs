@@ -4,6 +4,7 @@
 //! was published before that is owed, until the owner says in that same stream that the feeder equals its copy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -50,6 +51,10 @@ pub struct Feeds {
     /// reach back to the horizon are in `restored_from` instead.
     restoring: BTreeMap<FeederId, Window>,
     restored_from: Window,
+    /// Windows of which the last readings may never be published, since all who had them are down or have lost them.
+    stranded: Vec<(FeederId, Range<Window>)>,
+    /// The versions of map and catalogue that those are from.
+    stranded_by: (u64, u64),
 }
 
 impl Feeds {
@@ -65,6 +70,8 @@ impl Feeds {
             unpaid,
             restoring,
             restored_from,
+            stranded: Vec::new(),
+            stranded_by: (0, 0),
         };
         for feeder in (0..=FeederId::MAX).take(map.placements.len()) {
             feeds.restoring.insert(feeder, Window::NEVER);
@@ -99,6 +106,26 @@ impl Feeds {
         let is_member = |gateway| map.nodes.contains_key(&Role::Gateway.node(gateway));
         self.streams.retain(|gateway, _| is_member(*gateway));
         self.unheard.retain(is_member);
+    }
+
+    pub fn follow_catalogue(&mut self, catalogue: &Catalogue) {
+        let versions = (self.map.version, catalogue.version);
+        if std::mem::replace(&mut self.stranded_by, versions) == versions {
+            return;
+        }
+        let is_down = |it: &u16| {
+            self.map.nodes.get(&Role::Gateway.node(*it)).is_none_or(|it| it.state == NodeState::Down)
+        };
+        let away = (0..=FeederId::MAX).zip(catalogue.tenures.iter()).flat_map(|(feeder, tenures)| {
+            tenures
+                .iter()
+                .filter(|it| it.holders.iter().all(is_down))
+                .map(move |it| (feeder, it.windows.clone()))
+        });
+        let lost = catalogue.losses.iter().filter(|loss| !loss.sealed);
+        self.stranded = away
+            .chain(lost.flat_map(|loss| loss.feeders.iter().map(|it| (*it, loss.windows.clone()))))
+            .collect();
     }
 
     /// Notes one `Publish`, and returns whether any before it was lost. `all_kept` is about its own windows.
@@ -180,6 +207,10 @@ impl Feeds {
                 let touch = feeders.entry(*feeder).or_insert(Touch::ALL);
                 *touch = touch.and(Touch { hole: Some((from, until)), ..Touch::ALL });
             }
+        }
+        for (feeder, windows) in self.stranded.iter().filter(|(_, it)| it.end > window.minus(KEPT_WINDOWS)) {
+            let touch = feeders.entry(*feeder).or_insert(Touch::ALL);
+            *touch = touch.and(Touch { hole: Some((windows.start, windows.end)), ..Touch::ALL });
         }
         for (pair, unheard_from) in self.unheard.silent(&self.streams, now, window) {
             let touch = feeders.entry(pair.feeder).or_insert(Touch::ALL);

@@ -156,3 +156,19 @@ fn what_a_restarted_aggregator_published_before_is_stale_while_its_only_copy_is_
     assert_eq!(stale_after(&mut world, 4.0, Some(away)), [false, false, true, false]);
     assert_eq!(stale_after(&mut world, 1.0, None), [false; 4]);
 }
+
+#[test]
+fn windows_whose_holders_are_all_gone_are_stale_since_a_late_reading_may_not_have_been_published() {
+    let mut world = world();
+    world.run_s(20.0);
+    Arc::make_mut(&mut world.catalogue.tenures)[2]
+        .insert(0, Tenure { windows: World::span(0, 10), holders: vec![7, 8] });
+    world.catalogue.version += 1;
+    world.run_s(1.0);
+    let stale = |at| {
+        Vec::from_iter(
+            world.read(0, Step::Window, World::span(at, at + 1)).unwrap()[..4].iter().map(|it| it.stale),
+        )
+    };
+    assert_eq!((stale(5), stale(12)), (vec![false, false, true, false], vec![false; 4]));
+}

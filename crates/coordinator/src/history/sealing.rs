@@ -123,8 +123,8 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
         }
     };
     // One that is away is not waited for: going without it copies no more than its failover did.
-let is_ready = |tenure: &Tenure| tenure.holders.iter().any(|holder| states.present(*holder).is_some());
-(from < until && tenures_in(catalogue, &(from..until)).all(is_ready)).then_some(step)
+    let is_ready = |tenure: &Tenure| tenure.holders.iter().any(|holder| states.present(*holder).is_some());
+    (from < until && tenures_in(catalogue, &(from..until)).all(is_ready)).then_some(step)
 }
 
 /// Takes over the periods that the gateways have sealed and the catalogue doesn't know.
