@@ -113,7 +113,7 @@ fn known_liars_that_come_to_outnumber_the_honest_meters_move_nothing() {
 
 #[test]
 fn a_step_that_is_not_yet_proven_does_not_make_the_honest_meters_the_bad_ones() {
-    for seed in 0..300 {
+    for seed in 0..1000 {
         let bad = lying(0.25, Who::Scattered, -500).map(|bad| Bad { from_ms: 1530 + seed % 100, ..bad });
         let world = World { bad, off: (0, 0.5), ..World::new(seed, 60) };
         let estimates = world.run(1900, |ms| if ms < 1500.0 { -100.0 } else { 0.0 });

@@ -65,6 +65,8 @@ pub struct Members {
     /// Their pairs of relays, each once.
     pub pairs: BTreeSet<[u16; 2]>,
 
+    /// What votes are held against.
+    pub estimate_mhz: u16,
     pub dropped: u64,
 }
 
@@ -97,7 +99,7 @@ impl Members {
 
     /// Returns whether the vote counts: it is its member's first in a later window.
     #[inline]
-    pub fn take(&mut self, relay: u16, vote: &Vote, estimate_mhz: u16) -> bool {
+    pub fn take(&mut self, relay: u16, vote: &Vote) -> bool {
         let (sampled_us, mhz) = (vote.sampled().0, vote.frequency_mhz);
         let delay_us = vote.arrived.0.wrapping_sub(sampled_us) as i32;
         let Some(place) = self.places.get(&vote.seat).copied().or_else(|| self.admit(vote, delay_us)) else {
@@ -109,7 +111,7 @@ impl Members {
             return false;
         }
         let feeder = &mut self.feeders[usize::from(row.feeder)];
-        row.record.note(sampled_us, mhz == row.mhz, mhz.wrapping_sub(estimate_mhz) as i16);
+        row.record.note(sampled_us, mhz.abs_diff(row.mhz), mhz.wrapping_sub(self.estimate_mhz) as i16);
         feeder.record.note(vote.arrived.0, mhz, &row.record);
         feeder.heard_us = vote.arrived.0;
         (row.rank, row.relay, row.sampled_us) = (vote.rank, relay, sampled_us);

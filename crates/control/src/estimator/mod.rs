@@ -65,7 +65,7 @@ pub struct Estimator {
     schedule: Schedule,
     poll: Poll,
     census: Census,
-    estimate_mhz: u16,
+
     /// The start of the spans that last moved it down, and up. Earlier votes can't take that back.
     moved_us: [u64; 2],
     /// From the first sample that proved the latest step until the estimate moved.
@@ -88,7 +88,7 @@ impl Default for Estimator {
             schedule,
             poll,
             census,
-            estimate_mhz: NOMINAL_MHZ,
+
             moved_us,
             decision,
             last_vote_us,
@@ -116,10 +116,10 @@ impl Estimator {
             return;
         }
         if now.0.abs_diff(self.last_vote_us) > HEARD_US {
-            (self.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
+            (self.members.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
             (self.census, self.quota) = (Census::default(), NOMINAL_QUOTA);
         }
-        if self.members.take(relay, vote, self.estimate_mhz) {
+        if self.members.take(relay, vote) {
             (self.last_vote_us, self.has_news) = (now.0, [true; 2]);
         }
     }
@@ -155,7 +155,7 @@ impl Estimator {
     /// `None` without enough fresh votes, and while most of them say that its activation has lost its cause.
     pub fn frequency_mhz(&self, now: ClusterTime) -> Option<u16> {
         let is_fresh = self.census.known_us.is_some_and(|known_us| now.0 < known_us + HEARD_US);
-        (is_fresh && !self.census.is_doubted).then_some(self.estimate_mhz)
+        (is_fresh && !self.census.is_doubted).then_some(self.members.estimate_mhz)
     }
 
     /// Whether votes are flowing now. It fails well before [`Self::frequency_mhz`], to start a takeover early.
@@ -195,7 +195,9 @@ impl Estimator {
             for direction in [Direction::Down, Direction::Up] {
                 let oldest_us =
                     self.opposed_us(direction) + if voters != Voters::Quick { STALL_US } else { 0 };
-                if let Some((mhz, since_us)) = self.poll.furthest(self.estimate_mhz, direction, oldest_us) {
+                if let Some((mhz, since_us)) =
+                    self.poll.furthest(self.members.estimate_mhz, direction, oldest_us)
+                {
                     self.move_to(mhz, direction, since_us, now_us);
                 }
             }
@@ -245,10 +247,10 @@ impl Estimator {
                     row.mhz.max(row.earlier_mhz)
                 }
             });
-            if let Some((mhz, _)) = self.poll.furthest(self.estimate_mhz, direction, 0) {
+            if let Some((mhz, _)) = self.poll.furthest(self.members.estimate_mhz, direction, 0) {
                 return self.move_to(mhz, direction, heard_us, now_us);
             }
-            let deviation = i32::from(self.estimate_mhz) - i32::from(NOMINAL_MHZ);
+            let deviation = i32::from(self.members.estimate_mhz) - i32::from(NOMINAL_MHZ);
             if -deviation * direction as i32 > NEAR_MHZ.into() {
                 self.poll_everyone(direction, heard_us, heard_us, |row| row.mhz);
                 let halfway_mhz = i32::from(NOMINAL_MHZ) + deviation / 2 - 2 * direction as i32;
@@ -279,12 +281,13 @@ impl Estimator {
     }
 
     fn move_to(&mut self, mhz: u16, direction: Direction, since_us: u64, now_us: u64) {
-        if mhz.abs_diff(self.estimate_mhz) > NEAR_MHZ {
+        if mhz.abs_diff(self.members.estimate_mhz) > NEAR_MHZ {
             self.decision = Some(
                 Duration::from_micros(now_us.saturating_sub(since_us)) + self.delay().unwrap_or_default(),
             );
         }
         let moved_us = &mut self.moved_us[usize::from(direction == Direction::Up)];
-        (*moved_us, self.estimate_mhz, self.census.is_doubted) = (since_us.max(*moved_us), mhz, false);
+        (*moved_us, self.members.estimate_mhz, self.census.is_doubted) =
+            (since_us.max(*moved_us), mhz, false);
     }
 }

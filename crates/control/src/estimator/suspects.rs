@@ -40,12 +40,16 @@ pub struct Record {
 
 impl Record {
     #[inline]
-    pub fn note(&mut self, sampled_us: u64, is_repeat: bool, offset_mhz: i16) {
+    pub fn note(&mut self, sampled_us: u64, change_mhz: u16, offset_mhz: i16) {
+        // A meter that is moving may be ahead of the estimate. Silencing it would leave that further behind.
+        if change_mhz > NEAR_MHZ {
+            self.far_votes = 0;
+        }
         self.offset_mhz = offset_mhz;
         self.far_votes =
             if offset_mhz.unsigned_abs() > NEAR_MHZ { self.far_votes.saturating_add(1) } else { 0 };
         self.is_dissenter &= self.far_votes > 0;
-        (self.repeats, self.changes) = match (is_repeat, self.repeats) {
+        (self.repeats, self.changes) = match (change_mhz == 0, self.repeats) {
             (true, repeats) => (repeats.saturating_add(1), self.changes),
             (false, 0) => (0, self.changes.saturating_add(1)),
             (false, _) => (0, 1),
@@ -83,7 +87,7 @@ impl Members {
     #[inline]
     pub fn abstains(&self, row: &Member, suspects: Suspects) -> bool {
         let (own, feeder) = (&row.record, &self.feeders[usize::from(row.feeder)].record);
-        let is_far = own.far_votes > 0;
+        let is_far = own.far_votes > 0 && row.mhz.abs_diff(self.estimate_mhz) > NEAR_MHZ;
         let is_frozen = || {
             (row.sampled_us < own.frozen_until_us && (is_far || own.repeats > 0))
                 || (own.repeats > 0 && own.changes >= LIVELY_CHANGES)
@@ -93,7 +97,8 @@ impl Members {
             || (suspects == Suspects::AndFrozen && is_frozen())
     }
 
-    /// Names the dissenters, unless most of the members heard from `since_us` on are on one side of the estimate.
+    /// Names the dissenters, if two fifths of the members heard from `since_us` on agree with the estimate, and no side
+    /// of it has half.
     /// Returns the ways in which to take each poll, the more suspicious first.
     pub fn judge(&mut self, since_us: u64) -> &'static [Suspects] {
         let (mut heard, mut suspects, mut sides) = (0, 0, [0; 2]);
@@ -103,7 +108,7 @@ impl Members {
             suspects += usize::from(has_just_repeated || self.abstains(row, Suspects::AndFrozen));
             sides[usize::from(record.offset_mhz > 0)] += usize::from(record.far_votes > 0);
         }
-        if 2 * sides[0].max(sides[1]) < heard {
+        if 2 * sides[0].max(sides[1]) < heard && 5 * (sides[0] + sides[1]) < 3 * heard {
             // One far vote may be of a step that is not proven yet.
             self.rows.iter_mut().for_each(|row| row.record.is_dissenter |= row.record.far_votes >= 2);
         }

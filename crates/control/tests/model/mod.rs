@@ -58,7 +58,7 @@ pub struct World {
     pub feeders: u32,
     pub meters: &'static [(f64, MeterKind)],
     pub bad: Option<Bad>,
-    /// From this time on, this share of the meters that are not bad is off.
+    /// From this time on, exactly this share of the meters that are not bad is off.
     pub off: (u64, f64),
     /// Each feeder has two of them.
     pub relays: u16,
@@ -237,7 +237,7 @@ impl World {
                 since_greeting: rng.random(),
                 is_bad: place < bad,
                 is_next_bad: id >= self.devices - bad,
-                goes_off: place >= bad && rng.random_bool(self.off.1),
+                goes_off: f64::from(self.devices - place) <= self.off.1 * f64::from(self.devices - bad),
             });
         }
         devices.iter_mut().for_each(|devices| devices.sort_by_key(|device| device.rank));
