@@ -1,6 +1,6 @@
 # The frequency estimator and the digest interval
 
-This is the estimator of 0.1.0.
+This estimator was replaced in 7b82507: see [known-meters.md](known-meters.md).
 
 ## The problem
 

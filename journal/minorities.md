@@ -1,5 +1,7 @@
 # Any minority, and alarms
 
+This estimator was replaced in 7b82507: see [known-meters.md](known-meters.md).
+
 ## The problem
 
 0.1.0 designed for 45% of bad meters ([estimator.md](estimator.md)), and the promise is any minority. In

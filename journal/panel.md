@@ -1,5 +1,7 @@
 # The panel, and votes with wrong dates
 
+This estimator was replaced in 7b82507: see [known-meters.md](known-meters.md).
+
 ## The problem
 
 0.2.0 had one knob, `sentinel_every`, for two rates. Firmware sent a routine sentinel once in that many windows, and might raise an

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, Headroom, PowerMessage};
-use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{Class, FeederId, ReadingHead, Values, WINDOW_MS};
 
 /// Half a window. Each load covers two of these, and so every device once.
@@ -96,7 +96,7 @@ impl LiveView {
     }
 
     /// Call it about every millisecond.
-    pub fn tick(&mut self, now: Mono, _time: ClusterTime, out: &mut Outbox) {
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
         if now < self.loads_due {
             return;
         }

@@ -189,7 +189,7 @@ impl Gateway {
         if self.view.is_none() {
             return;
         }
-        self.live.tick(now, time, out);
+        self.live.tick(now, out);
         if now.since(self.ticked) >= TICK {
             self.beat(now, time, out);
         }

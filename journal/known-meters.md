@@ -1,0 +1,89 @@
+# An estimator over known meters
+
+## The problem
+
+The estimator of [estimator.md](estimator.md), [minorities.md](minorities.md) and [panel.md](panel.md) took anonymous votes, and guessed from histograms
+who was due, silent or frozen. Meters with 10 mHz steps all looked frozen, so no step was answered. b256a72 mended that case, and a
+mix of five makes still missed 6 edges of 8 in a drill. It had 1,465 lines and 61 constants, three streams and five searches.
+
+Both estimators are in 4d74eed, each with its model. The old one and its alarms are whole in b256a72, and gone in 7b82507. The gateways'
+votes went in 82b27f9.
+
+## Old against new
+
+Milliseconds to see a step, median / worst, old → new. The old has 20 runs at b256a72, with its alarms and the small fix. The new has 40.
+Frozen meters froze 0.5 s before the step for the old one, and 1 s for the new.
+
+| Meters | 50 | 300 | 2,500 | 330,000 |
+|---|---|---|---|---|
+| Healthy | 48 / 60 → 63 / 78 | 20 / 28 → 29 / 39 | 9 / 12 → 10 / 11 | 9 / 11 → 8 / 11 |
+| Meters with 10 mHz steps and a bias | 98 / 109 → 63 / 78 | 50 / 58 → 29 / 39 | 16 / 21 → 10 / 11 | 11 / 14 → 8 / 11 |
+| The five makes of `meters.toml` | 125 / 155 → 83 / 144 | 46 / 153 → 42 / 52 | 13 / 20 → 13 / 18 | 12 / 233 → 11 / 14 |
+| 40% of meters average over 200 ms | 181 / 205 → 141 / 168 | 131 / 140 → 115 / 130 | 114 / 119 → 71 / 108 | 114 / 118 → 58 / 98 |
+| One relay of two just dead | 79 / 86 → 107 / 138 | 32 / 58 → 43 / 52 | 12 / 24 → 14 / 16 | 12 / 33 → 10 / 14 |
+| A step of 10 mHz | 60 / 135 → 97 / 152 | 36 / 46 → 48 / 62 | 18 / 25 → 20 / 29 | 18 / 27 → 15 / 21 |
+| A step of 5 mHz | 115 / 333 → 126 / 192 | 54 / 112 → 97 / 128 | 25 / 36 → 41 / 55 | 26 / 54 → 36 / 45 |
+| 30% of meters just off | 74 / 133 → 115 / 163 | 32 / 52 → 64 / 93 | 13 / 23 → 27 / 46 | 19 / 30 → 17 / 29 |
+| 70% just off | 160 / 202 → none | 62 / 86 → 127 / 153 | 32 / 45 → 57 / 66 | 36 / 45 → 52 / 56 |
+| 99% long off | none → none | none → none | 119 / 181 → 87 / 137 | 115 / 183 → 23 / 28 |
+| 10% frozen at the old frequency | 57 / 107 → 66 / 85 | 21 / 25 → 32 / 39 | 9 / 10 → 10 / 12 | 11 / 14 → 8 / 11 |
+| 45% frozen there | 59 / 77 → 97 / 125 | 22 / 27 → 41 / 52 | 9 / 10 → 13 / 18 | 17 / 22 → 10 / 13 |
+| 30% there, scattering like honest meters | 150 / 174 → 128 / 170 | 82 / 98 → 73 / 113 | 22 / 31 → 27 / 49 | 21 / 29 → 21 / 39 |
+| 45% there, scattering | 192 / 204 → 194 / 209 | 195 / 314 → 192 / 205 | 117 / 140 → 148 / 186 | 166 / over 400 → 163 / over 400 |
+
+The rows "no alarms", "no sentinels" and "all gateways dead" have no counterpart: there is one stream.
+
+| 330,000 meters, p99 of the estimate's lag in ms | 50 mHz/s | 170 mHz/s | Swing of 190 mHz in 1.4 s |
+|---|---|---|---|
+| Coarse meters | 78 → 0 | 48 → 16 | 41 → 19 |
+| Five makes | over 999 → 31 | 55 → 32 | 42 → 24 |
+
+The new one wins in large regions, on real meters, with drifting clocks and when few are heard. It **loses** in regions of 300 and fewer, by
+10 to 15 ms, and when most meters vanish with the step. It also gave up two vetoes: a feeder with most of the meters, or one relay, can now move a region,
+and so can liars who outnumber the honest meters heard from the start. Each needs a majority of the meters heard, and devices check every response.
+It has about 850 lines and 29 constants, where I had aimed at 600.
+
+## Choices
+
+| Question | Tried | Chosen |
+|---|---|---|
+| Members | 2,500: 11 / 14 ms, and 16 / 26 with five makes. 5,000: 8 / 11 and 11 / 17 | 5,000. It costs 12,500 more datagrams a second for each region |
+| The quick share | 40% and 45% were no faster than half | Half |
+| Quick links get low ranks at the relay | Not built. It would halve the datagrams, but the census would then hear only quick links, and a device states its own round trip | The controller measures |
+| Dating a vote | By its stamp, clocks off by 30 ms cost the old one 31 ms | By when it is due at the relay: 16 ms |
+| Where to move | The median of the span, on paper: with 49% of liars it is theirs at every other small move | The furthest value that the rule proves. It never overshoots |
+| Coarse meters | A plain sign test, on paper: it sticks to multiples of 10 mHz, which at 50 mHz/s is 100 ms of lag | Votes within 5 mHz count in part |
+| Odds in small regions | 2 log₂ n + 1 unanimous votes: 49.9% of liars moved 50 meters at 10 onsets of 500. With + 3, at 2, for 7 ms more | + 3 |
+
+## What broke on the way
+
+| Seen | Cause | Change |
+|---|---|---|
+| Liars with 45% that timed their votes moved a region in 19 runs of 40 | A span of 2 ms held hundreds of theirs | Votes beyond a span's usual number add no lead: 0 |
+| 49.9% of liars, while the other feeders stall every 190 ms: 40 of 40 | A stall that recurs at one phase is learnt as a delay, and leaves a hole in the schedule with only liars | Missing density counts against, and thin stretches need 100 votes. 0 up to 25,000 meters, but **still 9 of 40 with 200 feeders**. The old one: 1 of 20 |
+| A strict density check cost the worst step 2 ms | Members' phases are Poisson | Slack of one deviation, since thin stretches are found apart |
+| Two minorities lying by turns: up to 39 of 40 | For one window, most *latest* votes were lies | The census takes each member's last two |
+| Five makes: 15 / 27 ms | Honest meters that repeat lost their say, which left the slow ones a larger share | Each poll is taken both ways: 10 / 14 |
+| A drill's step was never answered | Meters that had mended still counted as frozen, so with the next 49% it seemed the meters' way | Only those that repeat now count |
+| With a relay dead for good, steps took twice the votes | The other's members looked like a crowd | Density counts all that were due |
+| Regions of 50 lost their estimate in swings | Honest meters ahead of a lagging estimate became dissenters | A meter that is moving is never named |
+
+Skipping a missing vote once its feeder had been heard again was built and dropped. With 25 members to a feeder it needed 84 to 109 ms for an outage of 70%,
+and it favoured links without jitter. Polling again 42 ms back takes 52.
+
+My main wrong guess was that the rule would be the work. It is 100 lines, and never changed. The rest is knowing whose vote is due, and
+setting frozen meters aside: without that, 49% of them leave a vote of 51 to 49, which a panel can't settle.
+
+## The pace of changes
+
+The p99 of lag at the devices, in ms, from the model's estimates for 40,000 meters and the `home` links. Commands a second are in brackets, for five makes.
+
+| Gap, least change | Coarse: 50 mHz/s | 170 mHz/s | Swing | Five makes: 50 mHz/s | 170 mHz/s | Swing |
+|---|---|---|---|---|---|---|
+| **20 ms, 2 mHz** | 41 | 62 | 64 | 67 (21) | 71 (46) | 66 (45) |
+| 20 ms, 3 mHz | 58 | 61 | 64 | 84 (15) | 72 (41) | 66 (43) |
+| 25 ms, 2 mHz | 41 | 67 | 69 | 67 (21) | 75 (39) | 70 (37) |
+| 30 ms, 2 mHz | 41 | 71 | 73 | 68 (19) | 80 (33) | 74 (31) |
+| 40 ms, 2 mHz | 44 | 80 | 81 | 73 (18) | 89 (25) | 83 (24) |
+
+The aim was 75, with room for the servers' own time. A swing now costs about twice the deliveries.
