@@ -1,16 +1,18 @@
-// A cluster of 2,400 feeders whose aggregators speak TLS, run by `nordlicht up`.
+// A cluster of many small feeders, whose aggregators speak TLS, run by `nordlicht up`.
 
 import { execFileSync, spawn } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
-import { tmpdir } from "node:os";
+import { availableParallelism, tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 const COUNTS = { gateway: 3, aggregator: 2, controller: 2, relay: 2, coordinator: 3 };
-const [FEEDERS, EACH] = [2400, Number(process.env.DEVICES_PER_FEEDER ?? 5)];
+/** With a page open, 2,400 feeders take two whole cores. */
+export const FEEDERS = Number(process.env.FEEDERS ?? (availableParallelism() >= 4 ? 2400 : 240));
+const EACH = FEEDERS > 1000 ? 5 : 10;
 const FLEET = `[fleet]\nregions = 12\nfeeders = ${FEEDERS}\ndevices = ${FEEDERS * EACH}\n`;
 const GRID =
   "[[grid]]\nat = 3\nuntil = 9\nhz = 49.85\n[[grid]]\nat = 15\nuntil = 25\nswing = { hz = 0.2, period_s = 5 }\n";

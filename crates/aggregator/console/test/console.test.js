@@ -1,5 +1,5 @@
 // Drives the console in Chromium, at 1024 by 768.
-// NORDLICHT names the binary, CHROMIUM the browser, and SCREENSHOTS a folder for pictures.
+// NORDLICHT names the binary, CHROMIUM the browser, FEEDERS the size, and SCREENSHOTS a folder for pictures.
 
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
@@ -7,7 +7,7 @@ import { delimiter, join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
-import { run, start, status, stop, whilePaused } from "./cluster.js";
+import { FEEDERS, run, start, status, stop, whilePaused } from "./cluster.js";
 
 const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
 const errors = [];
@@ -69,7 +69,9 @@ test("a reader sees live data, no orders, and its name as text", async () => {
   const page = await openAs("analyst", "<b>Ada</b>");
   await page.getByText("<b>Ada</b> (analyst)").waitFor();
   assert.equal(new URL(page.url()).hash, "");
-  await page.getByText(/2,400 feeders · \d+ partial · 0 stale/).waitFor();
+  await page
+    .getByText(new RegExp(`${FEEDERS.toLocaleString("en")} feeders · \\d+ partial · 0 stale`))
+    .waitFor();
   await page.locator(".node", { hasText: "leader" }).waitFor();
   await page.locator(".tile", { hasText: /Reserve, MW↑[1-9][\d.]* ↓[1-9]/ }).waitFor();
   await page.locator(".tile", { hasText: /Asked, MW.*now \+\d+% at 49\./ }).waitFor();
@@ -152,11 +154,11 @@ test("operators' settings and an overloaded feeder are flagged", async () => {
   await alarm(page, "MANUAL SETPOINT: region 3.").waitFor();
   run("disarm", "all");
   await alarm(page, "DISARMED: every region.", ".grave").waitFor();
-  run("feeder-limit", "1234", "--watts", "1", "--force");
-  await alarm(page, /OVER LIMIT: feeders? 1234 at/, ".grave").waitFor();
-  await page.locator("#worst tr:first-child td:first-child", { hasText: "1234" }).waitFor();
+  run("feeder-limit", "123", "--watts", "1", "--force");
+  await alarm(page, /OVER LIMIT: feeders? 123 at/, ".grave").waitFor();
+  await page.locator("#worst tr:first-child td:first-child", { hasText: "123" }).waitFor();
   await picture(page, "settings");
-  for (const line of ["feeder-limit 1234 --default", "clear-setpoint 3", "arm all"]) run(...line.split(" "));
+  for (const line of ["feeder-limit 123 --default", "clear-setpoint 3", "arm all"]) run(...line.split(" "));
   await page.close();
 });
 
