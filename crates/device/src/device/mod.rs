@@ -50,6 +50,8 @@ pub struct Contacts {
     next_routine: DeviceTime,
     /// When a signed command last came that the device could not apply.
     last_expired: Option<DeviceTime>,
+    /// Until then its link counts as full.
+    full_until: DeviceTime,
     id: DeviceId,
     /// Keeps the nonces of joins, votes and headroom reports apart.
     counter: u32,
@@ -117,6 +119,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             greeter: Greeter::new(now),
             next_routine: DeviceTime(u64::MAX),
             last_expired: None,
+            full_until: now,
             id: provision.id,
             counter: 0,
             reporter: headroom::Reporter::default(),

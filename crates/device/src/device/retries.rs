@@ -4,8 +4,9 @@
 //! would answer late acks with more traffic, which makes them later still.
 
 use core::borrow::BorrowMut;
+use core::ops::Range;
 
-use nordlicht_wire::{MAX_AHEAD_MS, Window};
+use nordlicht_wire::{Ack, MAX_AHEAD_MS, Window};
 
 use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
@@ -18,6 +19,10 @@ const WINDOWS_BETWEEN_PROBES: u64 = 5;
 /// A direct device's every retry is a datagram, so it spreads its backlog over about this many windows. All at once,
 /// the devices of a dead gateway would send ten times the usual packets, just when their links must carry commands.
 const DIRECT_REPLAY_WINDOWS: usize = 8;
+/// Separate losses among so many of the newest readings show that a link is full, and not that it has been down.
+const RECENT: usize = 20;
+/// It counts as full for this long.
+const FULL_MS: u64 = 5000;
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it once a window, with a backlog that is not empty.
@@ -45,14 +50,28 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             Some(index) => (index, self.backlog.at(index).ms_since_sent(now)),
             None => return,
         };
-        let credit = self.resend_due(end, RESEND_MS.max(answer_ms), credit, now, host);
-        // Losing the same reading twice is common enough in a fleet. So while acks are prompt, spare credit goes
-        // to the oldest gap in every window, as far as one lost ack would have covered.
-        if answered.is_some() && answer_ms < RESEND_MS {
-            let longest = credit.min(2 << slot.interval as u8).min(count);
-            let gap = (0..longest).take_while(|&index| self.backlog.at(index).is(Status::Unacked)).count();
-            self.resend_due(gap, 1, credit, now, host);
+        let gaps = self.gaps(count.saturating_sub(RECENT)..end);
+        if gaps > 1 {
+            self.contacts_mut().full_until = now.plus_ms(FULL_MS);
         }
+        let is_full = samples && now < self.contacts().full_until;
+        // Each gap halves the credit. What the link drops costs it nothing, so one retry always goes.
+        let credit = if is_full { (credit >> gaps).max(1) } else { credit };
+        let credit = self.resend_due(end, RESEND_MS.max(answer_ms), credit, now, host);
+        // Losing the same reading twice is common enough in a fleet. So while acks are prompt and the link has room,
+        // spare credit repeats the oldest gap in every window, if one lost ack explains it.
+        if answered.is_some() && answer_ms < RESEND_MS && !is_full {
+            let gap = (0..end).take_while(|&index| self.backlog.at(index).is(Status::Unacked)).count();
+            if gap <= (Ack::WINDOWS as usize) << slot.interval as u8 {
+                self.resend_due(gap.min(2 << slot.interval as u8), 1, credit, now, host);
+            }
+        }
+    }
+
+    /// How often a reading with a verdict is followed by one without.
+    fn gaps(&self, readings: Range<usize>) -> usize {
+        let is_open = |index| self.backlog.at(index).is(Status::Unacked);
+        readings.filter(|&index| index > 0 && is_open(index) && !is_open(index - 1)).count()
     }
 
     /// Resends those of the oldest `count` readings that were last sent `ms` ago or more. Returns the credit left.

@@ -141,3 +141,22 @@ fn takes_its_new_seat_after_being_revoked_and_enrolled_again() {
     bench.run_ms(3400);
     assert_eq!(bench.device.attachment().unwrap().0, bench.seat);
 }
+
+#[test]
+fn separate_losses_slow_the_retries_and_an_outage_does_not() {
+    let retries = [false, true].map(|loses_every_fourth| {
+        let mut bench = Bench::served(SEAT, u8::MAX);
+        bench.run_ms(30_000);
+        let (mut retries, held) = (0, bench.sampled().len());
+        for window in 0..30 {
+            bench.wires.sent.clear();
+            bench.run_ms(200);
+            retries = bench.readings_sent().len() - 1;
+            if !(loses_every_fourth && window % 4 == 0) {
+                bench.give(Verdict::Saved, &bench.sampled()[held + window]);
+            }
+        }
+        retries
+    });
+    assert_eq!(retries, [4, 1]);
+}
