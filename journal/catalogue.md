@@ -65,9 +65,21 @@ windows stale for good.
 
 Fetching asked for one feeder and span at a time, so 70 s of 1,600 feeders took 28 s at 6 ms. It now asks for a span of all feeders at once.
 
+## Measured
+
+One run each, in the dev profile, on one machine with several times more work than cores. So the times are upper bounds, and the bytes are exact.
+
+| Drill | Before | Now |
+|---|---|---|
+| Three gateways restart in turn, with a week of history (`history-restart`, 12,000 devices) | 1.57 times a gateway's history for one restart | 7.8 MB copied, of 873 MB |
+| A site and then a gateway are lost (`history-loss`, 12,000 devices) | Windows stale for good | None stale. 884 MB copied in 27,000 files, 21 s on one copy, ack p99 0.9 s |
+| A gateway with 1,600 feeders dies, 6 ms from the others (`restore-slow`) | 25 to 28 s on one copy, with 100,000 devices | 3.4 s, with 24,000 |
+| From a gateway's start until it is up, with 2,000 and with 20,000 files (mean of three) | | 80 and 78 ms. Peak memory 81 and 85 MB |
+
 ## Wrong guesses
 
 - That two sealers always agree once they have exchanged readings. Two logs can hold different readings in one slot, and no fetching changes that, so sealing would have been retried for ever. With equal counts the first file now stands and is copied.
 - That sealing should wait up to `repair_after_s` for a holder that is away, to save copying its share. After a long blackout from which one gateway never returns, all the last readings are beyond the horizon, and they would have had one copy, and no windows, for those ten minutes. The share is at most a period, which is less than the failover copies anyway.
+- That only the last second before a death can be unpublished. A late reading, acked just before both holders died, left a window from 1.1 s earlier one short and not `stale`. With one death the next owner publishes it. With both, the whole tenure is now stale.
 - That a seed could demand two copies at its last instant. Three of 240 failed, each in the middle of a move by choice, which starts 10 s after the last fault. The demand is now that each feeder is whole at some look in the last 3 s.
 - That the horizon could be a knob. Devices, the judge and the aggregators all have it built in. Seeds start with a past in their logs instead, which passes the real horizon during their faults. The period and `repair_after` are knobs.
