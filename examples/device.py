@@ -533,8 +533,8 @@ class Device:
         self.command, self.highest, self.hold_until = command, (command.epoch, command.seq), now + hold - hold // 499
         self.applied, self.has_applied, self.undated = now, True, False
         self.overruled = self.overruled and command.is_contradicted(self.frequency_mhz)
-        facts = {name: getattr(command, name) for name in ("epoch", "seq", "response", "offset", "quota")}
-        self.report("applied", **facts, order=self.order, overruled=self.overruled, hold_us=self.hold_until - now)
+        facts = {name: getattr(command, name) for name in ("epoch", "seq", "response", "offset")}
+        self.report("applied", **facts, order=self.order, issued_after_us=now - fast(age), until_us=self.hold_until)
         self.expire(now)
         return None
 

@@ -15,7 +15,7 @@ LARGE_FEEDER = 100
 def recent_frequencies(case: Case, lookback_us: int) -> Iterator[tuple[Command, float, float]]:
     """Each command, with the lowest and highest true frequency of the time before it was issued."""
     for c in case.record.commands:
-        since = c.received_us - lookback_us - case.transit_us(c.received_us)
+        since = c.received_us - lookback_us - case.record.meter_delay_us - case.transit_us(c.received_us)
         yield c, *case.frequency_range(c.region, since, c.received_us + case.clock_error_us + MS)
 
 

@@ -4,21 +4,30 @@ Some findings are excused by faults, so those doctors put their damage at a time
 """
 
 from dataclasses import replace
+from itertools import pairwise
 
 from .case import Case
 from .health import overlaps
 from .on_time import allowances
 from .record import MS, NEVER, SECOND, Fault, Record
 from .rows import (
+    Act,
+    Claim,
     Command,
+    Copy,
     Event,
     Frequency,
+    Glide,
     Grant,
     Offered,
+    Page,
+    PastFile,
+    PastMinute,
     Published,
     Reading,
     Response,
     Reversion,
+    Sealed,
     Shift,
     Step,
     Stored,
@@ -198,7 +207,9 @@ def skip_renewals(r: Record) -> Record:
 
 
 def move_lease(r: Record) -> Record:
-    return grant(calm(r), last_command(r).epoch + 1, 1)
+    """Its holder gets it anew."""
+    grants = [row._replace(controller=0) for row in r.grants]
+    return grant(replace(calm(r), grants=grants), last_command(r).epoch + 1, 1)
 
 
 def hold_too_long(r: Record) -> Record:
@@ -270,7 +281,7 @@ def remove_window_row(r: Record) -> Record:
 
 
 def flatter_report(r: Record) -> Record:
-    report = r.report or {"readings": {}, "edges": [], "takeover_ms": None}
+    report = r.report or {"readings": {}, "edges": [], "takeover_ms": None, "wrong_way_ms": None}
     return replace(r, report=report | {"simulator_lag_p99_ms": r.lag_us(0.99) / MS * 0.9 - 0.001})
 
 
@@ -326,3 +337,86 @@ def thin_the_flood(r: Record) -> Record:
     run = r.run | {"duration_s": 3, "scenario": 'fault = [{ at = 0, do = "flood", devices = {}, factor = 10 }]'}
     offered = [Offered(second * SECOND, 44 * fleet) for second in range(3)]
     return replace(r, run=run, faults=[Fault("flood", 0, NEVER, [], devices=fleet)], offered=offered)
+
+
+def keep_pushing(r: Record) -> Record:
+    """The simulator has not noticed."""
+    acts = [Act(0, 0, 0, 1000, True, 0), Act(320 * MS, 0, 0, 0, True, 0)]
+    return replace(r, run=r.run | {"scenario": ""}, frequency=[], delays=[], acts=acts)
+
+
+def ignore_the_meter(r: Record) -> Record:
+    first = Reading(0, 0, 0, 0, 200, 0, 50_000, 4, SECOND, "acked", None)
+    readings = [first, first._replace(window=1, sampled_us=SECOND + 200 * MS)]
+    return replace(r, faults=[], delays=[], readings=readings, events=[Event(0, 0, 0, "applied", 1, 1, 1000, 1000)])
+
+
+def trail_a_ramp(r: Record) -> Record:
+    """The fleet is 120 ms behind a fall of 0.5 Hz a second, which `tracks_the_grid` allows."""
+    case, feeders = Case(r), [feeder | {"devices": 1_000} for feeder in r.run["feeders"]]
+    course = [Frequency(ms * MS, 0, 50 - ms / 2000) for ms in range(400)]
+    orders = [(row.at_us + 120 * MS + r.meter_delay_us, round(case.law(0, row.hz))) for row in course]
+    shifts = [Shift(-SECOND, 0, 0, 1)]
+    for (_, before), (at_us, after) in pairwise(orders):
+        shifts += [Shift(at_us, 0, before, -1), Shift(at_us, 0, after, 1)]
+    run = r.run | {"feeders": feeders}
+    return replace(calm(r), run=run, frequency=course, shifts=shifts, glides=[Glide(0, 0, 400 * MS)])
+
+
+def share_a_site(r: Record) -> Record:
+    row = full_cell(r)
+    return replace(r, run=r.run | {"sites": 2}, faults=[], stored=swap(r.stored, row, row._replace(one_site=1)))
+
+
+def lose_both_holders(r: Record) -> Record:
+    row = full_cell(r)
+    return replace(r, stored=swap(r.stored, row, row._replace(unreadable=1)))
+
+
+def claim_health(r: Record, lost: str = "") -> Record:
+    """Gateway 0 has been dead for over a second."""
+    claim = Claim(FAR_FUTURE + 1001 * MS, FAR_FUTURE + 1002 * MS, 0, "", "", lost, "")
+    return replace(r, delays=[], faults=[Fault("kill", FAR_FUTURE, NEVER, ["gateway:0"])], claims=[claim])
+
+
+def hide_a_death(r: Record) -> Record:
+    reading = Reading(0, NEVER, 0, 0, 200, 0, 50_000, 0, 0, "acked", SECOND)
+    copies = [Copy(0, NEVER, 0, 0, 200, 0, 50_000, 0, gateway, MS) for gateway in (0, 1)]
+    return replace(claim_health(r), readings=[reading], copies=copies)
+
+
+def with_a_file(r: Record, second_checksum: int) -> Record:
+    sealed = [Sealed(0, "doctored", 1, None, True, 1, 7), Sealed(1, "doctored", 1, None, True, 1, second_checksum)]
+    return replace(r, sealed=sealed, past_files=[PastFile("doctored", "0 1", "0", 1, 7)])
+
+
+def hide_a_dead_holder(r: Record) -> Record:
+    return with_a_file(claim_health(r), 7)
+
+
+def cry_loss(r: Record) -> Record:
+    return claim_health(r, lost="0")
+
+
+def shorten_page(r: Record) -> Record:
+    reading = Reading(0, NEVER, 0, 0, 200, 0, 50_000, 0, 0, "acked", SECOND)
+    return replace(r, readings=[reading], pages=[Page(FAR_FUTURE, FAR_FUTURE, 0, 0, 0, NEVER, NEVER + 1, 0, False)])
+
+
+def damage_a_file(r: Record) -> Record:
+    return with_a_file(replace(r, faults=[]), 8)
+
+
+def change_a_minute(r: Record) -> Record:
+    written = PastMinute(0, 0, None, 1, 8, 50_000, None)
+    return replace(r, past_minutes=[written, written._replace(aggregator=0, watt_eighths=16, stale=False)])
+
+
+def shorten_the_past(r: Record) -> Record:
+    past = {"from_window": 0, "until_window": 17_700, "every": 300}
+    return replace(r, run=r.run | {"scenario": "history = { hours = 1, every_s = 60 }", "history": past})
+
+
+def revive(r: Record) -> Record:
+    fault = Fault("kill", -FAR_FUTURE, NEVER, [f"coordinator:{r.grants[0].coordinator}"])
+    return replace(r, faults=[*r.faults, fault])

@@ -10,6 +10,8 @@ Span = tuple[int, int]
 HALTS = ("kill", "stop", "pause")
 GRACE = 2 * SECOND
 TAKEOVER = 500 * MS
+NEW_RELAYS = 5 * SECOND - GRACE
+"""After this and the grace, a device that has lost both of its relays must have found another."""
 
 
 def overlaps(spans: Iterable[Span], start: int, end: int) -> bool:
@@ -38,6 +40,8 @@ class Moment:
     def __init__(self, record: Record, at_us: int) -> None:
         self.record = record
         self.active = [fault for fault in record.faults if fault.at_us <= at_us < fault.until_us]
+        halts = (fault for fault in self.active if fault.do in HALTS and fault.at_us + NEW_RELAYS <= at_us)
+        self.long_gone = {node for fault in halts for node in fault.nodes}
         self.cuts = [fault for fault in self.active if fault.do == "cut"]
         self.relearning = {
             node
@@ -67,15 +71,16 @@ class Moment:
         return any(sum(self.linked(leader, c) for c in voters) >= majority for leader in voters)
 
     def controllers(self, region: int, writable: bool = False) -> list[str]:
-        """Those that could serve the region. A relay is enough for input, since it carries sentinels."""
-        pairs = {tuple(self.record.run["feeders"][f]["relays"]) for f in self.record.feeders_of(region)}
+        """Those that could serve the region. A relay is enough for input, since it carries votes."""
+        feeders = (self.record.run["feeders"][f] for f in self.record.feeders_of(region))
+        pairs = {frozenset(f"relay:{number}" for number in feeder["relays"]) for feeder in feeders}
         relays = [relay for relay in self.running("relay") if self.linked(relay, "devices")]
         return [
             controller
             for controller in self.running("controller")
             if self.reaches_majority(controller, writable)
             for usable in [[relay for relay in relays if self.linked(controller, relay)]]
-            if all(any(f"relay:{number}" in usable for number in pair) for pair in pairs)
+            if usable and all(pair & set(usable) or pair <= self.long_gone for pair in pairs)
         ]
 
     def gateways(self) -> list[str]:
@@ -98,6 +103,7 @@ class Health:
     def __init__(self, record: Record, holder: Callable[[int, int], str | None]) -> None:
         self.record, self.holder = record, holder
         changes = {at for f in record.faults for at in (f.at_us, f.until_us, relearned_us(record, f))}
+        changes |= {f.at_us + NEW_RELAYS for f in record.faults if any(node.startswith("relay") for node in f.nodes)}
         times = sorted({-NEVER, NEVER} | {at for at in changes if at < NEVER})
         self.periods = [(start, end, Moment(record, start)) for start, end in pairwise(times)]
 
@@ -111,6 +117,19 @@ class Health:
         return self.whenever(
             lambda m: not all(any(m.linked(a, c) for a in m.aggregators()) for c in m.running("controller"))
         )
+
+    @cached_property
+    def sites_can_save(self) -> bool:
+        """At all times, gateways in two sites could take a reading's copies."""
+
+        def in_two_sites(moment: Moment) -> bool:
+            able = [g for g in moment.gateways() if not moment.under(g, "full_disk", "slow_disk")]
+            return any(site(a) != site(b) and moment.linked(a, b) for a in able for b in able)
+
+        def site(node: str) -> int:
+            return int(node.partition(":")[2]) % int(self.record.run["sites"])
+
+        return all(in_two_sites(moment) for _, _, moment in self.periods)
 
     def at(self, at_us: int) -> Moment:
         return Moment(self.record, at_us)

@@ -1,7 +1,7 @@
 """Promise 4: on time."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from .case import Case
@@ -64,8 +64,8 @@ def commands_on_time(case: Case) -> Iterator[str]:
             yield f"the edge at {seconds(when)}: {late} of {owed} owed devices waited over 100 ms"
 
 
-def tracks_the_grid(case: Case) -> Iterator[str]:
-    """Ramps, swings and recordings make no edges, so only this times them."""
+def off_the_law(case: Case, recent_us: int, error_hz: float, scored: Callable[[int, int], bool]) -> Iterator[str]:
+    """If over 1% of the scored, owed device-time is on an activation that no recent frequency gave."""
     record, owed, astray = case.record, 0, Counter[tuple[int, int]]()
     for region, shifts in group(sorted(record.shifts, key=lambda s: -s.at_us), lambda s: s.region).items():
         excuses, following = allowances(case, region), Counter[int | None]()
@@ -74,9 +74,9 @@ def tracks_the_grid(case: Case) -> Iterator[str]:
                 shift = shifts.pop()
                 following[shift.activation] += shift.change
             following = +following
-            if not overlaps(excuses, now - DEADLINE, now):
-                low, high = case.frequency_range(region, now - 150 * MS, now)
-                least, most = case.law(region, high + 0.01) - 1, case.law(region, low - 0.01) + 1
+            if scored(region, now) and not overlaps(excuses, now - DEADLINE, now):
+                low, high = case.frequency_range(region, now - recent_us - record.meter_delay_us, now)
+                least, most = case.law(region, high + error_hz) - 1, case.law(region, low - error_hz) + 1
                 owed += following.total()
                 astray[region, now // SECOND] += sum(
                     n for activation, n in following.items() if activation is None or not least <= activation <= most
@@ -84,3 +84,22 @@ def tracks_the_grid(case: Case) -> Iterator[str]:
     if astray.total() * 100 > owed:
         region, second = astray.most_common(1)[0][0]
         yield f"{astray.total() / owed:.2%} of device-time was off the law, most in region {region} from {second} s"
+
+
+def tracks_the_grid(case: Case) -> Iterator[str]:
+    yield from off_the_law(case, 150 * MS, 0.01, lambda region, now: True)
+
+
+def keeps_up_with_ramps(case: Case) -> Iterator[str]:
+    """Ramps, swings and recordings make no edges. While they change what the law asks, the deadline is the same."""
+    record = case.record
+    sizes = {r: sum(record.run["feeders"][f]["devices"] for f in record.feeders_of(r)) for r in case.regions}
+    glides = group((glide for glide in record.glides if sizes[glide.region] >= 1_000), lambda glide: glide.region)
+
+    def gliding(region: int, now: int) -> bool:
+        if not any(glide.from_us <= now < glide.until_us for glide in glides.get(region, [])):
+            return False
+        low, high = case.frequency_range(region, now - 10 * MS, now)
+        return case.law(region, low) != case.law(region, high)
+
+    yield from off_the_law(case, DEADLINE + 2 * MS, 0.005, gliding)  # `shifts` is good to 2 ms.

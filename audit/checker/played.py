@@ -55,6 +55,32 @@ def faults_as_written(case: Case) -> Iterator[str]:
                 yield f"the {entry['do']} of {seconds(start)} is not among the faults as it is written"
 
 
+def dead_stay_dead(case: Case) -> Iterator[str]:
+    """A site's fault strikes all of its nodes, and a node that is killed for good does nothing more."""
+    record = case.record
+    for entry in record.scenario.get("fault", []):
+        if entry.get("node", "").startswith("site:"):
+            site, counts = int(entry["node"].partition(":")[2]), record.run["cluster"].items()
+            nodes = {f"{role[:-1]}:{n}" for role, count in counts for n in range(site, count, record.run["sites"])}
+            if not any(f.do == entry["do"] and set(f.nodes) == nodes for f in record.faults):
+                yield f"no {entry['do']} struck just the nodes of {entry['node']}"
+    killed = [f for f in record.faults if f.do == "kill" and f.until_us == NEVER]
+    if not killed:
+        return
+    signs = [(f"coordinator:{g.coordinator}", g.at_us) for g in record.grants]
+    signs += [(f"controller:{g.controller}", g.at_us) for g in record.grants]
+    signs += [(f"aggregator:{c.aggregator}", c.asked_us) for c in record.claims]
+    signs += [(f"gateway:{row.gateway}", row.named_us or -NEVER) for row in record.sealed]
+    signs += [(f"aggregator:{p.aggregator}", p.at_us) for p in record.published]
+    signs += [(f"gateway:{copy.gateway}", copy.synced_us or -NEVER) for copy in record.copies]
+    signs += [sign for f in record.faults for sign in f.restarts.items()]
+    last = dict(sorted(signs, key=lambda sign: sign[1]))
+    for fault in killed:
+        for node in fault.nodes:
+            if last.get(node, -NEVER) > fault.at_us + SECOND + case.stall_us:
+                yield f"{node} was killed for good at {seconds(fault.at_us)}, and worked at {seconds(last[node])}"
+
+
 def scripted_hz(entries: list[Json], at_us: int) -> float | None:
     """None under a recording or an island. The entries are one region's, in the order of their starts."""
     started = [entry for entry in entries if micros(entry, "at") <= at_us]

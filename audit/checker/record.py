@@ -30,9 +30,14 @@ class Fault:
     peers: list[str] = field(default_factory=list)
     direction: str = "both"
     delay_us: int = 0
-    damaged: bool = False
+    disk: str = "intact"
     failed: str | None = None
     devices: int = 0
+    restarts: dict[str, int] = field(default_factory=dict)
+
+    @property
+    def damaged(self) -> bool:
+        return self.disk != "intact"
 
 
 @dataclass(frozen=True)
@@ -57,6 +62,14 @@ class Record:
     heard: list[rows.Heard]
     frequency: list[rows.Frequency]
     delays: list[rows.Delay]
+    glides: list[rows.Glide]
+    acts: list[rows.Act]
+    wrong_ways: list[rows.WrongWay]
+    claims: list[rows.Claim]
+    pages: list[rows.Page]
+    sealed: list[rows.Sealed]
+    past_files: list[rows.PastFile]
+    past_minutes: list[rows.PastMinute]
     shelves: dict[Path, Shelf]
     published: list[rows.Published] = field(default_factory=list)
     stored: list[rows.Stored] = field(default_factory=list)
@@ -73,6 +86,11 @@ class Record:
     @property
     def ended_us(self) -> int:
         return int(max(part["ended_us"] - zero(self.run, part["host"]) for part in self.parts))
+
+    @property
+    def meter_delay_us(self) -> int:
+        """0, unless most meters average or hold."""
+        return int(max(part["meter_delay_us"] for part in self.parts))
 
     @property
     def scenario(self) -> Json:
@@ -130,9 +148,10 @@ def fault(entry: Json, zero_us: int) -> Fault:
         peers=entry["from"],
         direction=entry["direction"] or "both",
         delay_us=round((entry["delay_ms"] or 0) * MS),
-        damaged=entry["disk"] not in (None, "intact"),
+        disk=entry["disk"] or "intact",
         failed=entry["failed"],
         devices=entry["devices"],
+        restarts={node: at_us - zero_us for node, at_us in entry["restarts"].items()},
     )
 
 
@@ -167,13 +186,13 @@ def read(folder: Path, jobs: int) -> Record:
     shelves = {shelf.path: shelf for shelf in results([partial(Shelf, path) for path in paths], jobs)}
     steps = part_table(folder, run, "steps", rows.Step)
     responses = part_table(folder, run, "responses", rows.Response)
-    count = len(steps)
+    count, zero_us = len(steps), zero(run, run["host"])
     return Record(
         folder=folder,
         run=run,
         report=document(report) if (report := folder.parent / "report.json").exists() else None,
         parts=[document(folder / "devices" / part / "part.json") for part in run["parts"]],
-        faults=[fault(entry, zero(run, run["host"])) for entry in run["faults"]],
+        faults=[fault(entry, zero_us) for entry in run["faults"]],
         grants=[g._replace(at_us=g.at_us - zero(run, g.host)) for g in table(folder, "grants", rows.Grant, 0)],
         disks=table(folder, "disks", rows.Disk, 0),
         events=joined(folder, run, "events", rows.Event),
@@ -187,6 +206,14 @@ def read(folder: Path, jobs: int) -> Record:
         heard=joined(folder, run, "heard", rows.Heard),
         frequency=joined(folder, run, "frequency", rows.Frequency),
         delays=joined(folder, run, "delays", rows.Delay),
+        glides=joined(folder, run, "glides", rows.Glide),
+        acts=joined(folder, run, "acts", rows.Act),
+        wrong_ways=joined(folder, run, "wrong_ways", rows.WrongWay),
+        claims=table(folder, "claims", rows.Claim, zero_us),
+        pages=table(folder, "pages", rows.Page, zero_us),
+        sealed=table(folder, "sealed", rows.Sealed, zero_us),
+        past_files=table(folder, "past_files", rows.PastFile, 0) if run["history"] else [],
+        past_minutes=table(folder, "past_minutes", rows.PastMinute, 0) if run["history"] else [],
         shelves=shelves,
     )
 

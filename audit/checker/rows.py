@@ -42,6 +42,8 @@ class Stored(NamedTuple):
     devices: int
     single: int
     unrestored: int
+    unreadable: int
+    one_site: int
     unsynced: int
     repeats: int
     conflicts: int
@@ -193,3 +195,80 @@ class Delay(NamedTuple):
     wait: str
     up_to_us: int
     waits: int
+
+
+class Glide(NamedTuple):
+    region: int
+    from_us: int
+    until_us: int
+
+
+class Act(NamedTuple):
+    at_us: int
+    feeder: int
+    seat: int
+    response: int
+    honest: bool
+    settling_ms: int
+
+
+class WrongWay(NamedTuple):
+    settling_ms: int
+    lasted_us: int
+    from_us: int
+    feeder: int
+    seat: int
+
+
+class Claim(NamedTuple):
+    asked_us: int
+    at_us: int
+    aggregator: int
+    one_copy: str
+    no_copy: str
+    lost: str
+    pids: str
+
+
+class Page(NamedTuple):
+    asked_us: int
+    at_us: int
+    aggregator: int
+    feeder: int
+    seat: int
+    from_window: int
+    until_window: int
+    readings: int
+    stale: bool
+
+
+class Sealed(NamedTuple):
+    gateway: int
+    file: str
+    bytes: int
+    named_us: int | None
+    kept: bool
+    readings: int | None
+    checksum: int | None
+
+
+class PastFile(NamedTuple):
+    file: str
+    gateways: str
+    feeders: str
+    readings: int
+    checksum: int
+
+
+class PastMinute(NamedTuple):
+    region: int
+    window: int
+    aggregator: int | None
+    readings: int
+    watt_eighths: int
+    frequency_sum_mhz: int
+    stale: bool | None
+
+    @property
+    def sums(self) -> tuple[int, int, int]:
+        return self.readings, self.watt_eighths, self.frequency_sum_mhz

@@ -35,13 +35,38 @@ def two_copies(case: Case) -> Iterator[str]:
     halted = any(f.do in HALTS and f.until_us == NEVER for f in late)
     for cell in retained(case):
         if cell.row is not None:
-            lonely = cell.row.single * (not wiped) + cell.row.unrestored * (not wiped and not halted)
+            stranded = cell.row.unrestored + cell.row.unreadable
+            lonely = cell.row.single * (not wiped) + stranded * (not wiped and not halted)
             if lonely > max(0, cell.stored.readings - cell.acked.readings):
                 yield f"{cell}: {lonely} of {cell.stored.readings} lack a second copy; {cell.acked.readings} acked"
         for reading in cell.listed:
             gateways = {copy.gateway for copy in cell.copies_of(reading)}
             if reading.outcome == "acked" and len(gateways) == 1 and not wiped:
                 yield f"{name(reading)}: acked, but only gateway {min(gateways)} has it"
+
+
+def two_sites(case: Case) -> Iterator[str]:
+    sites = case.record.run["sites"]
+    for cell in retained(case) if case.health.sites_can_save else []:
+        if cell.row is not None and cell.row.one_site > max(0, cell.stored.readings - cell.acked.readings):
+            yield f"{cell}: {cell.row.one_site} of {cell.stored.readings} readings have both copies in one site"
+        for reading in cell.listed:
+            gateways = {copy.gateway for copy in cell.copies_of(reading)}
+            if reading.outcome == "acked" and len(gateways) > 1 and len({g % sites for g in gateways}) == 1:
+                yield f"{name(reading)}: only on gateways {sorted(gateways)}, which share a site"
+
+
+def readable_at_the_end(case: Case) -> Iterator[str]:
+    """No node is revived to be read, so a running one must have every acked reading."""
+    record = case.record
+    gone = {node for f in record.faults if f.do in HALTS and f.until_us == NEVER for node in f.nodes}
+    for cell in retained(case):
+        if cell.row is not None and cell.row.unreadable > max(0, cell.stored.readings - cell.acked.readings):
+            yield f"{cell}: {cell.row.unreadable} readings are on no running gateway"
+        for reading in cell.listed:
+            gateways = {f"gateway:{copy.gateway}" for copy in cell.copies_of(reading)}
+            if reading.outcome == "acked" and gateways and gateways <= gone:
+                yield f"{name(reading)}: only on {sorted(gateways)}, which are gone"
 
 
 def synced_before_ack(case: Case) -> Iterator[str]:

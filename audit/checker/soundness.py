@@ -21,6 +21,8 @@ def faults_carried_out(case: Case) -> Iterator[str]:
     for fault in case.record.faults:
         if fault.failed:
             yield f"{fault.do} at {seconds(fault.at_us)}: {fault.failed}"
+    for gateway in case.record.run["unread"]:
+        yield f"gateway {gateway} could not be read back"
 
 
 def whole_commands(case: Case) -> Iterator[str]:
@@ -72,7 +74,9 @@ def true_report(case: Case) -> Iterator[str]:
         for edge in report["edges"]
         for at_us in [round(edge["at"] * 1000) * MS]
     }
+    longest_wrong_way = sorted(record.wrong_ways, key=lambda w: w.lasted_us)[-1:]
     figures = [("the simulator's lag", report["simulator_lag_p99_ms"], record.lag_us(0.99))]
+    figures += [("the wrong way", report["wrong_way_ms"], w.lasted_us - MS) for w in longest_wrong_way]
     figures += [
         (f"the takeover at {seconds(t.start_us)}", report["takeover_ms"], t.took_us - MS)
         for t in takeovers(case)

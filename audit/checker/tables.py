@@ -10,9 +10,11 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar, get_args, get_type_hints
 
-LENGTHS_OF_TIME = {"after_us", "trip_us", "up_to_us"}
+LENGTHS_OF_TIME = {"after_us", "lasted_us", "trip_us", "up_to_us"}
 COLUMN_NAMES = {"waits": "count"}  # A tuple already has a `count`.
 BYTES_TO_PARSE, BYTES_TO_SORT = 200_000, 50_000_000
+
+csv.field_size_limit(2**30)  # A claim can list every feeder.
 
 Row = TypeVar("Row", bound=NamedTuple)
 

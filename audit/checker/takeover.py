@@ -5,11 +5,12 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from .case import Case
-from .health import GRACE, TAKEOVER, overlaps
+from .health import GRACE, HALTS, TAKEOVER, overlaps
 from .on_time import DEADLINE, allowances
-from .record import MS, NEVER, group, seconds
+from .record import MS, NEVER, SECOND, group, seconds
+from .rows import Grant
 
-RENEWAL = 345 * MS
+RENEWAL, HOMING = 345 * MS, 3 * SECOND
 
 
 class Takeover(NamedTuple):
@@ -58,8 +59,20 @@ def commands_keep_coming(case: Case) -> Iterator[str]:
                 yield f"region {region}: no new command was applied from {seconds(before)} to {seconds(after)}"
 
 
+def goes_home(case: Case, before: Grant, lease: Grant) -> bool:
+    """To a site that the region prefers, and to a controller that has run for 3 s."""
+    run = case.record.run
+    sites = min(run["sites"], run["cluster"]["controllers"]) if run["sites"] > 1 else run["cluster"]["controllers"]
+    old, new = ((grant.controller - lease.region) % sites for grant in (before, lease))
+    halts = (f for f in case.record.faults if f.do in HALTS and f"controller:{lease.controller}" in f.nodes)
+    return bool(new < old) and not overlaps(((f.at_us, f.until_us) for f in halts), lease.at_us - HOMING, lease.at_us)
+
+
 def leases_stay_put(case: Case) -> Iterator[str]:
-    """No flood, hot feeder, or failure of a gateway, an aggregator or one coordinator moves a lease."""
+    """No flood, hot feeder, or failure of a gateway, an aggregator or one coordinator moves a lease.
+
+    It may go back towards its home site. That is no takeover, so no other check allows a gap for it.
+    """
     causes = [
         (fault.at_us, fault.until_us + GRACE)
         for fault in case.record.faults
@@ -67,7 +80,8 @@ def leases_stay_put(case: Case) -> Iterator[str]:
     ]
     for region, leases in case.leases.items():
         excuses = causes + case.shortages[region] + case.health.unowed(region)
-        for lease in leases:
+        for before, lease in pairwise(leases[:1] + leases):
             during = 0 < lease.at_us < case.record.duration_us
-            if during and not overlaps(excuses, lease.at_us - TAKEOVER, lease.at_us):
+            excused = overlaps(excuses, lease.at_us - TAKEOVER, lease.at_us) or goes_home(case, before, lease)
+            if during and not excused:
                 yield f"region {region}: epoch {lease.epoch} began at {seconds(lease.at_us)}, for no cause"

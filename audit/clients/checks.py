@@ -7,10 +7,11 @@ from itertools import pairwise
 from pathlib import Path
 
 from checker.record import SECOND, group
+from device import FOLLOWING, OVERRULING
 from testbed import Json
 
-from .orders import BRIEF_ORDER, BRIEF_S, DISARMED, MANUAL, SETPOINT
-from .play import SPEAKING
+from .orders import BRIEF_ORDER, BRIEF_S, DISARMED, MANUAL, RESTLESS, SETPOINT
+from .play import SPEAKING, STUCK, WITNESS
 
 SUMS = ("revision", "devices", "enrolled", "watt_eighths", "frequency_sum_mhz")
 
@@ -22,7 +23,7 @@ def lines(path: Path) -> list[Json]:
 class History:
     def __init__(self, out: Path) -> None:
         self.api = group(lines(out / "api.jsonl"), lambda row: str(row["event"]))
-        self.devices = {device: lines(out / f"device-{device}.jsonl") for device in SPEAKING}
+        self.devices = {device: lines(out / f"device-{device}.jsonl") for device in [*SPEAKING, WITNESS]}
         self.sampled = {d: {e["time"]: e for e in self.events(d, "sampled")} for d in SPEAKING}
         self.verdicts = {d: {e["time"]: e for e in self.events(d, "acked")} for d in SPEAKING}
         self.saved = {d: {t: e for t, e in v.items() if e["verdict"] == "saved"} for d, v in self.verdicts.items()}
@@ -178,7 +179,7 @@ def orders_last_and_act_once(h: History) -> Iterator[str]:
         regions = {region["id"]: region for region in seen["regions"]}
         if regions[DISARMED]["armed"] or regions[MANUAL]["activation"] != SETPOINT:
             yield f"{seen['api']}: an order is not in force: {regions[DISARMED]}, {regions[MANUAL]}"
-        entries = [json.dumps(entry).lower() for entry in seen["log"]["entries"]]
+        entries = [entry for entry in seen["log"] if not entry.endswith(f"region {RESTLESS}")]
         for word in ("disarm", "setpoint"):
             if (times := sum(word in entry for entry in entries)) != 1 + (word == "setpoint"):  # One is the brief one.
                 yield f"{seen['api']}: the audit log has the {word} {times} times"
@@ -199,6 +200,69 @@ def setpoints_end_and_stops_hold(h: History) -> Iterator[str]:
         orders = [e["order"] for e in h.events(SPEAKING[0], "applied") if start <= e["at_us"] <= end]
         if not orders or not all(map(right, orders)):
             yield f"{when}, device {SPEAKING[0]} had the orders {orders}"
+
+
+def orders_bind(h: History) -> Iterator[str]:
+    """A device knows that a command was issued after a certain time. By then, some orders had succeeded."""
+    succeeded = [order for order in h.api["restless"] if order["status"] == 200]
+    applied = h.events(WITNESS, "applied")
+    if len(succeeded) < 50 or len({e["offset"] for e in applied}) < 50:
+        yield f"only {len(succeeded)} orders succeeded, and device {WITNESS} applied {len(applied)} commands"
+    for e in (e for e in applied if e["order"] is not None):
+        binding = [order["value"] for order in succeeded if order["at_us"] < e["issued_after_us"]]
+        asked = [order["value"] for order in h.api["restless"] if order["asked_us"] < e["at_us"]]
+        if binding and (e["response"] or not e["offset"] or not binding[-1] <= e["offset"] <= asked[-1]):
+            yield f"device {WITNESS} applied {e}, after the setpoint {binding[-1]} had succeeded"
+    stopped, resuming = (h.api[event][0]["at_us"] for event in ("stopped", "resuming"))
+    for device in h.devices:
+        for e in h.events(device, "applied"):
+            if stopped < e["issued_after_us"] and e["at_us"] < resuming and e["order"] is not None:
+                yield f"device {device} applied {e}, after the emergency stop had succeeded at {stopped} µs"
+    for seen in h.api["operated"]:
+        entries = (entry for entry in seen["log"] if entry.endswith(f"region {RESTLESS}"))
+        values = [round(float(entry.split()[1]) * 1000) for entry in entries]
+        yield from (f"{seen['api']}: the setpoint {b} took effect after {a}" for a, b in pairwise(values) if b <= a)
+        if unlogged := {order["value"] for order in succeeded} - set(values):
+            yield f"{seen['api']}: the audit log lacks the setpoints {sorted(unlogged)[:5]}"
+
+
+def stored_samples(h: History) -> Iterator[tuple[Json, dict[int, Json]]]:
+    """Each last revision of the feeder, and what each device that it counts had sampled."""
+    for final in h.api["afterwards"]:
+        windows: dict[int, dict[int, Json]] = {}
+        for device in SPEAKING:
+            for row in (row for row in final[str(device)] if row["time"] in h.sampled[device]):
+                windows.setdefault(row["time"] // 200 * 200, {})[device] = h.sampled[device][row["time"]]
+        for a in (a for a in final["feeders"] if a["id"] == final["feeder"] and a["window_start"] in windows):
+            yield a | {"kind": "feeder", "source": "afterwards", "api": final["api"]}, windows[a["window_start"]]
+
+
+def following_is_true(h: History) -> Iterator[str]:
+    """The cluster never shows control that no device obeys."""
+    for a, samples in stored_samples(h):
+        modes = Counter(sample["state"] & OVERRULING for sample in samples.values())
+        true = modes[FOLLOWING], modes[OVERRULING], 0, sum(sample["power_w"] for sample in samples.values())
+        stated = a["following_devices"], a["overruling_devices"], a["faulty_devices"], a["class_power_w"]["battery"]
+        if stated != true:
+            yield f"{name(a)}: following, overruling, faulty and watts are {stated}, and not {true}"
+    for a in (a for a in h.api["aggregate"] if a["following_devices"] is not None and a["enrolled"]):
+        counted = a["following_devices"] + a["overruling_devices"] + a["faulty_devices"]
+        if a["following"] > a["following_devices"] / a["enrolled"] or counted > a["devices"]:
+            yield f"{name(a)}: following {a['following']}, with {counted} counted of {a['devices']} heard"
+
+
+def frequency_is_robust(h: History) -> Iterator[str]:
+    """One meter says 55 Hz. Wherever most meters agree, the median is among them, to within a few mHz."""
+    for a, samples in stored_samples(h):
+        honest = [sample["frequency_mhz"] for device, sample in samples.items() if device != STUCK]
+        if 2 * len(honest) > len(samples) and not min(honest) - 3 <= a["median_hz"] * 1000 <= max(honest) + 3:
+            yield f"{name(a)}: the median is {a['median_hz']} Hz, and the honest meters said {honest}"
+    for final in h.api["afterwards"]:
+        feeders = group((a for a in final["feeders"] if a["id"] != final["feeder"]), lambda a: a["window_start"])
+        for a in (a for a in final["region"] if not a["partial"]):
+            medians = [f["median_hz"] for f in feeders[a["window_start"]] if f["devices"]]
+            if not min(medians) - 0.01 <= a["median_hz"] <= max(medians) + 0.01:
+                yield f"{final['api']}: {a['median_hz']} Hz at {a['window_start']}, but its feeders {medians}"
 
 
 def tokens_are_enforced(h: History) -> Iterator[str]:
@@ -228,6 +292,9 @@ CHECKS = [
     revoked_is_shut_out,
     orders_last_and_act_once,
     setpoints_end_and_stops_hold,
+    orders_bind,
+    following_is_true,
+    frequency_is_robust,
     tokens_are_enforced,
     export_is_whole,
 ]

@@ -3,16 +3,20 @@
 import csv
 import json
 import subprocess
+import threading
 import urllib.error
 import urllib.request
 from datetime import datetime
+from http.client import HTTPException
 
+from device import clock
 from testbed import Cluster, Json
 
 from .reader import Journal
 
 DISARMED, MANUAL, SETPOINT = 1, 2, -0.25
 BRIEF_ORDER, BRIEF_S = 437, 3
+RESTLESS = 3
 
 
 class Operator:
@@ -21,14 +25,14 @@ class Operator:
         roles = {"operator": "operator", "viewer": "viewer", "revoked": "operator"}
         self.tokens = {who: cluster.cli("token", "--role", role).strip() for who, role in roles.items()}
 
-    def post(self, api: str, who: str, path: str, body: Json | None = None) -> int:
-        """The path serves as the idempotency key, so that each order is a retry after its first sending."""
-        headers = {"Content-Type": "application/json", "Idempotency-Key": path}
+    def post(self, api: str, who: str, path: str, body: Json | None = None, key: str = "", wait_s: int = 10) -> int:
+        """By default the path is the idempotency key, so that each order is a retry after its first sending."""
+        headers = {"Content-Type": "application/json", "Idempotency-Key": key or path}
         if who in self.tokens:
             headers["Authorization"] = f"Bearer {self.tokens[who]}"
         request = urllib.request.Request(api + path, json.dumps(body).encode() if body else b"", headers)
         try:
-            with self.cluster.http.open(request, timeout=10) as reply:
+            with self.cluster.http.open(request, timeout=wait_s) as reply:
                 return int(reply.status)
         except urllib.error.HTTPError as error:
             return error.code
@@ -45,13 +49,18 @@ class Operator:
     def revoke(self) -> None:
         self.cluster.cli("revoke-token", self.tokens["revoked"])
 
+    def audit_log(self, api: str, after: int = 0) -> list[str]:
+        page = self.cluster.get(f"/v1/audit?after={after}", api)
+        orders = [entry["order"] for entry in page["entries"]]
+        return orders + self.audit_log(api, page["entries"][-1]["number"]) if page["next"] else orders
+
     def look_back(self) -> None:
         for api in self.apis:
             self.journal.write(
                 "operated",
                 api=api,
                 regions=self.cluster.get("/v1/regions", api)["regions"],
-                log=self.cluster.get("/v1/audit", api),
+                log=self.audit_log(api),
                 refusals={
                     who: self.post(api, who, f"/v1/regions/{DISARMED}/arm") for who in ("nobody", "viewer", "revoked")
                 },
@@ -68,3 +77,28 @@ class Operator:
                 for row in csv.DictReader(file)
             ]
         self.journal.write("export", rows=rows)
+
+
+class RestlessOperator:
+    """Orders ever higher setpoints throughout the faults, at each aggregator in turn, and gives up on slow ones."""
+
+    def __init__(self, operator: Operator) -> None:
+        self.operator, self.done = operator, threading.Event()
+        self.thread = threading.Thread(target=self.work)
+        self.thread.start()
+
+    def work(self) -> None:
+        apis, path = self.operator.apis, f"/v1/regions/{RESTLESS}/setpoint"
+        for number, value in enumerate(value for value in range(-999, 1000) if value):
+            if self.done.wait(0.15):
+                return
+            asked_us, body = clock(), {"activation": value / 1000, "for_s": 3600}
+            try:
+                status = self.operator.post(apis[number % len(apis)], "operator", path, body, f"restless {value}", 1)
+            except (OSError, HTTPException):
+                status = None
+            self.operator.journal.write("restless", value=value, asked_us=asked_us, status=status)
+
+    def stop(self) -> None:
+        self.done.set()
+        self.thread.join()

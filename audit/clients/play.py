@@ -14,10 +14,12 @@ from pathlib import Path
 
 from testbed import Cluster, DeviceProcess, Json, wait_for
 
-from .orders import BRIEF_ORDER, BRIEF_S, Operator
+from .orders import BRIEF_ORDER, BRIEF_S, RESTLESS, Operator, RestlessOperator
 from .reader import Journal, Reader
 
 REGION, SPEAKING, SILENT = 0, list(range(900_000, 900_006)), 900_006
+STUCK, WITNESS = SPEAKING[2], 900_007
+"""One meter of the feeder is far off. The witness is in the restless operator's region."""
 
 
 class Play:
@@ -156,6 +158,9 @@ def play(binary: Path, out: Path, seed: int) -> None:
         for number in SPEAKING:
             run.devices.append(DeviceProcess(cluster, number))
             stack.callback(run.devices[-1].stop)
+        run.devices[SPEAKING.index(STUCK)].measure(55)
+        cluster.enrol([WITNESS], feeder=RESTLESS, region=RESTLESS)
+        stack.callback(DeviceProcess(cluster, WITNESS).stop)
         wait_for("acks", lambda: all(device.events("acked", verdict="saved") for device in run.devices))
         apis = [f"http://{node['public']}" for node in run.healthy_nodes() if node["role"] == "aggregator"]
         for api in apis:
@@ -163,6 +168,9 @@ def play(binary: Path, out: Path, seed: int) -> None:
         operator = Operator(cluster, run.journal, apis)
         operator.give_orders()
         operator.revoke()
+        restless = RestlessOperator(operator)
+        stack.callback(restless.stop)
         run.faults(seed)
+        restless.stop()
         operator.give_orders()
         run.read_back(apis, operator)
