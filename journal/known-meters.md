@@ -71,7 +71,7 @@ It has about 850 lines and 29 constants, where I had aimed at 600.
 Skipping a missing vote once its feeder had been heard again was built and dropped. With 25 members to a feeder it needed 84 to 109 ms for an outage of 70%,
 and it favoured links without jitter. Polling again 42 ms back takes 52.
 
-My main wrong guess was that the rule would be the work. It is 100 lines, and never changed. The rest is knowing whose vote is due, and
+My main wrong guess was that the rule would be the work. It is 100 lines, and hardly changed. The rest is knowing whose vote is due, and
 setting frozen meters aside: without that, 49% of them leave a vote of 51 to 49, which a panel can't settle.
 
 ## The pace of changes
