@@ -22,6 +22,14 @@ These were reasoned, and not measured against each other.
 `object_store` is built with `ring` and without its default TLS provider, so the binary has one cryptographic library and needs no cmake. It is always
 given a key, since without one it asks a metadata service.
 
+## What a review found
+
+- **One leader's config could delete the archive.** A coordinator without `[archive]` applied the size limit as if there were none. The point up to which it
+  expired lay beyond every file that only the archive had, and aggregators then deleted those. Now the catalogue says whether there is an archive, and an
+  aggregator deletes no object that is younger than its own age limit.
+- **A restore hid what had been archived since the backup.** The leader took over the gateways' files, and passed over the time of those that had left them.
+  Aggregators now report such files, and the catalogue takes them if they were sealed after the cluster was formed. That keeps out those of an earlier roster.
+
 ## What was run
 
 Against SeaweedFS 4.18 on loopback: objects in one part and in several, a wrong key and a wrong bucket; and a cluster whose store answers late, which then

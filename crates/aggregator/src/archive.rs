@@ -8,7 +8,6 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Role, lock};
 use nordlicht_runtime::Handle;
-use nordlicht_store::Archive;
 
 use crate::View;
 use crate::http::Views;
@@ -30,8 +29,7 @@ impl Gauges {
     }
 }
 
-pub fn start(archive: Archive, views: Views, node: Handle, gauges: Gauges) -> std::io::Result<()> {
-    let mut upkeep = Upkeep::new(archive);
+pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, gauges: Gauges) -> std::io::Result<()> {
     let run = move || {
         let mut was_failing = false;
         while !node.stopping() {
@@ -59,10 +57,10 @@ fn tend(upkeep: &mut Upkeep, view: &View, node: &Handle, gauges: &Gauges) -> std
     });
     let behind = catalogue.sealed_until.minus(upkeep.complete_until(catalogue).0);
     *lock(&gauges.0) = [archived, awaited, behind.start_ms() / 1000, upkeep.unlisted() as u64];
-    if let Some(stock) = upkeep.audit(node.now(), catalogue)? {
+    if let Some(stock) = upkeep.audit(node.now(), view.time, catalogue)? {
         tracing::warn!(
             missing = stock.missing.len(),
-            back = stock.found.len(),
+            back = stock.found.len() + stock.unlisted.len(),
             "the archive differs from the catalogue"
         );
         let message = Message::Sealed(SealedMessage::ArchiveStock(stock));

@@ -40,7 +40,9 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let api = Api::new(config, node.handle(), watched.clone(), shelf.clone())?;
     http::start(config, api.clone())?;
     if let Some(archive) = api.archive.clone() {
-        crate::archive::start(archive, watched.clone(), node.handle(), api.archive_gauges.clone())?;
+        let upkeep =
+            nordlicht_archive::Upkeep::new(archive, config.retention.readings_age_s.map(Duration::from_secs));
+        crate::archive::start(upkeep, watched.clone(), node.handle(), api.archive_gauges.clone())?;
     }
 
     let limits = &config.retention;

@@ -1,5 +1,6 @@
 //! Reading from the archive what a cluster needs to start again.
 
+use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -28,14 +29,7 @@ pub fn rebuild(archive: &Archive, now: ClusterTime, each_file: impl Fn(usize) + 
     let (Manifest { kept_from, complete_until, mut losses, settings }, roster) =
         records.context("the archive has no manifest of this cluster; check [archive] url, and that admin/ is the cluster's own")?;
     let held: Vec<_> = Archive::files(&objects).into_iter().filter(|(id, _)| id.until > kept_from).collect();
-    let read = |&(id, bytes): &(FileId, u64)| {
-        let file =
-            archive.file(id, bytes).with_context(|| format!("cannot read readings-{id} in the archive"))?;
-        each_file(held.len());
-        Ok(File { id, feeders: Arc::new(file.feeders().to_vec()), seal: file.seal(), holders: vec![ARCHIVE] })
-    };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUESTS).build()?;
-    let files: Vec<File> = pool.install(|| held.par_iter().map(read).collect::<Result<_>>())?;
+    let files = describe(archive, &held, each_file)?;
 
     let mut catalogue = Catalogue {
         kept_from,
@@ -61,4 +55,20 @@ pub fn rebuild(archive: &Archive, now: ClusterTime, each_file: impl Fn(usize) + 
     // The catalogue no longer has the files whose return would withdraw them.
     catalogue.losses = losses.into_iter().map(|loss| Loss { sealed: false, ..loss }).collect();
     Ok(Rebuilt { catalogue, complete_until, roster, settings })
+}
+
+/// The catalogue's entries for these files of the archive, which come with their sizes.
+pub fn describe(
+    archive: &Archive,
+    held: &[(FileId, u64)],
+    each_file: impl Fn(usize) + Sync,
+) -> io::Result<Vec<File>> {
+    let read = |&(id, bytes): &(FileId, u64)| {
+        let named = |error| io::Error::other(format!("cannot read readings-{id} in the archive: {error}"));
+        let file = archive.file(id, bytes).map_err(named)?;
+        each_file(held.len());
+        Ok(File { id, feeders: Arc::new(file.feeders().to_vec()), seal: file.seal(), holders: vec![ARCHIVE] })
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUESTS).build().map_err(io::Error::other)?;
+    pool.install(|| held.par_iter().map(read).collect())
 }

@@ -1,6 +1,6 @@
 //! What the archive holds beside sealed files, so that a cluster can be rebuilt from it: the roster, and a manifest.
 //!
-//! Each is named by the time of its writing. The newest counts, and older ones are deleted.
+//! The last of each in the order of names counts, and the others are deleted.
 
 use std::io;
 
@@ -28,10 +28,15 @@ pub trait Record: Sized {
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: &[u8]) -> Option<Self>;
 
+    /// What goes into its name before the time.
+    fn rank(&self) -> String {
+        String::new()
+    }
+
     fn save(&self, archive: &Archive, at: ClusterTime) -> io::Result<()> {
         let mut bytes = [&MAGIC_AND_VERSION, &self.encode()[..]].concat();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-        let (name, bytes) = (format!("{}{:020}", Self::PREFIX, at.0), Bytes::from(bytes));
+        let (name, bytes) = (format!("{}{}{:020}", Self::PREFIX, self.rank(), at.0), Bytes::from(bytes));
         archive.0.put(&name, bytes.len() as u64, &|range| {
             Ok(bytes.slice(range.start as usize..range.end as usize))
         })
@@ -77,6 +82,11 @@ impl Record for Manifest {
 
 impl Record for Roster {
     const PREFIX: &str = "roster-";
+
+    /// Seats are never given up. So a roster from a backup doesn't replace the one that later files need.
+    fn rank(&self) -> String {
+        format!("{:012}-", self.feeders().iter().map(|roll| u64::from(roll.seats())).sum::<u64>())
+    }
 
     fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a roster always encodes")

@@ -1,13 +1,15 @@
 //! What each aggregator does for the archive: holds it against the catalogue, applies retention, and keeps its records.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ArchiveStock, Catalogue};
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue, FileId};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
-use nordlicht_wire::Window;
+use nordlicht_wire::{WINDOW_MS, Window};
 
+use crate::rebuild::describe;
 use crate::record::{Manifest, Record};
 
 const LIST_EVERY: Duration = Duration::from_secs(3600);
@@ -17,9 +19,13 @@ const MOST_REPORTED: usize = 20_000;
 
 pub struct Upkeep {
     archive: Archive,
+    max_age: Option<Duration>,
+    last_loss: Option<ClusterTime>,
+    /// The catalogue's `sealed_until`, if the last listing had later files.
+    ahead_of: Option<Window>,
     next_listing: Mono,
-    /// Files that the catalogue should know and doesn't, by the last listing. They are of an earlier life of the
-    /// cluster, and can be read only with that life's roster, so no record is replaced while there are any.
+    /// Files that the catalogue should know and doesn't, by the last listing. They may be of an earlier life of the
+    /// cluster, and readable only with that life's roster, so no record is replaced while there are any.
     unlisted: Option<usize>,
     roster_version: Option<u64>,
     manifest: Option<Manifest>,
@@ -28,9 +34,12 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(archive: Archive) -> Self {
+    pub fn new(archive: Archive, max_age: Option<Duration>) -> Self {
         Self {
             archive,
+            max_age,
+            last_loss: None,
+            ahead_of: None,
             next_listing: Mono(0),
             unlisted: None,
             roster_version: None,
@@ -54,26 +63,29 @@ impl Upkeep {
     }
 
     /// Lists the archive if that is due, and returns where it differs from the catalogue. It may take minutes.
-    pub fn audit(&mut self, now: Mono, catalogue: &Catalogue) -> io::Result<Option<ArchiveStock>> {
-        // Until its first file, a cluster can't tell which times it should know.
-        if now < self.next_listing || catalogue.periods.is_empty() {
+    pub fn audit(
+        &mut self,
+        now: Mono,
+        at: ClusterTime,
+        catalogue: &Catalogue,
+    ) -> io::Result<Option<ArchiveStock>> {
+        // The archive may have what was just lost, or what the catalogue has just passed over.
+        let last_loss = catalogue.losses.last().map(|loss| loss.at);
+        let has_news = std::mem::replace(&mut self.last_loss, last_loss) != last_loss;
+        let has_news = has_news
+            | self.ahead_of.take_if(|sealed_until| *sealed_until != catalogue.sealed_until).is_some();
+        if now < self.next_listing && !has_news {
             return Ok(None);
         }
         self.next_listing = now + LIST_AGAIN;
         let objects = self.archive.0.objects()?;
-        let (held, mut stock) = (Archive::files(&objects), ArchiveStock::default());
-        for file in catalogue.files() {
-            let is_there = held.get(&file.id) == Some(&file.seal.bytes);
-            if file.is_archived() && !is_there && stock.missing.len() < MOST_REPORTED {
-                stock.missing.push(file.id);
-            } else if file.holders.is_empty() && is_there && stock.found.len() < MOST_REPORTED {
-                stock.found.push(file.id);
-            }
-        }
-        let kept =
-            held.keys().filter(|id| catalogue.kept_from < id.until && id.until <= catalogue.sealed_until);
-        self.unlisted = Some(kept.filter(|id| catalogue.file(**id).is_none()).count());
-        for (&id, &bytes) in held.iter().filter(|(id, _)| id.until <= catalogue.kept_from) {
+        let held = Archive::files(&objects);
+        let stock = self.compare(&held, catalogue)?;
+        // Only age ever expires an archived file. So no mistake elsewhere can make this delete a younger one.
+        let aged = self
+            .max_age
+            .map_or(Window(0), |age| at.window().minus(age.as_secs().saturating_mul(1000 / WINDOW_MS)));
+        for (&id, &bytes) in held.iter().filter(|(id, _)| id.until <= catalogue.kept_from.min(aged)) {
             self.archive.remove(id, bytes)?;
         }
         for name in [Manifest::outdated(&objects), Roster::outdated(&objects)].concat() {
@@ -89,6 +101,30 @@ impl Upkeep {
         Ok(Some(stock).filter(|stock| *stock != ArchiveStock::default()))
     }
 
+    fn compare(&mut self, held: &BTreeMap<FileId, u64>, catalogue: &Catalogue) -> io::Result<ArchiveStock> {
+        let mut stock = ArchiveStock::default();
+        for file in catalogue.files() {
+            let is_there = held.get(&file.id) == Some(&file.seal.bytes);
+            if file.is_archived() && !is_there && stock.missing.len() < MOST_REPORTED {
+                stock.missing.push(file.id);
+            } else if file.holders.is_empty() && is_there && stock.found.len() < MOST_REPORTED {
+                stock.found.push(file.id);
+            }
+        }
+        let unlisted =
+            held.iter().filter(|(id, _)| catalogue.kept_from < id.until && catalogue.file(**id).is_none());
+        let unlisted: Vec<_> = unlisted.map(|(id, bytes)| (*id, *bytes)).collect();
+        self.unlisted = Some(unlisted.len());
+        self.ahead_of =
+            Some(catalogue.sealed_until).filter(|sealed| unlisted.iter().any(|(id, _)| id.until > *sealed));
+        let own: Vec<_> =
+            unlisted.into_iter().filter(|(id, _)| catalogue.can_adopt(*id)).take(MOST_REPORTED).collect();
+        if !own.is_empty() {
+            stock.unlisted = describe(&self.archive, &own, |_| ())?;
+        }
+        Ok(stock)
+    }
+
     /// Writes the records that have changed. The roster goes first, so that it has every seat that a manifest covers.
     pub fn record(
         &mut self,
@@ -97,7 +133,7 @@ impl Upkeep {
         roster: &Roster,
         settings: &Settings,
     ) -> io::Result<()> {
-        if self.unlisted != Some(0) {
+        if self.unlisted != Some(0) || catalogue.periods.is_empty() {
             return Ok(());
         }
         if self.roster_version != Some(roster.version) {

@@ -35,6 +35,7 @@ struct Sweep {
     held: BTreeMap<u16, u64>,
     /// The end of the newest period that took a gateway over the size limit.
     overflow: Window,
+    met_archived: bool,
 }
 
 #[derive(Default)]
@@ -114,6 +115,7 @@ impl Retention {
                 self.count(file, states);
                 let present = file.holders.iter().copied().filter(|holder| states.present(*holder).is_some());
                 if file.is_archived() {
+                    self.sweep.met_archived = true;
                     for gateway in present.filter(|_| file.id.until <= self.leaving) {
                         let waiting = catalogue.disks.get(&gateway).map_or(0, |disk| disk.surplus.len());
                         if waiting + leaving.get(&gateway).map_or(0, Vec::len) < MOST_SURPLUS {
@@ -130,12 +132,14 @@ impl Retention {
                 }
             }
         }
-        let Sweep { recorded, overflow, .. } = std::mem::take(&mut self.sweep);
+        let Sweep { recorded, overflow, met_archived, .. } = std::mem::take(&mut self.sweep);
         let older = |age| self.ageing.older_than(age, recorded.iter().cloned());
         let aged = self.limits.age.map_or(Window(0), older);
         // With an archive, a lack of room gives up nothing: the files wait for it, however long it is down.
+        // The catalogue has the last word on whether there is one, since this leader's config may have left it out.
         (self.expired, self.leaving) = match self.limits.archive_after {
             Some(after) => (aged, older(after).max(overflow)),
+            None if met_archived => (aged, overflow),
             None => (aged.max(overflow), Window(0)),
         };
         leaving

@@ -262,6 +262,7 @@ impl Cluster {
         let mut catalogue =
             founding.archived.as_ref().map(|(catalogue, _)| catalogue.clone()).unwrap_or_default();
         catalogue.follow(version, at, &map.placements);
+        catalogue.founded = at;
         Self {
             map: Arc::new(map),
             roster: Arc::new(roster),

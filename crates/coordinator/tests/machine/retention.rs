@@ -88,13 +88,39 @@ fn files_leave_the_gateways_only_once_the_archive_has_them() {
         (catalogue(world).losses.len(), catalogue(world).file(newest.id).unwrap().is_archived())
     };
     assert_eq!(
-        audit(&mut world, ArchiveStock { missing: vec![oldest.id, newest.id], found: vec![] }),
+        audit(
+            &mut world,
+            ArchiveStock { missing: vec![oldest.id, newest.id], found: vec![], unlisted: vec![] }
+        ),
         (1, true)
     );
-    assert_eq!(audit(&mut world, ArchiveStock { missing: vec![], found: vec![oldest.id] }), (0, true));
+    assert_eq!(
+        audit(&mut world, ArchiveStock { missing: vec![], found: vec![oldest.id], unlisted: vec![] }),
+        (0, true)
+    );
 
     let fetched = |world: &World| world.disks.values().map(|disk| disk.fetched).sum::<usize>();
     world.kill(Role::Gateway.node(0));
     world.run(11 * MINUTE_MS);
     assert_eq!(fetched(&world), 0, "what is archived is not copied again");
+}
+
+#[test]
+fn a_leader_whose_config_lacks_the_archive_gives_up_nothing_for_lack_of_room() {
+    let mut world = world(Limits { age: None, bytes: Some(10_000), archive_after: minutes(60) });
+    world.run(30 * MINUTE_MS);
+    let before = kept_minutes(&world);
+    world.thresholds.limits.archive_after = None;
+    for node in (0..3).map(|index| Role::Coordinator.node(index)) {
+        world.kill(node);
+        world.boot(node);
+        world.run(3000);
+    }
+    world.run(2 * MINUTE_MS);
+    assert!(
+        kept_minutes(&world) >= before,
+        "{} of {before} minutes are left; losses {:?}",
+        kept_minutes(&world),
+        catalogue(&world).losses
+    );
 }

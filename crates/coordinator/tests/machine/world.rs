@@ -91,7 +91,7 @@ pub struct World {
     founding: Arc<Founding>,
     marks: [Mark; 3],
     pub disks: BTreeMap<u16, Disk>,
-    thresholds: Thresholds,
+    pub thresholds: Thresholds,
     copied_at: Vec<u64>,
 }
 

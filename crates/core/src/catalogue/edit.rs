@@ -131,7 +131,8 @@ impl Catalogue {
             Change::Deleted { gateway, ref files } => {
                 self.disks.entry(gateway).or_default().surplus.retain(|id| !files.contains(id));
             }
-            Change::Audited(ArchiveStock { ref missing, ref found }) => {
+            Change::Audited(ArchiveStock { ref missing, ref found, ref unlisted }) => {
+                unlisted.iter().for_each(|file| self.adopt(file));
                 let is_in = |files: &[FileId], file: &File| files.binary_search(&file.id).is_ok();
                 self.take_stock(at, ARCHIVE, |it| {
                     it.is_archived() && !is_in(missing, it) || is_in(found, it)
@@ -194,6 +195,16 @@ impl Catalogue {
         let is_kept = |period: &Arc<Period>| period.files[0].id.until > kept_from;
         if self.periods.values().next().is_some_and(|oldest| !is_kept(oldest)) {
             Arc::make_mut(&mut self.periods).retain(|_, period| is_kept(period));
+        }
+    }
+
+    fn adopt(&mut self, file: &File) {
+        if self.can_adopt(file.id) {
+            let empty = || Arc::new(Period { version: 0, files: Vec::new() });
+            let period =
+                Arc::make_mut(Arc::make_mut(&mut self.periods).entry(file.id.from).or_insert_with(empty));
+            period.version = self.version;
+            period.files.insert(period.files.partition_point(|other| other.id < file.id), file.clone());
         }
     }
 

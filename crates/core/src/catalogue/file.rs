@@ -15,12 +15,14 @@ pub fn has_archive(holders: &[u16]) -> bool {
     holders.last() == Some(&ARCHIVE)
 }
 
-/// Where a listing of the archive differs from the catalogue. Both are in rising order.
+/// Where a listing of the archive differs from the catalogue. Each list is in rising order.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ArchiveStock {
     pub missing: Vec<FileId>,
     /// Files that had been lost.
     pub found: Vec<FileId>,
+    /// Files that were sealed after the backup from which the coordinators have been restored.
+    pub unlisted: Vec<File>,
 }
 
 /// Names a sealed file on every gateway. No two contents ever have the same name.

@@ -37,6 +37,9 @@ pub fn settled_before(now: Window) -> Window {
 pub struct Catalogue {
     /// Rises with every change, and is at least the epoch of each placement that it has followed.
     pub version: u64,
+    /// Files that were sealed earlier, and that it lacks, name the seats of another roster.
+    #[serde(default)]
+    pub founded: ClusterTime,
     /// Retention has given up every period that ends by this window.
     pub kept_from: Window,
     pub sealed_until: Window,
@@ -126,6 +129,13 @@ impl Catalogue {
     pub fn file(&self, id: FileId) -> Option<&File> {
         let files = &self.periods.get(&id.from)?.files;
         Some(&files[files.binary_search_by_key(&id, |file| file.id).ok()?])
+    }
+
+    /// Whether the file is this cluster's, is not listed, and fits into the time that is sealed and kept.
+    pub fn can_adopt(&self, id: FileId) -> bool {
+        id.attempt() >= self.founded.ms()
+            && (self.kept_from < id.until && id.until <= self.sealed_until)
+            && self.files_in(&id.windows()).all(|other| other.id != id && other.id.windows() == id.windows())
     }
 
     /// The size of one copy of all sealed files.
