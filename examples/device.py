@@ -30,7 +30,7 @@ Address = tuple[str, int]
 
 MS, SECOND, WINDOW = 1_000, 1_000_000, 200_000
 READING, ACK, JOIN, ROUTE, HELLO, WELCOME = 0x10, 0x20, 0x30, 0x40, 0x52, 0x60
-KEY_LIST, COMMAND, HEADROOM, VOTE = 0x90, 0xA2, 0xB0, 0xC0
+COMMAND, KEY_LIST, HEADROOM, VOTE = 0x80, 0x90, 0xB0, 0xC0
 LENGTHS = {ACK: 32, ROUTE: 76, WELCOME: 153, KEY_LIST: 135}
 VERDICTS = ("saved", "too_old", "future_dated", "invalid", "not_enrolled", "moved")
 BATTERY, FOLLOWING, OVERRULING = 0, 0x04, 0x84
@@ -109,12 +109,12 @@ class Command:
 
     @staticmethod
     def parse(data: bytes) -> "Command | None":
-        if len(data) < 105 or len(data) != 105 + 20 * data[39] + 6 * data[40]:
+        if len(data) < 107 or number(data[1:3]) != 2 or len(data) != 107 + 20 * data[41] + 6 * data[42]:
             return None
-        split = 41 + 20 * data[39]
-        anchors = list(struct.iter_unpack("<QQI", data[41:split]))
+        split = 43 + 20 * data[41]
+        anchors = list(struct.iter_unpack("<QQI", data[43:split]))
         limits = list(struct.iter_unpack("<Hhh", data[split:-64]))
-        return Command(anchors, limits, *struct.unpack_from("<HHHQQHhhhBBHI", data, 1))
+        return Command(anchors, limits, *struct.unpack_from("<HHHQQHhhhBBHI", data, 3))
 
     def is_contradicted(self, frequency_mhz: int) -> bool:
         above = frequency_mhz - self.frequency_mhz
@@ -292,7 +292,7 @@ class Device:
         self.expire(now)
         if datagram[:1] == bytes([COMMAND]):
             if reason := self.on_command(now, datagram):
-                self.report("rejected", reason=reason, epoch=number(datagram[7:15]), seq=number(datagram[15:23]))
+                self.report("rejected", reason=reason, epoch=number(datagram[9:17]), seq=number(datagram[17:25]))
             return
         for frame in frames(datagram):
             kind, header = frame[0] & 0xF0, frame[:16]

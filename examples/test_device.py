@@ -111,7 +111,7 @@ class Vectors(unittest.TestCase):
 
     def test_a_command_teaches_the_clocks_that_it_names(self) -> None:
         def command(seq: int, *anchors: tuple[int, int]) -> bytes:
-            head = self.vectors["command"][:15] + seq.to_bytes(8, "little") + self.vectors["command"][23:39]
+            head = self.vectors["command"][:17] + seq.to_bytes(8, "little") + self.vectors["command"][25:41]
             body = head + bytes([len(anchors), 0]) + b"".join(struct.pack("<QQI", *a, 700) for a in anchors)
             return body + Ed25519PrivateKey.from_private_bytes(bytes(range(32, 64))).sign(body)
 

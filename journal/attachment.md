@@ -51,8 +51,8 @@ After a blackout of all servers every device does need a new clock. It gets its 
 
 ## Old firmware
 
-Hellos and welcomes keep their layout, so version 1 still gets its seat and the time, and goes on reporting. The rank took the byte that the turns had. Commands have a new first byte, which
-version 1 drops, so it keeps its safe default. The relays count it by the version in its hellos. No code knows more of it than that.
+Hellos and welcomes keep their layout, so version 1 still gets its seat and the time, and goes on reporting. The rank took the byte that the turns had. A command now has an odd length, which
+no counts of version 1 fit, so it keeps its safe default. The relays count it by the version in its hellos. No code knows more of it than that.
 
 ## A device's own check
 

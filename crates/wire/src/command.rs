@@ -10,8 +10,8 @@ use crate::{
 pub const MAX_ANCHORS: usize = 16;
 pub const MAX_LIMITS: usize = 128;
 
-const FIRST_BYTE: u8 = Kind::Command as u8 | VERSION;
-const HEAD: usize = 41;
+/// It is odd. A command of version 1 had an even length, so such firmware takes none of these for one.
+const HEAD: usize = 43;
 const ANCHOR: usize = 20;
 const LIMIT: usize = 6;
 const SIGNATURE: usize = 64;
@@ -108,7 +108,7 @@ impl<'a> Command<'a> {
     ) -> &'b [u8] {
         assert!(anchors.len() <= MAX_ANCHORS && limits.len() <= MAX_LIMITS);
         let mut writer = Writer(buffer);
-        writer.uint::<1>(FIRST_BYTE).uint::<2>(head.region);
+        writer.uint::<1>(Kind::Command as u8).uint::<2>(VERSION).uint::<2>(head.region);
         writer.uint::<2>(head.first_feeder).uint::<2>(head.last_feeder);
         writer.uint::<8>(head.fence.epoch).uint::<8>(head.fence.seq);
         writer.uint::<2>(head.frequency_mhz).uint::<2>(head.response.cast_unsigned());
@@ -133,7 +133,7 @@ impl<'a> Command<'a> {
         let (signed, signature) = bytes.split_last_chunk().ok_or(Rejected::Malformed)?;
         let (head, lists) = signed.split_at_checked(HEAD).ok_or(Rejected::Malformed)?;
         let mut reader = Reader(head);
-        let kind = reader.u8();
+        let kind = (reader.u8(), reader.u16());
         let head = CommandHead {
             region: reader.u16(),
             first_feeder: reader.u16(),
@@ -149,7 +149,7 @@ impl<'a> Command<'a> {
             accept_us: reader.u32(),
         };
         let (anchors, limits) = (usize::from(reader.u8()) * ANCHOR, usize::from(reader.u8()) * LIMIT);
-        if kind != FIRST_BYTE || lists.len() != anchors + limits {
+        if kind != (Kind::Command as u8, VERSION.into()) || lists.len() != anchors + limits {
             return Err(Rejected::Malformed);
         }
         let (anchors, limits) = lists.split_at(anchors);

@@ -18,10 +18,10 @@ pub enum Kind {
     Route = 0x40,
     Hello = 0x50,
     Welcome = 0x60,
+    /// Signed, not sealed. It fills the rest of its datagram.
+    Command = 0x80,
     /// Signed, not sealed.
     KeyList = 0x90,
-    /// Signed, not sealed. It fills the rest of its datagram.
-    Command = 0xA0,
     Headroom = 0xB0,
     Vote = 0xC0,
 }
@@ -37,8 +37,8 @@ impl Kind {
             4 => (Self::Route, Route::LEN),
             5 => (Self::Hello, Hello::LEN),
             6 => (Self::Welcome, Welcome::LEN),
+            8 => (Self::Command, bytes.len()),
             9 => (Self::KeyList, KeyList::FRAME),
-            10 => (Self::Command, bytes.len()),
             11 => (Self::Headroom, HeadroomReport::LEN),
             12 => (Self::Vote, Vote::LEN),
             _ => return None,
