@@ -37,6 +37,8 @@ pub struct Home {
     pub meter: Meter,
     /// When it last acted on an order that was not the wrong way.
     pub right_at: Micros,
+    /// When it last was not dropping a response that the true frequency calls for.
+    pub willing_at: Micros,
     boots: u32,
     clock: Clock,
 }
@@ -59,6 +61,7 @@ impl Home {
             commands: VecDeque::new(),
             meter,
             right_at: 0,
+            willing_at: 0,
             boots: 0,
             clock: Clock::draw(rng),
         }

@@ -62,6 +62,23 @@ impl Heard {
 }
 
 impl World {
+    /// No device with an honest meter keeps dropping a response that is right. Call it at every step.
+    pub fn demand_no_needless_overruling(&mut self) {
+        let now = self.network.now;
+        let asked = Law::default().activation(f64::from(self.plan.frequency_mhz(now)) / 1000.0);
+        let is_called_for = |response: i16| (0.0..=1.05).contains(&(f64::from(response) / asked));
+        for home in &mut self.homes {
+            let drops = home.order(now).is_some_and(|it| it.is_overruled && is_called_for(it.response));
+            if !drops || self.network.faults.contains(&Fault::Stuck(home.feeder)) {
+                home.willing_at = now;
+            }
+            let allowed = ALLOWED + Micros::from(home.meter.kind.settling_ms()) * MS;
+            self.oracle.require(now - home.willing_at <= allowed, now, || {
+                format!("device {} keeps dropping a response that is right", home.id)
+            });
+        }
+    }
+
     /// No device with an honest meter keeps acting against the true frequency. Call it at every step.
     pub fn demand_right_way(&mut self) {
         let now = self.network.now;

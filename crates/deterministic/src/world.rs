@@ -113,6 +113,7 @@ impl World {
             self.oracle.heard.count(now, &self.network.faults);
             if now <= obeying {
                 self.demand_right_way();
+                self.demand_no_needless_overruling();
             }
             if now.is_multiple_of(SECOND / 2) {
                 self.demand_true_time();

@@ -240,7 +240,7 @@ impl<'a> Health<'a> {
             let out = pair.map(|relay| self.disabled(Node(Role::Relay, relay)));
             let stranded = Spans::in_at_least(3, out.into_iter().chain([some_relay.clone()]));
             let excuse = |(from, until): (Micros, Micros)| {
-                (from, if until - from < NEW_RELAY { until + RECOVERY } else { from + NEW_RELAY })
+                (from, until.saturating_add(RECOVERY).min(from + NEW_RELAY))
             };
             stranded.iter().map(excuse).collect()
         });

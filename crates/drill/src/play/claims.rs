@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use nordlicht_aggregator::client::Client;
 use nordlicht_core::{Role, lock};
 use nordlicht_record::servers::{Claim, Page};
@@ -119,6 +119,10 @@ impl Claims {
             aggregators.iter().for_each(|&index| _ = self.0.ask_page(index as u16));
         }
         let heard = lock(&self.0.heard);
+        ensure!(
+            aggregators.is_empty() || !heard.claims.is_empty(),
+            "no aggregator ever gave a status that could be read, so its claims can't be judged"
+        );
         write_table(record, &heard.claims)?;
         Ok(write_table(record, &heard.pages)?)
     }

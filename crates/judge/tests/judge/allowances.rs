@@ -246,6 +246,15 @@ fn devices_without_their_relays_are_owed_commands_after_five_seconds_if_a_relay_
 }
 
 #[test]
+fn relays_that_return_just_within_five_seconds_earn_no_longer_allowance() {
+    let verdict = judged(late(), |record| {
+        record.run.cluster.relays = 3;
+        record.run.faults = vec![fault("kill", &["relay:0", "relay:1"], -4000..900)];
+    });
+    assert_eq!(scored(&verdict), [1.0, 3.0]);
+}
+
+#[test]
 fn nodes_that_were_stopped_together_are_each_back_at_their_own_time() {
     let held_past_lease = |relay_back_ms: i64| {
         let stop = Fault {
