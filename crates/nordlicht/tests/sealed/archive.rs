@@ -53,6 +53,13 @@ fn readings_move_to_the_archive_once_it_answers_and_outlive_every_disk() {
         archive: Some(ArchiveConfig { url, region: None, after_s: 0 }),
         ..spec()
     });
+    // A backup from before any file was sealed.
+    cluster
+        .nodes()
+        .into_iter()
+        .filter(|node| node.role != Role::Gateway)
+        .for_each(|node| cluster.start_node(node));
+    let backup = cluster.files(cluster.leader()).remove("raft.log").unwrap();
     cluster.start_all();
     cluster.spawn_devices();
     await_sealing(&cluster);
@@ -82,6 +89,17 @@ fn readings_move_to_the_archive_once_it_answers_and_outlive_every_disk() {
     let mut trial = cluster.command("rebuild --dir");
     trial.arg(spare.path());
     eventually("a manifest", || trial.output().unwrap().status.success().then_some(()));
+
+    cluster.kill_all();
+    for node in cluster.nodes().into_iter().filter(|node| node.role == Role::Coordinator) {
+        fs::write(cluster.dir.data_path(node).join("raft.log"), &backup).unwrap();
+    }
+    cluster.start_all();
+    cluster.await_status("both aggregators to have the archive's files again", |status| {
+        let sizes = status.nodes.iter().filter_map(|node| node.gauges.get("archive_bytes"));
+        sizes.filter(|bytes| **bytes > 0.0).count() == 2 && status.one_copy.is_empty()
+    });
+    assert_exports_all(&cluster, "");
     assert!(cluster.refused("rebuild").contains("raft.log exists"));
 
     cluster.kill_all();
