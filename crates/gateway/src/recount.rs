@@ -31,7 +31,7 @@ pub fn recount(stored: &Stored, span: Span, feeders: &[FeederId]) -> io::Result<
         span: span.0,
         feeders: feeders.to_vec(),
         windows: windows.collect(),
-        damaged: stored.sealed.damaged(),
+        damaged: stored.damaged(),
     })
 }
 

@@ -43,6 +43,13 @@ pub struct Stored {
     pub sealed: Sealed,
 }
 
+impl Stored {
+    /// The blocks of the log and the sealed files that have been found damaged since the start.
+    pub fn damaged(&self) -> u64 {
+        self.log.damaged() + self.sealed.damaged()
+    }
+}
+
 pub enum Read {
     Page {
         to: NodeId,
@@ -50,6 +57,8 @@ pub enum Read {
         feeders: Vec<FeederId>,
         windows: Range<Window>,
         cursor: u64,
+        /// As in the stamp of the moment.
+        damaged: u64,
     },
     Piece {
         to: NodeId,
@@ -185,9 +194,16 @@ impl Read {
     pub fn perform(self, stored: &Stored) -> Option<Done> {
         let reader = &stored.log;
         let outcome = match self {
-            Self::Page { to, id, feeders, windows, cursor } => {
+            Self::Page { to, id, feeders, windows, cursor, damaged } => {
                 let bytes = if to.role == Role::Gateway { REPAIR_PAGE_BYTES } else { QUERY_PAGE_BYTES };
                 let answer = match stored.sealed.scan(reader, &feeders, windows, cursor, bytes) {
+                    // A scan leaves out what is damaged, and the reader can't know of that before the stamp shows it.
+                    Ok(_) if to.role == Role::Aggregator && stored.damaged() != damaged => {
+                        QueryMessage::Failed {
+                            id,
+                            cause: "has just found damage on its disk; try again".into(),
+                        }
+                    }
                     Ok(RawPage { blocks, next }) => QueryMessage::Page { id, blocks, next },
                     Err(error) => QueryMessage::Failed { id, cause: format!("can't read its disk: {error}") },
                 };

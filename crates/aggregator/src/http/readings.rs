@@ -99,6 +99,10 @@ async fn readings(
             found.extend(rows.iter().map(|row| ((row.window, row.slot()), reading(source.feeder, row))));
         }
     }
+    // A gateway may have found damage, or lost its disk, since the sources were chosen.
+    let still = api.calls.confirm(&view).await;
+    stale |=
+        sources.iter().any(|it| copies.report(it.gateway).is_some() && still.report(it.gateway).is_none());
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };
     super::query(super::accepts_postcard(&headers), || Ok(page)).await

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, Change, File, FileId, SPAN_WINDOWS, Tenure, settled_before};
+use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{FileJob, SealJob, Survey};
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterTime, Placement};
@@ -97,6 +98,13 @@ fn tenures_in<'a>(catalogue: &'a Catalogue, windows: &'a Range<Window>) -> impl 
     catalogue.tenures.iter().flatten().filter(|tenure| overlap(&tenure.windows, windows))
 }
 
+/// Whether the holders that are `present` have all that is left of a tenure. One with a damaged log won't do alone.
+fn is_covered<'a>(tenure: &Tenure, present: impl Fn(u16) -> Option<&'a GatewayReport>) -> bool {
+    let reports = || tenure.holders.iter().map(|holder| present(*holder));
+    reports().all(|it| it.is_some())
+        || reports().flatten().any(|it| it.log_damaged_at < tenure.windows.start.max(Window(1)))
+}
+
 fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states: &States) -> Option<Step> {
     let (from, settled) = (catalogue.sealed_until, settled_before(at.window()));
     let period_of = |window: Window| window.minus(window.0 % period_windows);
@@ -113,6 +121,7 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
     // Only sealing restores the second copy of what is too old for a move to have taken along.
     let is_short = |it: &Tenure| it.holders.iter().filter(|holder| states.stays(**holder)).count() < 2;
     let is_urgent = catalogue.seal_due > from
+        || states.all_present().any(|(_, _, report)| settled_before(report.log_damaged_at) > from)
         || catalogue.tenures.iter().flatten().any(|it| it.windows.end <= settled && is_short(it));
     let end = if is_urgent { settled } else { period_of(settled) };
     let (step, until) = match period_of(first) > from || first == settled {
@@ -123,7 +132,7 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
         }
     };
     // One that is away is not waited for: going without it copies no more than its failover did.
-    let is_ready = |tenure: &Tenure| tenure.holders.iter().any(|holder| states.present(*holder).is_some());
+    let is_ready = |tenure: &Tenure| is_covered(tenure, |holder| states.present(holder));
     (from < until && tenures_in(catalogue, &(from..until)).all(is_ready)).then_some(step)
 }
 
@@ -187,7 +196,8 @@ impl Attempt {
             && !catalogue.abandoned.contains(&self.id())
             && at.0 < self.began.0 + PATIENCE_US
             && self.files.iter().flat_map(|file| &file.holders).all(can_seal)
-            && tenures_in(catalogue, &self.windows).all(|tenure| tenure.holders.iter().any(is_source))
+            && tenures_in(catalogue, &self.windows)
+                .all(|tenure| is_covered(tenure, |it| states.present(it).filter(|_| is_source(&it))))
     }
 
     fn outcome(&self, states: &States) -> Outcome {

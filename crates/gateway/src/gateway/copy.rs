@@ -132,7 +132,8 @@ impl Gateway {
     pub(super) fn on_query(&mut self, now: Mono, from: NodeId, message: QueryMessage, out: &mut Outbox) {
         match message {
             QueryMessage::Blocks { id, feeders, windows, cursor } => {
-                self.reads.push(Read::Page { to: from, id, feeders, windows, cursor });
+                let damaged = self.files.stamp.damaged;
+                self.reads.push(Read::Page { to: from, id, feeders, windows, cursor, damaged });
             }
             QueryMessage::Page { id, blocks, next } if from.role == Role::Gateway => {
                 let count = blocks.len() as u64;

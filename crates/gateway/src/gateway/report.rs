@@ -53,6 +53,7 @@ impl Gateway {
             busy: self.busy,
             commit_ms: self.log.commit_ms(now),
             log_from: self.log.state.trimmed,
+            log_damaged_at: self.files.log_damaged_at(self.member.time(now).unwrap_or_default().window()),
             log_found: self.log.found,
             log_saved: self.log.state.position,
             disk_failed: self.log.state.failed,
@@ -70,9 +71,7 @@ impl Gateway {
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
         let mut report = Report { gauges, gateway: Some(gateway), ..Report::default() };
-        report
-            .counters
-            .insert("gateway_damaged_blocks".to_owned(), self.log.state.damaged + self.files.stamp.damaged);
+        report.counters.insert("gateway_damaged_blocks".to_owned(), self.files.stamp.damaged);
         report.counters.insert("gateway_copied_bytes".to_owned(), self.files.copied_bytes());
         self.counters.add_to(&mut report);
         self.hands.iter().for_each(|hand| hand.counters.add_to(&mut report));

@@ -18,7 +18,7 @@ use nordlicht_wire::Window;
 pub use sealing::Sealing;
 use uploading::Uploading;
 pub use uploading::upload;
-pub use worker::{Outcome, Task, Tidy, Worker};
+pub use worker::{Damaged, Outcome, Task, Tidy, Worker};
 
 use crate::log::Log;
 use crate::storage::Write;
@@ -64,6 +64,8 @@ pub struct Files {
     checked: Option<DiskStamp>,
     leader: Option<NodeId>,
     spare_bytes: u64,
+    /// How many blocks of the log it has found damaged, and when the last was reported. None if it has not been yet.
+    log_damage: (u64, Option<Window>),
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
     /// When each file that is to go may go.
@@ -84,6 +86,10 @@ impl Files {
     /// Whether the catalogue knows which files it has.
     pub fn is_checked(&self) -> bool {
         self.checked == Some(self.stamp)
+    }
+
+    pub fn log_damaged_at(&mut self, now: Window) -> Window {
+        if self.log_damage.0 == 0 { Window(0) } else { *self.log_damage.1.get_or_insert(now) }
     }
 
     pub fn copied_bytes(&self) -> u64 {
@@ -178,7 +184,11 @@ impl Files {
             }
             Outcome::Uploaded(file, worked) => self.uploading.on_uploaded(now, file, worked),
             Outcome::Verified => self.verifying.end(now),
-            Outcome::Sealed(file, seal) => self.sealing.on_sealed(now, file, seal),
+            Outcome::Sealed(file, seal, damaged) => {
+                // A file that lacks a damaged block must not pass for one with other readings.
+                self.on_damaged(damaged);
+                self.sealing.on_sealed(now, file, seal);
+            }
             Outcome::Written { file, bytes, result } => {
                 self.copying.on_written(file, bytes, result, &mut self.tasks, out);
                 self.copying.ask(now, trimmed, &mut self.tasks, out);
@@ -187,8 +197,11 @@ impl Files {
     }
 
     /// What was done before may be what is damaged. The next inventory tells.
-    fn on_damaged(&mut self, damaged: u64) {
-        if std::mem::replace(&mut self.stamp.damaged, damaged) != damaged {
+    fn on_damaged(&mut self, damaged: Damaged) {
+        if damaged.in_log != self.log_damage.0 {
+            self.log_damage = (damaged.in_log, None);
+        }
+        if std::mem::replace(&mut self.stamp.damaged, damaged.all) != damaged.all {
             self.sealing.follow(None, &mut self.tasks);
             self.copying.copied.clear();
         }

@@ -46,20 +46,28 @@ pub struct Tidy {
     pub abandoned: Vec<u64>,
 }
 
+/// What has been found damaged since the start.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Damaged {
+    pub all: u64,
+    /// Blocks of the log, without those that opening found, which a power cut leaves too.
+    pub in_log: u64,
+}
+
 /// An outer None stands for a failure.
 pub enum Outcome {
     Looked {
-        damaged: u64,
+        damaged: Damaged,
         bytes: u64,
         space: Space,
     },
     /// The files that were left after so many had been found damaged.
-    Listed(Option<(u64, Vec<FileId>)>),
+    Listed(Option<(Damaged, Vec<FileId>)>),
     Tidied(Option<(Tidy, Survey)>),
     Deleted(Vec<FileId>),
     Verified,
     Uploaded(FileId, bool),
-    Sealed(FileId, Option<Option<Seal>>),
+    Sealed(FileId, Option<Option<Seal>>, Damaged),
     Written {
         file: FileId,
         bytes: u64,
@@ -85,6 +93,7 @@ pub struct Worker {
     disk: Arc<dyn Disk>,
     sealed: Sealed,
     log: Reader,
+    damaged_at_start: u64,
     scrub: Scrub,
     sealing: Option<(FileJob, Option<Stage>)>,
     incoming: BTreeMap<FileId, Incoming>,
@@ -94,6 +103,7 @@ impl Worker {
     pub fn new(disk: Arc<dyn Disk>, sealed: Sealed, log: Reader) -> Self {
         Self {
             disk,
+            damaged_at_start: log.damaged(),
             scrub: Scrub::new(sealed.clone()),
             sealed,
             log,
@@ -107,11 +117,11 @@ impl Worker {
             Task::Look(now) => {
                 logged("scrub", self.scrub.step(now));
                 let space = self.disk.space().unwrap_or_default();
-                Outcome::Looked { damaged: self.sealed.damaged(), bytes: self.sealed.bytes(), space }
+                Outcome::Looked { damaged: self.damaged(), bytes: self.sealed.bytes(), space }
             }
             Task::List => {
-                let damaged = self.sealed.damaged();
-                let files = logged("list", self.sealed.list()).filter(|_| self.sealed.damaged() == damaged);
+                let damaged = self.damaged();
+                let files = logged("list", self.sealed.list()).filter(|_| self.damaged() == damaged);
                 Outcome::Listed(files.map(|files| (damaged, files)))
             }
             Task::Tidy(tidy, settled) => {
@@ -139,6 +149,11 @@ impl Worker {
         })
     }
 
+    fn damaged(&self) -> Damaged {
+        let in_log = self.log.damaged();
+        Damaged { all: in_log + self.sealed.damaged(), in_log: in_log - self.damaged_at_start }
+    }
+
     fn set_sealing(&mut self, job: Option<FileJob>) -> Option<Outcome> {
         self.sealing = job.map(|job| (job, None));
         None
@@ -157,7 +172,7 @@ impl Worker {
                 self.sealing = Some((job, Some(stage)));
                 None
             }
-            done => Some(Outcome::Sealed(job.id, done.and_then(Result::ok))),
+            done => Some(Outcome::Sealed(job.id, done.and_then(Result::ok), self.damaged())),
         }
     }
 

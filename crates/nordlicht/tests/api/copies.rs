@@ -109,3 +109,25 @@ fn two_absent_holders_show_on_every_interface_and_are_no_loss_if_they_return() {
     assert!(status(&cluster, "two copies", |status| status.one_copy.is_empty()).losses.is_empty());
     assert_eq!(eventually("a page that is not stale", || saved(&cluster, &windows)), all);
 }
+
+#[test]
+fn a_page_that_lacks_a_damaged_block_is_stale() {
+    use std::os::unix::fs::FileExt;
+    let cluster = Cluster::start();
+    let (windows, _) = fresh_windows(&cluster);
+    let page = || cluster.client.reading_pages(0, windows.clone()).next()?.ok().filter(|page| !page.stale);
+    let whole = eventually("a page", page).readings.len();
+    let owner = cluster.client.placement().unwrap().feeders[0].owner;
+    let data = ClusterDir::open(cluster.dir()).unwrap().data_path(Role::Gateway.node(owner));
+    let spare = tempfile::tempdir().unwrap();
+    for file in data.read_dir().unwrap().flatten() {
+        std::fs::copy(file.path(), spare.path().join(file.file_name())).ok();
+    }
+    let blocks =
+        nordlicht_store::locate_blocks(&nordlicht_runtime::RealDisk::open(spare.path()).unwrap()).unwrap();
+    for block in blocks.iter().filter(|block| block.feeder == 0) {
+        let file = std::fs::File::options().write(true).open(data.join(&*block.file)).unwrap();
+        file.write_all_at(b"rot", block.offset + u64::from(block.len) - 4).unwrap();
+    }
+    assert_eq!(eventually("a page that is not stale", page).readings.len(), whole);
+}

@@ -44,3 +44,27 @@ fn retention_deletes_sealed_files_beyond_the_size_limit() {
     assert!(cluster.refused("export readings --from 0 --out all.csv").contains("Retention"));
     assert!(cluster.client().status().unwrap().losses.is_empty());
 }
+
+#[test]
+fn a_page_that_lacks_a_damaged_sealed_block_is_stale() {
+    use nordlicht_aggregator::reply::ReadingPage;
+    let _turn = cluster::turn();
+    let mut cluster = with_old_data(&spec());
+    cluster.start_all();
+    await_sealing(&cluster);
+    cluster.await_status("two copies", |status| status.one_copy.is_empty());
+    let client = cluster.client();
+    let page = || {
+        let page = client.get::<ReadingPage>("/v1/devices/0/readings?from=0").ok();
+        page.filter(|page| !page.stale).map(|page| page.readings.len())
+    };
+    let (whole, owner) = (eventually("a page", page), client.placement().unwrap().feeders[0].owner);
+    let data =
+        nordlicht_runtime::ClusterDir::open(&cluster.path("")).unwrap().data_path(Role::Gateway.node(owner));
+    for (name, mut bytes) in files_in(&data).into_iter().filter(|(name, _)| name.ends_with(".sealed")) {
+        bytes[100] ^= 1;
+        fs::write(data.join(name), bytes).unwrap();
+    }
+    let pages: Vec<_> = (0..200).map(|_| page()).collect();
+    assert!(pages.iter().flatten().all(|count| *count == whole), "{whole}: {:?}", &pages[..20]);
+}

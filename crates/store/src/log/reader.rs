@@ -115,6 +115,11 @@ impl Reader {
         Ok(held.filter(|spans| from < spans.end).map(|spans| spans.start.max(from)).min())
     }
 
+    /// As [`crate::Store::damaged`].
+    pub fn damaged(&self) -> u64 {
+        self.0.lock().damaged
+    }
+
     /// Where the log starts: see [`crate::Store::trim`].
     pub fn trimmed(&self) -> Window {
         self.0.lock().trimmed.windows().start
