@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nordlicht_coordinator::state::Command;
 use nordlicht_coordinator::{Limits, Thresholds};
-use nordlicht_core::catalogue::{ARCHIVE, File, SPAN_WINDOWS, settled_before};
+use nordlicht_core::catalogue::{ARCHIVE, File, FileId, SPAN_WINDOWS, settled_before};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::{ClusterTime, Role};
 use nordlicht_store::{Archive, Block, Encoder, Row, Store, Union};
@@ -87,6 +87,17 @@ impl World {
         }
     }
 
+    /// The run's own readings get there only after a leap of the clocks.
+    pub fn archived_blocks(&self) -> Vec<Block> {
+        let archive = Archive(Arc::new(self.network.archive.clone()));
+        let scan = |(id, bytes): (FileId, u64)| {
+            let page = archive.scan([(id, bytes)].into_iter(), &[], id.windows(), 0, usize::MAX);
+            page.expect("the archive has only sound files").blocks
+        };
+        let all = Archive::files(&self.network.archive.files()).into_iter().flat_map(scan);
+        all.map(|bytes| Block::parse(bytes).expect("a checked block")).collect()
+    }
+
     /// For each feeder, the fewest gateways that hold any of its spans whole. The archive counts as two.
     fn copies_of_the_past(&self) -> Vec<usize> {
         let mut copies = BTreeMap::<(FeederId, Window), usize>::new();
@@ -99,16 +110,9 @@ impl World {
             readings.retain(|(feeder, _), count| *count == FEEDER_SIZES[usize::from(*feeder)]);
             readings.into_keys().for_each(|key| *copies.entry(key).or_default() += 1);
         }
-        let archive = Archive(Arc::new(self.network.archive.clone()));
-        for (id, bytes) in Archive::files(&self.network.archive.files()) {
-            let page = archive.scan([(id, bytes)].into_iter(), &[], id.windows(), 0, usize::MAX);
-            for bytes in page.expect("the archive has only sound files").blocks {
-                let block = Block::parse(bytes).expect("a checked block");
-                let is_whole =
-                    is_past(&block) && block.readings() == FEEDER_SIZES[usize::from(block.feeder())];
-                *copies.entry((block.feeder(), block.windows().start)).or_default() +=
-                    2 * usize::from(is_whole);
-            }
+        for block in self.archived_blocks() {
+            let is_whole = is_past(&block) && block.readings() == FEEDER_SIZES[usize::from(block.feeder())];
+            *copies.entry((block.feeder(), block.windows().start)).or_default() += 2 * usize::from(is_whole);
         }
         let of = |feeder| spans().map(|window| copies.get(&(feeder, window)).copied().unwrap_or(0)).min();
         (0..FEEDER_SIZES.len() as FeederId).filter_map(of).collect()

@@ -20,6 +20,7 @@ use crate::fleet::{Home, Surroundings};
 use crate::log::Log;
 use crate::network::{End, Network, Packet, Payload};
 use crate::oracle::{Oracle, Tally};
+use crate::past::is_past;
 use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
 use crate::server::{COMMAND_SEED, Machine, Server, WALL_AT_START_US};
 use crate::substation::Substation;
@@ -298,7 +299,9 @@ impl World {
         self.oracle.require(unacked.is_none(), now, || format!("still unacked: {unacked:?}"));
         let shown = self.shown(|current| current.minus(200));
         let gateways = self.servers.iter_mut().filter(|server| server.id.role == Role::Gateway);
-        let logs: Vec<Vec<Block>> = gateways.map(Server::durable_blocks).collect();
+        let mut logs: Vec<Vec<Block>> = gateways.map(Server::durable_blocks).collect();
+        // The archive counts as two.
+        logs.extend(vec![Vec::from_iter(self.archived_blocks().into_iter().filter(|it| !is_past(it))); 2]);
         let stored = self.oracle.on_stored(now, &logs);
         let whole = shown.len() == 2 && shown.iter().all(|all| all.len() == 201 * FEEDER_SIZES.len());
         self.oracle.require(whole, now, || {
