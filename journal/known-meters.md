@@ -12,7 +12,7 @@ votes went in 82b27f9.
 ## Old against new
 
 Milliseconds to see a step, median / worst, old → new. The old has 20 runs at b256a72, with its alarms and the small fix. The new has 40.
-Frozen meters froze 0.5 s before the step for the old one, and 1 s for the new.
+Frozen meters froze 0.5 s before the step for the old one, and 1 s for the new, whose rows are of 59d6c23.
 
 | Meters | 50 | 300 | 2,500 | 330,000 |
 |---|---|---|---|---|
@@ -66,7 +66,10 @@ It has about 850 lines and 29 constants, where I had aimed at 600.
 | Five makes: 15 / 27 ms | Honest meters that repeat lost their say, which left the slow ones a larger share | Each poll is taken both ways: 10 / 14 |
 | A drill's step was never answered | Meters that had mended still counted as frozen, so with the next 49% it seemed the meters' way | Only those that repeat now count |
 | With a relay dead for good, steps took twice the votes | The other's members looked like a crowd | Density counts all that were due |
+| A noisy make with 45% that fails among quiet ones: 6 runs of 6, found in review | Any meter that repeated four times looked frozen, so the honest ones lost their say | A meter is held against its own past. The price: one that was frozen before the controller started is no suspect, and frozen coarse meters take seconds to show (30% of them: 20 ms, was 11) |
 | Regions of 50 lost their estimate in swings | Honest meters ahead of a lagging estimate became dissenters | A meter that is moving is never named |
+
+Waiting 2.5 ms for a late vote, and not 1, saved 5 ms with 30% of frames held. It let the stalled feeders' case through in 23 runs of 40 at 25,000 meters.
 
 Skipping a missing vote once its feeder had been heard again was built and dropped. With 25 members to a feeder it needed 84 to 109 ms for an outage of 70%,
 and it favoured links without jitter. Polling again 42 ms back takes 52.

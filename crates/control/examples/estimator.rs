@@ -70,7 +70,7 @@ fn main() {
         Some(Bad { share, who, deviation_mhz, is_frozen, from_ms: 1000 })
     };
     let long_bad =
-        |share, who, mhz, is_frozen| bad(share, who, mhz, is_frozen).map(|bad| Bad { from_ms: 500, ..bad });
+        |share, who, mhz, is_frozen| bad(share, who, mhz, is_frozen).map(|bad| Bad { from_ms: 3000, ..bad });
     let header = |title: &str| println!("\n| {title} | {} |", SIZES.map(|size| size.to_string()).join(" | "));
     header("ms to see a step, median / worst");
     step("healthy", -250, |world| world);
@@ -93,7 +93,12 @@ fn main() {
         step(&format!("{kind} meters"), -250, |world| World { meters, ..world });
         step(&format!("{kind} meters, 60 mHz"), -60, |world| World { meters, ..world });
         let bad = long_bad(0.3, Who::Scattered, 0, true);
-        step(&format!("{kind} meters, 0.3 frozen at 0"), -250, |world| World { meters, bad, ..world });
+        step(&format!("{kind} meters, 0.3 frozen at 0"), -250, |world| World {
+            meters,
+            bad,
+            step_at_ms: 4000,
+            ..world
+        });
     }
     for (kind, is_frozen) in [("frozen", true), ("scattering", false)] {
         for (share, who, mhz) in [
@@ -108,7 +113,11 @@ fn main() {
             (0.48, Who::OneFeeder, 300),
         ] {
             let bad = long_bad(share, who, mhz, is_frozen);
-            step(&format!("{share} {kind} at {mhz}, {who:?}"), -250, |world| World { bad, ..world });
+            step(&format!("{share} {kind} at {mhz}, {who:?}"), -250, |world| World {
+                bad,
+                step_at_ms: 4000,
+                ..world
+            });
         }
     }
     header("runs with a false activation");

@@ -149,10 +149,11 @@ fn frozen_meters_hold_no_step_back() {
     for (seed, devices) in [(1, 300), (2, 2500), (3, 60_000)] {
         for (who, deviation_mhz) in [(Who::Scattered, 0), (Who::FastFeeders, 0), (Who::FastFeeders, 400)] {
             let world = World {
-                bad: stuck(0.49, who, deviation_mhz).map(|bad| Bad { from_ms: 600, ..bad }),
+                bad: stuck(0.49, who, deviation_mhz).map(|bad| Bad { from_ms: 3600, ..bad }),
                 ..World::new(seed, devices)
             };
-            assert!(world.step_ms(-250).is_some_and(|ms| ms <= 55), "{world:?}");
+            let estimates = world.run(4556, |ms| if ms < 4500.0 { 0.0 } else { -250.0 });
+            assert!(estimates[4555].is_some_and(|mhz| mhz <= -125), "{world:?}");
         }
     }
 }
@@ -223,7 +224,8 @@ fn real_meters_are_followed_in_calm_in_steps_and_in_ramps() {
             "{world:?}"
         );
         assert!(world.step_ms(-250).is_some_and(|ms| ms <= 17), "{world:?}");
-        assert!(world.lags_ms(|ms| -0.05 * ms).last().is_some_and(|&ms| ms <= 40), "{world:?}");
+        let lags_ms = world.lags_ms(|ms| -0.05 * ms);
+        assert!(lags_ms[lags_ms.len() * 99 / 100] <= 40, "{world:?}");
     }
 }
 
@@ -290,4 +292,25 @@ fn meters_that_have_mended_do_not_hide_those_that_froze_next() {
     let world = World { bad: stuck(0.4875, Who::Redrawn, 21), ..World::new(1, 40_000) };
     let estimates = world.run(3600, |ms| if ms < 3500.0 { 0.0 } else { -300.0 });
     assert!(estimates[3530].is_some_and(|mhz| mhz < -150), "{:?}", estimates[3530]);
+}
+
+#[test]
+fn a_noisy_make_that_fails_among_quiet_ones_moves_nothing() {
+    const NEARLY_QUIET: MeterKind = MeterKind { noise_mhz: 1.0, ..QUIET };
+    const EXACT: MeterKind = MeterKind { step_mhz: 1.0, ..QUIET };
+    // The honest meters' values change for a while, and then stand still.
+    let pasts: [fn(f64) -> f64; 5] =
+        [|_| 0.0, |_| 5.0, |ms| 0.01 * ms - 30.0, |ms| 0.06 * ms - 180.0, |ms| 100.0 * (ms / 200.0).sin()];
+    let makes: [&[_]; 4] = [&[(1.0, QUIET)], &[(1.0, NEARLY_QUIET)], &[(1.0, EXACT)], &[(1.0, COARSE)]];
+    for (seed, past) in (0..).zip(pasts) {
+        for meters in makes {
+            for who in [Who::Scattered, Who::FibreFeeders] {
+                let bad = stuck(0.45, who, -300).map(|bad| Bad { from_ms: 5000, ..bad });
+                let world =
+                    World { meters, bad, bad_make: Some(MeterKind::DEFAULT), ..World::new(seed, 2500) };
+                let estimates = world.run(5600, |ms| if ms < 3000.0 { past(ms) } else { 0.0 });
+                assert!(estimates[4000..].iter().flatten().all(|mhz| mhz.abs() <= 20), "{world:?}");
+            }
+        }
+    }
 }

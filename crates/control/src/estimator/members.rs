@@ -111,7 +111,7 @@ impl Members {
             return false;
         }
         let feeder = &mut self.feeders[usize::from(row.feeder)];
-        row.record.note(sampled_us, mhz.abs_diff(row.mhz), mhz.wrapping_sub(self.estimate_mhz) as i16);
+        row.record.note(mhz, [row.mhz, row.earlier_mhz], self.estimate_mhz);
         feeder.record.note(vote.arrived.0, mhz, &row.record);
         feeder.heard_us = vote.arrived.0;
         (row.rank, row.relay, row.sampled_us) = (vote.rank, relay, sampled_us);

@@ -3,13 +3,14 @@
 use super::NEAR_MHZ;
 use super::members::{Member, Members};
 
-/// A member that repeats its value so often in a row looks frozen,
-const FROZEN_REPEATS: u8 = 3;
-/// and for this long after, so that a lie doesn't clear it.
-const FROZEN_US: u64 = 5_000_000;
-/// After so many new values in a row, one repeat is enough.
-const LIVELY_CHANGES: u8 = 4;
-/// Of the members heard, in percent. Fewer frozen ones hold no step back. If more repeat, it is the meters' way.
+/// A member looks frozen once its own past gives its repeats less than this chance. So of honest meters, however
+/// they are made, at most this share does.
+const FROZEN_CHANCE: f32 = 0.125;
+/// A new value shows a meter's noise if it differs by this much, while the estimate has moved by less.
+const NOISE_MHZ: u16 = 3;
+/// A member's past is halved at so many votes.
+const PAST_VOTES: u8 = 64;
+/// Of the members heard, in percent. Fewer frozen ones hold no step back. More are no minority.
 const FROZEN_SHARE: std::ops::RangeInclusive<usize> = 10..=60;
 /// So many votes in a row speak for a whole feeder. That is far sooner than each member votes again.
 const FEEDER_VOTES: u32 = 16;
@@ -28,35 +29,48 @@ pub enum Suspects {
 /// What a member's latest votes have shown.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Record {
-    /// Above the estimate, when the last one came.
-    offset_mhz: i16,
+    /// In a row, each far from the estimate when it came, and the last one's side.
     far_votes: u8,
+    is_above: bool,
     is_dissenter: bool,
+    /// How often its value has been repeated, and the estimate when it was new.
     repeats: u8,
-    /// The new values in a row before those repeats.
-    changes: u8,
-    frozen_until_us: u64,
+    estimate_mhz: u16,
+    /// Its past votes, and those of them that showed noise.
+    past: (u8, u8),
+    looks_frozen: bool,
 }
 
 impl Record {
+    /// `earlier` are the member's last two values, the newer first.
     #[inline]
-    pub fn note(&mut self, sampled_us: u64, change_mhz: u16, offset_mhz: i16) {
+    pub fn note(&mut self, mhz: u16, earlier: [u16; 2], estimate_mhz: u16) {
+        let change_mhz = mhz.abs_diff(earlier[0]);
         // A meter that is moving may be ahead of the estimate. Silencing it would leave that further behind.
-        if change_mhz > NEAR_MHZ {
-            self.far_votes = 0;
-        }
-        self.offset_mhz = offset_mhz;
-        self.far_votes =
-            if offset_mhz.unsigned_abs() > NEAR_MHZ { self.far_votes.saturating_add(1) } else { 0 };
+        let far_votes = if change_mhz > NEAR_MHZ { 1 } else { self.far_votes.saturating_add(1) };
+        self.far_votes = if mhz.abs_diff(estimate_mhz) > NEAR_MHZ { far_votes } else { 0 };
+        self.is_above = mhz > estimate_mhz;
         self.is_dissenter &= self.far_votes > 0;
-        (self.repeats, self.changes) = match (change_mhz == 0, self.repeats) {
-            (true, repeats) => (repeats.saturating_add(1), self.changes),
-            (false, 0) => (0, self.changes.saturating_add(1)),
-            (false, _) => (0, 1),
-        };
-        if self.repeats >= FROZEN_REPEATS {
-            self.frozen_until_us = sampled_us + FROZEN_US;
+
+        self.repeats = if change_mhz == 0 { self.repeats.saturating_add(1) } else { 0 };
+        self.looks_frozen = self.repeats > 0 && self.stillness().powi(self.repeats.into()) < FROZEN_CHANCE;
+        // A quiet meter changes too: with the frequency, or back and forth between two of its steps.
+        let moved_mhz = estimate_mhz.abs_diff(self.estimate_mhz).min(NEAR_MHZ);
+        if !self.looks_frozen && (moved_mhz < NOISE_MHZ || change_mhz == 0) {
+            let (votes, noisy) = self.past;
+            let (votes, noisy) =
+                (votes + 1, noisy + u8::from(change_mhz >= NOISE_MHZ + 2 * moved_mhz && mhz != earlier[1]));
+            self.past = if votes == PAST_VOTES { (votes / 2, noisy / 2) } else { (votes, noisy) };
         }
+        if change_mhz > 0 {
+            self.estimate_mhz = estimate_mhz;
+        }
+    }
+
+    /// The share of its votes that show no noise. It is 1 for a meter without a past.
+    #[inline]
+    fn stillness(&self) -> f32 {
+        1.0 - f32::from(self.past.1) / f32::from(self.past.0 + 1)
     }
 }
 
@@ -83,15 +97,14 @@ impl FeederRecord {
 }
 
 impl Members {
-    /// A suspect has no say, except with a new value that backs the estimate. So it counts again once it mends.
+    /// A dissenter counts again once it agrees, and a frozen meter with its next new value.
     #[inline]
     pub fn abstains(&self, row: &Member, suspects: Suspects) -> bool {
         let (own, feeder) = (&row.record, &self.feeders[usize::from(row.feeder)].record);
         let is_far = own.far_votes > 0 && row.mhz.abs_diff(self.estimate_mhz) > NEAR_MHZ;
         let is_frozen = || {
-            (row.sampled_us < own.frozen_until_us && (is_far || own.repeats > 0))
-                || (own.repeats > 0 && own.changes >= LIVELY_CHANGES)
-                || (feeder.repeats >= FEEDER_VOTES && row.mhz == feeder.mhz)
+            own.looks_frozen
+                || (feeder.repeats >= FEEDER_VOTES && row.mhz == feeder.mhz && own.stillness() < 0.6)
         };
         (is_far && (own.is_dissenter || feeder.is_dissenter))
             || (suspects == Suspects::AndFrozen && is_frozen())
@@ -103,10 +116,9 @@ impl Members {
     pub fn judge(&mut self, since_us: u64) -> &'static [Suspects] {
         let (mut heard, mut suspects, mut sides) = (0, 0, [0; 2]);
         for row @ Member { record, .. } in self.heard(since_us) {
-            let has_just_repeated = record.changes <= 1 && row.sampled_us < record.frozen_until_us;
             heard += 1;
-            suspects += usize::from(has_just_repeated || self.abstains(row, Suspects::AndFrozen));
-            sides[usize::from(record.offset_mhz > 0)] += usize::from(record.far_votes > 0);
+            suspects += usize::from(self.abstains(row, Suspects::AndFrozen));
+            sides[usize::from(record.is_above)] += usize::from(record.far_votes > 0);
         }
         if 2 * sides[0].max(sides[1]) < heard && 5 * (sides[0] + sides[1]) < 3 * heard {
             // One far vote may be of a step that is not proven yet.

@@ -57,7 +57,11 @@ pub struct World {
     pub devices: u32,
     pub feeders: u32,
     pub meters: &'static [(f64, MeterKind)],
+    /// Steps come up to 200 ms after it.
+    pub step_at_ms: u64,
     pub bad: Option<Bad>,
+    /// If set, all the bad meters are of this make.
+    pub bad_make: Option<MeterKind>,
     /// From this time on, exactly this share of the meters that are not bad is off.
     pub off: (u64, f64),
     /// Each feeder has two of them.
@@ -81,7 +85,9 @@ impl World {
             devices,
             feeders: (devices / 1000).clamp(20, 200).min(devices.div_ceil(10)),
             meters: &[(1.0, MeterKind::DEFAULT)],
+            step_at_ms: 1500,
             bad: None,
+            bad_make: None,
             off: (0, 0.0),
             relays: 2,
             dead_relays: (0, 0),
@@ -115,13 +121,13 @@ impl World {
         (0..duration_ms).map(each_ms).collect()
     }
 
-    /// The milliseconds from a step at 1.5 s until the estimate has made half of it.
+    /// The milliseconds from a step until the estimate has made half of it.
     pub fn step_ms(&self, to_mhz: i32) -> Option<u64> {
         self.step_from_ms(0, to_mhz)
     }
 
     pub fn step_from_ms(&self, from_mhz: i32, by_mhz: i32) -> Option<u64> {
-        let at = 1500 + self.seed % 200;
+        let at = self.step_at_ms + self.seed % 200;
         let estimates =
             self.run(at + 400, |ms| f64::from(from_mhz + if ms >= at as f64 { by_mhz } else { 0 }));
         let has_moved = |estimate: &Option<i32>| {
@@ -228,7 +234,10 @@ impl World {
             devices[usize::from(phase_ms(seat))].push(Device {
                 seat,
                 rank: panel.rank(rng.random(), ClusterTime(0)),
-                meter: Meter::drawn(self.meters, self.seed, id.into()),
+                meter: match self.bad_make.filter(|_| place < bad) {
+                    Some(make) => Meter::drawn(&[(1.0, make)], self.seed, id.into()),
+                    None => Meter::drawn(self.meters, self.seed, id.into()),
+                },
                 last_mhz: 50_000,
                 delay_ms,
                 jitter_ms,
