@@ -127,12 +127,12 @@ impl Schedule {
                     let [one, other] = feeder.relays;
                     member.relay == if self.reported(one) >= self.reported(other) { one } else { other }
                 };
-                // It is not waited for if it also missed its last vote, or if its feeder has fallen silent.
+                // It is not waited for if it also missed its last vote, or if its feeder has fallen silent. A small region
+                // would be late anyway, so there the few that are left don't speak until the rest have missed two.
                 let is_awaited = || {
                     let patience_us = STALL_US + 6 * WINDOW_US / u64::from(slot.feeder_members);
-                    voters != Voters::Remaining
-                        && behind_us <= WINDOW_US
-                        && newest_us < feeder.heard_us + patience_us
+                    let is_gone = voters == Voters::Remaining || newest_us >= feeder.heard_us + patience_us;
+                    behind_us <= WINDOW_US && !(is_gone && self.all.len() > SHORT_VOTES)
                 };
                 if is_reported && (has_voted || is_awaited()) && !members.abstains(member, suspects) {
                     poll.add(has_voted.then_some(member.mhz));
