@@ -34,7 +34,7 @@ use crate::panel::region_sizes;
 /// How often limits and reach are brought up to date.
 const SURVEY: Duration = Duration::from_millis(10);
 /// A region that it doesn't command is estimated in one of this many surveys.
-const STANDBY_SURVEYS: u64 = 2;
+const STANDBY_SURVEYS: u64 = 6;
 
 pub struct Controller {
     me: NodeId,
@@ -157,7 +157,7 @@ impl Controller {
             if let Some(lease) = lease {
                 let changes = region.changes;
                 let is_short = lease.until.since(now) < pace::AMPLE_LEASE;
-                region.renews = !(is_short && self.holder.is_handing_over(id, now));
+                region.is_handing_over = self.holder.is_handing_over(id, now);
                 region.command(&context, lease, &mut self.logbook, out);
                 send(out);
                 if region.changes > changes && is_short {

@@ -59,8 +59,7 @@ pub struct Region {
     /// Each with the time until which it gets commands.
     relays: BTreeMap<u16, Mono>,
     pub line: Line,
-    /// False at the end of a handover, when a renewal would expire on its way and the successor's is near.
-    pub renews: bool,
+    pub is_handing_over: bool,
     /// Never reset, so it rises within any epoch.
     seq: u64,
     binds: bool,
@@ -79,7 +78,7 @@ impl Region {
             pace,
             relays,
             line: Line::default(),
-            renews: true,
+            is_handing_over: false,
             seq,
             binds,
             changes,
@@ -124,8 +123,10 @@ impl Region {
         let quota = self.estimator.quota();
         let content = Content { activation: wanted, frequency_mhz, quota };
         let turn = pace::last_turn(now, time, f32::from(self.id) / map.settings.regions.len().max(1) as f32);
+        // A handover begins with a renewal, since one near its end would expire on its way.
+        let turn = if self.is_handing_over { now + pace::AMPLE_LEASE / 2 } else { turn };
         let Some(reason) = self.pace.due(now, lease, content, self.binds, turn) else { return };
-        if reason == Reason::Renewal && !self.renews {
+        if reason == Reason::Renewal && self.is_handing_over && lease.until.since(now) < pace::AMPLE_LEASE {
             return;
         }
         let (boost, limits) = self.limiter.order(wanted);
