@@ -79,7 +79,7 @@ One run each, in the dev profile, on one machine with several times more work th
 ## Wrong guesses
 
 - That two sealers always agree once they have exchanged readings. Two logs can hold different readings in one slot, and no fetching changes that, so sealing would have been retried for ever. With equal counts the first file now stands and is copied.
-- That sealing should wait up to `repair_after_s` for a holder that is away, to save copying its share. After a long blackout from which one gateway never returns, all the last readings are beyond the horizon, and they would have had one copy, and no windows, for those ten minutes. The share is at most a period, which is less than the failover copies anyway.
+- That sealing need not wait for a holder that is away (91446bb). The aim was a long blackout from which one gateway never returns: the last readings then have one copy for `repair_after_s`. But when both holders lost power, one came back damaged and the intact one 8 s later, the first sealed alone and the second trimmed the only good copy: acked readings were lost in 5 of 100 seeds, with nothing reported. Being late shows in `status`, and so the wait is back.
 - That only the last second before a death can be unpublished. A late reading, acked just before both holders died, left a window from 1.1 s earlier one short and not `stale`. With one death the next owner publishes it. With both, the whole tenure is now stale.
 - That a reader need ask only one holder that counts. A scan leaves out damaged blocks, and the stamp showed that a quarter of a second later, or for the log never: pages had 191 of 233 readings, and 0 of 5, without `stale`. Two sealers that each dropped a block also looked like two with rival readings. Now all damage changes the stamp, and a scan that is ahead of its stamp fails.
 - That a seed could demand two copies at its last instant. Three of 240 failed, each in the middle of a move by choice, which starts 10 s after the last fault. The demand is now that each feeder is whole at some look in the last 3 s.

@@ -98,11 +98,19 @@ fn tenures_in<'a>(catalogue: &'a Catalogue, windows: &'a Range<Window>) -> impl 
     catalogue.tenures.iter().flatten().filter(|tenure| overlap(&tenure.windows, windows))
 }
 
-/// Whether the holders that are `present` have all that is left of a tenure. One with a damaged log won't do alone.
-fn is_covered<'a>(tenure: &Tenure, present: impl Fn(u16) -> Option<&'a GatewayReport>) -> bool {
+/// Whether a tenure may be sealed from the holders that are `present`.
+///
+/// One that is away is waited for until it is lost, since the other may lack readings and not know it. One that knows
+/// its log to be damaged won't do alone even then.
+fn is_covered<'a>(
+    tenure: &Tenure,
+    states: &States,
+    present: impl Fn(u16) -> Option<&'a GatewayReport>,
+) -> bool {
     let reports = || tenure.holders.iter().map(|holder| present(*holder));
-    reports().all(|it| it.is_some())
-        || reports().flatten().any(|it| it.log_damaged_at < tenure.windows.start.max(Window(1)))
+    let is_sound = |it: &GatewayReport| it.log_damaged_at < tenure.windows.start.max(Window(1));
+    tenure.holders.iter().all(|holder| present(*holder).is_some() || states.is_lost(*holder))
+        && (reports().all(|it| it.is_some()) || reports().flatten().any(is_sound))
 }
 
 fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states: &States) -> Option<Step> {
@@ -131,8 +139,7 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
             (Step::Seal(from..until), until)
         }
     };
-    // One that is away is not waited for: going without it copies no more than its failover did.
-    let is_ready = |tenure: &Tenure| is_covered(tenure, |holder| states.present(holder));
+    let is_ready = |tenure: &Tenure| is_covered(tenure, states, |holder| states.present(holder));
     (from < until && tenures_in(catalogue, &(from..until)).all(is_ready)).then_some(step)
 }
 
@@ -197,7 +204,7 @@ impl Attempt {
             && at.0 < self.began.0 + PATIENCE_US
             && self.files.iter().flat_map(|file| &file.holders).all(can_seal)
             && tenures_in(catalogue, &self.windows)
-                .all(|tenure| is_covered(tenure, |it| states.present(it).filter(|_| is_source(&it))))
+                .all(|tenure| is_covered(tenure, states, |it| states.present(it).filter(|_| is_source(&it))))
     }
 
     fn outcome(&self, states: &States) -> Outcome {

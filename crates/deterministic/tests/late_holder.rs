@@ -1,0 +1,21 @@
+//! One holder restarts with rot in its log, and the other, whose disk is intact, comes back a few seconds later.
+
+use nordlicht_coordinator::Thresholds;
+use nordlicht_core::Role;
+use nordlicht_deterministic::{Damage, Fault, Plan, play};
+use rayon::prelude::*;
+
+#[test]
+fn the_good_copy_is_not_trimmed() {
+    let failure = |seed: u64| {
+        let faults = vec![
+            (2_500_000..3_400_000, Fault::PowerCut(Role::Gateway.node(0), Damage::Corrupt)),
+            (2_500_000..11_500_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact)),
+        ];
+        let thresholds = Some(Thresholds { period_windows: 50, ..Thresholds::default() });
+        let plan = Plan { faults, thresholds, lone: None, ..Plan::draw(seed * 1000) };
+        play(plan, seed).err().map(|failure| format!("seed {seed}: {failure}"))
+    };
+    let failures: Vec<_> = (0..100).into_par_iter().filter_map(failure).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
