@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use nordlicht_core::message::digest::Vote;
-use nordlicht_wire::{FeederId, Seat};
+use nordlicht_wire::{FeederId, Seat, phase_ms};
 use rustc_hash::FxHashMap;
 
 use super::suspects::{FeederRecord, Record};
@@ -37,6 +37,11 @@ pub struct Member {
 }
 
 impl Member {
+    /// Into each window.
+    pub fn due_us(&self) -> u32 {
+        (i32::from(phase_ms(self.seat)) * 1000 + self.delay_us).rem_euclid(WINDOW_US as i32) as u32
+    }
+
     /// The delay follows the median in small steps. It follows a clock that was set too, but not a passing stall.
     fn follow(&mut self, delay_us: i32) {
         let error_us = delay_us - self.delay_us;
@@ -58,7 +63,9 @@ pub struct Feeder {
 
 #[derive(Default)]
 pub struct Members {
+    /// In the order in which they were due when last sorted, so that votes and polls walk memory in order.
     pub rows: Vec<Member>,
+    sorted: usize,
     places: FxHashMap<Seat, u32>,
     /// In the order of their ids.
     pub feeders: Vec<Feeder>,
@@ -92,7 +99,7 @@ impl Members {
     /// Drops the rows of members that are long silent or no longer asked. That moves the other rows.
     pub fn prune(&mut self, now_us: u64, quota: u8) {
         let stays = |row: &Member| row.rank < quota && row.sampled_us.abs_diff(now_us) < MEMORY_US;
-        if !self.rows.iter().all(stays) {
+        if self.sorted < self.rows.len() || !self.rows.iter().all(stays) {
             self.retain(stays);
         }
     }
@@ -142,6 +149,8 @@ impl Members {
             let found = self.feeders.binary_search_by_key(&row.seat.feeder, |feeder| feeder.id);
             stays(row) && found.map(|place| row.feeder = place as u16).is_ok()
         });
+        self.rows.sort_by_cached_key(Member::due_us);
+        self.sorted = self.rows.len();
         self.places.clear();
         self.places.extend(self.rows.iter().map(|row| row.seat).zip(0..));
     }

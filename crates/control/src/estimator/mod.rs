@@ -129,7 +129,7 @@ impl Estimator {
         self.schedule.on_report(relay, time.0);
     }
 
-    /// Call it after new votes, and at least every 25 ms.
+    /// Call it after new votes, and at least every 60 ms. The estimate is only as fresh as the last call.
     pub fn update(&mut self, now: ClusterTime) {
         let (now_us, before_us) = (now.0, std::mem::replace(&mut self.updated_us, now.0));
         // Each region has its own point in each period, so that no command waits for the work of all.

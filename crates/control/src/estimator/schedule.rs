@@ -2,7 +2,6 @@
 
 use std::hash::BuildHasher;
 
-use nordlicht_wire::phase_ms;
 use rustc_hash::FxBuildHasher;
 
 use super::members::Members;
@@ -69,14 +68,11 @@ impl Schedule {
         let Self { quick, all, .. } = self;
         let heard = (0..).zip(&members.rows).filter(|(_, member)| member.sampled_us >= since_us);
         all.clear();
-        all.extend(heard.map(|(row, member)| {
-            let due_us = i32::from(phase_ms(member.seat)) * 1000 + member.delay_us;
-            Slot {
-                due_us: due_us.rem_euclid(WINDOW_US as i32) as u32,
-                delay_us: member.delay_us,
-                row,
-                feeder_members: 1,
-            }
+        all.extend(heard.map(|(row, member)| Slot {
+            due_us: member.due_us(),
+            delay_us: member.delay_us,
+            row,
+            feeder_members: 1,
         }));
         if let Some(middle) = all.len().checked_sub(1).map(|last| last / 2) {
             self.median_delay_us = all.select_nth_unstable_by_key(middle, |slot| slot.delay_us).1.delay_us;
