@@ -57,6 +57,11 @@ The leader adopts files that it doesn't know. That replaced a separate way of lo
 Sealing from the founding time on was dropped for the same reason: new coordinators over old gateways would have had their logs trimmed unsealed. Every catalogue starts at time 0 and skips what
 no log has. That is also the whole migration of 0.2's logs.
 
+Logs were at first trimmed on the catalogue's word alone. Review found three ways in which a period is sealed without a gateway that has the only good copy: the other holder has rot that it
+doesn't know of, the coordinators come from a backup older than the gateway, or two gateways are cut off in turn. Each ended in a silent deletion. So the leader now tells each gateway which windows
+were sealed with it as a source, and the gateway copies the rest aside before it trims. A leader that doesn't know says nothing, which errs towards keeping. Not trimming at all would have hidden every later sealed file
+on that gateway. Comparing counts with the files can't show that one set lies within another. Comparing readings, and sealing the difference as a further file, would end the false alarms and mend the history, and is not built.
+
 ## What went
 
 The hourly walks, offers of the whole history, the keepers and their timers, the 30 s for which old ledgers were kept after an outage, and recounts that asked every gateway twice. An aggregator's debts stay,

@@ -25,6 +25,8 @@ type Identity = (FeederId, Window, SeatId, u8);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub acked: u64,
+    /// What gateways have kept of periods that were sealed without them.
+    pub kept_bytes: u64,
     pub applied: u64,
     pub epochs: u64,
     /// Readings that were refused because an earlier boot had their slot.

@@ -166,6 +166,8 @@ impl World {
         if self.plan.thresholds.is_none() {
             return;
         }
+        let files = self.servers.iter().flat_map(|server| server.disk.files());
+        self.oracle.tally.kept_bytes = files.filter(|it| it.0.ends_with(".kept")).map(|it| it.1).sum();
         let (copies, catalogue) = (self.copies_of_the_past(), self.log.cluster().catalogue.clone());
         self.oracle
             .require(copies.iter().all(|it| *it >= 2), now, || format!("the past has {copies:?} copies"));

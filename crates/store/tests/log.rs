@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use common::{Id, block, contents, ids, open, scan};
 use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk, Snapshot, Space};
-use nordlicht_store::{Span, Store, locate_blocks};
+use nordlicht_store::{Span, Store, kept, locate_blocks};
 use nordlicht_wire::Window;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -263,4 +263,25 @@ proptest! {
         disk.restore(&Snapshot(files.into()));
         prop_assert_eq!(contents(&open(&disk)), ids([&first, &second]));
     }
+}
+
+#[test]
+fn what_is_kept_outlasts_trimming_and_a_power_cut_until_it_expires() {
+    let disk = MemoryDisk::new();
+    let mut store = open(&disk);
+    let written = run(&mut store, 500, 3);
+    let keep = |windows| kept::keep(&disk, &store.reader(), windows);
+    assert_eq!(keep(Window(500)..Window(900)).unwrap(), None);
+    disk.set_full(true);
+    assert!(keep(Window(100)..Window(300)).is_err());
+    disk.set_full(false);
+    assert_eq!(kept::expire(&disk, Window(0)).unwrap(), 0);
+    let name = keep(Window(100)..Window(300)).unwrap().unwrap();
+    store.trim(Window(500)).unwrap();
+    disk.power_cut();
+
+    let other = MemoryDisk::new();
+    other.create("readings-0000000001.seg").unwrap().write_all_at(&disk.synced_from(&name, 0), 0).unwrap();
+    assert!(contents(&open(&other)).iter().eq(written.iter().filter(|id| (100..300).contains(&id.window.0))));
+    assert_eq!([299, 300, 0].map(|before| kept::expire(&disk, Window(before)).unwrap()), [1, 0, 0]);
 }

@@ -131,6 +131,10 @@ impl History {
                 kept_from: catalogue.kept_from,
                 sealed_until: catalogue.sealed_until,
                 abandoned: catalogue.abandoned.iter().copied().collect(),
+                gathered: state
+                    .present
+                    .map(|it| self.sealing.gathered(gateway, it.stamp.boot))
+                    .unwrap_or_default(),
                 seal: self.sealing.job(gateway, catalogue),
                 copies: self.repair.copies(gateway),
                 uploads: self.retention.uploads(gateway),

@@ -26,10 +26,15 @@ struct Attempt {
     files: Vec<File>,
     /// With their boots. Any that goes away is left out from then on.
     sources: BTreeMap<u16, u64>,
+    is_agreed: bool,
 }
 
 #[derive(Default)]
-pub struct Sealing(Option<Attempt>);
+pub struct Sealing {
+    attempt: Option<Attempt>,
+    /// For each gateway, a boot and the latest windows that were sealed with it as a source.
+    gathered: BTreeMap<u16, (u64, Range<Window>)>,
+}
 
 impl Sealing {
     pub fn plan(
@@ -41,35 +46,49 @@ impl Sealing {
         changes: &mut Vec<Change>,
     ) {
         let catalogue = &cluster.catalogue;
-        self.0.take_if(|attempt| !attempt.goes_on(at, catalogue, states));
-        if self.0.is_none() {
+        if let Some(done) =
+            self.attempt.take_if(|it| it.is_agreed && catalogue.sealed_until == it.windows.end)
+        {
+            for (gateway, boot) in done.sources {
+                let before = self.gathered(gateway, boot);
+                let from = if before.end == done.windows.start { before.start } else { done.windows.start };
+                self.gathered.insert(gateway, (boot, from..done.windows.end));
+            }
+        }
+        self.attempt.take_if(|attempt| !attempt.goes_on(at, catalogue, states));
+        if self.attempt.is_none() {
             let Some(step) = next_step(at, period_windows, catalogue, states) else { return };
             match step {
                 Step::Known(periods) => {
                     changes.extend(periods.into_iter().map(|(until, files)| Change::Sealed { until, files }))
                 }
-                Step::Seal(windows) => self.0 = Attempt::new(at, windows, cluster, states),
+                Step::Seal(windows) => self.attempt = Attempt::new(at, windows, cluster, states),
             }
         }
-        let Some(attempt) = &self.0 else { return };
+        let Some(attempt) = &mut self.attempt else { return };
         if catalogue.attempt != Some(attempt.id()) {
             return changes.push(Change::Begin { attempt: attempt.id() });
         }
         match attempt.outcome(states) {
             Outcome::Open => {}
             Outcome::Agreed(files, rivals) => {
+                attempt.is_agreed = true;
                 changes.push(Change::Sealed { until: attempt.windows.end, files });
                 changes.extend(rivals);
             }
             Outcome::Differs(file) => {
                 tracing::warn!(%file, "two gateways sealed different readings; trying again");
-                self.0 = None;
+                self.attempt = None;
             }
         }
     }
 
+    pub fn gathered(&self, gateway: u16, boot: u64) -> Range<Window> {
+        self.gathered.get(&gateway).filter(|it| it.0 == boot).map(|it| it.1.clone()).unwrap_or_default()
+    }
+
     pub fn job(&self, gateway: u16, catalogue: &Catalogue) -> Option<SealJob> {
-        let attempt = self.0.as_ref().filter(|attempt| catalogue.attempt == Some(attempt.id()))?;
+        let attempt = self.attempt.as_ref().filter(|attempt| catalogue.attempt == Some(attempt.id()))?;
         let own = attempt.files.iter().filter(|file| file.holders.contains(&gateway));
         let job = |file: &File| {
             // Each of the two decodes every other file.
@@ -186,7 +205,7 @@ impl Attempt {
             ..File::default()
         });
         let sources = states.all_present().map(|(gateway, _, report)| (gateway, report.stamp.boot)).collect();
-        Some(Self { began: at, files: files.collect(), windows, sources })
+        Some(Self { began: at, files: files.collect(), windows, sources, is_agreed: false })
     }
 
     fn id(&self) -> u64 {

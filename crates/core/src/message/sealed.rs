@@ -49,6 +49,8 @@ pub struct Jobs {
     pub kept_from: Window,
     pub sealed_until: Window,
     pub abandoned: Vec<u64>,
+    /// The latest windows that were sealed with all that this boot's log has of them.
+    pub gathered: Range<Window>,
     pub seal: Option<SealJob>,
     /// The most urgent first.
     pub copies: Vec<CopyJob>,

@@ -67,6 +67,7 @@ impl Gateway {
             ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
             ("gateway_log_bytes", self.log.state.bytes as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),
+            ("gateway_kept_files", self.files.kept_files as f64),
             ("gateway_credit", f64::from(self.credit.per_reading)),
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();

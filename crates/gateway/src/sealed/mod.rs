@@ -8,6 +8,7 @@ mod uploading;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use copying::Copying;
@@ -57,6 +58,9 @@ pub struct Files {
     pub stamp: DiskStamp,
     pub sealing: Sealing,
     pub bytes: u64,
+    pub kept_files: u64,
+    /// All that the log has before this is in sealed or kept files.
+    trimmable: Window,
     copying: Copying,
     uploading: Uploading,
     /// The newest catalogue that jobs have come from, the stamp that it has checked, and its leader.
@@ -73,6 +77,7 @@ pub struct Files {
     deleted: BTreeSet<FileId>,
     listing: Turn,
     tidying: Turn,
+    keeping: Turn,
     deleting: Turn,
     looking: Turn,
     verifying: Turn,
@@ -118,10 +123,13 @@ impl Files {
         self.copying.follow(copies, &recorded, &mut self.tasks);
         self.uploading.follow(uploads);
         self.delete(now, deletes);
+        let unsure = self.unsure(log.state.trimmed.max(kept_from)..sealed_until, jobs.gathered);
         let tidy = Tidy { kept_from, sealed_until, abandoned };
         if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
             let settled = settled_before(time.window());
             self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));
+        } else if !unsure.is_empty() {
+            self.tasks.extend(self.keeping.take(now).then_some(Task::Keep(unsure)));
         } else if log.state.trimmed < sealed_until {
             // Only now, since trimming makes every file of that time part of the answer to a query.
             log.writes.push(Write::Trim(sealed_until));
@@ -137,6 +145,15 @@ impl Files {
             deleted: self.deleted.iter().copied().collect(),
         };
         out.send(from, Message::Sealed(SealedMessage::Progress(progress)));
+    }
+
+    /// The first of the windows `due` for trimming in which the log may have readings that no file has.
+    fn unsure(&mut self, due: Range<Window>, gathered: Range<Window>) -> Range<Window> {
+        self.trimmable = self.trimmable.max(due.start);
+        if gathered.contains(&self.trimmable) {
+            self.trimmable = gathered.end;
+        }
+        self.trimmable..if self.trimmable < gathered.start { gathered.start } else { due.end }
     }
 
     fn delete(&mut self, now: Mono, mut files: Vec<FileId>) {
@@ -162,7 +179,8 @@ impl Files {
     pub fn on_outcome(&mut self, now: Mono, outcome: Outcome, trimmed: Window, out: &mut Outbox) {
         let after = |worked: bool| if worked { now } else { now + RETRY };
         match outcome {
-            Outcome::Looked { damaged, bytes, space } => {
+            Outcome::Looked { damaged, bytes, space, kept_files } => {
+                self.kept_files = kept_files;
                 self.looking.end(now + LOOK_EVERY);
                 self.on_damaged(damaged);
                 (self.bytes, self.spare_bytes) = (bytes, space.free.saturating_sub(space.total / RESERVE));
@@ -177,6 +195,10 @@ impl Files {
             Outcome::Tidied(tidied) => {
                 self.tidying.end(after(tidied.is_some()));
                 self.tidied = tidied;
+            }
+            Outcome::Kept(until) => {
+                self.keeping.end(after(until.is_some()));
+                self.trimmable = self.trimmable.max(until.unwrap_or_default());
             }
             Outcome::Deleted(files) => {
                 self.deleting.end(after(!files.is_empty()));

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use nordlicht_core::catalogue::{File, FileId, Seal};
 use nordlicht_core::disk::{Disk, Space};
 use nordlicht_core::message::sealed::{FileJob, Survey};
 use nordlicht_store::{Check, Incoming, Scrub, Sealed, Sealer, Verifier, is_damage};
-use nordlicht_store::{Reader, Span};
+use nordlicht_store::{Reader, Span, kept};
 use nordlicht_wire::Window;
 
 const UNLISTED_IN_A_SURVEY: usize = 500;
@@ -22,6 +23,8 @@ pub enum Task {
     List,
     /// No reading before the window will come to the log any more.
     Tidy(Tidy, Window),
+    /// Copies what the log has of these windows, before it is trimmed.
+    Keep(Range<Window>),
     Delete(Vec<FileId>),
     Verify(FileId),
     /// It is done in steps, between other tasks.
@@ -60,10 +63,13 @@ pub enum Outcome {
         damaged: Damaged,
         bytes: u64,
         space: Space,
+        kept_files: u64,
     },
     /// The files that were left after so many had been found damaged.
     Listed(Option<(Damaged, Vec<FileId>)>),
     Tidied(Option<(Tidy, Survey)>),
+    /// Up to this window.
+    Kept(Option<Window>),
     Deleted(Vec<FileId>),
     Verified,
     Uploaded(FileId, bool),
@@ -94,6 +100,8 @@ pub struct Worker {
     sealed: Sealed,
     log: Reader,
     damaged_at_start: u64,
+    /// As at the last tidying, and those made since.
+    kept_files: u64,
     scrub: Scrub,
     sealing: Option<(FileJob, Option<Stage>)>,
     incoming: BTreeMap<FileId, Incoming>,
@@ -104,6 +112,7 @@ impl Worker {
         Self {
             disk,
             damaged_at_start: log.damaged(),
+            kept_files: 0,
             scrub: Scrub::new(sealed.clone()),
             sealed,
             log,
@@ -117,7 +126,12 @@ impl Worker {
             Task::Look(now) => {
                 logged("scrub", self.scrub.step(now));
                 let space = self.disk.space().unwrap_or_default();
-                Outcome::Looked { damaged: self.damaged(), bytes: self.sealed.bytes(), space }
+                Outcome::Looked {
+                    damaged: self.damaged(),
+                    bytes: self.sealed.bytes(),
+                    space,
+                    kept_files: self.kept_files,
+                }
             }
             Task::List => {
                 let damaged = self.damaged();
@@ -126,6 +140,18 @@ impl Worker {
             }
             Task::Tidy(tidy, settled) => {
                 Outcome::Tidied(logged("tidy", self.tidy(&tidy, settled)).map(|it| (tidy, it)))
+            }
+            Task::Keep(windows) => {
+                let made = kept::keep(&*self.disk, &self.log, windows.clone());
+                match &made {
+                    Ok(Some(file)) => {
+                        tracing::warn!(%file, "kept readings of a time that was sealed without this gateway");
+                        self.kept_files += 1;
+                    }
+                    Ok(None) => {}
+                    Err(error) => tracing::warn!("can't keep readings, so the log is not trimmed: {error}"),
+                }
+                Outcome::Kept(made.ok().map(|_| windows.end))
             }
             Task::Delete(mut files) => {
                 files.retain(|file| logged("delete", self.sealed.remove(*file)).is_some());
@@ -209,7 +235,8 @@ impl Worker {
     }
 
     /// Deletes the files that have expired or were never accepted, and looks for readings that aren't sealed.
-    fn tidy(&self, tidy: &Tidy, settled: Window) -> io::Result<Survey> {
+    fn tidy(&mut self, tidy: &Tidy, settled: Window) -> io::Result<Survey> {
+        self.kept_files = kept::expire(&*self.disk, tidy.kept_from)?;
         let (trimmed, mut intact) = (self.log.trimmed(), self.sealed.list()?);
         // Whatever the log was trimmed for was accepted, even if coordinators restored from a backup don't know.
         let is_rubbish = |id: &FileId| {
