@@ -90,12 +90,12 @@ impl Feed {
     }
 
     /// A message speaks for the time when it was sent, and not for owners that only a newer map names.
-    pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, standing: Option<Standing>) {
-        if standing.as_ref().is_none_or(|sent| sent.map_version <= map_version) {
-            let age_us = standing.as_ref().map_or(0, |sent| time.0.saturating_sub(sent.time.0));
+    pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, standing: Standing) {
+        if standing.map_version <= map_version {
+            let age_us = time.0.saturating_sub(standing.time.0);
             self.heard = self.heard.max(Mono(now.0.saturating_sub(age_us)));
         }
-        self.standing = standing;
+        self.standing = Some(standing);
     }
 
     /// The time of its newest word, if that says that it has nothing of a feeder left to compare or pass on.

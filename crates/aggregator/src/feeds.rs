@@ -135,15 +135,14 @@ impl Feeds {
         time: ClusterTime,
         gateway: u16,
         head: Head,
-        standing: Option<Standing>,
+        standing: Standing,
         all_kept: bool,
     ) -> bool {
         let window = time.window();
         let silent = self.unheard.silent(&self.streams, now, window).map(|(pair, _)| pair);
         let returning: Vec<_> = silent.filter(|pair| [pair.owner, pair.copy].contains(&gateway)).collect();
         let is_stray = |it: &Copied| self.map.placement(it.feeder).is_some_and(|by| by.owner != it.sender);
-        let strays: Vec<_> =
-            standing.iter().flat_map(|word| &word.copied).copied().filter(is_stray).collect();
+        let strays: Vec<_> = standing.copied.iter().copied().filter(is_stray).collect();
         let feed = self.streams.entry(gateway).or_insert_with(|| Feed::new(self.boot));
         let (broken_off, was_heard) = (feed.broken_off_by(head, now, window), feed.pause(now).is_some());
         let gap = feed.on_publish(window, head);
@@ -363,7 +362,7 @@ mod tests {
                     let (uncompared, parting, copied) = Default::default();
                     let standing = Standing { time, map_version, uncompared, parting, copied };
                     head.seq += 1;
-                    self.feeds.on_publish(self.now, time, gateway, *head, Some(standing), true);
+                    self.feeds.on_publish(self.now, time, gateway, *head, standing, true);
                     let catalogue = Catalogue { version: self.feeds.map.version, ..Catalogue::default() };
                     self.feeds.settle(gateway, &catalogue, self.now, time.window());
                     let asked = self.feeds.streams.get_mut(&gateway).and_then(|it| it.refill_due(self.now));

@@ -304,7 +304,7 @@ impl Coordinator {
             (MemberMessage::Time { stamp, time, hearsay }, _) if stamp.boot == self.boot => {
                 self.timekeeper.on_told(from, stamp.clock, now, time, hearsay);
             }
-            (MemberMessage::NoHearsay { stamp, .. }, _)
+            (MemberMessage::NoHearsay { stamp }, _)
                 if stamp.boot == self.boot && from.role == Role::Relay =>
             {
                 self.timekeeper.expect_no_hearsay(now);

@@ -253,7 +253,7 @@ impl Member {
                 uptimes.for_each(|page| tell(MemberMessage::Uptimes { stamp, page }));
                 tell(MemberMessage::Rebooted { stamp, waiting: *waiting });
             }
-            tell(MemberMessage::NoHearsay { stamp, long_wait: true });
+            tell(MemberMessage::NoHearsay { stamp });
         }
     }
 

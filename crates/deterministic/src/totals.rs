@@ -27,7 +27,7 @@ pub struct Told {
 
 impl Told {
     pub fn on_sent(&mut self, message: &Message) {
-        let Message::Windows(WindowsMessage::Publish { windows, standing: Some(sent), .. }) = message else {
+        let Message::Windows(WindowsMessage::Publish { windows, standing: sent, .. }) = message else {
             return;
         };
         for new in windows.iter().filter(|new| sent.time.ms() <= new.window.end_ms() + ON_TIME_MS) {

@@ -76,7 +76,7 @@ impl Publisher {
             subscriber.continue_refill(ledgers, &mut windows);
             subscriber.seq += 1;
             let (boot, seq, refilled) = (self.boot, subscriber.seq, subscriber.refilled);
-            let standing = Some(standing.clone());
+            let standing = standing.clone();
             out.send(
                 *id,
                 Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows, standing }),

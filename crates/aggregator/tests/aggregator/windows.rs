@@ -7,8 +7,8 @@ use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::history::Retention;
 use nordlicht_aggregator::reply::Step;
 use nordlicht_core::catalogue::Tenure;
-use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
-use nordlicht_core::{Message, Role, Totals};
+use nordlicht_core::message::windows::{FeederWindow, Standing, WindowsMessage};
+use nordlicht_core::{ClusterTime, Message, Role, Totals};
 
 use crate::world::World;
 
@@ -87,7 +87,10 @@ fn only_gateways_publish() {
     let window = world.window().minus(5);
     let totals = Totals { readings: 99, ..Totals::default() };
     let windows = vec![FeederWindow { feeder: 0, window, totals }];
-    let publish = WindowsMessage::Publish { boot: 1, seq: 1, refilled: 0, windows, standing: None };
+    let (uncompared, parting, copied) = Default::default();
+    let time = ClusterTime(world.window().start_ms() * 1_000);
+    let standing = Standing { time, map_version: 1, uncompared, parting, copied };
+    let publish = WindowsMessage::Publish { boot: 1, seq: 1, refilled: 0, windows, standing };
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
     world.assert_exact(0, Step::Window, window..window.plus(1));
 }

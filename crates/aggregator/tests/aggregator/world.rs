@@ -301,13 +301,13 @@ impl World {
         stream.seq += 1;
         let (seq, refilled, windows) = (stream.seq, stream.refilled, std::mem::take(&mut stream.pending));
         let uncompared = if self.compared { Vec::new() } else { vec![gateway * 2, gateway * 2 + 1] };
-        let standing = Some(Standing {
+        let standing = Standing {
             time: ClusterTime(EPOCH_US + self.now.0),
             map_version: self.map.version,
             uncompared,
             parting: Vec::new(),
             copied: Vec::new(),
-        });
+        };
         let mut report = Report { gateway: Some(GatewayReport::default()), ..Report::default() };
         report.set_roster(1, self.window());
         let report = MemberMessage::Report(report);

@@ -57,8 +57,6 @@ pub enum MemberMessage {
     /// A relay's answer to an echo without a sure time: it hears devices, but they can't tell it the time.
     NoHearsay {
         stamp: Stamp,
-        /// Always true. Coordinators of 0.2.0 expect it.
-        long_wait: bool,
     },
     /// It goes with that, if enough of them have rebooted.
     Rebooted {

@@ -1,7 +1,7 @@
 //! Gateways and aggregators: the totals of feeder windows.
 
 use nordlicht_wire::{FeederId, Window};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::{ClusterTime, Totals};
 
@@ -10,14 +10,7 @@ pub enum WindowsMessage {
     /// Gateway to every aggregator, at least five times a second even when it has nothing to say.
     /// A gap in `seq`, or a new `boot`, means that some were lost.
     /// `refilled` is the id of the last refill that is complete with this message, or 0.
-    Publish {
-        boot: u64,
-        seq: u64,
-        refilled: u64,
-        windows: Vec<FeederWindow>,
-        #[serde(deserialize_with = "if_present")]
-        standing: Option<Standing>,
-    },
+    Publish { boot: u64, seq: u64, refilled: u64, windows: Vec<FeederWindow>, standing: Standing },
     /// Aggregator to gateway: publish everything since `from` again, as far back as the horizon.
     /// Repeating an id changes nothing, and a new id replaces the refill in progress.
     Refill { id: u64, from: Window },
@@ -49,36 +42,10 @@ pub struct Copied {
     pub newest: Window,
 }
 
-/// For a last field that the messages of 0.2.0 end without.
-fn if_present<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Standing>, D::Error> {
-    Ok(Option::deserialize(rest).unwrap_or_default())
-}
-
 /// Totals of readings that are on two disks. Of two revisions, the one with more readings stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeederWindow {
     pub feeder: FeederId,
     pub window: Window,
     pub totals: Totals,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_publish_can_be_read_with_or_without_its_standing() {
-        let (uncompared, parting, copied) = (vec![7], vec![8], Vec::new());
-        let standing = Some(Standing { time: ClusterTime(5), map_version: 6, uncompared, parting, copied });
-        let publish = WindowsMessage::Publish { boot: 1, seq: 2, refilled: 3, windows: Vec::new(), standing };
-        let (whole, short) = (postcard::to_stdvec(&publish).unwrap(), [0, 1, 2, 3, 0]);
-        assert!(whole.starts_with(&short));
-        for (bytes, has_standing) in [(&whole[..], true), (&short[..], false)] {
-            let Ok(WindowsMessage::Publish { refilled: 3, standing, .. }) = postcard::from_bytes(bytes)
-            else {
-                panic!("{bytes:?}")
-            };
-            assert_eq!(standing.is_some(), has_standing);
-        }
-    }
 }
