@@ -18,7 +18,9 @@ fn the_good_copy_is_not_trimmed() {
         let plan = Plan { faults, thresholds, lone: None, ..Plan::draw(seed * 1000) };
         play(plan, seed).err().map(|failure| format!("seed {seed}: {failure}"))
     };
-    let failures: Vec<_> = (0..100).into_par_iter().filter_map(failure).collect();
+    // In these seeds, sealing without a wait loses readings.
+    let failures: Vec<_> =
+        [102, 117, 176, 236, 254, 261, 267, 280, 303].into_par_iter().filter_map(failure).collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
 
