@@ -64,3 +64,10 @@ weak batteries it can still come once, seconds late, when the formula has used u
 The sweep then showed a second way to oscillate. With batteries of 20 kW, four times the assumed swing, 228 of 240 cases
 flipped, under wide limits too. No fixed guess is safe for every fleet, so the swing is now also at least what the devices report
 as headroom, over 1.2. That leaves the usual fleet's figures as they were, and all 1,440 cases are steady.
+
+## Headroom was scaled twice
+
+The outside audit found feeders at a quarter of their limit being ordered to +14 while the region asked for -1000, for 2.6 s. No promise of the judge
+covers that. The limiter scales the load of the devices heard up to the whole feeder, by up to ten, and it scaled the reported headroom with it. But
+that is already a sum over the feeder. The last report before a feeder fell silent, or the first after a reboot, so gave ten times the true swing, and
+bounds close to the last order. Now only the guess from the devices heard is scaled.

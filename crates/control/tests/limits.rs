@@ -139,3 +139,18 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
     assert_eq!(order(600), (200, vec![(0, 1000)]));
     assert_eq!(order(-900), (-100, vec![(0, 1000)]));
 }
+
+#[test]
+fn a_feeder_that_falls_silent_far_from_its_limit_is_not_limited() {
+    for share in [2, 5, 10, 50] {
+        let mut limiter = limiter(1, LIMIT_W);
+        limiter.order(Some(800));
+        limiter.follow(Mono(1_000_000));
+        let (devices, batteries) = (DEVICES / share, BATTERIES / share);
+        let power_w = -500_000 / i64::from(share);
+        limiter.on_load(Mono(1_000_000), &Load { feeder: 0, devices, batteries, power_w, headroom_kw: 1500 });
+        for activation in [-1000, 0, 1000] {
+            assert!(!limiter.binds(activation), "one in {share} heard, at {activation}");
+        }
+    }
+}

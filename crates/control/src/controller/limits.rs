@@ -104,7 +104,7 @@ impl Limiter {
         let load_w = load.power_w as f32 * scale;
         let others = load.devices.saturating_sub(load.batteries);
         let guess_w = load.batteries as f32 * BATTERY_W + others as f32 * OTHER_DEVICE_W;
-        feeder.swing_w = (guess_w.max(load.headroom_kw as f32 * 1000.0 / GAIN_MARGIN) * scale).max(1.0);
+        feeder.swing_w = (guess_w * scale).max(load.headroom_kw as f32 * 1000.0 / GAIN_MARGIN).max(1.0);
         feeder.reported = Some((now, load.devices));
 
         let order_for =

@@ -72,7 +72,7 @@ pub struct Load {
     pub batteries: u32,
     /// What they draw together.
     pub power_w: i64,
-    /// What those that follow have said they can give, or take if that is more.
+    /// What all of the feeder's following devices, heard now or not, have said they can give, or take if that is more.
     pub headroom_kw: u32,
 }
 
