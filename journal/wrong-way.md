@@ -38,3 +38,16 @@ There no controller can know, and only there is an activation on a calm grid not
   due was then blamed 84 ms after all of its meters had stuck, since 58% had not been heard again. A meter now counts from when it sticks.
 
 With the rule in the seeds' oracle and no check in the device, at least eight of the fixed seeds failed. With the check, none did.
+
+## A device that had just booted had no check
+
+Seed 1007 and the audit's `messy-links` found it within minutes of each other. A device obeys from its first welcome, but it took no sample until the
+first slot that no earlier boot could have used, 600 ms later. After a fleet's reboot 1,400 devices kept a stale response for 560 ms. The schedule already
+knew slots that give a sample and no reading, for a clock that is set back, so a boot now uses those too. A clock that is set back resumes if the next
+sample is over 400 ms away, where it was 1 s. Below that the check can still be up to 200 ms late.
+
+## The threshold is tight for the coarsest meters
+
+About one seed in 300 fails with "keeps dropping a response that is right" (309, 504, 764, 1458, 1542, 5017). We traced none to the sample. All stop
+at 49.750 Hz, and 309 has meters with steps of 100 mHz and 5 mHz of noise. Such a meter reads 49.800 half of the time there, which contradicts an estimate of 49.749. A wider threshold
+would let the same meter push the wrong way beyond the 100 mHz that the promise allows, so the device errs towards doing nothing. The seeds' check is unchanged, and still fails them.

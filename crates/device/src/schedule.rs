@@ -12,7 +12,7 @@ const FRESH_AFTER_BOOT_MS: u64 = MAX_AHEAD_MS + 100;
 /// Until it knows the time, a device samples only from this long after its boot, for the same reason.
 const BLIND_AFTER_BOOT_MS: u64 = FRESH_AFTER_BOOT_MS + WINDOW_MS + FIRST_ROUND_TRIP_MS;
 /// A clock that is set back by more would leave the device idle for too long, if it waited for its next slot.
-const LONGEST_IDLE_MS: u64 = 1000;
+const LONGEST_IDLE_MS: u64 = 2 * WINDOW_MS;
 /// The way down is taken as half the round trip, but no more than this.
 const LONGEST_WAY_DOWN_US: u64 = 40_000;
 
@@ -109,7 +109,7 @@ impl Schedule {
         let time_ms = self.time_ms(now);
         if self.next_ms > time_ms + LONGEST_IDLE_MS {
             self.unused_from_ms = self.unused_from_ms.max(Window::of_ms(self.next_ms).plus(1).start_ms());
-            self.start(Window::of_ms(time_ms).plus(1));
+            self.resume(time_ms);
         }
     }
 
@@ -127,11 +127,20 @@ impl Schedule {
     pub fn sync(&mut self, now: DeviceTime, asked: DeviceTime, cluster_us: u64, last_blind_ms: Option<u64>) {
         self.set_clock(now, asked, cluster_us, true);
         let booted = DeviceTime((self.unused_from_ms - BLIND_AFTER_BOOT_MS) * 1000);
-        (self.synced, self.unused_from_ms) = (true, 0);
+        self.synced = true;
         let booted_by_ms = (cluster_us / 1000).saturating_sub(asked.ms_since(booted));
         let used_ms = last_blind_ms.map_or(0, |ms| self.time_ms(DeviceTime(ms * 1000)));
         let taken_ms = used_ms.max(booted_by_ms + FRESH_AFTER_BOOT_MS).max(self.time_ms(now));
-        self.start(Window::of_ms(taken_ms).plus(1));
+        self.unused_from_ms = Window::of_ms(taken_ms).plus(1).start_ms();
+        self.resume(self.time_ms(now));
+    }
+
+    /// Goes on with the first slot after this time, used or not: its sample checks the order in force.
+    fn resume(&mut self, time_ms: u64) {
+        self.start(Window::of_ms(time_ms));
+        if self.next_ms <= time_ms {
+            self.start(Window::of_ms(time_ms).plus(1));
+        }
     }
 }
 
@@ -155,7 +164,7 @@ mod tests {
             if schedule.is_unused(&slot) {
                 assert!(slot.time_ms >= used_ms + WINDOW_MS);
                 used_ms = slot.time_ms;
-            } else {
+            } else if wake >= 50 {
                 skipped += 1;
             }
         }

@@ -24,7 +24,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if slot.leads && self.votes(now) {
             self.vote(Window::of_ms(slot.time_ms), values.frequency_mhz, host);
         }
-        // After the clock was set back, the slot may have a reading.
+        // Just after a boot, or after the clock was set back, the slot may have a reading.
         if !self.schedule.is_unused(slot) {
             return;
         }
