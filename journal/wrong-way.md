@@ -43,7 +43,7 @@ With the rule in the seeds' oracle and no check in the device, at least eight of
 
 Seed 1007 and the audit's `messy-links` found it within minutes of each other. A device obeys from its first welcome, but it took no sample until the
 first slot that no earlier boot could have used, 600 ms later. After a fleet's reboot 1,400 devices kept a stale response for 560 ms. The schedule already
-knew slots that give a sample and no reading, for a clock that is set back, so a boot now uses those too. A clock that is set back resumes if the next
+knew slots that give a sample and no reading, for a clock that is set back, so a boot now uses those too. The first version also voted in those slots, and every drill failed at once with `held_past_lease`: commands came before any reading. A device now votes from its first reading on, as before. A clock that is set back resumes if the next
 sample is over 400 ms away, where it was 1 s. Below that the check can still be up to 200 ms late.
 
 ## The threshold is tight for the coarsest meters

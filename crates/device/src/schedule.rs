@@ -35,6 +35,8 @@ pub(crate) struct Schedule {
     interval: Interval,
     pub wanted: Interval,
     pub synced: bool,
+    /// A device votes from its first reading on, so that no command rests on devices that have yet to report.
+    pub has_read: bool,
 }
 
 impl Schedule {
@@ -42,7 +44,16 @@ impl Schedule {
         let interval = Interval::Ms200;
         let next_ms = now.0.div_ceil(1000);
         let unused_from_ms = now.0 / 1000 + BLIND_AFTER_BOOT_MS;
-        Self { offset_us: 0, next_ms, unused_from_ms, phase_ms: 0, interval, wanted: interval, synced: false }
+        Self {
+            offset_us: 0,
+            next_ms,
+            unused_from_ms,
+            phase_ms: 0,
+            interval,
+            wanted: interval,
+            synced: false,
+            has_read: false,
+        }
     }
 
     #[inline]

@@ -21,11 +21,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if self.orders.order.is_overruled && values.state.mode() == Mode::Following {
             values.state = values.state.with_mode(Mode::Overruling);
         }
-        if slot.leads && self.votes(now) {
+        // Just after a boot, or after the clock was set back, the slot may have a reading.
+        let is_unused = self.schedule.is_unused(slot);
+        self.schedule.has_read |= is_unused;
+        if slot.leads && self.schedule.has_read && self.votes(now) {
             self.vote(Window::of_ms(slot.time_ms), values.frequency_mhz, host);
         }
-        // Just after a boot, or after the clock was set back, the slot may have a reading.
-        if !self.schedule.is_unused(slot) {
+        if !is_unused {
             return;
         }
         if self.backlog.is_full() {
