@@ -90,3 +90,11 @@ The p99 of lag at the devices, in ms, from the model's estimates for 40,000 mete
 | 40 ms, 2 mHz | 44 | 80 | 81 | 73 (18) | 89 (25) | 83 (24) |
 
 The aim was 75, with room for the servers' own time. A swing now costs about twice the deliveries.
+
+## What is left, as of 0.3.0
+
+- **The small step of `coarse` got slower.** Its edge at 7.07 s took 55 to 57 ms at cec8fff, and 66 to 68 from 278acd8 on. We blamed the sorting of rows, and were wrong: without it the edge took 67.
+  That leaves c9d12e8, 62af4e6 and 17847f2. The first is likeliest, since it calls a coarse meter frozen later, and this step comes a second after a tenth of them stick.
+  It fixed a false activation, so it stays.
+- **The audit's `half-heard` is late**, at 115 to 131 ms on one edge of nine. 39% of its meters stick while one controller is restarting and half of the feeders are unheard.
+  Probably they then have no past to be held against. The old estimator took any meter that repeats for frozen, which is why it passed this and failed on coarse meters.
