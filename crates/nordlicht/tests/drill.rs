@@ -5,9 +5,8 @@ mod common;
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard};
 
-use common::eventually;
+use common::{eventually, permit};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
@@ -16,12 +15,6 @@ const CLUSTER: &str = "seed = 1\nduration_s = 7\n\
     [cluster]\ngateways = 3\naggregators = 2\ncontrollers = 2\nrelays = 2\ncoordinators = 3\n\
     [fleet]\ndevices = 900\nfeeders = 6\nregions = 2\n\
     [[grid]]\nat = 1.0\nuntil = 5.0\nhz = 49.75\n";
-
-/// One cluster at a time is what two cores can carry.
-fn turn() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
-}
 
 fn nordlicht(folder: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_nordlicht"));
@@ -88,7 +81,7 @@ fn play(faults: &[String]) -> Vec<Value> {
 }
 
 fn play_in(folder: tempfile::TempDir) -> Vec<Value> {
-    let _turn = turn();
+    let _permit = permit();
     let output = nordlicht(folder.path(), "drill s.toml --out out").output().unwrap();
     assert!(!folder.path().join("out/cluster").exists());
     assert_safe_and_live(folder.path(), &output)
@@ -114,7 +107,7 @@ fn a_fleet_with_scattered_ids_real_meters_and_an_island_is_served() {
         meters = [{ share = 0.9, step_mhz = 10, bias_mhz = 10 }, { share = 0.1, average_ms = 200 }]";
     let island = "[[grid]]\nat = 2.0\nuntil = 4.0\nhz = 50.3\nfeeders = [5]\n";
     fs::write(folder.path().join("s.toml"), CLUSTER.replace("[fleet]", fleet) + island).unwrap();
-    let _turn = turn();
+    let _permit = permit();
     assert_safe_and_live(
         folder.path(),
         &nordlicht(folder.path(), "drill s.toml --out out").output().unwrap(),
@@ -155,7 +148,7 @@ fn a_site_is_cut_off_and_then_loses_power() {
 
 #[test]
 fn the_past_of_a_site_that_stays_dead_is_copied_again() {
-    let (_turn, folder) = (turn(), in_three_sites("[[fault]]\nat = 1\ndo = 'kill'\nnode = 'site:1'\n"));
+    let (_permit, folder) = (permit(), in_three_sites("[[fault]]\nat = 1\ndo = 'kill'\nnode = 'site:1'\n"));
     let (folder, path) = (folder.path(), folder.path().join("s.toml"));
     let history = "history = { hours = 1, every_s = 30 }\nrepair_after_s = 1\n";
     fs::write(&path, history.to_owned() + &fs::read_to_string(&path).unwrap()).unwrap();
@@ -195,7 +188,7 @@ fn faults_overlap_and_find_their_nodes_without_an_aggregator() {
 
 #[test]
 fn a_host_loses_power_and_rejoins() {
-    let _turn = turn();
+    let _permit = permit();
     let folder = scenario(&fault(2.0, 5.0, "do = 'kill'; node = 'gateway:2'; outside = true"));
     let (folder, path) = (folder.path(), folder.path().join("s.toml"));
     let history = "history = { hours = 0.1, every_s = 5 }\n";
@@ -227,7 +220,7 @@ fn a_host_loses_power_and_rejoins() {
 
 #[test]
 fn no_process_outlives_a_drill_that_is_interrupted_or_killed() {
-    let (_turn, folder) = (turn(), scenario(&fault(0.0, 6.0, "do = 'pause'; node = 'relay:0'")));
+    let (_permit, folder) = (permit(), scenario(&fault(0.0, 6.0, "do = 'pause'; node = 'relay:0'")));
     for (signal, code) in [(Signal::SIGINT, Some(130)), (Signal::SIGKILL, None)] {
         let mut drill = Running::start(folder.path(), &format!("drill s.toml --out {signal}"));
         wait_for_line(&folder.path().join(signal.as_str()).join("logs/drill.log"), "pause relay:0");
@@ -258,7 +251,7 @@ fn bad_input_exits_with_2_and_touches_nothing() {
 
 #[test]
 fn up_stops_on_ctrl_c_and_resumes_with_a_higher_epoch() {
-    let (_turn, folder) = (turn(), tempfile::tempdir().unwrap());
+    let (_permit, folder) = (permit(), tempfile::tempdir().unwrap());
     let controlled_epoch = || {
         let status: Value = serde_json::from_slice(
             &nordlicht(folder.path(), "status --dir d --json").output().unwrap().stdout,

@@ -2,19 +2,21 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use nordlicht_aggregator::client::Client;
+use nordlicht_aggregator::client::{Client, Scope};
 use nordlicht_core::NodeId;
+use nordlicht_wire::Window;
 use serde_json::Value;
 use tempfile::TempDir;
 
 pub use crate::common::eventually;
+use crate::common::{Permit, permit};
 
 pub const DEVICES: u32 = 600;
 const DEADLINE: Duration = Duration::from_secs(60);
@@ -46,8 +48,7 @@ pub struct Cluster {
     _up: Running,
     dir: PathBuf,
     _folder: TempDir,
-    /// One cluster at a time, since two cores can't carry more.
-    _turn: MutexGuard<'static, ()>,
+    _permit: Permit,
 }
 
 impl Cluster {
@@ -66,8 +67,7 @@ impl Cluster {
 
     /// `line` gives the subcommand, which runs in the folder.
     fn of(line: impl FnOnce(&Path) -> String) -> Self {
-        static TURN: Mutex<()> = Mutex::new(());
-        let (turn, folder) = (TURN.lock().unwrap_or_else(PoisonError::into_inner), TempDir::new().unwrap());
+        let (permit, folder) = (permit(), TempDir::new().unwrap());
         let (mut up, line) = (nordlicht(), line(folder.path()));
         let up =
             Running(up.args(line.split(' ')).current_dir(&folder).stdout(Stdio::null()).spawn().unwrap());
@@ -80,7 +80,18 @@ impl Cluster {
                 (well && status.one_copy.is_empty()).then_some(())
             });
         }
-        Self { client, _up: up, dir, _folder: folder, _turn: turn }
+        Self { client, _up: up, dir, _folder: folder, _permit: permit }
+    }
+
+    /// The first `count` windows in a row, from `from` on, in which every device is counted.
+    pub fn await_whole(&self, from: Window, count: u64) -> Range<Window> {
+        eventually("whole windows in a row", || {
+            let all = self.client.windows(Scope::Regions, &[], from..Window::NEVER).ok()?;
+            let windows: Vec<_> = all.chunk_by(|a, b| a.window() == b.window()).collect();
+            let mut runs = windows.split(|regions| regions.iter().any(|it| it.coverage < 1.0));
+            let first = runs.find(|run| run.len() as u64 >= count)?[0][0].window();
+            Some(first..first.plus(count))
+        })
     }
 
     pub fn dir(&self) -> &Path {

@@ -27,10 +27,10 @@ fn saved(cluster: &Cluster, windows: &Range<Window>) -> Option<usize> {
         .sum()
 }
 
-/// Five windows to come, once all their readings are saved.
+/// Five windows to come, once all their readings are saved. A device that is held up skips a window.
 fn fresh_windows(cluster: &Cluster) -> (Range<Window>, usize) {
     let now = Window::of_ms(eventually("the time", || cluster.client.nodes().ok()).time);
-    let (windows, all) = (now..now.plus(5), 5 * DEVICES as usize / 25);
+    let (windows, all) = (cluster.await_whole(now, 5), 5 * DEVICES as usize / 25);
     eventually("their readings", || saved(cluster, &windows).filter(|count| *count == all));
     (windows, all)
 }

@@ -1,7 +1,7 @@
 //! What operators see of the loop: who follows, a frequency that they can trust, and megawatts.
 
 use nordlicht_aggregator::client::Scope;
-use nordlicht_aggregator::reply::{Aggregate, Region};
+use nordlicht_aggregator::reply::{Aggregate, Command, Region};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 
@@ -56,20 +56,24 @@ fn stuck_meters_move_no_median_an_island_is_named_and_a_region_that_does_not_fol
     metric("nordlicht_region_not_following{region=\"3\"} 0\n");
 }
 
-/// Windows of 200 ms whose readings and headroom are nearly all in, from `from_ms` on.
+/// The windows of 200 ms whose readings and headroom are all in, from `from_ms` on.
+fn whole_windows(cluster: &Cluster, from_ms: u64) -> Option<Vec<Aggregate>> {
+    let mut windows =
+        cluster.client.windows(Scope::Regions, &[0], Window::of_ms(from_ms)..Window::NEVER).ok()?;
+    windows.retain(|it| it.coverage == 1.0 && it.headroom_coverage == Some(1.0) && it.following == Some(1.0));
+    Some(windows)
+}
+
 fn await_windows(cluster: &Cluster, from_ms: u64, count: usize) -> Vec<Aggregate> {
-    eventually("whole windows", || {
-        let mut windows =
-            cluster.client.windows(Scope::Regions, &[0], Window::of_ms(from_ms)..Window::NEVER).ok()?;
-        windows.retain(|it| {
-            it.coverage == 1.0 && it.headroom_coverage == Some(1.0) && it.following == Some(1.0)
-        });
-        Some(windows.get(..count)?.to_vec())
-    })
+    eventually("whole windows", || Some(whole_windows(cluster, from_ms)?.get(..count)?.to_vec()))
+}
+
+fn commands_since(cluster: &Cluster, from_ms: u64) -> Option<Vec<Command>> {
+    Some(cluster.client.command_pages(Window::of_ms(from_ms)..Window::NEVER).next()?.ok()?.commands)
 }
 
 fn now_ms(cluster: &Cluster) -> u64 {
-    cluster.client.nodes().unwrap().time
+    eventually("the time", || cluster.client.nodes().ok()).time
 }
 
 fn mean_power_w(windows: &[Aggregate]) -> f64 {
@@ -80,44 +84,60 @@ fn is_near(value: f64, expected: f64, share: f64) -> bool {
     (value / expected - 1.0).abs() <= share
 }
 
+/// Three seconds in which next to nothing is delivered. Devices boot into their safe default, and chargers take
+/// several seconds to come back from it.
+fn await_calm(cluster: &Cluster) -> Vec<Aggregate> {
+    let is_calm = |it: &Aggregate| it.delivered_w.unwrap().abs() <= it.reserve_up_w.unwrap() / 200.0;
+    eventually("a calm fleet", || {
+        let windows = whole_windows(cluster, now_ms(cluster) - 20_000)?;
+        Some(windows.last_chunk::<15>()?.to_vec()).filter(|last| last.iter().all(is_calm))
+    })
+}
+
 /// The saved readings are the witness: what the fleet gives is how far their sum has moved.
 #[test]
 fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeover() {
     let cluster = Cluster::playing(&format!(
         r#"{CLUSTER}fleet = {{ devices = 2000, feeders = 4, regions = 1, links = "ideal", {METERS} }}"#
     ));
-    let (start_ms, calm) = (now_ms(&cluster), await_windows(&cluster, now_ms(&cluster), 10));
-    let (calm_w, up_w, down_w) =
-        (mean_power_w(&calm), calm[0].reserve_up_w.unwrap(), calm[0].reserve_down_w.unwrap());
+    let calm = await_calm(&cluster);
+    let (start_ms, calm_w) = (now_ms(&cluster), mean_power_w(&calm));
+    let (up_w, down_w) = (calm[0].reserve_up_w.unwrap(), calm[0].reserve_down_w.unwrap());
+    let baseline_w = |window: &Aggregate| window.power_w + window.delivered_w.unwrap();
     let await_given = |what: &str, expected_w: f64, share: f64| {
         eventually(what, || {
             let windows = await_windows(&cluster, now_ms(&cluster), 5);
-            let given_w = calm_w - mean_power_w(&windows);
-            let delivered_w = windows.iter().filter_map(|window| window.delivered_w).sum::<f64>() / 5.0;
-            is_near(given_w, expected_w, share)
-                .then(|| assert!(is_near(delivered_w, given_w, 0.05), "{delivered_w} of {given_w} W"))
+            // Delivery follows the readings to the watt, in a transient too.
+            for window in &windows {
+                assert!((baseline_w(window) - baseline_w(&calm[0])).abs() <= 1.0, "{window:?} {:?}", calm[0]);
+            }
+            is_near(calm_w - mean_power_w(&windows), expected_w, share).then_some(())
         })
     };
 
-    assert!(
-        cluster
-            .refused(&format!("dispatch 0 --mw {} --for-s 60", 1.02 * up_w / 1e6))
-            .contains("beyond the reserve")
-    );
+    let await_refusal = |line: &str, cause: &str| {
+        eventually(cause, || cluster.refused(line).contains(cause).then_some(()));
+    };
+    await_refusal(&format!("dispatch 0 --mw {} --for-s 60", 1.02 * up_w / 1e6), "beyond the reserve");
     assert!(cluster.refused("dispatch all --mw 0.01 --for-s 60").contains("for one region"));
-    assert!(cluster.refused("dispatch 0 --mw 0.01 --for-s 5 --ramp-s 6").contains("doesn't fit"));
+    await_refusal("dispatch 0 --mw 0.01 --for-s 5 --ramp-s 6", "doesn't fit");
     for power_w in [up_w / 5.0, -down_w / 5.0] {
-        cluster.run(&format!("dispatch 0 --mw {} --for-s 600", power_w / 1e6));
+        // It is refused in a window for which too few devices were heard.
+        let line = format!("dispatch 0 --mw {} --for-s 600", power_w / 1e6);
+        eventually(&line, || cluster.try_run(&line).status.success().then_some(()));
         await_given("the dispatch", power_w, 0.05);
     }
     await_status(&cluster, "Region 0: dispatch of -0.");
-    let before = await_region(&cluster, 0, "a holder", |region| {
-        region.controller.is_some() && region.activation.is_some()
+    // While it converges, the offset moves by nearly 5% in each window, under any holder.
+    let before = eventually("a settled offset", || {
+        let commands = commands_since(&cluster, now_ms(&cluster) - 2000)?;
+        let last = commands.last()?;
+        let is_settled = commands.iter().all(|command| is_near(command.dispatch, last.dispatch, 0.015));
+        (is_settled && commands.len() >= 5).then(|| last.clone())
     });
-    let paused = cluster.pause(Role::Controller.node(before.controller.unwrap()));
+    let paused = cluster.pause(Role::Controller.node(before.controller));
     let (last, first) = eventually("a successor's command", || {
-        let commands =
-            cluster.client.command_pages(before.window.window()..Window::NEVER).next()?.ok()?.commands;
+        let commands = commands_since(&cluster, before.time)?;
         let place = commands.iter().position(|command| command.epoch > before.epoch)?;
         Some((commands[..place].last()?.dispatch, commands[place].dispatch))
     });
@@ -148,14 +168,10 @@ fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeo
     cluster.run("default-limit --w-per-device 4 --force");
     let limited = await_region(&cluster, 0, "limits", |region| region.limited_feeders.len() == 4);
     await_status(&cluster, "Region 0: LIMITED feeders 0 told ");
-    let commands = cluster
-        .client
-        .command_pages(limited.window.window()..Window::NEVER)
-        .next()
-        .unwrap()
-        .unwrap()
-        .commands;
-    assert!(commands.iter().any(|command| command.limits == limited.limited_feeders));
+    eventually("the limits in the log of commands", || {
+        let commands = commands_since(&cluster, limited.window.window_start - 2000)?;
+        commands.iter().any(|command| command.limits == limited.limited_feeders).then_some(())
+    });
     let reserve = await_windows(&cluster, now_ms(&cluster), 1)[0];
     assert!(
         reserve.reserve_up_w.unwrap() + reserve.reserve_down_w.unwrap() < (up_w + down_w) / 4.0,

@@ -44,9 +44,8 @@ fn windows_equal_the_readings_on_every_aggregator_through_restarts_and_moves() {
         assert!(status["regions"][0][field].is_number(), "{field}");
     }
 
-    let whole =
-        eventually("every device", || Some(cluster.client.feeders().ok()?[0]).filter(|f| f.coverage == 1.0));
-    let range = whole.window()..whole.window().plus(10);
+    let range =
+        cluster.await_whole(Window::of_ms(status["regions"][0]["window_start"].as_u64().unwrap()), 10);
     let windows = whole_windows(&cluster.client.only(0), &range);
     assert_eq!(whole_windows(&cluster.client.only(1), &range), windows);
     assert_readings_add_up(&cluster.client, &windows, &range);

@@ -6,7 +6,7 @@ use nordlicht_aggregator::reply::Basis;
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 
-use crate::cluster::{Cluster, Files, eventually, turn};
+use crate::cluster::{Cluster, Files, eventually, permit};
 
 /// A copy is known by being over 2 s younger than what is in it.
 const AGEING: Duration = Duration::from_millis(2100);
@@ -26,7 +26,7 @@ fn assert_starts_stopped(cluster: &mut Cluster) {
 
 #[test]
 fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
-    let (_turn, mut cluster) = (turn(), Cluster::with_devices());
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
     cluster.run("default-limit --w-per-device 3000");
     let coordinators = [0, 1, 2].map(|index| Role::Coordinator.node(index));
     let leader = cluster.leader();

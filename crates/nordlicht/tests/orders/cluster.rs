@@ -5,7 +5,6 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -19,16 +18,10 @@ use nordlicht_simulator::protocol::Order;
 use serde_json::Value;
 use tempfile::TempDir;
 
-pub use crate::common::eventually;
+pub use crate::common::{eventually, permit};
 
 const FLEET: &str = "seed = 1\nduration_s = 60\n[cluster]\ngateways = 2\naggregators = 2\ncontrollers = 2\n\
                      relays = 2\ncoordinators = 3\n[fleet]\ndevices = 600\nfeeders = 4\nregions = 2\n";
-
-/// One test at a time, since two cores can't carry more.
-pub fn turn() -> MutexGuard<'static, ()> {
-    static TURN: Mutex<()> = Mutex::new(());
-    TURN.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 struct Process(Child);
 

@@ -3,11 +3,11 @@
 use nordlicht_core::{NodeState, Role};
 use nordlicht_runtime::{ClusterDir, free_port};
 
-use crate::cluster::{Cluster, eventually, spec, turn};
+use crate::cluster::{Cluster, eventually, permit, spec};
 
 #[test]
 fn a_revoked_device_stays_out_until_it_is_reinstated_by_name() {
-    let (_turn, cluster) = (turn(), Cluster::start(&spec()));
+    let (_permit, cluster) = (permit(), Cluster::start(&spec()));
     let master_list = "7000,0,,\n7001,1,,";
     cluster.run(cluster.enrol(master_list));
     cluster.run(cluster.enrol("7000,,,revoke"));
@@ -26,7 +26,7 @@ fn a_revoked_device_stays_out_until_it_is_reinstated_by_name() {
 
 #[test]
 fn implausible_orders_need_force() {
-    let (_turn, cluster) = (turn(), Cluster::with_devices());
+    let (_permit, cluster) = (permit(), Cluster::with_devices());
     let orders = [
         ("default-limit --w-per-device 4", "limits are in watts"),
         ("default-limit --w-per-device 4000000", "no limit at all"),
@@ -51,7 +51,7 @@ fn implausible_orders_need_force() {
 
 #[test]
 fn a_readdressed_node_is_down_until_the_map_has_its_addresses() {
-    let (_turn, mut cluster) = (turn(), Cluster::start(&spec()));
+    let (_permit, mut cluster) = (permit(), Cluster::start(&spec()));
     let [relay, controller] = [Role::Relay.node(0), Role::Controller.node(0)];
     let old = [
         cluster.dir.spec.node(relay).unwrap().public.unwrap(),

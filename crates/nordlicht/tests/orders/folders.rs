@@ -4,7 +4,7 @@ use std::path::Path;
 
 use nordlicht_core::{NodeId, Role};
 
-use crate::cluster::{Cluster, Files, eventually, files_in, spec, turn};
+use crate::cluster::{Cluster, Files, eventually, files_in, permit, spec};
 
 fn released(node: NodeId) -> Files {
     let folder = format!("tests/releases/0.2.1/{}-{}", node.role.name(), node.index);
@@ -26,7 +26,7 @@ fn assert_refused(cluster: &mut Cluster, node: NodeId, files: &Files, cause: &st
 
 #[test]
 fn folders_of_another_cluster_node_or_role_are_refused_and_left_alone() {
-    let (_turn, mut trial) = (turn(), Cluster::start(&spec()));
+    let (_permit, mut trial) = (permit(), Cluster::start(&spec()));
     trial.run("setpoint all --activation -1 --for-s 3600");
     trial.kill_all();
     let mut cluster = Cluster::start(&spec());
@@ -58,7 +58,7 @@ fn folders_of_another_cluster_node_or_role_are_refused_and_left_alone() {
 
 #[test]
 fn a_released_strangers_log_is_refused_after_a_blackout_too() {
-    let (_turn, mut cluster) = (turn(), Cluster::start(&spec()));
+    let (_permit, mut cluster) = (permit(), Cluster::start(&spec()));
     cluster.run("emergency-stop");
     cluster.kill_all();
     let [stranger, emptied, whole] = [0, 1, 2].map(|index| Role::Coordinator.node(index));
@@ -74,7 +74,7 @@ fn a_released_strangers_log_is_refused_after_a_blackout_too() {
 
 #[test]
 fn the_log_of_an_earlier_cluster_with_the_same_keys_is_refused() {
-    let (_turn, mut cluster) = (turn(), Cluster::start(&spec()));
+    let (_permit, mut cluster) = (permit(), Cluster::start(&spec()));
     cluster.run("setpoint all --activation -1 --for-s 3600");
     let coordinator = cluster.leader();
     cluster.kill_all();

@@ -11,7 +11,7 @@ use nordlicht_aggregator::reply::{Basis, Command, Done};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 
-use crate::cluster::{Cluster, eventually, spec, turn};
+use crate::cluster::{Cluster, eventually, permit, spec};
 
 /// How far a controller's cluster time may be ahead of this machine's wall clock.
 const CLOCK_ERROR_MS: u64 = 50;
@@ -31,7 +31,7 @@ fn commands_since(client: &Client, ms: u64) -> Vec<Command> {
 /// `TRIES` sets how often.
 #[test]
 fn a_standby_that_slept_through_the_stop_does_not_undo_it() {
-    let (_turn, mut cluster) = (turn(), Cluster::with_devices());
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
     let client = cluster.client();
     for round in 0..std::env::var("TRIES").map_or(2, |tries| tries.parse().unwrap()) {
         let (leader, [sleeper, other]) =
@@ -77,7 +77,7 @@ fn status_of(mut stream: TcpStream, patience: Duration) -> Option<u16> {
 
 #[test]
 fn a_resume_at_a_stalled_aggregator_does_not_lift_a_later_stop() {
-    let (_turn, cluster) = (turn(), Cluster::start(&spec()));
+    let (_permit, cluster) = (permit(), Cluster::start(&spec()));
     let (client, token, stalled) =
         (cluster.client(), cluster.run("token --role operator"), Role::Aggregator.node(0));
     let stop = || client.only(1).post::<Done>("/v1/emergency-stop", "application/json", b"").unwrap();
@@ -108,7 +108,7 @@ struct Call {
 /// `ROUNDS` sets how many faults there are.
 #[test]
 fn the_history_of_clients_under_faults_is_linearizable() {
-    let (_turn, mut cluster) = (turn(), Cluster::with_devices());
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
     let (client, token, began) = (cluster.client(), cluster.run("token --role operator"), wall_ms());
     let (next, done) = (AtomicU32::new(1), AtomicBool::new(false));
     let give_orders = |number: usize| {

@@ -6,11 +6,11 @@ use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
 use nordlicht_aggregator::reply::{Basis, Done};
 use nordlicht_core::Role;
 
-use crate::cluster::{Cluster, eventually, spec, turn};
+use crate::cluster::{Cluster, eventually, permit, spec};
 
 #[test]
 fn it_needs_no_aggregator() {
-    let (_turn, mut cluster) = (turn(), Cluster::with_devices());
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
     let aggregators = [0, 1].map(|index| Role::Aggregator.node(index));
     aggregators.iter().for_each(|node| cluster.signal(*node, SIGSTOP));
     cluster.run("emergency-stop");
@@ -31,7 +31,7 @@ fn it_needs_no_aggregator() {
 
 #[test]
 fn orders_work_in_every_step_of_a_rotation_of_tokens_and_certificates() {
-    let (_turn, mut spec) = (turn(), spec());
+    let (_permit, mut spec) = (permit(), spec());
     // Only an aggregator that listens beyond loopback uses TLS.
     for node in spec.nodes.iter_mut().filter(|node| node.id.role == Role::Aggregator) {
         node.listen = node.public.map(|public| ([0, 0, 0, 0], public.port()).into());
@@ -61,7 +61,7 @@ fn orders_work_in_every_step_of_a_rotation_of_tokens_and_certificates() {
 
 #[test]
 fn a_stream_of_other_orders_does_not_keep_it_out() {
-    let (_turn, cluster, done) = (turn(), Cluster::start(&spec()), AtomicBool::new(false));
+    let (_permit, cluster, done) = (permit(), Cluster::start(&spec()), AtomicBool::new(false));
     let (client, given) = (cluster.client(), AtomicU32::new(0));
     let post = |path| client.post::<Done>(path, "application/json", b"");
     let stops: Vec<_> = std::thread::scope(|threads| {

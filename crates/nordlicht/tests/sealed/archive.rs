@@ -47,7 +47,7 @@ fn is_followed(status: &Status) -> bool {
 #[test]
 #[ignore = "needs an object store"]
 fn readings_move_to_the_archive_once_it_answers_and_outlive_every_disk() {
-    let _turn = cluster::turn();
+    let _permit = cluster::permit();
     let (is_open, url) = gate();
     let mut cluster = with_old_data(&ClusterSpec {
         archive: Some(ArchiveConfig { url, region: None, after_s: 0 }),

@@ -6,7 +6,7 @@ use crate::*;
 
 #[test]
 fn old_logs_are_sealed_whole_through_power_cuts() {
-    let _turn = cluster::turn();
+    let _permit = cluster::permit();
     let mut cluster = with_old_data(&spec());
     // Each life ends a little later in the work than the one before.
     for stage in [".sealed", ".trimmed"] {
@@ -35,7 +35,7 @@ fn old_logs_are_sealed_whole_through_power_cuts() {
 
 #[test]
 fn retention_deletes_sealed_files_beyond_the_size_limit() {
-    let _turn = cluster::turn();
+    let _permit = cluster::permit();
     let retention = nordlicht_runtime::Retention { readings_bytes: Some(1), ..Default::default() };
     let mut cluster = with_old_data(&ClusterSpec { retention, ..spec() });
     cluster.start_all();
@@ -48,7 +48,7 @@ fn retention_deletes_sealed_files_beyond_the_size_limit() {
 #[test]
 fn a_page_that_lacks_a_damaged_sealed_block_is_stale() {
     use nordlicht_aggregator::reply::ReadingPage;
-    let _turn = cluster::turn();
+    let _permit = cluster::permit();
     let mut cluster = with_old_data(&spec());
     cluster.start_all();
     await_sealing(&cluster);
