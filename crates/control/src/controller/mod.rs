@@ -6,7 +6,7 @@ pub(crate) mod driver;
 mod fitness;
 pub mod limits;
 mod logbook;
-mod pace;
+pub mod pace;
 mod region;
 mod relays;
 
