@@ -253,6 +253,7 @@ class Device:
         self.sampled_window = self.next_window = self.answered_sent = 0
         self.credit, self.acked, self.is_refused = 1, now, False
         self.frequency_mhz = self.voted_mhz = 50_000
+        self.has_read = False
         self.headroom: tuple[int, int, int] | None = None
         self.headroom_sent = now
 
@@ -423,10 +424,10 @@ class Device:
         if self.command:
             self.overruled = self.command.is_contradicted(self.frequency_mhz)
         if self.window >= self.next_window:
-            self.next_window = self.window + 1
+            self.next_window, self.has_read = self.window + 1, True
             self.take_reading(now, seat)
             self.retry(now, seat)
-        if self.rank < (self.command.quota if self.command else 16):
+        if self.has_read and self.rank < (self.command.quota if self.command else 16):
             is_news, self.voted_mhz = abs(self.frequency_mhz - self.voted_mhz) >= 25, self.frequency_mhz
             vote = self.window.to_bytes(5, "little") + self.frequency_mhz.to_bytes(2, "little")
             self.send(seal(self.control_key, self.counted(VOTE + is_news, seat), vote), self.relays[seat.index % 2])

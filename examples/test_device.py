@@ -91,6 +91,12 @@ class Vectors(unittest.TestCase):
         self.assertEqual(self.events[-1], {"event": "acked", "time": 1_800_000_000_048, "verdict": "saved"})
         self.assertEqual(self.device.credit, 4)
 
+    def test_it_votes_only_from_its_first_reading_on(self) -> None:
+        self.device.next_window = 9_000_000_001
+        for window, votes in enumerate([0, 1]):
+            self.device.tick(SECOND + (48 + 200 * window) * MS)
+            self.assertEqual(sum(datagram[0] & 0xFE == 0xC0 for datagram, _ in self.sent), votes)
+
     def test_only_a_reading_that_an_ack_has_overtaken_is_sent_again(self) -> None:
         def sent_for(windows: range) -> int:
             for window in windows:

@@ -46,8 +46,17 @@ first slot that no earlier boot could have used, 600 ms later. After a fleet's r
 knew slots that give a sample and no reading, for a clock that is set back, so a boot now uses those too. The first version also voted in those slots, and every drill failed at once with `held_past_lease`: commands came before any reading. A device now votes from its first reading on, as before. A clock that is set back resumes if the next
 sample is over 400 ms away, where it was 1 s. Below that the check can still be up to 200 ms late.
 
-## The threshold is tight for the coarsest meters
+The flag that holds those votes back stays, and the protocol now states the rule. Letting the judge count votes would have changed the simulator, the record and the audit, to
+gain 600 ms after a boot of a whole region.
 
-About one seed in 300 fails with "keeps dropping a response that is right" (309, 504, 764, 1458, 1542, 5017). We traced none to the sample. All stop
-at 49.750 Hz, and 309 has meters with steps of 100 mHz and 5 mHz of noise. Such a meter reads 49.800 half of the time there, which contradicts an estimate of 49.749. A wider threshold
-would let the same meter push the wrong way beyond the 100 mHz that the promise allows, so the device errs towards doing nothing. The seeds' check is unchanged, and still fails them.
+## Seeds in which a device dropped a right response
+
+About one seed in 300 failed with "keeps dropping a response that is right" (309, 504, 764, 1458, 1542, 5017). We first blamed meters with steps of 100 mHz, which read
+49.800 at a true 49.750, and wrote that down without tracing it. It was wrong: a command's frequency stops at 49.800, where the law saturates, so that sample contradicts nothing.
+
+The seeds step to 49.900, and 900 ms later to 49.750. A meter that holds its value for 1 s can be one step behind throughout: it shows 50.000 against 49.900,
+and then 49.900 against 49.800. The device can't tell a held value from a quiet meter's, and does right. The check allowed the meter's delay once for both steps.
+It now asks that the response be right at every frequency that the meter may still show, and then allows 300 ms with no delay added. For quick meters it is unchanged.
+
+The threshold of 50 mHz stays. A meter that is off by `e` needs one of at least `e` to keep a right response, and at most 100 − `e` to drop a wrong one, so 50 admits
+the worst meters. The protocol now demands that accuracy, and no resolution.

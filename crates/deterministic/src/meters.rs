@@ -62,19 +62,29 @@ impl Heard {
 }
 
 impl World {
-    /// No device with an honest meter keeps dropping a response that is right. Call it at every step.
+    /// No device with an honest meter keeps dropping a response that is right at every frequency that its meter may
+    /// still show. Call it at every step.
     pub fn demand_no_needless_overruling(&mut self) {
         let now = self.network.now;
-        let asked = Law::default().activation(f64::from(self.plan.frequency_mhz(now)) / 1000.0);
-        let is_called_for = |response: i16| (0.0..=1.05).contains(&(f64::from(response) / asked));
         for home in &mut self.homes {
-            let drops = home.order(now).is_some_and(|it| it.is_overruled && is_called_for(it.response));
+            let since = now.saturating_sub(Micros::from(home.meter.kind.settling_ms()) * MS);
+            let changes = self.plan.steps.iter().map(|(at, _)| *at).filter(|at| (since..=now).contains(at));
+            let mut shown = changes.chain([since]).map(|at| self.plan.frequency_mhz(at));
+            let calls_for = |mhz: u16, response: i16| {
+                (0.0..=1.05)
+                    .contains(&(f64::from(response) / Law::default().activation(f64::from(mhz) / 1000.0)))
+            };
+            let drops = home
+                .order(now)
+                .is_some_and(|it| it.is_overruled && shown.all(|mhz| calls_for(mhz, it.response)));
             if !drops || self.network.faults.contains(&Fault::Stuck(home.feeder)) {
                 home.willing_at = now;
             }
-            let allowed = ALLOWED + Micros::from(home.meter.kind.settling_ms()) * MS;
-            self.oracle.require(now - home.willing_at <= allowed, now, || {
-                format!("device {} keeps dropping a response that is right", home.id)
+            self.oracle.require(now - home.willing_at <= ALLOWED, now, || {
+                format!(
+                    "device {} keeps dropping a response that is right, on {:?}",
+                    home.id, home.meter.kind
+                )
             });
         }
     }

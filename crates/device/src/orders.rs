@@ -5,8 +5,8 @@ use nordlicht_wire::{Command, DRIFT_PARTS, FeederId, Fence, MAX_HOLD_MS, RegionI
 use crate::DeviceTime;
 use crate::clocks::Clocks;
 
-/// A sample contradicts a command's frequency if it is more than this on the side that asks for less. A meter that
-/// reports in steps of 100 mHz can be off by as much.
+/// A sample contradicts a command's frequency if it is more than this on the side that asks for less. The protocol
+/// lets a meter be off by as much, and the two together are the 100 mHz by which a response may be wrong.
 const CONTRADICTION_MHZ: i32 = 50;
 
 /// The command in force.
