@@ -36,12 +36,13 @@ pub enum Repeats {
 
 /// What one device has used since the last commit. Only authenticated frames spend it.
 #[derive(Clone, Copy, Default)]
+#[repr(Rust, packed)]
 pub struct Quota {
     /// Old readings and duplicates, in eighths of a window, so that a device that reports faster may send more.
     pub old: u16,
     pub repeated: u16,
-    pub refusals: u8,
-    pub joined: bool,
+    /// Refusals and routes.
+    pub answers: u8,
 }
 
 /// Sorts the frames of one feeder that arrived together.
@@ -113,7 +114,7 @@ impl<'a> Admission<'a> {
             None
         };
         if let Some(verdict) = unwanted {
-            let may_answer = quota.refusals < MOST_REFUSALS;
+            let may_answer = quota.answers < MOST_REFUSALS;
             return if may_answer {
                 Some(Sort::Unwanted(verdict))
             } else {

@@ -3,9 +3,9 @@
 //! A device uses each slot once, across reboots too, as long as cluster time keeps pace with real time. After a
 //! blackout it may have resumed too soon, and a rebooted device may then date new readings into used slots. So for
 //! windows from before it saw time run steadily, a gateway acks a duplicate only if its log has that very reading.
-//! It does the same for a seat that two devices seem to share.
+//! It does the same for a seat that two devices share.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 
@@ -51,14 +51,11 @@ pub struct Suspect {
 }
 
 /// Each suspect whose slot was found in the log, and whether the log has that very reading there.
-pub fn vet(
-    reader: &Reader,
-    feeder: FeederId,
-    mut suspects: Vec<Suspect>,
-) -> io::Result<Vec<(Suspect, bool)>> {
-    let identity = |row: &Row| (row.window, row.seat, row.slot());
-    let mut saved: HashMap<_, Option<Row>> = suspects.iter().map(|it| (identity(&it.row), None)).collect();
+pub fn vet(reader: &Reader, feeder: FeederId, suspects: Vec<Suspect>) -> io::Result<Vec<(Suspect, bool)>> {
+    let identity = |row: &Row| (row.window, row.slot(), row.seat);
     let windows: BTreeSet<Window> = suspects.iter().map(|it| it.row.window).collect();
+    let mut findings: Vec<_> = suspects.into_iter().map(|suspect| (suspect, None)).collect();
+    findings.sort_unstable_by_key(|(it, _)| identity(&it.row));
     let (windows, mut rows, mut budget) = (Vec::from_iter(windows), Vec::new(), MOST_BYTES);
     for run in windows.chunk_by(|a, b| a.plus(1) == *b) {
         let page = reader.scan(&[feeder], run[0]..run[run.len() - 1].plus(1), 0, budget)?;
@@ -66,15 +63,22 @@ pub fn vet(
             budget = budget.saturating_sub(block.bytes().len());
             // A block that doesn't decode vouches for nothing.
             block.rows(&mut rows).ok();
-            for row in rows.drain(..) {
-                saved.entry(identity(&row)).and_modify(|saved| *saved = Some(row));
+            let (Some(first), Some(last)) = (rows.first(), rows.last()) else { continue };
+            let from = findings.partition_point(|(it, _)| it.row.window < first.window);
+            for (suspect, same) in
+                findings[from..].iter_mut().take_while(|(it, _)| it.row.window <= last.window)
+            {
+                if let Ok(index) = rows.binary_search_by_key(&identity(&suspect.row), identity) {
+                    *same = Some(rows[index] == suspect.row);
+                }
             }
+            rows.clear();
         }
         if budget == 0 || page.next.is_some() {
             break;
         }
     }
     // One ack covers a seat's neighbouring slots if they come in order.
-    suspects.sort_unstable_by_key(|it| (it.row.seat, it.row.window));
-    Ok(suspects.into_iter().filter_map(|it| Some((it, saved[&identity(&it.row)]? == it.row))).collect())
+    findings.sort_unstable_by_key(|(it, _)| (it.row.seat, it.row.window));
+    Ok(findings.into_iter().filter_map(|(suspect, same)| Some((suspect, same?))).collect())
 }

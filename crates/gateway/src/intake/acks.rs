@@ -84,7 +84,7 @@ pub const fn bit(step: u64, slot: u8) -> u32 {
 
 /// Adds a reading to the last note if it fits there. A device resends its oldest readings first.
 pub fn note(notes: &mut Vec<Note>, seat: SeatId, source: u32, window: Window, slot: u8) {
-    let last = notes.last_mut().filter(|last| last.seat == seat);
+    let last = notes.last_mut().filter(|last| (last.seat, last.source) == (seat, source));
     match last.map(|last| (window.0.wrapping_sub(last.first.0), last)) {
         Some((step @ ..Ack::WINDOWS, last)) => last.slots |= bit(step, slot),
         _ => notes.push(Note { seat, source, first: window, slots: bit(0, slot) }),

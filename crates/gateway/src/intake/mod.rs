@@ -4,9 +4,11 @@ mod acks;
 mod contacts;
 mod readings;
 mod rejects;
+mod sharing;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use nordlicht_control::live::Tally;
@@ -21,6 +23,7 @@ use nordlicht_wire::{
 
 use self::acks::Note;
 use self::contacts::Contacts;
+use self::sharing::LiveFrames;
 use crate::admission::{Quota, shed};
 use crate::counters::Counters;
 use crate::crew::Hand;
@@ -44,22 +47,10 @@ struct Chair {
     quota: Quota,
     /// Its enrolment starts or ends, so each reading's window has to be checked against it.
     limited: bool,
-    sharing: Sharing,
+    live: LiveFrames,
 }
 
 const _: () = assert!(size_of::<Chair>() == 32);
-
-/// Whether two devices use this seat, as when both were flashed with one id. Each would take the other's reading
-/// for its own, so their duplicates have to be looked up in the log.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Sharing {
-    #[default]
-    NoSign,
-    /// A duplicate came too soon to be a retry. A link may have doubled it.
-    Suspected,
-    /// Two readings have been sent for one slot.
-    Proved,
-}
 
 /// Consecutive readings of one feeder in one train of datagrams.
 pub struct Run<'a> {
@@ -98,6 +89,8 @@ pub struct Desk {
     pub suspects: Vec<Suspect>,
     /// Those that turned out to be other readings.
     rivals: Vec<Note>,
+    /// The seats that two devices use.
+    shared: BTreeSet<SeatId>,
     joins: usize,
     pub headrooms: Headrooms,
     pub contacts: Contacts,
@@ -117,6 +110,7 @@ impl Desk {
             repeats,
             suspects,
             rivals,
+            shared: BTreeSet::new(),
             joins,
             headrooms: Headrooms::default(),
             contacts: Contacts::new(now),
@@ -134,8 +128,8 @@ impl Desk {
                     continue;
                 }
                 let key = master.device_key(run.first_device + step);
-                let (slots, source, quota, sharing) = Default::default();
-                self.chairs.push(Chair { key, slots, source, quota, limited, sharing });
+                let (slots, source, quota, live) = Default::default();
+                self.chairs.push(Chair { key, slots, source, quota, limited, live });
             }
         }
     }
@@ -154,14 +148,14 @@ impl Desk {
         let Some(chair) = self.chairs.get_mut(seat as usize) else {
             return shed(&mut counters.rejected_unknown_seat);
         };
-        if chair.quota.joined || chair.slots != 0 {
+        if chair.quota.answers > 0 || chair.slots != 0 {
             return shed(&mut counters.shed_joins);
         }
-        chair.quota.joined = Join::open(frame, &chair.key).is_ok();
-        if !chair.quota.joined {
+        if Join::open(frame, &chair.key).is_err() {
             self.contacts.on_refused(seat, Cause::WrongKey);
             return shed(&mut counters.rejected_forged);
         }
+        chair.quota.answers = 1;
         Some(chair.key)
     }
 

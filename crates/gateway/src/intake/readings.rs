@@ -5,7 +5,7 @@ use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_wire::{Ack, Reading, ReadingHead, Window};
 
 use super::acks::{bit, note};
-use super::{Context, Desk, LOOK_AHEAD, Run, Sharing, row};
+use super::{Context, Desk, LOOK_AHEAD, Run, row};
 use crate::admission::{Admission, Sort};
 use crate::ledger::{Bit, Ledger};
 
@@ -85,8 +85,8 @@ impl Desk {
             let found = context.ledger.bit(window, slot, seat);
             let held = found.as_ref().is_some_and(Bit::is_set);
             let Some(sort) = admission.sort(&head, held, &chair.quota, &chair.limited, counters) else {
-                if held && admission.is_live(&head) {
-                    chair.sharing = chair.sharing.max(Sharing::Suspected);
+                if held && slot == 0 && admission.is_live(&head) && chair.live.has_rival_of(window, frame) {
+                    self.check_rival(seat, frame);
                 }
                 continue;
             };
@@ -107,7 +107,8 @@ impl Desk {
             };
             self.rows.push(row(&head, values));
             match window.0.wrapping_sub(self.first.0) {
-                step @ ..Ack::WINDOWS => {
+                // Each of two devices on one seat must get the acks of its own readings.
+                step @ ..Ack::WINDOWS if self.shared.is_empty() || !self.shared.contains(&seat) => {
                     (chair.slots, chair.source) = (chair.slots | bit(step, slot), source)
                 }
                 _ => note(&mut self.late, seat, source, window, slot),
@@ -117,6 +118,9 @@ impl Desk {
                 context.hand.credit_spent += 1;
             } else {
                 tally.add(&head, &values);
+                if slot == 0 {
+                    chair.live.note(window, frame);
+                }
             }
         }
         if !genuine {

@@ -1,16 +1,13 @@
 //! Answers to authenticated readings that are not new, or can't count.
 
 use nordlicht_core::message::query::Cause;
-use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict};
+use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, SeatId, Values, Verdict};
 
 use super::acks::{bit, note};
-use super::{Chair, Context, Desk, Sharing, row};
+use super::{Context, Desk, row};
 use crate::admission::{MOST_REFUSALS, Repeats, Sort};
 use crate::counters::Counters;
 use crate::vetting::Suspect;
-
-/// For each commit, on mere suspicion. A flood of replays makes every seat suspect.
-const MOST_CHECKS: usize = 8;
 
 impl Desk {
     /// The few duplicates that lost acks cause are answered even in a hurry, so that a quiet feeder doesn't pay for a
@@ -41,16 +38,21 @@ impl Desk {
         }
     }
 
+    /// Takes a frame for a live slot that another frame has filled.
+    #[cold]
+    pub(super) fn check_rival(&mut self, seat: SeatId, frame: &[u8; Reading::LEN]) {
+        if !self.shared.contains(&seat)
+            && Reading::open_values(frame, &self.chairs[seat as usize].key).is_ok()
+        {
+            self.shared.insert(seat);
+        }
+    }
+
     fn repeat(&mut self, head: &ReadingHead, values: Values, source: u32, context: &mut Context<'_>) {
-        let Chair { quota, sharing, .. } = &mut self.chairs[head.seat.index as usize];
+        let quota = &mut self.chairs[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
         context.hand.credit_spent += 1;
-        let is_checked = match sharing {
-            Sharing::NoSign => false,
-            Sharing::Suspected => self.suspects.len() < MOST_CHECKS,
-            Sharing::Proved => true,
-        };
-        if !is_checked && context.trust.covers_held(head.window()) {
+        if context.trust.covers_held(head.window()) && !self.shared.contains(&head.seat.index) {
             context.hand.counters.duplicates_accepted += 1;
             note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
         } else {
@@ -67,10 +69,7 @@ impl Desk {
             (&mut self.rivals, &mut counters.refused_slot_taken)
         };
         // A desk that was opened since may have no seats yet.
-        if let Some(chair) = self.chairs.get_mut(row.seat as usize) {
-            if chair.sharing == Sharing::Suspected {
-                chair.sharing = if same { Sharing::NoSign } else { Sharing::Proved };
-            }
+        if (row.seat as usize) < self.chairs.len() {
             note(notes, row.seat, source, row.window, row.slot());
             *counter += 1;
         }
@@ -93,8 +92,8 @@ impl Desk {
         *counter += 1;
         self.contacts.on_refused(head.seat.index, cause);
         let chair = &mut self.chairs[head.seat.index as usize];
-        if chair.quota.refusals < MOST_REFUSALS {
-            chair.quota.refusals += 1;
+        if chair.quota.answers < MOST_REFUSALS {
+            chair.quota.answers += 1;
             let (slots, credit) = (bit(0, head.slot()), context.credit);
             let ack = Ack { seat: head.seat, verdict, first: head.window(), slots, credit };
             context.hand.refusals.push((self.sources[source as usize], ack.seal(&chair.key)));

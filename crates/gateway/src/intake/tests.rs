@@ -203,6 +203,20 @@ fn a_second_device_with_the_same_id_is_not_acked_for_the_readings_of_the_first()
 }
 
 #[test]
+fn replays_and_forgeries_of_live_readings_send_no_retry_to_the_log() {
+    let mut bench = bench();
+    let readings = Vec::from_iter((0..10).flat_map(|seat| [reading(seat, 200), reading(seat, 0)]));
+    let frames = Vec::from_iter(readings.iter().copied().map(sealed));
+    let forged = Vec::from_iter(readings.iter().map(|it| it.seal(&MASTER.device_key(99))));
+    bench.take(&[&frames[..], &frames, &forged].concat());
+    bench.desk.close(NOW, CREDIT);
+
+    bench.now_ms += 2000;
+    bench.take(&frames);
+    assert_eq!((bench.desk.suspects.len(), bench.hand.counters.duplicates_accepted), (0, 20));
+}
+
+#[test]
 fn a_free_slot_from_before_the_start_is_taken_only_once_the_copy_is_known_to_agree() {
     let mut bench = bench();
     bench.steady_since = ClusterTime(NOW_MS * 1000);
