@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_control::concentrator::{Bundler, Directory};
+use nordlicht_control::concentrator::{Bundler, CommandQueue, Copies, Directory};
 use nordlicht_core::Mono;
 use nordlicht_wire::{FeederId, Kind, frames};
 
@@ -12,6 +12,7 @@ use crate::network::{End, Network, Payload};
 pub struct Substation {
     directory: Directory,
     bundler: Bundler,
+    commands: CommandQueue<Copies>,
 }
 
 fn sender(feeder: FeederId, network: &mut Network) -> impl FnMut(SocketAddr, &[u8]) {
@@ -34,9 +35,13 @@ impl Substation {
                 for (kind, frame) in frames(bytes).flatten() {
                     if kind != Kind::Command {
                         self.directory.route(kind, frame).into_iter().for_each(|to| send(to, frame));
-                    } else if self.directory.fan_out.admit(frame) {
-                        self.directory.listeners(now).into_iter().for_each(|to| send(to, frame));
+                    } else {
+                        self.commands.on_command(now, &mut self.directory, frame);
                     }
+                }
+                while !self.commands.is_empty() {
+                    self.commands
+                        .send_batch(|signed, listeners| listeners.iter().for_each(|to| send(*to, signed)));
                 }
             }
             Payload::Message(_) => {}

@@ -1,7 +1,6 @@
 //! Runs a concentrator. Commands have a thread, and a socket on either side, of their own, so none waits behind
 //! readings or acks.
 
-use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Mutex;
@@ -11,16 +10,12 @@ use std::time::Duration;
 use anyhow::Context;
 use nordlicht_core::{Mono, lock};
 use nordlicht_runtime::{ConcentratorConfig, DeviceSocket, RecvBatch, SendBatch, wait_readable};
-use nordlicht_wire::{Command, CommandHead, Kind, frames, unwrap_envelope};
+use nordlicht_wire::{Kind, frames, unwrap_envelope};
 
 use super::directory::Directory;
-use super::{Bundler, MAX_DEVICES};
+use super::{Bundler, CommandQueue, MAX_DEVICES};
 
 const SLOTS: usize = 64;
-/// Copies sent between two looks for a newer command.
-const BATCH: usize = 64;
-/// Commands waiting for their fan-out. Beyond it the oldest is dropped and counted.
-const MAX_WAITING: usize = 8;
 /// Welcomes wait for the end of a fan-out, unless they are more than one from each relay for every device.
 const MAX_HELD_REPLIES: usize = 2 * MAX_DEVICES;
 const IDLE: Duration = Duration::from_secs(1);
@@ -52,13 +47,6 @@ struct Concentrator<'a> {
     relays: DeviceSocket,
     directory: Mutex<Directory>,
     dropped: [AtomicU64; CAUSES.len()],
-}
-
-/// A command, and the listeners that it has yet to reach.
-struct Pending {
-    head: CommandHead,
-    signed: Vec<u8>,
-    listeners: std::vec::IntoIter<SocketAddr>,
 }
 
 /// It keeps no state, so it runs until it is killed.
@@ -145,28 +133,16 @@ impl Concentrator<'_> {
 
     fn carry_commands(&self, devices: &DeviceSocket) {
         let (mut arrived, mut replies) = (RecvBatch::new(SLOTS), SendBatch::default());
-        let mut waiting: VecDeque<Pending> = VecDeque::new();
+        let mut waiting = CommandQueue::default();
         loop {
             self.relays.recv(&mut arrived);
             self.take_down(&arrived, &mut replies, |directory, signed| {
-                let (Ok(Command { head, .. }), true) =
-                    (Command::parse(signed), directory.fan_out.admit(signed))
-                else {
-                    return;
-                };
-                let feeders = |head: &CommandHead| (head.region, head.first_feeder, head.last_feeder);
-                waiting.retain(|old| feeders(&old.head) != feeders(&head) || old.head.fence > head.fence);
-                if waiting.len() == MAX_WAITING {
-                    waiting.pop_front();
+                if waiting.on_command(self.now(), directory, signed) {
                     self.count(Cause::Backlog);
                 }
-                let listeners = directory.listeners(self.now()).into_iter();
-                waiting.push_back(Pending { head, signed: signed.to_vec(), listeners });
             });
-            if let Some(next) = waiting.front_mut() {
-                devices.send_to_many(&next.signed, next.listeners.by_ref().take(BATCH));
-            }
-            waiting.retain(|pending| pending.listeners.len() > 0);
+            waiting
+                .send_batch(|signed, listeners| _ = devices.send_to_many(signed, listeners.iter().copied()));
             if waiting.is_empty() || replies.len() >= MAX_HELD_REPLIES {
                 devices.send(&mut replies);
             }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use nordlicht_wire::Command;
+use nordlicht_wire::{Command, CommandHead};
 
 /// Signatures remembered. The second relay's copy comes within a few commands of the first.
 const RECENT: usize = 8;
@@ -33,17 +33,15 @@ impl FanOut {
         self.sorted = false;
     }
 
-    /// False for a malformed command, and for the second relay's copy of one.
+    /// `None` for a malformed command, and for the second relay's copy of one.
     ///
     /// It compares no fences: without a key it can't tell a forged one, which would shut out the true ones.
-    pub fn admit(&mut self, command: &[u8]) -> bool {
+    pub fn admit(&mut self, command: &[u8]) -> Option<CommandHead> {
         let signature = command.last_chunk().copied();
-        if Command::parse(command).is_err() || self.recent.contains(&signature) {
-            return false;
-        }
+        let head = Command::parse(command).ok().filter(|_| !self.recent.contains(&signature))?.head;
         self.recent.rotate_right(1);
         self.recent[0] = signature;
-        true
+        Some(head)
     }
 
     /// Every link, the slowest first. One of unknown speed may be slow, so it counts as the slowest.

@@ -91,12 +91,6 @@ impl Commands {
         Some(Parsed { command: Command::parse(&received.bytes).ok()?, received })
     }
 
-    /// A command from the slower relay can arrive after its successor.
-    pub fn replaces(&self, arrived: CommandId, waiting: CommandId) -> bool {
-        let fence = |id| self.get(id).map(|parsed| parsed.command.head.fence);
-        fence(arrived) >= fence(waiting)
-    }
-
     /// Oldest first.
     pub fn iter(&self) -> impl Iterator<Item = (CommandId, &Received)> {
         (0..).map(|index| self.first.wrapping_add(index)).zip(&self.kept)
@@ -111,23 +105,5 @@ impl Commands {
     fn drop_oldest(&mut self) {
         self.kept.pop_front();
         self.first = self.first.wrapping_add(1);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use nordlicht_wire::{CommandHead, Fence, MAX_DATAGRAM, SigningKey};
-
-    use super::*;
-
-    #[test]
-    fn a_command_that_arrives_late_does_not_replace_its_successor() {
-        let mut commands = Commands::default();
-        let [newer, older] = [191, 190].map(|seq| {
-            let head = CommandHead { fence: Fence { epoch: 1, seq }, ..CommandHead::default() };
-            let key = SigningKey::from_bytes(&[1; 32]);
-            commands.add(0, Command::sign(&head, &[], &[], &key, &mut [0; MAX_DATAGRAM])).unwrap()
-        });
-        assert!(commands.replaces(newer, older) && !commands.replaces(older, newer));
     }
 }

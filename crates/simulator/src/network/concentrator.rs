@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_control::concentrator::{Bundler, FanOut};
+use nordlicht_control::concentrator::{Bundler, CommandQueue, FanOut};
 
 use super::commands::CommandId;
 use super::directory::Directory;
@@ -43,8 +43,8 @@ pub struct Concentrator {
     pub directory: Directory,
     pub bundler: Bundler,
     pub fan_out: FanOut,
-    /// The command to fan out next, and when it came. A newer one replaces it.
-    pub queued: Option<(CommandId, u64)>,
+    /// Each with the time when it came. A fan-out that has begun is not cut short, as a real one can be.
+    pub queued: CommandQueue<(CommandId, u64)>,
     pub busy_until_us: u64,
     pub parked: Vec<Packet>,
 }
@@ -55,7 +55,7 @@ impl Concentrator {
             inflow: Inflow::default(),
             bundler: Bundler::new(),
             fan_out: FanOut::new(directory.homes.len() as u16),
-            queued: None,
+            queued: CommandQueue::default(),
             busy_until_us: 0,
             faults: Vec::new(),
             parked: Vec::new(),

@@ -97,11 +97,10 @@ impl Downlinks {
         }
         for (kind, bytes) in frames(datagram).flatten() {
             if kind == Kind::Command {
-                if concentrator.fan_out.admit(bytes)
+                if let Some(head) = concentrator.fan_out.admit(bytes)
                     && let Some(id) = self.known.add(now_us, bytes)
-                    && concentrator.queued.is_none_or(|(waiting, _)| self.known.replaces(id, waiting))
                 {
-                    concentrator.queued = Some((id, now_us));
+                    concentrator.queued.push(head, (id, now_us));
                 }
             } else if let (Some(home), Some(sent_us)) =
                 (concentrator.directory.addressee(kind, bytes), sent_us)
@@ -178,19 +177,21 @@ impl Network {
     /// Each is worked out at once, with the time at which its turn would come for each device.
     pub fn fan_out(&mut self, now_us: u64, mut most: usize, down: &mut Downlinks) -> bool {
         for concentrator in &mut self.exchange.concentrators {
-            let Some((id, came_us)) = concentrator.queued else { continue };
-            if concentrator.busy_until_us > now_us || !concentrator.is_running() {
+            if concentrator.queued.is_empty()
+                || concentrator.busy_until_us > now_us
+                || !concentrator.is_running()
+            {
                 continue;
             }
             if most == 0 {
                 return true;
             }
+            let Some((id, came_us)) = concentrator.queued.pop() else { continue };
             let homes = concentrator.directory.homes.clone();
             let ways = &mut self.ways[homes.start as usize..homes.end as usize];
             let start_us = came_us.max(concentrator.busy_until_us);
             most = most.saturating_sub(ways.len());
-            (concentrator.queued, concentrator.busy_until_us) =
-                (None, start_us + FAN_OUT_US * ways.len() as u64);
+            concentrator.busy_until_us = start_us + FAN_OUT_US * ways.len() as u64;
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
             // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
             down.turns.resize(ways.len(), 0);
