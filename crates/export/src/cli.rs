@@ -6,17 +6,20 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use nordlicht_aggregator::cli::Target;
 use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_aggregator::moment::{self, Moment};
+use nordlicht_aggregator::moment;
 use nordlicht_aggregator::reply::Step;
 use nordlicht_wire::{FeederId, RegionId};
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::output::Output;
 use crate::selection::Selection;
+use crate::source::Source;
 use crate::table::{self, Table};
 use crate::{expiry, history, readings, report};
+
+const UNCHECKED: &str =
+    "readings are unchecked: no window of their time is left to show that none is lacking";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -55,13 +58,7 @@ pub enum By {
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    cluster: Target,
-    /// The start: 2027-01-04T18:00:00Z, a time ago such as -10m, or milliseconds since 1970
-    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
-    from: Moment,
-    /// The end, which is not included
-    #[arg(long, value_name = "TIME", allow_hyphen_values = true, default_value = "now")]
-    to: Moment,
+    source: Source,
     /// Only these regions, separated by commas
     #[arg(long, value_delimiter = ',', conflicts_with = "feeder")]
     region: Vec<RegionId>,
@@ -86,8 +83,9 @@ impl Command {
             Export::Readings(options) => {
                 options.export("readings", table::READINGS, |client, selection, output, bar| {
                     let doubts = readings::export(client, selection, options.allow_missing, output, bar)?;
-                    let unchecked = "readings are unchecked: no window of their time is left to show that none is lacking";
-                    for (count, what) in [(doubts.missing, "published readings are missing"), (doubts.unchecked, unchecked)] {
+                    for (count, what) in
+                        [(doubts.missing, "published readings are missing"), (doubts.unchecked, UNCHECKED)]
+                    {
                         if count > 0 {
                             bar.suspend(|| eprintln!("warning: {} {what}", HumanCount(count)));
                         }
@@ -106,17 +104,19 @@ impl Command {
                 };
                 options.export("windows", table, |client, selection, output, bar| {
                     if !options.allow_missing {
- expiry::check(client, &selection.windows, step)?;
-}
+                        expiry::check(client, &selection.windows, step)?;
+                    }
                     history::windows(client, selection, (scope, step), output, bar)
                 })
             }
-            Export::Commands(options) => options.export("commands", table::COMMANDS, |client, selection, output, bar| {
-                if !options.allow_missing {
- expiry::check_commands(client, &selection.windows)?;
-}
-                history::commands(client, selection, output, bar)
-            }),
+            Export::Commands(options) => {
+                options.export("commands", table::COMMANDS, |client, selection, output, bar| {
+                    if !options.allow_missing {
+                        expiry::check_commands(client, &selection.windows)?;
+                    }
+                    history::commands(client, selection, output, bar)
+                })
+            }
         }?;
         Ok(ExitCode::SUCCESS)
     }
@@ -131,8 +131,7 @@ impl Options {
     ) -> Result<()> {
         let output = Output::create(&self.out, table)?;
         remove_on_signal(output.partial().to_owned())?;
-        let client = self.cluster.client()?;
-        let selection = Selection::settled(&client, self.from..self.to, &self.region, &self.feeder)?;
+        let (client, selection) = self.source.select(&self.region, &self.feeder)?;
 
         let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);

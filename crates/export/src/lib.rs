@@ -13,6 +13,7 @@ mod readings;
 mod report;
 mod retry;
 mod selection;
+mod source;
 mod table;
 #[cfg(test)]
 mod testing;

@@ -22,7 +22,6 @@ struct Folder {
     synced_names: BTreeMap<String, Arc<Mutex<Contents>>>,
     boot: u64,
     full: bool,
-    capacity: Option<u64>,
     failing_syncs: bool,
     /// How many more changes succeed before the disk stops.
     changes_left: Option<u64>,
@@ -103,11 +102,6 @@ impl MemoryDisk {
     /// While full, files can't be created or grow, and a write stops half way.
     pub fn set_full(&self, full: bool) {
         lock(&self.0).full = full;
-    }
-
-    /// The size that [`Disk::space`] tells. It refuses no write.
-    pub fn set_capacity(&self, bytes: u64) {
-        lock(&self.0).capacity = Some(bytes);
     }
 
     /// As on Linux, writes whose sync failed can still be read, but no later sync saves them.
@@ -232,7 +226,7 @@ impl Disk for MemoryDisk {
     fn space(&self) -> io::Result<Space> {
         let used: u64 = self.files().iter().map(|file| file.1).sum();
         let folder = lock(&self.0);
-        let total = folder.capacity.unwrap_or(1 << 40);
+        let total = 1u64 << 40;
         Ok(Space { free: if folder.full { 0 } else { total.saturating_sub(used) }, total })
     }
 }

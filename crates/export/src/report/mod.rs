@@ -10,15 +10,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use nordlicht_aggregator::cli::Target;
 use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_aggregator::moment::{self, Moment};
+use nordlicht_aggregator::moment;
 use nordlicht_aggregator::reply::Step;
 use nordlicht_wire::RegionId;
 
 use self::series::Series;
 use crate::output::{Output, folder};
 use crate::selection::Selection;
+use crate::source::Source;
 use crate::{expiry, history};
 
 /// The step is the finest that gives each region no more windows: 30 minutes of 200 ms.
@@ -29,13 +29,7 @@ const MAX_WINDOWS: u64 = 500_000;
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    cluster: Target,
-    /// The start: 2027-01-04T18:00:00Z, a time ago such as -10m, or milliseconds since 1970
-    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
-    from: Moment,
-    /// The end, which is not included
-    #[arg(long, value_name = "TIME", allow_hyphen_values = true, default_value = "now")]
-    to: Moment,
+    source: Source,
     /// Only these regions, separated by commas
     #[arg(long, value_delimiter = ',')]
     region: Vec<RegionId>,
@@ -57,8 +51,7 @@ impl Options {
             Some(extension) if extension == "csv" => false,
             _ => bail!("--out must end in .html or .csv, and {} doesn't", self.out.display()),
         };
-        let client = self.cluster.client()?;
-        let selection = Selection::settled(&client, self.from..self.to, &self.region, &[])?;
+        let (client, selection) = self.source.select(&self.region, &[])?;
         let windows =
             |step: Step| (selection.windows.end.0.saturating_sub(selection.windows.start.0)) / step.windows();
         let usual = Step::ALL.into_iter().find(|step| windows(*step) <= USUAL_WINDOWS);

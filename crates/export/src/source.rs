@@ -1,0 +1,30 @@
+//! The options that name a cluster and a range of time.
+
+use anyhow::Result;
+use nordlicht_aggregator::cli::Target;
+use nordlicht_aggregator::client::Client;
+use nordlicht_aggregator::moment::Moment;
+use nordlicht_wire::{FeederId, RegionId};
+
+use crate::selection::Selection;
+
+#[derive(clap::Args)]
+pub struct Source {
+    #[command(flatten)]
+    cluster: Target,
+    /// The start: 2027-01-04T18:00:00Z, a time ago such as -10m, or milliseconds since 1970
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    from: Moment,
+    /// The end, which is not included
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true, default_value = "now")]
+    to: Moment,
+}
+
+impl Source {
+    /// Returns once the range has settled.
+    pub fn select(&self, regions: &[RegionId], feeders: &[FeederId]) -> Result<(Client, Selection)> {
+        let client = self.cluster.client()?;
+        let selection = Selection::settled(&client, self.from..self.to, regions, feeders)?;
+        Ok((client, selection))
+    }
+}
