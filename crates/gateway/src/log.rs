@@ -73,6 +73,11 @@ impl Log {
     }
 
     pub fn on_written(&mut self, now: Mono, state: LogState) {
+        assert!(state.committed < self.next, "a commit that was never asked for would release acks");
+        assert!(
+            state.committed >= self.state.committed && state.position >= self.state.position,
+            "what was on disk is gone from the log"
+        );
         self.state = state;
         while let Some((_, started, bytes)) =
             self.pending.pop_front_if(|(ticket, ..)| *ticket <= state.committed)

@@ -141,11 +141,17 @@ impl Store {
         };
         let end = u32::try_from(open.committed + self.buffered_bytes as u64)
             .map_err(|_| io::Error::other("one commit is limited to 3 GiB"))?;
+        assert_eq!(
+            (open.id, open.committed),
+            (self.end.0, self.end.1.into()),
+            "a commit goes at the log's end"
+        );
         let (mut bytes, mut entries) = (Vec::with_capacity(self.buffered_bytes), Vec::new());
         for block in &self.buffer {
             entries.push(Entry::new(block, open.committed as u32 + bytes.len() as u32));
             bytes.extend_from_slice(block.bytes());
         }
+        assert_eq!(bytes.len(), self.buffered_bytes, "the log would end elsewhere than its last block");
         // After a failure the buffer only grows, so the next attempt covers whatever this one leaves.
         for (slice, offset) in bytes.chunks(MAX_UNSYNCED).zip((open.committed..).step_by(MAX_UNSYNCED)) {
             open.file.write_all_at(slice, offset)?;
