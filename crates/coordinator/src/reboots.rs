@@ -4,7 +4,7 @@
 //! past that reading plus its uptime. Another device's reading would prove nothing: it may be from after the boot.
 
 use nordlicht_core::{ClusterTime, Mono, Witnesses};
-use nordlicht_wire::MAX_DRIFT_PPM;
+use nordlicht_wire::drift;
 
 /// A device may have booted this long before its last saved window ended. It uses no slot for twice as long.
 pub const BOOT_SLACK_US: u64 = 300_000;
@@ -30,7 +30,7 @@ impl Reboots {
         let proofs = self.uptimes.iter().filter_map(|(seat, lead_ms)| {
             let saved_ms = u64::try_from(self.last_saved.get(seat)?).ok()?;
             let uptime_ms = u64::try_from(lead_ms.saturating_add(ms(now))).ok()?;
-            let least_us = uptime_ms.saturating_mul(1000 - MAX_DRIFT_PPM / 1000);
+            let least_us = drift::at_least(uptime_ms.saturating_mul(1000));
             Some(saved_ms.saturating_mul(1000).saturating_add(least_us).saturating_sub(BOOT_SLACK_US))
         });
         let mut proofs: Vec<u64> = proofs.collect();

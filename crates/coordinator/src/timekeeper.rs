@@ -20,7 +20,7 @@ use nordlicht_core::message::lease::Voters;
 use nordlicht_core::message::member::Waiting;
 use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
-use nordlicht_wire::{HORIZON_WINDOWS, MAX_DRIFT_PPM, WINDOW_MS};
+use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, drift};
 use serde::{Deserialize, Serialize};
 
 use self::wall_clocks::WallClocks;
@@ -247,7 +247,7 @@ impl Timekeeper {
         let dark_us = |time: ClusterTime| time.0.saturating_sub(floor.0);
         let time = match median(possible(&hearsay, floor)) {
             Some(heard) => {
-                let error_us = HEARSAY_ERROR_US + dark_us(heard) / 1_000_000 * MAX_DRIFT_PPM;
+                let error_us = HEARSAY_ERROR_US + dark_us(heard) / 1_000_000 * drift::MAX_PPM;
                 // One relay's devices may be late by far more than another's.
                 let agrees =
                     |time: &ClusterTime| hearsay.iter().any(|heard| time.0.abs_diff(heard.0) <= error_us);

@@ -1,6 +1,6 @@
 //! A monotonic clock with its own offset and rate.
 
-use nordlicht_wire::MAX_DRIFT_PPM;
+use nordlicht_wire::drift;
 use rand::Rng;
 
 use crate::{Micros, SECOND};
@@ -14,7 +14,7 @@ pub struct Clock {
 impl Clock {
     /// Half of all clocks are as far off as safety allows.
     pub fn draw(rng: &mut impl Rng) -> Self {
-        let most = MAX_DRIFT_PPM as i64;
+        let most = drift::MAX_PPM as i64;
         let drift_ppm = [-most, most, 0, rng.random_range(-most..=most)][rng.random_range(0..4)];
         Self { offset_us: rng.random_range(SECOND..1 << 44), drift_ppm }
     }

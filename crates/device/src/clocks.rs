@@ -3,7 +3,7 @@
 //! A round trip bounds a relay's clock. A command that has been dated by one clock bounds all that it names. So no
 //! server's death or restart makes a device ask for anything.
 
-use nordlicht_wire::{Command, DRIFT_PARTS};
+use nordlicht_wire::{Command, drift};
 
 use crate::DeviceTime;
 
@@ -11,17 +11,11 @@ const RELAYS: usize = 2;
 /// Controllers name the coordinators first. A majority of them answers any holder of a lease.
 const TAUGHT: usize = 3;
 
-/// Runs at least as fast as any other clock.
-#[inline(always)]
-fn fastest(us: u64) -> u64 {
-    us + us / DRIFT_PARTS
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 struct Bound {
     /// The server's boot number, or 0 for no bound.
     clock: u64,
-    /// The clock is never past the [`fastest`] of the device's time plus this, modulo 2^64.
+    /// The clock is never past [`drift::at_most`] of the device's time plus this, modulo 2^64.
     offset: u64,
 }
 
@@ -29,13 +23,13 @@ impl Bound {
     /// At `at`, the clock was not past `reading_us`.
     #[inline(always)]
     fn new(clock: u64, reading_us: u64, at: DeviceTime) -> Self {
-        Self { clock, offset: reading_us.wrapping_sub(fastest(at.0)).wrapping_add(1) }
+        Self { clock, offset: reading_us.wrapping_sub(drift::at_most(at.0)).wrapping_add(1) }
     }
 
     /// By how much the clock can be past a reading that it has reached. `None` disproves the bound.
     #[inline(always)]
     fn beyond(self, reading_us: u64, now: DeviceTime) -> Option<u64> {
-        fastest(now.0).wrapping_add(self.offset).wrapping_sub(reading_us).cast_signed().try_into().ok()
+        drift::at_most(now.0).wrapping_add(self.offset).wrapping_sub(reading_us).cast_signed().try_into().ok()
     }
 
     #[inline(always)]
@@ -114,7 +108,7 @@ impl Clocks {
     pub fn learn(&mut self, now: DeviceTime, command: &Command<'_>, age_us: u64) {
         let known = self.bounds;
         for (bound, anchor) in self.bounds[RELAYS..].iter_mut().zip(command.anchors()) {
-            let since_us = u64::from(anchor.slack_us) + fastest(age_us) + 1;
+            let since_us = u64::from(anchor.slack_us) + drift::at_most(age_us);
             let new = Bound::new(anchor.clock, anchor.issued_us.wrapping_add(since_us), now);
             *bound = known[RELAYS..].iter().copied().find(|known| known.is_tighter_than(new)).unwrap_or(new);
         }

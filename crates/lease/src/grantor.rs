@@ -9,7 +9,7 @@ use nordlicht_core::message::lease::{Answer, Ask, Reply, Request, Stamp, Voters}
 use nordlicht_core::{Mono, NodeId, Role};
 use nordlicht_wire::RegionId;
 
-use crate::{PROMISE, SETTINGS_GRACE, SIT_OUT, STAMP_LIFE, drift};
+use crate::{PROMISE, SETTINGS_GRACE, SIT_OUT, STAMP_LIFE, at_most};
 
 /// What Raft has agreed, and this coordinator has learnt since it started.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -150,7 +150,7 @@ impl Grantor {
         let this = Quickest { boot: request.boot, sent: request.sent, arrived: now };
         let quickest = self.quickest.entry(controller).or_insert(this);
         let since = request.sent.since(quickest.sent);
-        let latest = quickest.arrived + since + drift(since);
+        let latest = quickest.arrived + at_most(since);
         // No request is sent before its stamp. If one seems so, its sender's clock has stood still.
         if quickest.boot == request.boot && latest < now && Some(latest) >= stamp {
             return latest;

@@ -13,15 +13,15 @@ use std::time::Duration;
 pub use contact::{Contact, RoundTrips};
 pub use grantor::{Grant, Grantor, Terms};
 pub use holder::{Holder, Lease};
-use nordlicht_wire::MAX_DRIFT_PPM;
+use nordlicht_wire::drift;
 
 /// How long a promise stands, on the coordinator's clock, from the latest moment at which its request can have been
 /// sent. It sets the time that a takeover needs.
 pub const PROMISE: Duration = Duration::from_millis(220);
 /// How long the holder relies on it, from the request, on a clock that may be as slow as the other is fast.
-pub const TERM: Duration = PROMISE.saturating_sub(drift(PROMISE));
+pub const TERM: Duration = at_least(PROMISE);
 /// Outlasts, on any clock, a promise that another clock is timing.
-pub const SIT_OUT: Duration = PROMISE.saturating_add(drift(PROMISE));
+pub const SIT_OUT: Duration = at_most(PROMISE);
 /// How often a holder renews, and a standby looks.
 pub const RENEW: Duration = Duration::from_millis(20);
 /// A coordinator grants nothing to a request whose stamp is older.
@@ -29,7 +29,10 @@ pub const STAMP_LIFE: Duration = Duration::from_millis(160);
 /// How long a holder may take to fetch new settings, before its renewals are refused.
 pub const SETTINGS_GRACE: Duration = Duration::from_secs(1);
 
-/// How far two clocks can part in `span`, rounded up generously.
-const fn drift(span: Duration) -> Duration {
-    Duration::from_micros((span.as_micros() as u64).saturating_mul(3 * MAX_DRIFT_PPM) / 1_000_000)
+const fn at_least(span: Duration) -> Duration {
+    Duration::from_micros(drift::at_least(span.as_micros() as u64))
+}
+
+const fn at_most(span: Duration) -> Duration {
+    Duration::from_micros(drift::at_most(span.as_micros() as u64))
 }

@@ -7,6 +7,7 @@
 
 mod bytes;
 mod command;
+pub mod drift;
 mod frame;
 mod headroom;
 mod key_list;
@@ -19,6 +20,7 @@ mod uplink;
 mod vote;
 
 pub use command::{Anchor, Command, CommandHead, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
+pub use drift::PARTS as DRIFT_PARTS;
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use frame::{Frames, HEADER, Kind, Rejected, TAG, frames};
 pub use headroom::{Headroom, HeadroomReport, ScaledHeadroom};
@@ -44,9 +46,5 @@ pub const HORIZON_WINDOWS: u64 = 3000;
 pub const MAX_AHEAD_MS: u64 = 500;
 /// The longest time for which one command holds a setpoint.
 pub const MAX_HOLD_MS: u16 = 2000;
-/// Safety assumes that every monotonic clock runs within this of the right rate.
-pub const MAX_DRIFT_PPM: u64 = 1000;
-/// Two such clocks part by less than one part in this many.
-pub const DRIFT_PARTS: u64 = 1_000_000 / (2 * MAX_DRIFT_PPM) - 1;
 /// An activation of 1.0. Positive activations raise the frequency: less load, more injection.
 pub const FULL_ACTIVATION: i16 = 1000;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::{Mono, NodeId, Role};
-use nordlicht_wire::{Anchor, DRIFT_PARTS, MAX_ANCHORS};
+use nordlicht_wire::{Anchor, MAX_ANCHORS, drift};
 
 /// After this, commands no longer name a relay's clock, which tells its devices to ask for another relay.
 const RELAY_SILENCE: Duration = Duration::from_millis(200);
@@ -22,24 +22,16 @@ struct RoundTrip {
 
 impl RoundTrip {
     fn anchor(&self, now: Mono) -> Anchor {
-        let (least_us, most_us) = (at_least_us(now.since(self.heard)), at_most_us(now.since(self.asked)));
+        let (least_us, most_us) = (
+            drift::at_least(now.since(self.heard).as_micros() as u64),
+            drift::at_most(now.since(self.asked).as_micros() as u64),
+        );
         Anchor {
             clock: self.stamp.boot,
             issued_us: self.stamp.clock.0.saturating_add(least_us),
             slack_us: (most_us - least_us).try_into().expect("a round trip that counts is short"),
         }
     }
-}
-
-/// The least that another clock advances while ours advances by `span`.
-pub fn at_least_us(span: Duration) -> u64 {
-    let us = span.as_micros() as u64;
-    us - us.div_ceil(DRIFT_PARTS)
-}
-
-fn at_most_us(span: Duration) -> u64 {
-    let us = span.as_micros() as u64;
-    us + us.div_ceil(DRIFT_PARTS) + 1
 }
 
 #[derive(Default)]

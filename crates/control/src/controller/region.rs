@@ -8,10 +8,10 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTI
 use nordlicht_lease::Lease;
 use nordlicht_wire::{
     Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS,
-    MAX_LIMITS, RegionId, SigningKey,
+    MAX_LIMITS, RegionId, SigningKey, drift,
 };
 
-use super::clocks::{Clocks, at_least_us};
+use super::clocks::Clocks;
 use super::dispatch::Dispatcher;
 use super::fitness::Line;
 use super::limits::Limiter;
@@ -153,7 +153,9 @@ impl Region {
                 classes,
                 quota,
                 hold_ms: MAX_HOLD_MS,
-                accept_us: at_least_us(lease.until.since(now)).try_into().expect("a lease is short"),
+                accept_us: drift::at_least(lease.until.since(now).as_micros() as u64)
+                    .try_into()
+                    .expect("a lease is short"),
             };
             let mut buffer = [0; MAX_DATAGRAM];
             let signed =

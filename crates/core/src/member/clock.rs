@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_wire::MAX_DRIFT_PPM;
+use nordlicht_wire::drift;
 
 use crate::{ClusterTime, Mono};
 
@@ -31,7 +31,7 @@ struct Bounds {
 impl Bounds {
     /// Both clocks may have drifted since.
     fn aged(self, now: Mono) -> Self {
-        let drift = (now.since(self.at).as_micros() as u64 * 2 * MAX_DRIFT_PPM).div_ceil(1_000_000) as i64;
+        let drift = drift::over(now.since(self.at).as_micros() as u64) as i64;
         Self { low: self.low.saturating_sub(drift), high: self.high.saturating_add(drift), at: now }
     }
 }
