@@ -1,6 +1,6 @@
 //! Packs the votes that reach a relay into digests: seldom while nothing changes, and at once on a step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::digest::{Digest, Vote};
@@ -16,11 +16,18 @@ const NEWS_OF_16: u32 = 5;
 /// The most votes that wait for a digest. Any more are dropped and counted.
 const MAX_WAITING: usize = 1 << 16;
 
+/// A controller.
+struct Hearer {
+    /// By region: whether it is in that region's line.
+    hears: Vec<bool>,
+    /// This relay serves one of those, so the controller waits for its word even when there are no votes.
+    is_waiting: bool,
+}
+
 #[derive(Default)]
 pub struct Digester {
     waiting: Vec<(RegionId, Vote)>,
-    /// For each controller, by region: whether it hears that region.
-    audience: BTreeMap<NodeId, Vec<bool>>,
+    audience: BTreeMap<NodeId, Hearer>,
     /// For each region, a bit for each of its latest votes: whether it was news.
     news: Vec<u16>,
     is_urgent: bool,
@@ -31,9 +38,18 @@ pub struct Digester {
 impl Digester {
     /// Takes the controllers of each region.
     pub fn configure(&mut self, controllers: &[Vec<NodeId>]) {
-        let hears = |node| (node, controllers.iter().map(|nodes| nodes.contains(&node)).collect());
-        self.audience = controllers.iter().flatten().copied().map(hears).collect();
+        let nodes: BTreeSet<NodeId> = controllers.iter().flatten().copied().collect();
+        let hears = |node| controllers.iter().map(|nodes| nodes.contains(&node)).collect();
+        self.audience =
+            nodes.into_iter().map(|node| (node, Hearer { hears: hears(node), is_waiting: true })).collect();
         self.news.resize(controllers.len(), 0);
+    }
+
+    /// Takes, by region, whether this relay has any of its feeders. Controllers of the others get no empty digests.
+    pub fn serve(&mut self, serves: &[bool]) {
+        for hearer in self.audience.values_mut() {
+            hearer.is_waiting = hearer.hears.iter().zip(serves).any(|(hears, serves)| *hears && *serves);
+        }
     }
 
     /// Takes a fresh, authenticated vote. It is news if its meter says that its value has jumped.
@@ -63,7 +79,7 @@ impl Digester {
             return;
         }
         let mut votes = Vec::with_capacity(Digest::MAX_VOTES);
-        for (&controller, hears) in &self.audience {
+        for (&controller, Hearer { hears, is_waiting }) in &self.audience {
             for (_, vote) in
                 self.waiting.iter().filter(|(region, _)| hears.get(usize::from(*region)) == Some(&true))
             {
@@ -74,7 +90,9 @@ impl Digester {
                 }
                 votes.push(*vote);
             }
-            send(controller, Digest::new(now, now, &votes));
+            if *is_waiting || !votes.is_empty() {
+                send(controller, Digest::new(now, now, &votes));
+            }
             votes.clear();
         }
         self.waiting.clear();
@@ -93,6 +111,7 @@ mod tests {
     fn digests(votes_per_ms: u32, is_news: impl Fn(u64, u32) -> bool) -> Vec<(u64, usize)> {
         let (mut digester, mut sent) = (Digester::default(), Vec::new());
         digester.configure(&[vec![Role::Controller.node(0)], vec![Role::Controller.node(1)]]);
+        digester.serve(&[false, true]);
         for ms in 1..=35 {
             let arrived = ClusterTime(ms * 1000);
             for index in 0..votes_per_ms {
@@ -100,9 +119,9 @@ mod tests {
                 let vote = Vote { seat, rank: 0, window, frequency_mhz: 50_000, arrived };
                 digester.vote(1, vote, is_news(ms, index));
             }
-            digester.tick(arrived, |to, digest| match to.index {
-                0 => assert_eq!(digest.votes().count(), 0, "it doesn't hear that region"),
-                _ => sent.push((ms, digest.votes().count())),
+            digester.tick(arrived, |to, digest| {
+                assert_eq!(to.index, 1, "the other has no region with this relay");
+                sent.push((ms, digest.votes().count()));
             });
         }
         sent

@@ -51,6 +51,11 @@ impl RoundTrips {
         true
     }
 
+    /// The last prompt round trip, up to the limit.
+    pub fn usual(&self) -> Duration {
+        self.usual
+    }
+
     /// It turns false as soon as an answer is overdue.
     pub fn is_prompt(&self, now: Mono) -> bool {
         self.slow_since.is_none() && self.is_answered_within(now, self.interval + self.allowed())

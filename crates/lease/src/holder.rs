@@ -91,6 +91,11 @@ impl Holder {
         }
     }
 
+    /// The usual one to a majority of coordinators.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trips.usual()
+    }
+
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: LeaseMessage, _out: &mut Outbox) {
         let LeaseMessage::Reply(reply) = message else { return };
         if from.role != Role::Coordinator || reply.boot != self.boot {
@@ -169,7 +174,10 @@ impl Holder {
 
     fn send(&mut self, now: Mono, map: &ClusterMap, able: impl Fn(RegionId) -> bool, out: &mut Outbox) {
         self.last_sent = Some(now);
-        let tenures = (0..=RegionId::MAX).zip(&self.tenures);
+        let homes = Homes::of(map);
+        let tenures = (0..=RegionId::MAX).zip(&self.tenures).filter(|(region, tenure)| {
+            !tenure.is_watching() || able(*region) || homes.controllers(*region).contains(&self.me)
+        });
         let asks: Vec<_> =
             tenures.filter_map(|(region, tenure)| Some((region, tenure.ask(now, able(region))?))).collect();
         for (coordinator, _) in map.with_role(Role::Coordinator) {

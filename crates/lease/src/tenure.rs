@@ -51,6 +51,10 @@ impl Tenure {
         }
     }
 
+    pub fn is_watching(&self) -> bool {
+        self.phase == Phase::Watching
+    }
+
     /// None while a lease is left to run out: its commands may still be on their way.
     pub fn ask(&self, now: Mono, able: bool) -> Option<Ask> {
         match self.phase {

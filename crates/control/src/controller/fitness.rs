@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use nordlicht_core::message::control::ControlMessage;
-use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_core::message::control::{ControlMessage, Reach};
+use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, NodeState, Outbox};
 use nordlicht_lease::{Contact, Holder};
-use nordlicht_wire::{FeederId, RegionId};
+use nordlicht_wire::RegionId;
 
 use super::region::{Context, Region};
 
@@ -17,6 +17,8 @@ const GOSSIP: Duration = Duration::from_millis(25);
 const NEWS_LIFE: Duration = Duration::from_millis(70);
 /// A region returns to a better site once a controller there has been as fit for this long.
 const HOMECOMING: Duration = Duration::from_secs(3);
+/// Nor may that controller be further from the coordinators by more. It would gain nothing, and lose the claim.
+const MOST_FURTHER: Duration = Duration::from_millis(10);
 
 /// How well a device would be served through its two relays. The second counts too, since a controller can't
 /// tell whether the first still reaches the devices.
@@ -53,24 +55,24 @@ impl Line {
 
 #[derive(Default)]
 pub struct Fitness {
-    /// For each region: whether this controller should hold it.
-    able: Vec<bool>,
+    /// For each of its regions: whether this controller should hold it.
+    able: BTreeMap<RegionId, bool>,
     /// The contact with the coordinators at the last survey.
     pub coordinators: Contact,
-    /// Each rival's reach: the [`points`] of all devices of each region.
-    rivals: BTreeMap<NodeId, (Mono, Vec<u32>)>,
-    told: (Mono, Vec<u32>),
+    /// Each rival's reach, with the [`points`] of all devices of each region.
+    rivals: BTreeMap<NodeId, (Mono, Reach)>,
+    told: (Mono, Reach),
     /// Since when a rival in a better site has been as fit for each region that this controller holds.
     homesick: BTreeMap<RegionId, Mono>,
 }
 
 impl Fitness {
     pub fn is_able(&self, region: RegionId) -> bool {
-        self.able.get(usize::from(region)) == Some(&true)
+        self.able.get(&region) == Some(&true)
     }
 
     pub fn regions_unable(&self) -> usize {
-        self.able.iter().filter(|able| !**able).count()
+        self.able.values().filter(|able| !**able).count()
     }
 
     /// The regions that it should hand over when that costs no command.
@@ -82,7 +84,7 @@ impl Fitness {
             .collect()
     }
 
-    pub fn on_reach(&mut self, now: Mono, rival: NodeId, reach: Vec<u32>) {
+    pub fn on_reach(&mut self, now: Mono, rival: NodeId, reach: Reach) {
         self.rivals.insert(rival, (now, reach));
     }
 
@@ -90,29 +92,21 @@ impl Fitness {
         &mut self,
         me: NodeId,
         context: &Context<'_>,
-        regions: &[Region],
+        regions: &BTreeMap<RegionId, Region>,
         holder: &Holder,
         out: &mut Outbox,
     ) {
-        let Context { now, time, map, relays, .. } = *context;
-        let last_relay = map.with_role(Role::Relay).last().map_or(0, |(relay, _)| relay.index);
-        let contacts: Vec<Contact> = (0..=last_relay).map(|relay| relays.contact(now, relay)).collect();
-        let contact = |relay: u16| contacts.get(usize::from(relay)).copied().unwrap_or(Contact::None);
+        let Context { now, time, relays, .. } = *context;
         self.rivals.retain(|_, (heard, _)| now.since(*heard) < NEWS_LIFE);
+        self.able.retain(|id, _| regions.contains_key(id));
+        self.homesick.retain(|id, _| holder.held(*id, now).is_some());
         self.coordinators = holder.contact(now);
-        self.able.resize(regions.len(), false);
-        let mut reaches = Vec::new();
-        for (index, region) in regions.iter().enumerate() {
-            let worth = |(feeder, enrolled): (FeederId, u32)| {
-                map.placement(feeder)
-                    .map_or(0, |placed| enrolled.saturating_mul(points(placed.relays.map(contact))))
+        let mut mine = Reach { points: BTreeMap::new(), round_trip: holder.round_trip() };
+        for (&id, region) in regions {
+            let worth = |(pair, enrolled): (&[u16; 2], &u32)| {
+                enrolled.saturating_mul(points(pair.map(|relay| relays.contact(now, relay))))
             };
-            let points = region
-                .limiter
-                .feeders()
-                .filter(|_| region.line.is_member)
-                .map(worth)
-                .fold(0, u32::saturating_add);
+            let points = region.pairs.iter().map(worth).fold(0, u32::saturating_add);
             let reached = points > 0;
             let sighted = region.line.is_member && region.estimator.is_sighted(time);
             let reach = match self.coordinators {
@@ -121,28 +115,25 @@ impl Fitness {
                 Contact::Slow if sighted => points.saturating_sub(1),
                 _ => 0,
             };
-            let outdone = self.rivals.values().any(|(_, reaches)| reaches.get(index) > Some(&reach));
-            let able = sighted && reached && !outdone;
-            if std::mem::replace(&mut self.able[index], able) != able
-                && holder.held(index as RegionId, now).is_some()
-            {
+            let outdone = self.rivals.values().any(|(_, theirs)| theirs.points.get(&id) > Some(&reach));
+            let (able, is_holder) = (sighted && reached && !outdone, holder.held(id, now).is_some());
+            if self.able.insert(id, able) != Some(able) && is_holder {
                 let change = if able { "renewing its lease" } else { "letting its lease run out" };
                 let coordinators = self.coordinators;
-                tracing::info!(region = index, sighted, reached, outdone, ?coordinators, "{change}");
+                tracing::info!(region = id, sighted, reached, outdone, ?coordinators, "{change}");
             }
-            let is_as_fit =
-                |rival| self.rivals.get(rival).is_some_and(|(_, theirs)| theirs.get(index) >= Some(&reach));
-            if holder.held(index as RegionId, now).is_some()
-                && reach > 0
-                && region.line.nearer_home.iter().any(is_as_fit)
-            {
-                self.homesick.entry(index as RegionId).or_insert(now);
+            let mut nearer_home = region.line.nearer_home.iter().filter_map(|rival| self.rivals.get(rival));
+            let is_as_fit = |(_, theirs): &(Mono, Reach)| {
+                theirs.points.get(&id) >= Some(&reach) && theirs.round_trip <= mine.round_trip + MOST_FURTHER
+            };
+            if is_holder && reach > 0 && nearer_home.any(is_as_fit) {
+                self.homesick.entry(id).or_insert(now);
             } else {
-                self.homesick.remove(&(index as RegionId));
+                self.homesick.remove(&id);
             }
-            reaches.push(reach);
+            mine.points.insert(id, reach);
         }
-        self.gossip(me, context, regions, reaches, out);
+        self.gossip(me, context, regions, mine, out);
     }
 
     /// A change goes at once: if the fault is common to all, the holder must not wait to hear so.
@@ -150,20 +141,20 @@ impl Fitness {
         &mut self,
         me: NodeId,
         context: &Context<'_>,
-        regions: &[Region],
-        mut reaches: Vec<u32>,
+        regions: &BTreeMap<RegionId, Region>,
+        mut reach: Reach,
         out: &mut Outbox,
     ) {
         let Context { now, map, .. } = *context;
         // A controller that would not take a lease must not make another give it up.
         if map.nodes.get(&me).is_none_or(|info| info.state != NodeState::Up) {
-            reaches.fill(0);
+            reach.points.clear();
         }
-        if now.since(self.told.0) >= GOSSIP || reaches != self.told.1 {
-            for &rival in regions.iter().flat_map(|region| &region.line.rivals).collect::<BTreeSet<_>>() {
-                out.send(rival, Message::Control(ControlMessage::Reach(reaches.clone())));
+        if now.since(self.told.0) >= GOSSIP || reach.points != self.told.1.points {
+            for &rival in regions.values().flat_map(|region| &region.line.rivals).collect::<BTreeSet<_>>() {
+                out.send(rival, Message::Control(ControlMessage::Reach(reach.clone())));
             }
-            self.told = (now, reaches);
+            self.told = (now, reach);
         }
     }
 }

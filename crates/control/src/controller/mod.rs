@@ -10,7 +10,7 @@ pub mod pace;
 mod region;
 mod relays;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::member::Member;
@@ -21,7 +21,7 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::{Homes, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_lease::Holder;
-use nordlicht_wire::{RegionId, SigningKey};
+use nordlicht_wire::{FeederId, RegionId, SigningKey};
 
 use self::clocks::Clocks;
 use self::fitness::{Fitness, Line};
@@ -44,7 +44,12 @@ pub struct Controller {
     key: SigningKey,
     /// The versions of the map, the settings and the roster that `regions` go by.
     configured: Option<[u64; 3]>,
-    regions: Vec<Region>,
+    /// Those in whose line it is, and any other that it still holds.
+    regions: BTreeMap<RegionId, Region>,
+    /// Indexed by feeder.
+    region_of: Vec<RegionId>,
+    /// The changes and renewals of the regions that it no longer has.
+    commanded: [u64; 2],
     fitness: Fitness,
     relays: Relays,
     clocks: Clocks,
@@ -63,7 +68,9 @@ impl Controller {
             holder: Holder::new(me, boot),
             key,
             configured: None,
-            regions: Vec::new(),
+            regions: BTreeMap::new(),
+            region_of: Vec::new(),
+            commanded: [0; 2],
             fitness: Fitness::default(),
             relays: Relays::default(),
             clocks: Clocks::default(),
@@ -101,16 +108,14 @@ impl Controller {
             }
             (Role::Aggregator, Message::Control(ControlMessage::Loads(loads))) => {
                 for load in &loads {
-                    let roll = self.member.roster().and_then(|roster| roster.roll(load.feeder));
-                    if let Some(region) = roll.and_then(|roll| self.regions.get_mut(usize::from(roll.region)))
-                    {
+                    if let Some(region) = self.region_of(load.feeder) {
                         region.limiter.on_load(now, load);
                     }
                 }
             }
             (Role::Aggregator, Message::Power(PowerMessage::Regions { window, regions })) => {
                 for power in &regions {
-                    if let Some(region) = self.regions.get_mut(usize::from(power.region)) {
+                    if let Some(region) = self.regions.get_mut(&power.region) {
                         region.dispatcher.on_power(now, window, power);
                     }
                 }
@@ -141,11 +146,8 @@ impl Controller {
         let survey = now >= self.survey_due || self.holder.contact(now) != self.fitness.coordinators;
         let context =
             Context { now, time, map: &map, relays: &self.relays, clocks: &self.clocks, key: &self.key };
-        for (id, region) in (0..=RegionId::MAX).zip(&mut self.regions) {
+        for (&id, region) in &mut self.regions {
             let lease = self.holder.held(id, now);
-            if !region.line.is_member && lease.is_none() {
-                continue;
-            }
             if lease.is_some()
                 || (survey && self.surveys % STANDBY_SURVEYS == u64::from(id) % STANDBY_SURVEYS)
             {
@@ -167,12 +169,19 @@ impl Controller {
         }
         if survey {
             (self.survey_due, self.surveys) = (now + SURVEY, self.surveys + 1);
+            self.regions.retain(|&id, region| {
+                let stays = region.line.is_member || self.holder.held(id, now).is_some();
+                if !stays {
+                    self.commanded =
+                        [self.commanded[0] + region.changes, self.commanded[1] + region.renewals];
+                }
+                stays
+            });
             self.fitness.survey(self.me, &context, &self.regions, &self.holder, out);
             self.holder.yields = self.fitness.yields(now);
         }
         if self.relays.is_probe_due(now) {
-            let mine = self.regions.iter().filter(|region| region.line.is_member);
-            let relays: BTreeSet<u16> = mine.flat_map(|region| region.relays(now)).collect();
+            let relays: BTreeSet<u16> = self.regions.values().flat_map(|region| region.relays(now)).collect();
             self.relays.probe(now, self.boot, relays, out);
         }
         self.holder.tick(now, &map, |region| self.fitness.is_able(region), out);
@@ -180,15 +189,14 @@ impl Controller {
 
     pub fn report(&self, now: Mono) -> Report {
         let mut report = Report::default();
-        let sum = |count: fn(&Region) -> u64| self.regions.iter().map(count).sum();
+        let sum = |count: fn(&Region) -> u64| self.regions.values().map(count).sum::<u64>();
         report.counters.extend([
-            ("commands_changed".into(), sum(|region| region.changes)),
-            ("commands_renewed".into(), sum(|region| region.renewals)),
+            ("commands_changed".into(), self.commanded[0] + sum(|region| region.changes)),
+            ("commands_renewed".into(), self.commanded[1] + sum(|region| region.renewals)),
             ("commands_dropped_from_logbook".into(), self.logbook.dropped),
             ("votes_dropped".into(), sum(|region| region.estimator.dropped_votes())),
         ]);
-        let held =
-            (0..=RegionId::MAX).zip(&self.regions).filter(|(id, _)| self.holder.held(*id, now).is_some());
+        let held = self.regions.iter().filter(|(id, _)| self.holder.held(**id, now).is_some());
         for (name, time) in [
             ("loop_sense_seconds", Estimator::delay as fn(&_) -> _),
             ("loop_decision_seconds", Estimator::decision_time),
@@ -196,7 +204,7 @@ impl Controller {
             let longest = held.clone().filter_map(|(_, region)| time(&region.estimator)).max();
             report.gauges.extend(longest.map(|time| (name.into(), time.as_secs_f64())));
         }
-        let dissent = self.regions.iter().map(|region| region.estimator.dissent());
+        let dissent = self.regions.values().map(|region| region.estimator.dissent());
         report.gauges.extend([
             ("regions_held".into(), held.count() as f64),
             ("regions_unable".into(), self.fitness.regions_unable() as f64),
@@ -206,17 +214,20 @@ impl Controller {
     }
 
     fn on_digest(&mut self, now: Mono, relay: u16, digest: &Digest) {
-        let (Some(time), Some(roster)) = (self.member.sure_time(now), self.member.roster()) else { return };
+        let Some(time) = self.member.sure_time(now) else { return };
         if digest.reported.ms() > time.ms() + Vote::MAX_LEAD_MS {
             return;
         }
         for vote in digest.votes() {
-            let roll = roster.roll(vote.seat.feeder);
-            if let Some(region) = roll.and_then(|roll| self.regions.get_mut(usize::from(roll.region))) {
+            if let Some(region) = self.region_of(vote.seat.feeder) {
                 region.estimator.on_vote(time, relay, &vote);
             }
         }
-        self.regions.iter_mut().for_each(|region| region.estimator.on_report(relay, digest.reported));
+        self.regions.values_mut().for_each(|region| region.estimator.on_report(relay, digest.reported));
+    }
+
+    fn region_of(&mut self, feeder: FeederId) -> Option<&mut Region> {
+        self.regions.get_mut(self.region_of.get(usize::from(feeder))?)
     }
 
     fn configure(&mut self, now: Mono) {
@@ -226,13 +237,14 @@ impl Controller {
             return;
         }
         let homes = Homes::of(map);
+        self.region_of = roster.feeders().iter().map(|roll| roll.region).collect();
         for id in (0..=RegionId::MAX).take(region_sizes(roster).len()) {
-            if self.regions.len() == usize::from(id) {
-                self.regions.push(Region::new(id));
+            let line = Line::of(self.me, id, map, &homes);
+            if line.is_member || self.regions.contains_key(&id) {
+                let region = self.regions.entry(id).or_insert_with(|| Region::new(id));
+                region.line = line;
+                region.configure(now, roster, map);
             }
-            let region = &mut self.regions[usize::from(id)];
-            region.line = Line::of(self.me, id, map, &homes);
-            region.configure(now, roster, map);
         }
     }
 }

@@ -58,9 +58,11 @@ pub struct Region {
     pace: Pace,
     /// Each with the time until which it gets commands.
     relays: BTreeMap<u16, Mono>,
+    /// The devices behind each pair of relays.
+    pub pairs: BTreeMap<[u16; 2], u32>,
     pub line: Line,
     pub is_handing_over: bool,
-    /// Never reset, so it rises within any epoch.
+    /// It outlasts any lease, so it rises within an epoch.
     seq: u64,
     binds: bool,
     pub changes: u64,
@@ -77,6 +79,7 @@ impl Region {
             dispatcher: Dispatcher::default(),
             pace,
             relays,
+            pairs: BTreeMap::new(),
             line: Line::default(),
             is_handing_over: false,
             seq,
@@ -89,12 +92,14 @@ impl Region {
     pub fn configure(&mut self, now: Mono, roster: &Roster, map: &ClusterMap) {
         self.limiter.configure(self.id, roster, &map.settings);
         let with_relays = |(feeder, enrolled)| Some((feeder, enrolled, map.placement(feeder)?.relays));
-        self.estimator.configure(&self.limiter.feeders().filter_map(with_relays).collect::<Vec<_>>());
+        let feeders: Vec<_> = self.limiter.feeders().filter_map(with_relays).collect();
+        self.estimator.configure(&feeders);
+        self.pairs.clear();
+        feeders.iter().for_each(|(_, enrolled, pair)| *self.pairs.entry(*pair).or_default() += enrolled);
         self.pace.configure(self.limiter.feeders().map(|(_, enrolled)| enrolled).sum());
         self.relays.retain(|_, until| now < *until);
         self.relays.values_mut().for_each(|until| *until = (now + RELAY_PARTING).min(*until));
-        let placed = self.limiter.feeders().filter_map(|(feeder, _)| map.placement(feeder));
-        self.relays.extend(placed.flat_map(|placed| placed.relays).map(|relay| (relay, Mono(u64::MAX))));
+        self.relays.extend(self.pairs.keys().flatten().map(|relay| (*relay, Mono(u64::MAX))));
     }
 
     /// Those of its feeders, and those that devices may not know to have left.

@@ -130,7 +130,7 @@ impl Reception {
         self.roster = Arc::clone(roster);
         let sizes = region_sizes(roster);
         let (homes, ids) = (Homes::of(map), (0..=RegionId::MAX).take(sizes.len()));
-        self.digester.configure(&ids.map(|region| homes.controllers(region)).collect::<Vec<_>>());
+        let mut serves = vec![false; sizes.len()];
         self.regions.resize_with(sizes.len(), Region::default);
         for (region, panel) in self.regions.iter_mut().zip(sizes.into_iter().map(Panel::of)) {
             region.panel = panel;
@@ -146,7 +146,10 @@ impl Reception {
             feeder.subscriptions.set_rank((0..2).find(|&rank| mine[usize::from(rank)]));
             feeder.addresses = map.gateway_addresses(id).zip(map.relay_addresses(id));
             self.regions[usize::from(roll.region)].feeders.push(id);
+            serves[usize::from(roll.region)] |= mine.contains(&true);
         }
+        self.digester.configure(&ids.map(|region| homes.controllers(region)).collect::<Vec<_>>());
+        self.digester.serve(&serves);
     }
 
     /// Says whether more datagrams wait behind those that come next.

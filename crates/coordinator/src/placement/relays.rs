@@ -1,6 +1,7 @@
 //! Each feeder's two relays. Only one of them changes at a time, so devices always hear the other.
 //!
-//! One is in the region's home site, beside its lease holder, and the other beside its first standby.
+//! One is in the region's home site, beside its lease holder, and the other beside its first standby. A region uses
+//! few relays, since its controllers wait for each, probe each and send each its commands.
 
 use nordlicht_core::{ClusterMap, Homes, Placement, Role, Roster};
 use nordlicht_wire::RegionId;
@@ -96,7 +97,8 @@ impl<'a> Relays<'a> {
                 let [here, there] =
                     [old, new].map(|relay| self.site_cost(feeder, Some(partner), relay, relay == new));
                 there < here
-                    || there == here && worth_moving(self.load(old), self.load(new), self.seats(feeder))
+                    || there == here
+                        && worth_moving(self.load(old), self.load_for(feeder, new), self.seats(feeder))
             }),
         }
     }
@@ -112,7 +114,7 @@ impl<'a> Relays<'a> {
                 && (!full || used.is_some_and(|used| used.contains_key(&relay)))
         });
         let rank = |(&relay, &fitness): (&u16, &Fitness)| {
-            (fitness, self.site_cost(feeder, partner, relay, true), self.load(relay), relay)
+            (fitness, self.site_cost(feeder, partner, relay, true), self.load_for(feeder, relay), relay)
         };
         able.map(rank).min().map(|rank| rank.3)
     }
@@ -146,6 +148,13 @@ impl<'a> Relays<'a> {
 
     fn load(&self, relay: u16) -> u64 {
         self.loads.get(&relay).copied().unwrap_or(0)
+    }
+
+    /// A relay that would be new to the feeder's region counts as this much busier.
+    fn load_for(&self, feeder: usize, relay: u16) -> u64 {
+        let used = self.regions.get(&self.roster.feeders()[feeder].region);
+        let is_new = used.is_some_and(|used| !used.contains_key(&relay));
+        self.load(relay) + if is_new { self.most_for_a_home / 10 } else { 0 }
     }
 
     fn seats(&self, feeder: usize) -> u64 {

@@ -174,6 +174,19 @@ fn a_regions_relays_are_beside_its_holder_and_first_standby_and_return_there_aft
 }
 
 #[test]
+fn a_region_uses_few_relays_however_many_there_are() {
+    let mut founding = (*founding(6, 45, 6000, 60)).clone();
+    founding.nodes.extend((0..15).map(|index| (Role::Controller.node(index), info(200 + index, index % 3))));
+    let world = World::start(founding.into());
+    let mut used = BTreeSet::new();
+    for (placement, roll) in world.map().placements.iter().zip(world.roster().feeders()) {
+        used.extend(placement.relays.map(|relay| (roll.region, relay)));
+    }
+    assert!(used.len() <= 4 * 60, "{}", used.len());
+    assert_even(&seats(&world, |placement| placement.relays), 45, 0.15);
+}
+
+#[test]
 fn a_new_node_takes_over_from_one_that_is_drained_and_removed() {
     for role in [Role::Gateway, Role::Relay] {
         let mut world = World::start(founding(2, 2, 60, 3));

@@ -1,7 +1,9 @@
 //! The control loop: digests and loads on the way up, commands on the way down.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_wire::{FeederId, Fence, Limit, RegionId, Window};
@@ -23,8 +25,8 @@ pub enum ControlMessage {
     Clock { probe_boot: u64, probe_sent: Mono, relay_boot: u64, clock: Mono },
     /// Controller to relay.
     Command { signed: Bytes, purpose: Purpose },
-    /// Controller to controllers: how well it could serve each region now. More is better.
-    Reach(Vec<u32>),
+    /// Controller to the others in its regions' lines.
+    Reach(Reach),
     /// Controller to aggregators.
     Issued(Issued),
     /// Aggregator to controller: "what have you signed from this window on?"
@@ -40,10 +42,21 @@ pub enum ControlMessage {
 impl ControlMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Issued(_) | Self::Recall { .. } | Self::Recalled { .. } | Self::Reach(_) => Lane::Bulk,
+            Self::Issued(_) | Self::Recall { .. } | Self::Recalled { .. } => Lane::Bulk,
+            // A region and its points take at most 8 bytes.
+            Self::Reach(reach) if 8 * reach.points.len() + 32 > Lane::URGENT_BYTES => Lane::Bulk,
             _ => Lane::Urgent,
         }
     }
+}
+
+/// How well a controller could serve its regions now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    /// For each region in whose line it is. More is better.
+    pub points: BTreeMap<RegionId, u32>,
+    /// To a majority of the coordinators.
+    pub round_trip: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
