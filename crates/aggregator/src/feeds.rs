@@ -338,7 +338,8 @@ mod tests {
     fn map(version: u64, owner: u16) -> Arc<ClusterMap> {
         let placements = vec![Placement { epoch: version, owner, copy: 2, relays: [0; 2] }];
         let (nodes, settings) = (BTreeMap::new(), Settings::new(1, Droop::default()));
-        let mut map = ClusterMap { version, nodes, placements, roster_version: 1, settings };
+        let mut map =
+            ClusterMap { version, nodes, placements, owners: Vec::new(), roster_version: 1, settings };
         for gateway in 0..3 {
             let (peer, site) = (([127, 0, 0, 1], 1).into(), String::new());
             let info = NodeInfo { peer, public: None, site, state: NodeState::Up };

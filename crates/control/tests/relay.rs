@@ -46,6 +46,7 @@ fn place(reception: &mut Reception, version: u64, relays: [u16; 2], meters: u32)
         version,
         nodes: nodes.map(|node| (node, info.clone())).collect(),
         placements: vec![Placement { epoch: 1, owner: 0, copy: 1, relays }],
+        owners: Vec::new(),
         roster_version: 1,
         settings: Settings::new(1, Droop::default()),
     };

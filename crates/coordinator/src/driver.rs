@@ -194,7 +194,7 @@ impl Driver {
         let mut report = Report {
             counters: counters.map(|(name, count)| (name.to_owned(), count)).into(),
             gauges: gauges.map(|(name, value)| (name.to_owned(), value as f64)).into(),
-            gateway: None,
+            ..Report::default()
         };
         let offsets = self.coordinator.offsets_us(self.node.now());
         for (name, us) in

@@ -76,6 +76,7 @@ mod tests {
             version: 1,
             nodes: (0..controllers).map(node).collect(),
             placements: Vec::new(),
+            owners: Vec::new(),
             roster_version: 1,
             settings: Settings::new(regions, Droop::default()),
         };

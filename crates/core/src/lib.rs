@@ -17,7 +17,7 @@ pub mod totals;
 pub mod witnesses;
 
 pub use homes::Homes;
-pub use map::{ClusterMap, NodeInfo, NodeState, Placement, RELAY_PARTING};
+pub use map::{ClusterMap, NodeInfo, NodeState, Owners, Placement, RELAY_PARTING};
 pub use message::{Lane, Message, Outbox};
 pub use node::{NodeId, Role};
 pub use roster::Roster;

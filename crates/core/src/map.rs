@@ -1,9 +1,9 @@
-//! The cluster map: which nodes exist, and which of them serve each feeder.
+//! The cluster map: which nodes exist, and which of them serve each feeder and region.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Role, Settings};
@@ -20,6 +20,9 @@ pub struct ClusterMap {
     pub nodes: BTreeMap<NodeId, NodeInfo>,
     /// Indexed by feeder.
     pub placements: Vec<Placement>,
+    /// Indexed by region.
+    #[serde(default)]
+    pub owners: Vec<Owners>,
     /// The version of the roster that goes with this map.
     pub roster_version: u64,
     pub settings: Settings,
@@ -57,7 +60,38 @@ pub struct Placement {
     pub relays: [u16; 2],
 }
 
+/// The aggregators of one region, by their index.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owners {
+    /// The map version at which these last changed.
+    pub epoch: u64,
+    /// They keep the region's windows and command log, and answer for it. Two, except in the middle of a move.
+    pub serving: Vec<u16>,
+    /// It keeps them too, and answers once it has their history.
+    pub joining: Option<u16>,
+    /// Former owners that may have history which the others lack, until they have handed it over.
+    pub leaving: Vec<u16>,
+}
+
+impl Owners {
+    /// Those that are sent the region's windows, loads and commands.
+    pub fn receivers(&self) -> impl Iterator<Item = u16> {
+        self.serving.iter().copied().chain(self.joining)
+    }
+}
+
 impl ClusterMap {
+    pub fn owners(&self, region: RegionId) -> &Owners {
+        static NONE: Owners = Owners { epoch: 0, serving: Vec::new(), joining: None, leaving: Vec::new() };
+        self.owners.get(usize::from(region)).unwrap_or(&NONE)
+    }
+
+    /// The regions whose windows, loads and commands an aggregator is sent.
+    pub fn regions_of(&self, aggregator: u16) -> impl Iterator<Item = RegionId> {
+        let all = (0..=RegionId::MAX).zip(&self.owners);
+        all.filter(move |(_, owners)| owners.receivers().any(|it| it == aggregator)).map(|(region, _)| region)
+    }
+
     pub fn placement(&self, feeder: FeederId) -> Option<&Placement> {
         self.placements.get(usize::from(feeder))
     }

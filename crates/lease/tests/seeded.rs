@@ -67,6 +67,7 @@ impl World {
                 version: 1,
                 nodes: nodes.clone(),
                 placements: Vec::new(),
+                owners: Vec::new(),
                 roster_version: 1,
                 settings,
             },

@@ -43,6 +43,7 @@ impl World {
             version: 1,
             nodes: nodes.map(|node| (node, info.clone())).collect(),
             placements: Vec::new(),
+            owners: Vec::new(),
             roster_version: 1,
             settings: Settings::new(1, Droop::default()),
         };

@@ -95,6 +95,7 @@ impl World {
             version: 1,
             nodes: nodes.chain([Role::Coordinator.node(0)]).map(|node| (node, info.clone())).collect(),
             placements: (0..4).map(placement).collect(),
+            owners: Vec::new(),
             roster_version: 1,
             settings: Settings::new(2, Droop::default()),
         };

@@ -107,6 +107,7 @@ mod tests {
                 .iter()
                 .map(|&relays| Placement { epoch: 1, owner: 0, copy: 1, relays })
                 .collect(),
+            owners: Vec::new(),
             roster_version: 1,
             settings: Settings::new(1, Droop::default()),
         };

@@ -2,6 +2,7 @@
 //!
 //! Placement is never needed for safety, since holders unite their readings. It only has to converge.
 
+pub mod aggregators;
 mod gateways;
 mod relays;
 
@@ -95,7 +96,7 @@ impl Conditions {
     }
 }
 
-/// Places the roster's feeders that the map doesn't have yet.
+/// Places the feeders and regions that the map doesn't have yet.
 pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster) {
     let mut conditions = Conditions::nominal(map, roster);
     conditions.feeders.iter_mut().for_each(|feeder| feeder.two_copies = true);
@@ -119,6 +120,7 @@ pub fn place_new_feeders(map: &mut ClusterMap, roster: &Roster) {
         }
     }
     map.placements = placements;
+    aggregators::place_new_regions(map, roster);
 }
 
 /// Gives every feeder two relays, whichever it had.

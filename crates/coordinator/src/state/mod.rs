@@ -15,9 +15,9 @@ pub use epochs::Epochs;
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
 use nordlicht_core::message::admin::{AuditEntry, Order, Proviso, Refusal, Reply, Row};
 use nordlicht_core::{
-    ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Placement, Role, Roster, Settings,
+    ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
 };
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::placement;
@@ -104,6 +104,8 @@ pub struct Plan {
     /// Nodes that came up (true) or went down.
     pub running: Vec<(NodeId, bool)>,
     pub placements: Vec<(FeederId, Placement)>,
+    #[serde(default)]
+    pub owners: Vec<(RegionId, Owners)>,
     /// Gateways that have saved their first readings.
     pub stocked: Vec<u16>,
     #[serde(default)]
@@ -255,6 +257,7 @@ impl Cluster {
             version,
             nodes: founding.nodes.clone(),
             placements: Vec::new(),
+            owners: Vec::new(),
             roster_version: version,
             settings: founding.settings.clone(),
         };
@@ -279,7 +282,11 @@ impl Cluster {
         }
         self.stocked.extend(&plan.stocked);
         self.losses.extend(plan.loss.clone());
-        if plan.running.is_empty() && plan.placements.is_empty() && plan.loss.is_none() {
+        if plan.running.is_empty()
+            && plan.placements.is_empty()
+            && plan.owners.is_empty()
+            && plan.loss.is_none()
+        {
             return;
         }
         let map = Arc::make_mut(&mut self.map);
@@ -297,6 +304,11 @@ impl Cluster {
             if let Some(old) = map.placements.get_mut(usize::from(feeder)) {
                 let moved = (new.owner, new.copy) != (old.owner, old.copy);
                 *old = Placement { epoch: if moved { version } else { old.epoch }, ..new };
+            }
+        }
+        for (region, new) in &plan.owners {
+            if let Some(old) = map.owners.get_mut(usize::from(*region)) {
+                *old = Owners { epoch: version, ..new.clone() };
             }
         }
         Arc::make_mut(&mut self.catalogue).follow(version, plan.at, &map.placements);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, LOSSES_KEPT};
-use nordlicht_core::{ClusterTime, NodeId, Role};
+use nordlicht_core::{ClusterTime, NodeId, Owners, Role};
 
 use super::State;
 
@@ -17,6 +17,9 @@ pub fn upgrade(state: &mut State, version: u64) {
     let map = Arc::make_mut(&mut cluster.map);
     (map.version, map.settings.version) = (version, version);
     crate::placement::place_relays_anew(map, &cluster.roster);
+    // Every aggregator has had every region, and gives up all but its share once the others have its history.
+    let serving = map.with_role(Role::Aggregator).map(|(node, _)| node.index).collect();
+    map.owners = vec![Owners { epoch: version, serving, ..Owners::default() }; map.settings.regions.len()];
     let has_data = |node: &NodeId| matches!(node.role, Role::Gateway | Role::Aggregator);
     state.unadopted = map.nodes.keys().copied().filter(has_data).collect();
     // The logs may hold readings of any age, and sealing works through them from the oldest on.

@@ -119,7 +119,14 @@ mod tests {
         for (version, relays) in [(1, [0, 1]), (2, [2, 1])] {
             let placements = vec![Placement { epoch: 1, owner: 0, copy: 1, relays }];
             let settings = Settings::new(1, Droop::default());
-            let map = ClusterMap { version, nodes: BTreeMap::new(), placements, roster_version: 1, settings };
+            let map = ClusterMap {
+                version,
+                nodes: BTreeMap::new(),
+                placements,
+                owners: Vec::new(),
+                roster_version: 1,
+                settings,
+            };
             feeders.on_map(Mono(0), &map);
         }
         assert_eq!(feeders.parting_relays(Mono(20_000_000)).collect::<Vec<_>>(), [0]);

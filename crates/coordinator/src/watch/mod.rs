@@ -89,6 +89,7 @@ impl Watch {
             map_version: cluster.map.version,
             running,
             placements: placement::replan(&cluster.map, &cluster.roster, &conditions, by_choice),
+            owners: Vec::new(),
             stocked: self.stocked.difference(&cluster.stocked).copied().collect(),
             at: time,
             loss: None,

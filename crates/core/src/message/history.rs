@@ -1,7 +1,9 @@
 //! Repairing an aggregator's history that is older than what the gateways can publish again.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use nordlicht_wire::FeederId;
+use nordlicht_wire::{FeederId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use super::windows::FeederWindow;
@@ -41,4 +43,20 @@ pub struct ChunkSummary {
     pub commands: u64,
     /// The sum of its rows' grades.
     pub grades: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AggregatorReport {
+    /// The map by which it speaks.
+    pub map_version: u64,
+    /// Every region that it owns, or has any history of.
+    pub regions: BTreeMap<RegionId, RegionReport>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RegionReport {
+    /// It can answer for the windows from before it took the region, and its disk works.
+    pub ready: bool,
+    /// The aggregators whose history of the region it has fetched in this boot.
+    pub fetched_from: Vec<u16>,
 }

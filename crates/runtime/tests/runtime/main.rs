@@ -53,7 +53,14 @@ impl Cluster {
         let spec = &self.dir.spec;
         let nodes = spec.nodes.iter().map(|node| (node.id, node.info())).collect();
         let settings = spec.fleet.settings(spec.droop);
-        ClusterMap { version: 1, nodes, placements: Vec::new(), roster_version: 1, settings }
+        ClusterMap {
+            version: 1,
+            nodes,
+            placements: Vec::new(),
+            owners: Vec::new(),
+            roster_version: 1,
+            settings,
+        }
     }
 
     /// Returns once the node has the faults, which it shows by a step of its wall clock.

@@ -35,6 +35,7 @@ impl Bench {
             version: 1,
             nodes: Default::default(),
             placements: (0..FEEDERS).map(placement).collect(),
+            owners: Vec::new(),
             roster_version: 1,
             settings: Settings::new(1, Droop::default()),
         };

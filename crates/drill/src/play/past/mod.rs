@@ -70,6 +70,7 @@ fn placements(setup: &Setup) -> Vec<Placement> {
         version: 1,
         nodes: spec.nodes.iter().map(|node| (node.id, node.info())).collect(),
         placements: Vec::new(),
+        owners: Vec::new(),
         roster_version: 1,
         settings: spec.fleet.settings(spec.droop),
     };
