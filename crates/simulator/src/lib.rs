@@ -11,7 +11,6 @@ mod flash;
 mod grid;
 mod home;
 mod layout;
-mod meters;
 mod network;
 pub mod plan;
 mod pool;

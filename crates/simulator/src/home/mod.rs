@@ -16,7 +16,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use nordlicht_device::{Contacts, Device, DeviceTime, Order, Provision};
 use nordlicht_record::{Outcome, Recorder};
-use nordlicht_scenario::{Gaussian, Zone};
+use nordlicht_scenario::{Gaussian, Meter, Zone};
 use nordlicht_wire::{Class, DeviceId, Key, MasterKey, Reading};
 
 pub use self::appliance::{Appliance, LAG_US};
@@ -24,7 +24,6 @@ use self::backlog::ShortBacklog;
 use self::clock::Clock;
 pub use self::visit::Obeyed;
 use crate::grid::TrueGrid;
-use crate::meters::Meters;
 use crate::network::{Line, Mailbox, NO_CONCENTRATOR, Network, Verifier, fault};
 use crate::status::{Status, Work};
 use crate::wheel::{Wheel, tick_after};
@@ -63,7 +62,6 @@ impl Factory {
 pub struct World {
     pub network: Network,
     pub grid: TrueGrid,
-    pub meters: Meters,
     pub recorder: Option<Recorder>,
     pub status: Status,
     pub factory: Factory,
@@ -221,6 +219,7 @@ pub struct Papers {
 pub struct Home {
     pub household: Household,
     device: Firmware,
+    pub meter: Meter,
 }
 
 type Firmware = Device<ShortBacklog, Box<Contacts>>;
@@ -236,7 +235,7 @@ pub struct Footprint {
     pub readings: bool,
 }
 
-pub const FOR_READINGS: Footprint = Footprint { bytes: in_home(Firmware::SAMPLE_BYTES), readings: true };
+pub const FOR_READINGS: Footprint = Footprint { bytes: in_home(Firmware::SAMPLE_BYTES).start..size_of::<Home>(), readings: true };
 pub const FOR_COMMAND: Footprint = Footprint { bytes: in_home(Firmware::COMMAND_BYTES), readings: false };
 pub const FOR_ALL: Footprint = Footprint { bytes: size_of::<Household>()..size_of::<Home>(), readings: true };
 
@@ -250,7 +249,7 @@ impl Home {
         id: DeviceId,
         feeder: (u16, u16),
         zone: Zone,
-        appliance: Appliance,
+        (appliance, meter): (Appliance, Meter),
         factory: &Factory,
     ) -> (Self, Papers) {
         let provision = factory.provision(id, false);
@@ -269,7 +268,7 @@ impl Home {
         let device = Device::boot_with(&provision, 0, DeviceTime(0), ShortBacklog::default(), Box::new);
         let papers =
             Papers { telemetry_key: provision.telemetry_key, boot: 0, replay: None, id, feeder: feeder.0 };
-        (Self { household, device }, papers)
+        (Self { household, device, meter }, papers)
     }
 
     pub fn power_on(&mut self, world: &mut World, index: u32, now_us: u64) {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use nordlicht_device::{Event, Host, Order, Path};
 use nordlicht_record::{Applied, Outcome, Sample};
+use nordlicht_scenario::Meter;
 use nordlicht_wire::{Command, Key, Reading, State, Values};
 
 use super::{Home, Household, WINDOW_US, World, misbehave};
@@ -19,6 +20,7 @@ const MAX_CATCH_UP_US: i64 = 1_000_000;
 struct Sampling<'a> {
     world: &'a mut World,
     household: &'a mut Household,
+    meter: &'a Meter,
     index: u32,
     /// The real time, and the time for which the sample was scheduled.
     now_us: u64,
@@ -35,7 +37,7 @@ impl Host for Sampling<'_> {
         if *due_us >= world.sample_until_us {
             return None;
         }
-        let (hz, mut mhz) = world.grid.measure(household.zone, *due_us, &world.meters.of(self.index));
+        let (hz, mut mhz) = world.grid.measure(household.zone, *due_us, self.meter);
         let random = world.rng.u64(..);
         household.tell_appliance(world);
         if !household.following {
@@ -230,7 +232,7 @@ impl Home {
         if world.network.lines[index as usize].faults & fault::OVERLOAD != 0 {
             self.update_headroom(world, index, now_us);
         }
-        let Self { household, device } = self;
+        let Self { household, device, meter } = self;
         let (mut due, clock) = (device.next_wake(), household.clock);
         // Its drill is over. Commands stop with the readings, and the whole fleet would ask the relays why.
         if now_us > world.sample_until_us.saturating_add(WINDOW_US + late_us)
@@ -252,7 +254,7 @@ impl Home {
         let due_us = now_us.saturating_add_signed(clock.until(now_us, due));
         device.wake(
             due,
-            &mut Sampling { world, household, index, now_us, due_us, true_power_w: 0, fresh: false },
+            &mut Sampling { world, household, meter, index, now_us, due_us, true_power_w: 0, fresh: false },
         );
         self.set_alarm(world, index, now_us);
     }
@@ -331,7 +333,7 @@ impl Home {
         now_us: u64,
         parsed: &Parsed,
     ) -> Option<Obeyed> {
-        let Self { household, device } = self;
+        let Self { household, device, .. } = self;
         if !household.powered {
             return None;
         }

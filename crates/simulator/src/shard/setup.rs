@@ -16,7 +16,6 @@ use super::{Feeder, Shard};
 use crate::grid::{TrueGrid, law};
 use crate::home::{Appliance, Factory, Home, Papers, World};
 use crate::layout::{Piece, worst_rate_and_flood};
-use crate::meters::Meters;
 use crate::network::{Directory, Downlinks, Line, NO_CONCENTRATOR, Network, Trips, Verifier};
 use crate::plan::Plan;
 use crate::status::{Batteries, Status};
@@ -95,7 +94,6 @@ impl Shard {
             batteries[usize::from(home.household.zone)].count += 1;
         }
 
-        let meters = Meters::new(fleet, seats.iter().map(|&seat| fleet.device(seat)));
         let mut trips = Trips::new(rng.fork(), fleet.duplicate, fleet.reorder);
         let name = format!("{}-{number}", plan.index);
         let recorder = plan.record.is_some().then(|| {
@@ -105,7 +103,7 @@ impl Shard {
                 seat,
                 zone: homes[home as usize].household.zone,
                 trip_us: trip_us(line).unwrap_or(0) as u32,
-                settling_ms: meters.of(home).kind.settling_ms(),
+                settling_ms: homes[home as usize].meter.kind.settling_ms(),
             };
             let mut recorder = Recorder::new(Setup {
                 name: name.clone(),
@@ -128,7 +126,6 @@ impl Shard {
         let world = World {
             network,
             grid: TrueGrid::new(scenario, plan.endless),
-            meters,
             recorder,
             status: Status { batteries, ..Status::default() },
             factory,
@@ -211,7 +208,7 @@ fn build(
     let zone = grid.zone(piece.feeder);
     for &id in devices {
         by_seat[(id - all.start) as usize] = homes.len() as u32;
-        let (mut home, own) = Home::new(fleet.id(id), (piece.feeder, local), zone, appliance(id), factory);
+        let (mut home, own) = Home::new(fleet.id(id), (piece.feeder, local), zone, (appliance(id), fleet.meter(id)), factory);
         home.household.appliance.scale(share);
         homes.push(home);
         papers.push(own);
