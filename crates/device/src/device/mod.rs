@@ -21,7 +21,7 @@ use crate::orders::Orders;
 use crate::schedule::Schedule;
 use crate::{Backlog, DeviceTime, Event, Held, Host, Order, Path};
 
-/// A lost reading is sent again when it has gone unacked this long.
+/// Where no later reading can show that one was lost, it is sent again when it has gone unacked this long.
 const RESEND_MS: u32 = 1200;
 /// After this long without an ack, the device stops resending and asks the other gateway who the owner is.
 const ACK_SILENCE_MS: u64 = 1000;
@@ -50,8 +50,6 @@ pub struct Contacts {
     next_routine: DeviceTime,
     /// When a signed command last came that the device could not apply.
     last_expired: Option<DeviceTime>,
-    /// Until then its link counts as full.
-    full_until: DeviceTime,
     id: DeviceId,
     /// Keeps the nonces of joins, votes and headroom reports apart.
     counter: u32,
@@ -119,7 +117,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             greeter: Greeter::new(now),
             next_routine: DeviceTime(u64::MAX),
             last_expired: None,
-            full_until: now,
             id: provision.id,
             counter: 0,
             reporter: headroom::Reporter::default(),

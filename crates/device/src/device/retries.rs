@@ -6,7 +6,7 @@
 use core::borrow::BorrowMut;
 use core::ops::Range;
 
-use nordlicht_wire::{Ack, MAX_AHEAD_MS, Window};
+use nordlicht_wire::{MAX_AHEAD_MS, Window};
 
 use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
@@ -19,10 +19,10 @@ const WINDOWS_BETWEEN_PROBES: u64 = 5;
 /// A direct device's every retry is a datagram, so it spreads its backlog over about this many windows. All at once,
 /// the devices of a dead gateway would send ten times the usual packets, just when their links must carry commands.
 const DIRECT_REPLAY_WINDOWS: usize = 8;
-/// Separate losses among so many of the newest readings show that a link is full, and not that it has been down.
+/// Losses among so many of the newest readings show that a link is full. An outage leaves none there.
 const RECENT: usize = 20;
-/// It counts as full for this long.
-const FULL_MS: u64 = 5000;
+/// What a full link drops costs it nothing, and with fewer retries than this it would stand idle at times.
+const LEAST_ON_A_FULL_LINK: usize = 2;
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it once a window, with a backlog that is not empty.
@@ -44,28 +44,15 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let most = if self.bundled { usize::MAX } else { (count / DIRECT_REPLAY_WINDOWS).max(2) };
         let credit = (usize::from(self.credit) << slot.interval as u8).clamp(1, most);
-        let answered = (0..count).rfind(|&index| !self.backlog.at(index).is(Status::Unacked));
-        let (end, answer_ms) = match answered {
-            _ if !samples => (count, 0),
-            Some(index) => (index, self.backlog.at(index).ms_since_sent(now)),
-            None => return,
+        if !samples {
+            return self.resend_due(count, RESEND_MS, credit, now, host);
+        }
+        let Some(answered) = (0..count).rfind(|&index| !self.backlog.at(index).is(Status::Unacked)) else {
+            return;
         };
-        let gaps = self.gaps(count.saturating_sub(RECENT)..end);
-        if gaps > 1 {
-            self.contacts_mut().full_until = now.plus_ms(FULL_MS);
-        }
-        let is_full = samples && now < self.contacts().full_until;
-        // Each gap halves the credit. What the link drops costs it nothing, so one retry always goes.
-        let credit = if is_full { (credit >> gaps).max(1) } else { credit };
-        let credit = self.resend_due(end, RESEND_MS.max(answer_ms), credit, now, host);
-        // Losing the same reading twice is common enough in a fleet. So while acks are prompt and the link has room,
-        // spare credit repeats the oldest gap in every window, if one lost ack explains it.
-        if answered.is_some() && answer_ms < RESEND_MS && !is_full {
-            let gap = (0..end).take_while(|&index| self.backlog.at(index).is(Status::Unacked)).count();
-            if gap <= (Ack::WINDOWS as usize) << slot.interval as u8 {
-                self.resend_due(gap.min(2 << slot.interval as u8), 1, credit, now, host);
-            }
-        }
+        let gaps = self.gaps(count.saturating_sub(RECENT)..answered);
+        let credit = (credit >> gaps).max(credit.min(LEAST_ON_A_FULL_LINK));
+        self.resend_due(answered, self.backlog.at(answered).ms_since_sent(now), credit, now, host);
     }
 
     /// How often a reading with a verdict is followed by one without.
@@ -74,7 +61,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         readings.filter(|&index| index > 0 && is_open(index) && !is_open(index - 1)).count()
     }
 
-    /// Resends those of the oldest `count` readings that were last sent `ms` ago or more. Returns the credit left.
+    /// Resends those of the oldest `count` readings that were last sent `ms` ago or more.
     fn resend_due(
         &mut self,
         count: usize,
@@ -82,7 +69,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         mut credit: usize,
         now: DeviceTime,
         host: &mut impl Host,
-    ) -> usize {
+    ) {
         for index in 0..count {
             if credit == 0 {
                 break;
@@ -95,6 +82,5 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 credit -= 1;
             }
         }
-        credit
     }
 }

@@ -143,6 +143,20 @@ fn takes_its_new_seat_after_being_revoked_and_enrolled_again() {
 }
 
 #[test]
+fn a_retry_is_repeated_once_a_reading_sent_with_it_is_acked_and_no_sooner() {
+    let mut bench = Bench::attached();
+    bench.run_ms(400);
+    let (lost, next) = (bench.sampled()[0], bench.sampled().len());
+    let resent = [Some(1), None, None, Some(next), None].map(|acked| {
+        acked.into_iter().for_each(|index| bench.give(Verdict::Saved, &bench.sampled()[index]));
+        bench.wires.sent.clear();
+        bench.run_ms(200);
+        bench.readings_sent().iter().any(|(_, reading)| *reading == lost)
+    });
+    assert_eq!(resent, [true, false, false, true, false]);
+}
+
+#[test]
 fn separate_losses_slow_the_retries_and_an_outage_does_not() {
     let retries = [false, true].map(|loses_every_fourth| {
         let mut bench = Bench::served(SEAT, u8::MAX);
@@ -158,5 +172,5 @@ fn separate_losses_slow_the_retries_and_an_outage_does_not() {
         }
         retries
     });
-    assert_eq!(retries, [4, 1]);
+    assert_eq!(retries, [4, 2]);
 }

@@ -235,7 +235,8 @@ pub struct Footprint {
     pub readings: bool,
 }
 
-pub const FOR_READINGS: Footprint = Footprint { bytes: in_home(Firmware::SAMPLE_BYTES).start..size_of::<Home>(), readings: true };
+pub const FOR_READINGS: Footprint =
+    Footprint { bytes: in_home(Firmware::SAMPLE_BYTES).start..size_of::<Home>(), readings: true };
 pub const FOR_COMMAND: Footprint = Footprint { bytes: in_home(Firmware::COMMAND_BYTES), readings: false };
 pub const FOR_ALL: Footprint = Footprint { bytes: size_of::<Household>()..size_of::<Home>(), readings: true };
 

@@ -208,7 +208,8 @@ fn build(
     let zone = grid.zone(piece.feeder);
     for &id in devices {
         by_seat[(id - all.start) as usize] = homes.len() as u32;
-        let (mut home, own) = Home::new(fleet.id(id), (piece.feeder, local), zone, (appliance(id), fleet.meter(id)), factory);
+        let (mut home, own) =
+            Home::new(fleet.id(id), (piece.feeder, local), zone, (appliance(id), fleet.meter(id)), factory);
         home.household.appliance.scale(share);
         homes.push(home);
         papers.push(own);
