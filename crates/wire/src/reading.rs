@@ -182,11 +182,19 @@ impl Reading {
     /// The frame in the clear and without its tag, as with [`Ack::draft`].
     #[inline(always)]
     pub fn draft(&self) -> [u8; Self::LEN] {
+        let mut frame = [0; Self::LEN];
+        self.draft_into(&mut frame);
+        frame
+    }
+
+    /// Spares the copy of a fresh draft, which would stall like the cipher.
+    #[inline(always)]
+    pub fn draft_into(&self, frame: &mut [u8; Self::LEN]) {
         let Values { power_w, frequency_mhz, state } = self.values;
         let power = power_w.clamp(-Self::POWER_LIMIT, Self::POWER_LIMIT).cast_unsigned();
-        draft(Kind::Reading as u8 | self.head.interval as u8, |writer| {
-            self.head.write(writer).uint::<2>(frequency_mhz).uint::<1>(state.0).uint::<3>(power);
-        })
+        let mut writer = Writer(frame);
+        self.head.write(writer.uint::<1>(Kind::Reading as u8 | self.head.interval as u8));
+        writer.uint::<2>(frequency_mhz).uint::<1>(state.0).uint::<3>(power);
     }
 
     /// The readings at the start of a bundle that name the same feeder.

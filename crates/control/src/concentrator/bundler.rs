@@ -9,8 +9,8 @@ use nordlicht_wire::{Kind, MAX_DATAGRAM};
 /// Full datagrams wait for this many in all. Sent back to back, they cost the kernel little more than one, at
 /// both ends. Votes lead the control loop, and they never wait.
 const TRAIN: usize = 16;
-/// A feeder of 1,700 devices fills five datagrams with readings in this time.
-pub const READING_LINGER: Duration = Duration::from_millis(18);
+/// A feeder of 1,700 devices fills ten datagrams with readings in this time.
+pub const READING_LINGER: Duration = Duration::from_millis(36);
 /// Enough for neighbours that greet together to fill a datagram. A hello's wait skews its device's clock by half as much.
 const HELLO_LINGER: Duration = Duration::from_millis(4);
 /// Bundles open at once. To open another, the one that is due first goes early.
@@ -163,9 +163,9 @@ mod tests {
         bundler.push(Mono(0), server(1), &readings[..Reading::LEN], &mut send);
         bundler.push_all(Mono(0), server(1), &readings, Reading::LEN, &mut send);
         bundler.push(Mono(0), server(2), &[Kind::Vote as u8; 34], &mut send);
-        bundler.flush(Mono(17_999), &mut send);
-        assert_eq!(bundler.next_due(), Some(Mono(18_000)));
-        bundler.flush(Mono(18_000), &mut send);
+        bundler.flush(Mono(35_999), &mut send);
+        assert_eq!(bundler.next_due(), Some(Mono(36_000)));
+        bundler.flush(Mono(36_000), &mut send);
         assert_eq!(sent[..TRAIN], [(1, 31 * Reading::LEN); TRAIN]);
         assert_eq!(sent[TRAIN..], [(2, 34), (1, 2 * Reading::LEN)]);
         assert_eq!(bundler.next_due(), None);

@@ -99,8 +99,8 @@ impl Network {
             let arrived = concentrator.inflow.take(now, arrived);
             count = arrived.len();
             // The cipher would stall on bytes that have just been written.
-            frames.clear();
-            frames.extend(arrived.iter().map(|queued| queued.reading().draft()));
+            frames.resize(frames.len().max(count), [0; Reading::LEN]);
+            frames.iter_mut().zip(arrived).for_each(|(frame, queued)| queued.reading().draft_into(frame));
             for (frame, queued) in frames.iter_mut().zip(arrived) {
                 Reading::seal_draft(frame, &queued.key);
                 let home = concentrator.directory.homes.start + u32::from(queued.link);
