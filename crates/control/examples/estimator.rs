@@ -1,6 +1,7 @@
 //! Prints how fast the estimator sees a step, and how often bad meters move it, in a model of one region.
 //!
-//! `cargo run --release -p nordlicht-control --example estimator [WORDS [SEEDS]]` prints the rows named with WORDS.
+//! `cargo run --release -p nordlicht-control --example estimator [WORDS [SEEDS [METERS...]]]` prints the rows named with
+//! WORDS. Alternatives are separated by `|`.
 
 #[path = "../tests/model/mod.rs"]
 #[allow(dead_code)]
@@ -11,6 +12,7 @@ use nordlicht_scenario::MeterKind;
 
 const SIZES: [u32; 7] = [20, 50, 100, 300, 2500, 25_000, 330_000];
 const SEEDS: u64 = 40;
+const THREADS: usize = 8;
 const COARSE: MeterKind = MeterKind { step_mhz: 10.0, bias_mhz: 10.0, ..MeterKind::DEFAULT };
 const METERS: [(&str, &[(f64, MeterKind)]); 5] = [
     ("fine", &[(1.0, MeterKind::DEFAULT)]),
@@ -20,19 +22,28 @@ const METERS: [(&str, &[(f64, MeterKind)]); 5] = [
     ("40% slow", &[(0.6, COARSE), (0.4, MeterKind { average_ms: 200, ..COARSE })]),
 ];
 
+fn sizes() -> impl Iterator<Item = u32> {
+    let given: Vec<u32> =
+        std::env::args().skip(3).map(|size| size.parse().expect("a number of meters")).collect();
+    if given.is_empty() { SIZES.to_vec() } else { given }.into_iter()
+}
+
 fn row<T: Send>(name: &str, run: impl Fn(u64, u32) -> T + Sync, cell: impl Fn(Vec<T>) -> String) {
-    if std::env::args().nth(1).is_some_and(|words| !name.contains(&words)) {
+    if std::env::args().nth(1).is_some_and(|words| !words.split('|').any(|words| name.contains(words))) {
         return;
     }
     let seeds = std::env::args().nth(2).map_or(SEEDS, |seeds| seeds.parse().expect("a number of seeds"));
     let each_seed = |devices| {
         std::thread::scope(|scope| {
             let run = &run;
-            let threads: Vec<_> = (0..seeds).map(|seed| scope.spawn(move || run(seed, devices))).collect();
-            cell(threads.into_iter().map(|thread| thread.join().expect("no panic")).collect())
+            let share =
+                move |first| Vec::from_iter((first..seeds).step_by(THREADS).map(|seed| run(seed, devices)));
+            let threads: Vec<_> =
+                (0..THREADS as u64).map(|first| scope.spawn(move || share(first))).collect();
+            cell(threads.into_iter().flat_map(|thread| thread.join().expect("no panic")).collect())
         })
     };
-    println!("| {name} | {} |", SIZES.map(each_seed).join(" | "));
+    println!("| {name} | {} |", sizes().map(each_seed).collect::<Vec<_>>().join(" | "));
 }
 
 fn step(name: &str, by_mhz: i32, change: impl Fn(World) -> World + Sync) {
@@ -40,10 +51,12 @@ fn step(name: &str, by_mhz: i32, change: impl Fn(World) -> World + Sync) {
     let from_mhz = if by_mhz.abs() < 20 { -100 } else { 0 };
     let time =
         |seed, devices| change(World::new(seed * 37, devices)).step_from_ms(from_mhz, by_mhz).unwrap_or(999);
-    row(&format!("step: {name}"), time, |mut times| {
-        times.sort_unstable();
-        format!("{} / {}", times[times.len() / 2], times[times.len() - 1])
-    });
+    row(&format!("step: {name}"), time, median_and_worst);
+}
+
+fn median_and_worst(mut times: Vec<u64>) -> String {
+    times.sort_unstable();
+    format!("{} / {}", times[times.len() / 2], times[times.len() - 1])
 }
 
 fn lag(name: &str, truth: fn(f64) -> f64, change: impl Fn(World) -> World + Sync) {
@@ -58,7 +71,7 @@ fn lag(name: &str, truth: fn(f64) -> f64, change: impl Fn(World) -> World + Sync
 /// The true frequency is 10 mHz inside the deadband, and the meters go bad after a second.
 fn false_activations(name: &str, change: impl Fn(World) -> World + Sync) {
     let is_moved = |seed, devices| {
-        change(World::new(seed, devices)).run(3000, |_| 10.0).iter().flatten().any(|mhz| mhz.abs() > 20)
+        change(World::new(seed, devices)).run(3200, |_| 10.0).iter().flatten().any(|mhz| mhz.abs() > 20)
     };
     row(&format!("false: {name}"), is_moved, |runs| {
         runs.into_iter().filter(|moved| *moved).count().to_string()
@@ -71,7 +84,9 @@ fn main() {
     };
     let long_bad =
         |share, who, mhz, is_frozen| bad(share, who, mhz, is_frozen).map(|bad| Bad { from_ms: 3000, ..bad });
-    let header = |title: &str| println!("\n| {title} | {} |", SIZES.map(|size| size.to_string()).join(" | "));
+    let header = |title: &str| {
+        println!("\n| {title} | {} |", sizes().map(|size| size.to_string()).collect::<Vec<_>>().join(" | "))
+    };
     header("ms to see a step, median / worst");
     step("healthy", -250, |world| world);
     step("30 mHz", -30, |world| world);
@@ -99,6 +114,13 @@ fn main() {
             step_at_ms: 4000,
             ..world
         });
+        let bad = long_bad(0.45, Who::Scattered, 0, true).map(|bad| Bad { from_ms: 6000, ..bad });
+        step(&format!("{kind} meters, 0.45 frozen at 0"), -250, |world| World {
+            meters,
+            bad,
+            step_at_ms: 7000,
+            ..world
+        });
     }
     for (kind, is_frozen) in [("frozen", true), ("scattering", false)] {
         for (share, who, mhz) in [
@@ -120,7 +142,29 @@ fn main() {
             });
         }
     }
+    let coarse = METERS[1].1;
+    step("coarse meters, 60 mHz, 0.1 just frozen at -400", 60, |world| World {
+        meters: coarse,
+        bad: long_bad(0.1, Who::Scattered, -400, true),
+        step_at_ms: 4000,
+        ..world
+    });
+    let frozen_before =
+        |world| World { bad: bad(0.39, Who::Scattered, 0, true), starts_ms: 1200, step_at_ms: 4000, ..world };
+    step("0.39 frozen before the controller started", -250, frozen_before);
+    let after_event = |seed, devices| {
+        let past = |ms| if (2500.0..3300.0).contains(&ms) { 300.0 } else { 0.0 };
+        frozen_before(World::new(seed * 37, devices)).step_after_ms(past, -250).unwrap_or(999)
+    };
+    row("step: the same, after an earlier event", after_event, median_and_worst);
     header("runs with a false activation");
+    for stall_ms in [30, 60, 120, 250] {
+        false_activations(&format!("0.49 frozen, after a stall of {stall_ms} ms"), |world| World {
+            bad: bad(0.49, Who::FastFeeders, -300, true),
+            stall: (1010 - stall_ms, stall_ms),
+            ..world
+        });
+    }
     for (kind, is_frozen) in [("frozen", true), ("scattering", false)] {
         use Who::*;
         for who in [Scattered, FibreFeeders, FastFeeders, Mixed, OneFeeder, FeedersWhileOthersStall] {
@@ -140,12 +184,14 @@ fn main() {
         }
     }
     for (kind, meters) in METERS {
-        let bad = bad(0.45, Who::Scattered, -300, true);
-        false_activations(&format!("{kind} meters, 0.45 frozen at -300"), |world| World {
-            meters,
-            bad,
-            ..world
-        });
+        for (share, mhz) in [(0.49, -300), (0.49, 300), (0.45, -25), (0.4, 30), (0.4, 45)] {
+            let bad = bad(share, Who::Scattered, mhz, true).map(|bad| Bad { from_ms: 2500, ..bad });
+            false_activations(&format!("{kind} meters, {share} frozen at {mhz}"), |world| World {
+                meters,
+                bad,
+                ..world
+            });
+        }
     }
     for (share, who) in [
         (0.499, Who::FeedersByTurns),
@@ -163,7 +209,12 @@ fn main() {
     for (kind, meters) in METERS {
         let change = |world| World { meters, ..world };
         lag(&format!("{kind} meters, 50 mHz/s"), |ms| -0.05 * ms, change);
-        lag(&format!("{kind} meters, 170 mHz/s"), |ms| -0.17 * ms, change);
+        lag(
+            &format!("{kind} meters, 50 mHz/s, a third frozen"),
+            |ms| -0.05 * (ms - 2000.0).max(0.0),
+            |world| World { bad: bad(0.33, Who::Scattered, 0, true), ..change(world) },
+        );
+        lag(&format!("{kind} meters, 170 mHz/s"), |ms| -0.17 * (ms - 2000.0).max(0.0), change);
         lag(
             &format!("{kind} meters, swing"),
             |ms| 190.0 * (ms * std::f64::consts::TAU / 1400.0).sin(),

@@ -148,12 +148,8 @@ fn whole_feeders_with_just_under_half_move_nothing_on_any_links() {
 fn frozen_meters_hold_no_step_back() {
     for (seed, devices) in [(1, 300), (2, 2500), (3, 60_000)] {
         for (who, deviation_mhz) in [(Who::Scattered, 0), (Who::FastFeeders, 0), (Who::FastFeeders, 400)] {
-            let world = World {
-                bad: stuck(0.49, who, deviation_mhz).map(|bad| Bad { from_ms: 3600, ..bad }),
-                ..World::new(seed, devices)
-            };
-            let estimates = world.run(4556, |ms| if ms < 4500.0 { 0.0 } else { -250.0 });
-            assert!(estimates[4555].is_some_and(|mhz| mhz <= -125), "{world:?}");
+            let world = World { bad: stuck(0.49, who, deviation_mhz), ..World::new(seed, devices) };
+            assert!(world.step_ms(-250).is_some_and(|ms| ms <= 55), "{world:?}");
         }
     }
 }
@@ -194,9 +190,9 @@ fn an_activation_that_too_few_meters_can_end_is_not_upheld() {
 fn liars_beyond_an_activation_do_not_uphold_it() {
     for seed in 0..40 {
         let world =
-            World { bad: lying(0.27, Who::FibreFeeders, -500), off: (1500, 0.65), ..World::new(seed, 60) };
-        let estimates = world.run(2900, |ms| if ms < 1800.0 { -100.0 } else { 0.0 });
-        assert!(estimates[2100..].iter().flatten().all(|mhz| mhz.abs() <= 20), "seed {seed}");
+            World { bad: lying(0.27, Who::FibreFeeders, -500), off: (1100, 0.65), ..World::new(seed, 60) };
+        let estimates = world.run(2500, |ms| if ms < 1400.0 { -100.0 } else { 0.0 });
+        assert!(estimates[1700..].iter().flatten().all(|mhz| mhz.abs() <= 20), "seed {seed}");
     }
 }
 
@@ -223,7 +219,7 @@ fn real_meters_are_followed_in_calm_in_steps_and_in_ramps() {
                 .all(|mhz| mhz.is_some_and(|mhz| mhz.abs_diff(-103) <= 3)),
             "{world:?}"
         );
-        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 17), "{world:?}");
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 14), "{world:?}");
         let lags_ms = world.lags_ms(|ms| -0.05 * ms);
         assert!(lags_ms[lags_ms.len() * 99 / 100] <= 40, "{world:?}");
     }
@@ -258,10 +254,10 @@ fn a_region_that_is_hardly_heard_draws_its_members_from_the_living() {
 
 #[test]
 fn clocks_that_drift_neither_hold_a_step_back_nor_take_it_back() {
-    for drift_ms in [-40.0, 40.0] {
+    for drift_ms in [-40.0, 25.0, 40.0] {
         let truth = |ms| if (1500.0..1800.0).contains(&ms) { -250.0 } else { 0.0 };
         let estimates = World { drift_ms, ..World::new(1, 60_000) }.run(2100, truth);
-        for ms in (1530..1800).chain(1830..2100) {
+        for ms in (1522..1800).chain(1822..2100) {
             let is_right = estimates[ms].is_some_and(|mhz| (f64::from(mhz) - truth(ms as f64)).abs() <= 10.0);
             assert!(is_right, "{:?} at {ms}, with clocks that gain {drift_ms} ms", estimates[ms]);
         }
@@ -304,13 +300,72 @@ fn a_noisy_make_that_fails_among_quiet_ones_moves_nothing() {
     let makes: [&[_]; 4] = [&[(1.0, QUIET)], &[(1.0, NEARLY_QUIET)], &[(1.0, EXACT)], &[(1.0, COARSE)]];
     for (seed, past) in (0..).zip(pasts) {
         for meters in makes {
-            for who in [Who::Scattered, Who::FibreFeeders] {
-                let bad = stuck(0.45, who, -300).map(|bad| Bad { from_ms: 5000, ..bad });
+            for (who, from_ms) in [(Who::Scattered, 5000), (Who::FibreFeeders, 5000), (Who::Scattered, 9000)]
+            {
+                let bad = stuck(0.45, who, -300).map(|bad| Bad { from_ms, ..bad });
                 let world =
                     World { meters, bad, bad_make: Some(MeterKind::DEFAULT), ..World::new(seed, 2500) };
-                let estimates = world.run(5600, |ms| if ms < 3000.0 { past(ms) } else { 0.0 });
+                let estimates = world.run(from_ms + 600, |ms| if ms < 3000.0 { past(ms) } else { 0.0 });
                 assert!(estimates[4000..].iter().flatten().all(|mhz| mhz.abs() <= 20), "{world:?}");
             }
         }
+    }
+}
+
+#[test]
+fn liars_do_not_draw_the_estimate_into_the_tail_of_the_honest_meters() {
+    for (seed, meters) in (0..).zip(REAL_METERS) {
+        for devices in [300, 2500, 25_000] {
+            assert_unmoved(World {
+                meters,
+                bad: stuck(0.49, Who::Scattered, 300),
+                ..World::new(seed, devices)
+            });
+        }
+    }
+}
+
+#[test]
+fn liars_that_are_the_first_to_be_heard_after_a_stall_move_nothing() {
+    for (seed, stall_ms) in (0..16).zip([30, 60, 120, 250].into_iter().cycle()) {
+        let (bad, stall) = (stuck(0.49, Who::FastFeeders, -300), (1010 - stall_ms, stall_ms));
+        let estimates = World { bad, stall, ..World::new(seed, 10_000) }.run(1500, |_| 10.0);
+        assert!(
+            estimates[1499].is_some() && estimates.iter().flatten().all(|mhz| mhz.abs() <= 20),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn a_small_step_is_answered_by_its_first_command() {
+    for seed in 0..24 {
+        let coarse = World { meters: REAL_METERS[0], ..World::new(seed * 37, 40_000) };
+        assert!(coarse.step_ms(60).is_some_and(|ms| ms <= 10), "{coarse:?}");
+        let fine = World::new(seed * 37, 4000);
+        assert!(fine.step_from_ms(-110, 5).is_some_and(|ms| ms <= 30), "{fine:?}");
+    }
+}
+
+#[test]
+fn meters_that_were_frozen_from_the_start_show_in_the_first_ramp_or_event() {
+    let bad = |share| stuck(share, Who::Scattered, 0).map(|bad| Bad { from_ms: 0, ..bad });
+    for (seed, meters) in (0..).zip(REAL_METERS) {
+        let world = World { meters, bad: bad(0.33), ..World::new(seed, 12_000) };
+        let lags_ms = world.lags_ms(|ms| -0.05 * (ms - 2000.0).max(0.0));
+        assert!(lags_ms[lags_ms.len() * 99 / 100] <= 65, "{world:?}");
+
+        let world = World { meters, bad: bad(0.39), step_at_ms: 3000, ..World::new(seed, 800) };
+        let event = |ms| if (1500.0..2300.0).contains(&ms) { 300.0 } else { 0.0 };
+        assert!(world.step_after_ms(event, -250).is_some_and(|ms| ms <= 30), "{world:?}");
+    }
+}
+
+#[test]
+fn coarse_meters_that_froze_a_second_ago_hold_no_step_back() {
+    for seed in 0..4 {
+        let bad = stuck(0.45, Who::Scattered, 0).map(|bad| Bad { from_ms: 6000, ..bad });
+        let world = World { meters: REAL_METERS[0], bad, step_at_ms: 7000, ..World::new(seed, 25_000) };
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 20), "{world:?}");
     }
 }

@@ -6,7 +6,8 @@ use nordlicht_core::message::digest::Vote;
 use nordlicht_wire::{FeederId, Seat, phase_ms};
 use rustc_hash::FxHashMap;
 
-use super::suspects::{FeederRecord, Record};
+use super::rule::{Direction, WHOLE_VOTE, weight};
+use super::suspects::{FeederRecord, Record, Suspects};
 use super::{NOMINAL_MHZ, WINDOW_US};
 use crate::panel::MEMBERS;
 
@@ -18,6 +19,8 @@ const MEMORY_US: u64 = 60_000_000;
 const DELAY_STEP_US: i32 = 400;
 /// More late votes in a row than this are no stall.
 const LATE_VOTES: u8 = 5;
+/// A third of the least lead that proves a move in a large region.
+const CALM_LEAD: i32 = 8 * WHOLE_VOTE;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Member {
@@ -74,6 +77,8 @@ pub struct Members {
 
     /// What votes are held against.
     pub estimate_mhz: u16,
+    /// By how much the latest votes lead for a move down, and up. Each vote also takes a little off.
+    leads: [i32; 2],
     pub dropped: u64,
 }
 
@@ -118,13 +123,25 @@ impl Members {
             return false;
         }
         let feeder = &mut self.feeders[usize::from(row.feeder)];
-        row.record.note(mhz, [row.mhz, row.earlier_mhz], self.estimate_mhz);
+        row.record.note(mhz, row.mhz, self.estimate_mhz);
         feeder.record.note(vote.arrived.0, mhz, &row.record);
         feeder.heard_us = vote.arrived.0;
         (row.rank, row.relay, row.sampled_us) = (vote.rank, relay, sampled_us);
         (row.mhz, row.earlier_mhz) = (mhz, row.mhz);
         row.follow(delay_us);
+        if !row.abstains(feeder, self.estimate_mhz, Suspects::AndFrozen) {
+            for (lead, direction) in self.leads.iter_mut().zip([Direction::Down, Direction::Up]) {
+                let weight = weight(mhz, i32::from(self.estimate_mhz) + direction as i32, direction);
+                *lead = (*lead + weight - 1).clamp(0, 4 * CALM_LEAD);
+            }
+        }
         true
+    }
+
+    /// Then no poll would prove much, so few are taken.
+    #[inline]
+    pub fn are_calm(&self) -> bool {
+        self.leads[0].max(self.leads[1]) < CALM_LEAD
     }
 
     /// Those whose latest sample is from `since_us` on.
@@ -139,7 +156,14 @@ impl Members {
             return None;
         }
         let (seat, place) = (vote.seat, self.rows.len() as u32);
-        self.rows.push(Member { seat, feeder, mhz: NOMINAL_MHZ, delay_us, ..Member::default() });
+        self.rows.push(Member {
+            seat,
+            feeder,
+            mhz: NOMINAL_MHZ,
+            delay_us,
+            record: Record::new(NOMINAL_MHZ, self.estimate_mhz),
+            ..Member::default()
+        });
         self.places.insert(seat, place);
         Some(place)
     }

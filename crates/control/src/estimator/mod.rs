@@ -1,8 +1,8 @@
 //! A region's frequency, from the votes of known meters of which any minority may be wrong.
 //!
 //! The estimate moves as far as [`rule`] proves. That one rule is put to three polls: the latest votes of the quick
-//! members, those of all members, and as a safety net a census, in which suspects count too. `docs/control.md`
-//! explains it.
+//! members, those of all members, and as a safety net a census, in which suspects count too. While the votes are
+//! calm, only the census is taken, seven times a second. `docs/control.md` explains it.
 
 mod members;
 mod rule;
@@ -40,8 +40,7 @@ const POLL_US: u64 = 1 << 12;
 const POLL_VOTES: usize = 1000;
 /// With each census comes a poll of a whole window.
 const POLLS_TO_A_CENSUS: u64 = 8;
-/// A multiple of the time between censuses.
-const RESCHEDULE_US: u64 = 1 << 19;
+const RESCHEDULE_US: u64 = 500_000;
 
 /// What the last census found.
 #[derive(Default)]
@@ -58,9 +57,10 @@ struct Census {
     is_doubted: bool,
 }
 
+#[derive(Default)]
 pub struct Estimator {
     panel: Panel,
-    quota: u8,
+    quota: Option<u8>,
     members: Members,
     schedule: Schedule,
     poll: Poll,
@@ -72,31 +72,10 @@ pub struct Estimator {
     decision: Option<Duration>,
     last_vote_us: u64,
     returned_us: u64,
-    /// Votes have come since the quick members were polled, and since all were.
-    has_news: [bool; 2],
+    /// Votes that were not calm have come since the last quick poll, the last poll of all, and the last census.
+    has_news: [bool; 3],
     updated_us: u64,
-}
-
-impl Default for Estimator {
-    fn default() -> Self {
-        let (panel, members, schedule, poll, census, moved_us, decision) = Default::default();
-        let (last_vote_us, returned_us, has_news, updated_us) = Default::default();
-        Self {
-            panel,
-            quota: NOMINAL_QUOTA,
-            members,
-            schedule,
-            poll,
-            census,
-
-            moved_us,
-            decision,
-            last_vote_us,
-            returned_us,
-            has_news,
-            updated_us,
-        }
-    }
+    scheduled_us: u64,
 }
 
 impl Estimator {
@@ -112,15 +91,19 @@ impl Estimator {
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
     #[inline]
     pub fn on_vote(&mut self, now: ClusterTime, relay: u16, vote: &Vote) {
-        if vote.rank >= self.quota || !Vote::is_fresh(vote.seat, vote.window, now) {
+        if vote.rank >= self.quota() || !Vote::is_fresh(vote.seat, vote.window, now) {
             return;
         }
         if now.0.abs_diff(self.last_vote_us) > HEARD_US {
             (self.members.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
-            (self.census, self.quota) = (Census::default(), NOMINAL_QUOTA);
+            (self.census, self.quota) = Default::default();
         }
         if self.members.take(relay, vote) {
-            (self.last_vote_us, self.has_news) = (now.0, [true; 2]);
+            self.last_vote_us = now.0;
+            self.schedule.on_vote(vote.arrived.0);
+            if !self.members.are_calm() {
+                self.has_news = [true; 3];
+            }
         }
     }
 
@@ -146,9 +129,10 @@ impl Estimator {
             self.members.judge_feeders(now_us);
             self.take_poll(Voters::All(POLL_VOTES), now_us);
         }
-        if is_due(POLLS_TO_A_CENSUS * poll_us) {
+        let is_old = self.census.known_us.is_none_or(|known_us| now_us.abs_diff(known_us) > HEARD_US / 2);
+        if is_due(POLLS_TO_A_CENSUS * poll_us) && (std::mem::take(&mut self.has_news[2]) || is_old) {
             self.take_poll(Voters::All(usize::MAX), now_us);
-            self.take_census(now_us, is_due(RESCHEDULE_US));
+            self.take_census(now_us);
         }
     }
 
@@ -166,7 +150,7 @@ impl Estimator {
 
     /// Devices whose rank is below it are to vote.
     pub fn quota(&self) -> u8 {
-        self.quota
+        self.quota.unwrap_or(NOMINAL_QUOTA)
     }
 
     /// The share of members that look frozen, or keep disagreeing with the rest.
@@ -196,7 +180,7 @@ impl Estimator {
                 let oldest_us =
                     self.opposed_us(direction) + if voters != Voters::Quick { STALL_US } else { 0 };
                 if let Some((mhz, since_us)) =
-                    self.poll.furthest(self.members.estimate_mhz, direction, oldest_us)
+                    self.poll.verdict(self.members.estimate_mhz, direction, oldest_us)
                 {
                     self.move_to(mhz, direction, since_us, now_us);
                 }
@@ -204,7 +188,7 @@ impl Estimator {
         }
     }
 
-    fn take_census(&mut self, now_us: u64, reschedules: bool) {
+    fn take_census(&mut self, now_us: u64) {
         let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
         let suspects = self.members.judge(heard_us);
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
@@ -214,22 +198,24 @@ impl Estimator {
             heard += u32::from(row.sampled_us >= heard_us);
             abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects[0]));
         }
-        let asked = self.panel.members(self.quota);
+        let asked = self.panel.members(self.quota());
         let quorum = QUORUM.min(asked.div_ceil(2)).max(1);
         let is_back = now_us >= self.returned_us + if 2 * heard > asked { WINDOW_US } else { ALIVE_US };
         let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
-        let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota);
+        let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota());
         let known_us = is_enough.then_some(newest_us.min(now_us));
         self.census = Census { heard, suspects, abstained, meters, known_us, is_doubted: false };
         if is_back {
             self.count_all(now_us);
         }
         if is_enough {
-            self.quota = self.panel.quota(nominal);
+            self.quota = Some(self.panel.quota(nominal));
         }
         let listed = self.schedule.members();
-        if reschedules || listed.abs_diff(alive as usize) > listed / 16 {
-            self.members.prune(now_us, self.quota);
+        if now_us.abs_diff(self.scheduled_us) > RESCHEDULE_US || listed.abs_diff(alive as usize) > listed / 16
+        {
+            self.scheduled_us = now_us;
+            self.members.prune(now_us, self.quota());
             self.schedule.rebuild(&self.members, alive_us);
         }
     }
@@ -247,14 +233,14 @@ impl Estimator {
                     row.mhz.max(row.earlier_mhz)
                 }
             });
-            if let Some((mhz, _)) = self.poll.furthest(self.members.estimate_mhz, direction, 0) {
+            if let Some((mhz, _)) = self.poll.verdict(self.members.estimate_mhz, direction, 0) {
                 return self.move_to(mhz, direction, heard_us, now_us);
             }
             let deviation = i32::from(self.members.estimate_mhz) - i32::from(NOMINAL_MHZ);
             if -deviation * direction as i32 > NEAR_MHZ.into() {
                 self.poll_everyone(direction, heard_us, heard_us, |row| row.mhz);
                 let halfway_mhz = i32::from(NOMINAL_MHZ) + deviation / 2 - 2 * direction as i32;
-                self.census.is_doubted = self.poll.proves(halfway_mhz, direction, 0).is_some();
+                self.census.is_doubted = self.poll.proof(halfway_mhz, direction, 0).is_some();
             }
         }
     }
@@ -270,7 +256,7 @@ impl Estimator {
         let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
         let rows = self.members.heard(listed_us);
         let listed = rows.clone().count();
-        self.poll.start(listed as f32 / self.panel.share(self.quota));
+        self.poll.start(listed as f32 / self.panel.share(self.quota()));
         rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then(|| vote(row))));
         self.poll.end_span(0, listed, listed as f32);
     }

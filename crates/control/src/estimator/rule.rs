@@ -1,8 +1,10 @@
 //! The rule: of `n` votes that were due, those beyond a frequency must outnumber the rest by 5 √n.
 
-/// A vote this close to a frequency counts in part for each side. So the estimate can lie between the steps of
-/// coarse meters.
-const BLUR_MHZ: i32 = 5;
+use super::{NEAR_MHZ, NOMINAL_MHZ};
+
+/// In halves of a millihertz. A vote within 5 mHz of a frequency counts in part for each side, so the estimate can
+/// lie between the steps of coarse meters.
+pub const WHOLE_VOTE: i32 = 10;
 /// The square of the 5, and so the number of unanimous votes that prove a move.
 const UNANIMOUS: f32 = 25.0;
 
@@ -13,7 +15,7 @@ pub enum Direction {
 }
 
 /// The votes since some time.
-struct Span {
+pub struct Span {
     votes: usize,
     /// The lead that they need.
     bar: f32,
@@ -66,37 +68,54 @@ impl Poll {
         });
     }
 
-    /// The start of the shortest span that proves the frequency to have reached `mhz`, if it is not before `oldest_us`.
-    pub fn proves(&self, mhz: i32, direction: Direction, oldest_us: u64) -> Option<u64> {
+    /// The shortest span that proves the frequency to have reached `mhz`, if it starts at `oldest_us` or later.
+    pub fn proof(&self, mhz: i32, direction: Direction, oldest_us: u64) -> Option<&Span> {
         let (mut lead, mut counted) = (0, 0);
-        for span in self.spans.iter().take_while(|span| span.since_us >= oldest_us) {
-            // In halves of a millihertz, beyond the point from which a frequency rounds to `mhz`.
-            let weight = |&vote: &u16| {
-                (2 * (i32::from(vote) - mhz) + direction as i32).clamp(-2 * BLUR_MHZ, 2 * BLUR_MHZ)
-            };
-            lead += self.votes[counted..span.votes].iter().map(weight).sum::<i32>() * direction as i32;
-            counted = span.votes;
-            if lead > 0 && lead as f32 >= span.bar * (2 * BLUR_MHZ) as f32 {
-                return Some(span.since_us);
-            }
-        }
-        None
+        self.spans.iter().take_while(|span| span.since_us >= oldest_us).find(|span| {
+            let votes = &self.votes[std::mem::replace(&mut counted, span.votes)..span.votes];
+            lead += votes.iter().map(|&vote| weight(vote, mhz, direction)).sum::<i32>();
+            lead > 0 && lead as f32 >= span.bar * WHOLE_VOTE as f32
+        })
     }
 
-    /// The furthest frequency from `from_mhz` that some span proves, with that span's start.
-    pub fn furthest(&self, from_mhz: u16, direction: Direction, oldest_us: u64) -> Option<(u16, u64)> {
-        let (mut mhz, mut found) = (i32::from(from_mhz), None);
-        let (mut stride, mut is_rising) = (1, true);
-        while stride > 0 {
-            let next_mhz = mhz + stride * direction as i32;
-            match self.proves(next_mhz, direction, oldest_us) {
-                Some(since_us) => (mhz, found) = (next_mhz, Some(since_us)),
-                None => is_rising = false,
-            }
-            stride = if is_rising { stride * 2 } else { stride / 2 };
-        }
-        found.map(|since_us| (mhz as u16, since_us))
+    /// Where the votes move an estimate, and the start of the span that proves it.
+    pub fn verdict(&self, from_mhz: u16, direction: Direction, oldest_us: u64) -> Option<(u16, u64)> {
+        let at = |distance: i32| i32::from(from_mhz) + distance * direction as i32;
+        let proven = furthest(|distance| self.proof(at(distance), direction, oldest_us).is_some());
+        let span = (proven > 0).then(|| self.proof(at(proven), direction, oldest_us))??;
+        // What is proven lies in the tail of the honest votes: short of the truth, or beyond it where liars help. So the
+        // estimate goes to the median of the votes near it. Beyond the proof it goes little, and starts no activation.
+        let near = self.votes[..span.votes]
+            .iter()
+            .filter(|&&vote| at(proven).abs_diff(vote.into()) <= NEAR_MHZ.into());
+        let is_backed =
+            |distance| near.clone().map(|&vote| weight(vote, at(distance), direction)).sum::<i32>() > 0;
+        let is_active = at(proven).abs_diff(NOMINAL_MHZ.into()) > NEAR_MHZ.into();
+        let most = proven + if is_active { 2 + proven / 4 } else { 0 };
+        let distance = furthest(|distance| distance <= most && is_backed(distance));
+        (distance > 0).then(|| (at(distance) as u16, span.since_us))
     }
+}
+
+/// By how much a vote is for having reached `mhz`, in parts of a [`WHOLE_VOTE`].
+#[inline]
+pub fn weight(vote: u16, mhz: i32, direction: Direction) -> i32 {
+    // From the point at which a frequency rounds to `mhz`.
+    (2 * (i32::from(vote) - mhz) * direction as i32 + 1).clamp(-WHOLE_VOTE, WHOLE_VOTE)
+}
+
+/// The highest number for which this holds, as it does for all lower ones, or 0.
+fn furthest(holds: impl Fn(i32) -> bool) -> i32 {
+    let (mut found, mut stride, mut is_rising) = (0, 1, true);
+    while stride > 0 {
+        if holds(found + stride) {
+            found += stride
+        } else {
+            is_rising = false
+        }
+        stride = if is_rising { stride * 2 } else { stride / 2 };
+    }
+    found
 }
 
 #[cfg(test)]
@@ -110,7 +129,7 @@ mod tests {
         votes.iter().for_each(|&(count, vote)| (0..count).for_each(|_| poll.add(vote)));
         let listed = votes.iter().map(|(count, _)| count).sum();
         poll.end_span(0, listed, usual.unwrap_or(listed as f32));
-        poll.furthest(50_000, Direction::Down, 0).map(|(mhz, _)| mhz)
+        poll.verdict(50_000, Direction::Down, 0).map(|(mhz, _)| mhz)
     }
 
     #[test]
@@ -118,7 +137,7 @@ mod tests {
         for (movers, others) in [(25, 0), (75, 25), (250, 150)] {
             for other in [Some(50_100), None] {
                 let moves = |movers| moved(1_000_000, &[(movers, Some(49_700)), (others, other)], None);
-                assert_eq!((moves(movers - 1), moves(movers)), (None, Some(49_705)));
+                assert_eq!((moves(movers - 1), moves(movers)), (None, Some(49_700)));
             }
         }
     }
@@ -126,8 +145,15 @@ mod tests {
     #[test]
     fn a_census_gives_the_median_and_finds_it_between_coarse_steps() {
         assert_eq!(moved(5, &[(2, Some(45_000)), (1, Some(49_800)), (2, Some(50_000))], None), Some(49_800));
-        assert_eq!(moved(100, &[(49, Some(45_000)), (51, Some(50_000))], None), Some(49_995));
+        assert_eq!(moved(100, &[(49, Some(45_000)), (51, Some(50_000))], None), None);
         assert_eq!(moved(100, &[(50, Some(49_790)), (50, Some(49_800))], None), Some(49_795));
+    }
+
+    #[test]
+    fn it_goes_a_little_beyond_the_proof_but_not_to_start_an_activation() {
+        let moved_by = |one, others| moved(1_000_000, &[(1, Some(one)), (24, Some(others))], None);
+        assert_eq!(moved_by(49_955, 49_940), Some(49_948));
+        assert_eq!(moved_by(49_975, 49_965), Some(49_980));
     }
 
     #[test]

@@ -45,6 +45,9 @@ pub struct Schedule {
     quick: Vec<Slot>,
     all: Vec<Slot>,
     pub median_delay_us: i32,
+    /// When the latest vote arrived, and the first after a silence.
+    arrived_us: u64,
+    resumed_us: u64,
     /// By relay: how far it has reported.
     reported_us: Vec<u64>,
 }
@@ -54,13 +57,18 @@ impl Schedule {
         self.all.len()
     }
 
+    #[inline]
+    pub fn on_vote(&mut self, arrived_us: u64) {
+        let silent_us = arrived_us.saturating_sub(self.arrived_us);
+        if silent_us > STALL_US / 4 && silent_us > 10 * WINDOW_US / self.all.len().max(1) as u64 {
+            self.resumed_us = arrived_us;
+        }
+        advance(&mut self.arrived_us, arrived_us);
+    }
+
     pub fn on_report(&mut self, relay: u16, until_us: u64) {
         self.reported_us.resize(self.reported_us.len().max(usize::from(relay) + 1), 0);
-        let reported_us = &mut self.reported_us[usize::from(relay)];
-        // A report that is a little older was overtaken. After a much older one, cluster time was set back.
-        if !(until_us..until_us + HEARD_US).contains(reported_us) {
-            *reported_us = until_us;
-        }
+        advance(&mut self.reported_us[usize::from(relay)], until_us);
     }
 
     /// Lists the members that were heard from `since_us` on. It must follow any move of the rows.
@@ -103,6 +111,8 @@ impl Schedule {
             _ => SHORT_VOTES,
         };
         let (newest_us, both_us) = self.horizons(members);
+        // After a silence of all, the first to be heard again are those with the quickest links. So all are awaited.
+        let is_resuming = newest_us.abs_diff(self.resumed_us) < STALL_US;
         let newest_us = newest_us.saturating_sub(if voters == Voters::Remaining { STALL_US } else { 0 });
         let both_us = both_us.min(newest_us);
         let phase_us = ((newest_us + EARLY_US) % WINDOW_US) as u32;
@@ -116,7 +126,7 @@ impl Schedule {
                 due_us.saturating_sub(member.sampled_us.saturating_add_signed(slot.delay_us.into()));
             let has_voted = behind_us < WINDOW_US / 2;
             let feeder = &members.feeders[usize::from(member.feeder)];
-            if has_voted || due_us + LATE_US <= newest_us {
+            if has_voted || due_us + if is_resuming { 0 } else { LATE_US } <= newest_us {
                 listed += 1;
                 // Where a relay lags, each feeder has only the half of its members that use its other one.
                 let is_reported = due_us.min(newest_us) <= both_us || {
@@ -128,14 +138,15 @@ impl Schedule {
                 let is_awaited = || {
                     let patience_us = STALL_US + 6 * WINDOW_US / u64::from(slot.feeder_members);
                     let is_gone = voters == Voters::Remaining || newest_us >= feeder.heard_us + patience_us;
-                    behind_us <= WINDOW_US && !(is_gone && self.all.len() > SHORT_VOTES)
+                    is_resuming || (behind_us <= WINDOW_US && !(is_gone && self.all.len() > SHORT_VOTES))
                 };
                 if is_reported && (has_voted || is_awaited()) && !members.abstains(member, suspects) {
                     poll.add(has_voted.then_some(member.mhz));
                 }
             }
-            if listed >= span_ends || (left == 0 && listed > 0) {
-                let length_us = newest_us.saturating_sub(due_us);
+            // In a shorter span, too few of the missing votes would show yet.
+            let length_us = newest_us.saturating_sub(due_us);
+            if (listed >= span_ends && length_us >= 2 * LATE_US) || (left == 0 && listed > 0) {
                 poll.end_span(due_us, listed, slots.len() as f32 * length_us as f32 / WINDOW_US as f32);
                 span_ends = listed + 1 + listed / 32;
                 if listed >= depth {
@@ -158,6 +169,14 @@ impl Schedule {
 
     fn reported(&self, relay: u16) -> u64 {
         self.reported_us.get(usize::from(relay)).copied().unwrap_or(0)
+    }
+}
+
+/// A time that is a little older was overtaken. After a much older one, cluster time was set back.
+#[inline]
+fn advance(latest_us: &mut u64, time_us: u64) {
+    if !(time_us..time_us + HEARD_US).contains(latest_us) {
+        *latest_us = time_us;
     }
 }
 

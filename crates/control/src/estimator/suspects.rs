@@ -1,13 +1,15 @@
 //! Members that have no say in a poll, so that they hold no step back. The census counts them all the same.
 
 use super::NEAR_MHZ;
-use super::members::{Member, Members};
+use super::members::{Feeder, Member, Members};
 
 /// A member looks frozen once its own past gives its repeats less than this chance. So of honest meters, however
 /// they are made, at most this share does.
-const FROZEN_CHANCE: f32 = 0.125;
+const FROZEN_CHANCE: f32 = 1.0 / 16.0;
 /// A new value shows a meter's noise if it differs by this much, while the estimate has moved by less.
 const NOISE_MHZ: u16 = 3;
+/// The largest step of a meter that the protocol admits. One that misses a larger move is frozen for sure.
+const COARSEST_MHZ: u16 = 100;
 /// A member's past is halved at so many votes.
 const PAST_VOTES: u8 = 64;
 /// Of the members heard, in percent. Fewer frozen ones hold no step back. More are no minority.
@@ -33,44 +35,59 @@ pub struct Record {
     far_votes: u8,
     is_above: bool,
     is_dissenter: bool,
-    /// How often its value has been repeated, and the estimate when it was new.
-    repeats: u8,
-    estimate_mhz: u16,
-    /// Its past votes, and those of them that showed noise.
-    past: (u8, u8),
     looks_frozen: bool,
+    /// The chance that a sound meter would have kept its value for so long.
+    chance: f32,
+    /// The value that it had before, and the estimate when it changed.
+    former_mhz: u16,
+    estimate_mhz: u16,
+    /// Its past votes under a still estimate, those that changed its value, and those that showed noise.
+    past: [u8; 3],
 }
 
 impl Record {
-    /// `earlier` are the member's last two values, the newer first.
+    pub fn new(mhz: u16, estimate_mhz: u16) -> Self {
+        Self { chance: 1.0, former_mhz: mhz, estimate_mhz, ..Self::default() }
+    }
+
     #[inline]
-    pub fn note(&mut self, mhz: u16, earlier: [u16; 2], estimate_mhz: u16) {
-        let change_mhz = mhz.abs_diff(earlier[0]);
+    pub fn note(&mut self, mhz: u16, last_mhz: u16, estimate_mhz: u16) {
+        let (change_mhz, off_mhz) = (mhz.abs_diff(last_mhz), mhz.abs_diff(estimate_mhz));
         // A meter that is moving may be ahead of the estimate. Silencing it would leave that further behind.
         let far_votes = if change_mhz > NEAR_MHZ { 1 } else { self.far_votes.saturating_add(1) };
-        self.far_votes = if mhz.abs_diff(estimate_mhz) > NEAR_MHZ { far_votes } else { 0 };
+        self.far_votes = if off_mhz > NEAR_MHZ { far_votes } else { 0 };
         self.is_above = mhz > estimate_mhz;
         self.is_dissenter &= self.far_votes > 0;
 
-        self.repeats = if change_mhz == 0 { self.repeats.saturating_add(1) } else { 0 };
-        self.looks_frozen = self.repeats > 0 && self.stillness().powi(self.repeats.into()) < FROZEN_CHANCE;
-        // A quiet meter changes too: with the frequency, or back and forth between two of its steps.
-        let moved_mhz = estimate_mhz.abs_diff(self.estimate_mhz).min(NEAR_MHZ);
-        if !self.looks_frozen && (moved_mhz < NOISE_MHZ || change_mhz == 0) {
-            let (votes, noisy) = self.past;
-            let (votes, noisy) =
-                (votes + 1, noisy + u8::from(change_mhz >= NOISE_MHZ + 2 * moved_mhz && mhz != earlier[1]));
-            self.past = if votes == PAST_VOTES { (votes / 2, noisy / 2) } else { (votes, noisy) };
-        }
+        let moved_mhz = estimate_mhz.abs_diff(self.estimate_mhz);
+        let [votes, changes, noises] = self.past;
         if change_mhz > 0 {
-            self.estimate_mhz = estimate_mhz;
+            // A quiet meter changes too: with the frequency, or back and forth between two of its steps.
+            let is_noise = change_mhz >= NOISE_MHZ && mhz != self.former_mhz && last_mhz != self.former_mhz;
+            if moved_mhz < NOISE_MHZ {
+                self.past = [votes + 1, changes + 1, noises + u8::from(is_noise)];
+            }
+            (self.former_mhz, self.estimate_mhz) = (last_mhz, estimate_mhz);
+            (self.chance, self.looks_frozen) = (1.0, false);
+        } else {
+            let behind_mhz = off_mhz.saturating_sub(mhz.abs_diff(self.estimate_mhz));
+            if behind_mhz > COARSEST_MHZ {
+                self.chance = 0.0;
+            } else if self.is_noisy() {
+                self.chance *= 1.0 - f32::from(changes) / f32::from(votes + 1);
+            }
+            self.looks_frozen = self.chance < FROZEN_CHANCE || behind_mhz >= NEAR_MHZ / 2;
+            self.past[0] += u8::from(!self.looks_frozen);
+        }
+        if self.past[0] == PAST_VOTES {
+            self.past = self.past.map(|count| count / 2);
         }
     }
 
-    /// The share of its votes that show no noise. It is 1 for a meter without a past.
+    /// Once may have been a move that it saw before the estimate did.
     #[inline]
-    fn stillness(&self) -> f32 {
-        1.0 - f32::from(self.past.1) / f32::from(self.past.0 + 1)
+    fn is_noisy(&self) -> bool {
+        self.past[2] >= 2
     }
 }
 
@@ -96,18 +113,24 @@ impl FeederRecord {
     }
 }
 
-impl Members {
+impl Member {
     /// A dissenter counts again once it agrees, and a frozen meter with its next new value.
     #[inline]
-    pub fn abstains(&self, row: &Member, suspects: Suspects) -> bool {
-        let (own, feeder) = (&row.record, &self.feeders[usize::from(row.feeder)].record);
-        let is_far = own.far_votes > 0 && row.mhz.abs_diff(self.estimate_mhz) > NEAR_MHZ;
+    pub fn abstains(&self, feeder: &Feeder, estimate_mhz: u16, suspects: Suspects) -> bool {
+        let (own, feeder) = (&self.record, &feeder.record);
+        let is_far = own.far_votes > 0 && self.mhz.abs_diff(estimate_mhz) > NEAR_MHZ;
         let is_frozen = || {
-            own.looks_frozen
-                || (feeder.repeats >= FEEDER_VOTES && row.mhz == feeder.mhz && own.stillness() < 0.6)
+            own.looks_frozen || (feeder.repeats >= FEEDER_VOTES && self.mhz == feeder.mhz && own.is_noisy())
         };
         (is_far && (own.is_dissenter || feeder.is_dissenter))
             || (suspects == Suspects::AndFrozen && is_frozen())
+    }
+}
+
+impl Members {
+    #[inline]
+    pub fn abstains(&self, row: &Member, suspects: Suspects) -> bool {
+        row.abstains(&self.feeders[usize::from(row.feeder)], self.estimate_mhz, suspects)
     }
 
     /// Names the dissenters, if two fifths of the members heard from `since_us` on agree with the estimate, and no side

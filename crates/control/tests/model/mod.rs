@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use nordlicht_control::controller::pace::{Content, Pace};
 use nordlicht_control::digester::Digester;
 use nordlicht_control::estimator::Estimator;
 use nordlicht_control::panel::{NOMINAL_QUOTA, Panel};
 use nordlicht_core::message::digest::{Digest, Vote};
-use nordlicht_core::{ClusterTime, Role};
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{ClusterTime, Mono, Role};
+use nordlicht_lease::{Lease, TERM};
 use nordlicht_scenario::{Meter, MeterKind};
 use nordlicht_wire::{Seat, Window, phase_ms};
 use rand::rngs::SmallRng;
@@ -76,6 +79,10 @@ pub struct World {
     pub drift_ms: f64,
     /// This share of frames is held 15 ms longer.
     pub reorder: f64,
+    /// From this time on, and for this long, all devices stand still. Then they catch up.
+    pub stall: (u64, u64),
+    /// The controller hears nothing before.
+    pub starts_ms: u64,
 }
 
 impl World {
@@ -95,6 +102,8 @@ impl World {
             clock_error_ms: 0.0,
             drift_ms: 0.0,
             reorder: 0.0,
+            stall: (0, 0),
+            starts_ms: 0,
         }
     }
 
@@ -121,30 +130,56 @@ impl World {
         (0..duration_ms).map(each_ms).collect()
     }
 
-    /// The milliseconds from a step until the estimate has made half of it.
+    /// The activation last commanded at each millisecond, under the default law.
+    pub fn commands(&self, duration_ms: u64, truth: impl Fn(f64) -> f64) -> Vec<i16> {
+        let (mut pace, mut sent) = (Pace::default(), 0);
+        pace.configure(self.devices);
+        let command = |(ms, estimate): (u64, Option<i32>)| {
+            let Some(mhz) = estimate else { return sent };
+            let now = Mono(ms * 1000);
+            let lease = Lease { epoch: 1, until: now + TERM };
+            let content =
+                Content { activation: Some(law(mhz)), frequency_mhz: (50_000 + mhz) as u16, quota: 0 };
+            if pace.due(now, lease, content, false, Mono(0)).is_some() {
+                pace.on_sent(now, lease, content, false);
+                sent = law(mhz);
+            }
+            sent
+        };
+        (0..).zip(self.run(duration_ms, truth)).map(command).collect()
+    }
+
+    /// The milliseconds from a step until a command makes half of the change that the law asks.
     pub fn step_ms(&self, to_mhz: i32) -> Option<u64> {
         self.step_from_ms(0, to_mhz)
     }
 
     pub fn step_from_ms(&self, from_mhz: i32, by_mhz: i32) -> Option<u64> {
-        let at = self.step_at_ms + self.seed % 200;
-        let estimates =
-            self.run(at + 400, |ms| f64::from(from_mhz + if ms >= at as f64 { by_mhz } else { 0 }));
-        let has_moved = |estimate: &Option<i32>| {
-            estimate.is_some_and(|mhz| (mhz - from_mhz) * by_mhz.signum() * 2 >= by_mhz.abs())
-        };
-        estimates[at as usize..].iter().position(has_moved).map(|ms| ms as u64)
+        self.step_after_ms(|_| from_mhz.into(), from_mhz + by_mhz)
     }
 
-    /// For each millisecond from 1.5 s to 4.3 s, in rising order: how long ago the truth was within 5 mHz of the estimate.
+    /// The same for a step from wherever `past` has led.
+    pub fn step_after_ms(&self, past: impl Fn(f64) -> f64, to_mhz: i32) -> Option<u64> {
+        let at = self.step_at_ms + self.seed % 200;
+        let commands = self.commands(at + 400, |ms| if ms >= at as f64 { to_mhz.into() } else { past(ms) });
+        let (before, after) = (law(past(at as f64) as i32), law(to_mhz));
+        let makes_half = |&sent: &i16| f64::from(sent - before) / f64::from(after - before) >= 0.5;
+        commands[at as usize..].iter().position(makes_half).map(|ms| ms as u64)
+    }
+
+    /// For each millisecond from 1.5 s to 4.3 s in which the law's answer changes, in rising order: how long ago it
+    /// last gave the activation commanded, within 5 mHz.
     pub fn lags_ms(&self, truth: impl Fn(f64) -> f64) -> Vec<u64> {
-        let lag_ms = |(ms, estimate): (u64, Option<i32>)| {
-            let is_near = |age: &u64| {
-                estimate.is_some_and(|mhz| (truth((ms - age) as f64) - f64::from(mhz)).abs() <= 5.0)
+        let lag_ms = |(ms, sent): (u64, i16)| {
+            let was_right = |age: &u64| {
+                let mhz = truth((ms - age) as f64);
+                (law((mhz + 5.0).floor() as i32)..=law((mhz - 5.0).ceil() as i32)).contains(&sent)
             };
-            (0..999).find(is_near).unwrap_or(999)
+            (0..999).find(was_right).unwrap_or(999)
         };
-        let mut lags_ms: Vec<_> = (0..).zip(self.run(4300, &truth)).skip(1500).map(lag_ms).collect();
+        let glides = |(ms, _): &(u64, i16)| (20.0..200.0).contains(&truth(*ms as f64).abs());
+        let commands = (0..).zip(self.commands(4300, &truth)).skip(1500);
+        let mut lags_ms: Vec<_> = commands.filter(glides).map(lag_ms).collect();
         lags_ms.sort_unstable();
         lags_ms
     }
@@ -178,7 +213,9 @@ impl World {
             None => read(&truth),
         };
         let is_news = std::mem::replace(&mut device.last_mhz, frequency_mhz).abs_diff(frequency_mhz) >= 25;
-        let mut arrives = at + device.delay_ms + device.jitter_ms * rng.random::<f64>();
+        let stall = self.stall.0 as f64..(self.stall.0 + self.stall.1) as f64;
+        let sent = if stall.contains(&at) { stall.end } else { at };
+        let mut arrives = sent + device.delay_ms + device.jitter_ms * rng.random::<f64>();
         if self.reorder > 0.0 && rng.random_bool(self.reorder) {
             arrives += 15.0;
         }
@@ -254,6 +291,10 @@ impl World {
     }
 }
 
+fn law(mhz: i32) -> i16 {
+    Droop::default().activation((50_000 + mhz) as u16)
+}
+
 struct Device {
     seat: Seat,
     rank: u8,
@@ -310,7 +351,8 @@ impl Servers {
                     .tick(time, |_, digest| self.digests.entry(arrives).or_default().push((relay, digest)));
             }
             // A controller wakes for each digest, and otherwise every 5 ms.
-            let digests = self.digests.remove(&tick).unwrap_or_default();
+            let digests =
+                self.digests.remove(&tick).filter(|_| ms >= self.world.starts_ms).unwrap_or_default();
             for (relay, digest) in &digests {
                 digest.votes().for_each(|vote| self.estimator.on_vote(time, *relay, &vote));
                 self.estimator.on_report(*relay, digest.reported);
