@@ -282,16 +282,6 @@ tests:
         exp_samples:
           - { labels: 'ALERTS{alertname="FeedersDisagree",alertstate="firing",region="3",severity="warning"}', value: 1 }
 
-  - interval: 5s
-    input_series:
-      - { series: 'nordlicht_gateway_kept_files{node="gateway:1",role="gateway"}', values: 0x119 1x120 }
-    promql_expr_test:
-      - { expr: 'ALERTS{alertname="SealedWithoutGateway"}', eval_time: 9m, exp_samples: [] }
-      - expr: 'ALERTS{alertname="SealedWithoutGateway"}'
-        eval_time: 19m
-        exp_samples:
-          - { labels: 'ALERTS{alertname="SealedWithoutGateway",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }
-
   # Damage found before the first scrape, and then again after a quick restart.
   - interval: 5s
     input_series:

@@ -196,13 +196,6 @@ groups:
           summary: "{{ $labels.node }} found damaged data on its disk"
           runbook: docs/runbook.md#storagedamaged
 
-      - alert: SealedWithoutGateway
-        expr: max by (node) (nordlicht_gateway_kept_files) > 0
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $labels.node }} has kept readings that the sealed history may lack"
-          runbook: docs/runbook.md#sealedwithoutgateway
-
       - alert: DiskFilling
         expr: >-
           min by (node) (nordlicht_disk_free_bytes / nordlicht_disk_size_bytes) < 0.15 or

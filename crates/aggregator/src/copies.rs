@@ -4,11 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::{
-    ARCHIVE, Catalogue, DiskStamp, Holdings, Replica, has_archive, settled_before,
-};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Replica, has_archive};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
-use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterMap, NodeState, Role};
 use nordlicht_wire::{FeederId, Window};
 
@@ -78,11 +75,6 @@ impl Copies {
         has_archive(holders) && !holders.iter().any(|holder| self.is_present(*holder))
     }
 
-    /// Whether its log may lack readings from this window on.
-    fn has_damage(&self, gateway: u16, from: Window) -> bool {
-        self.report(gateway).is_some_and(|report| report.log_damaged_at >= from.max(Window(1)))
-    }
-
     /// Whether the feeder's owner has found it equal on the copy, since both started.
     pub fn is_agreed(&self, feeder: FeederId) -> bool {
         let agrees = || {
@@ -90,10 +82,7 @@ impl Copies {
             let (owner, copy) = (self.report(placement.owner)?, self.report(placement.copy)?);
             let place = owner.owned.binary_search_by_key(&feeder, |it: &FeederReport| it.feeder).ok()?;
             let is_followed = self.catalogue()?.version >= placement.epoch;
-            // Offers mend damage within the horizon, and only sealing what is older.
-            let sealed_until = self.catalogue()?.sealed_until;
-            let is_mended = [owner, copy].iter().all(|it| settled_before(it.log_damaged_at) <= sealed_until);
-            Some(is_followed && is_mended && owner.agrees(&owner.owned[place], placement, copy.stamp.boot))
+            Some(is_followed && owner.agrees(&owner.owned[place], placement, copy.stamp.boot))
         };
         agrees() == Some(true)
     }
@@ -146,12 +135,8 @@ impl Copies {
     pub fn read_from<'a>(&self, feeder: FeederId, sets: impl Iterator<Item = &'a [u16]>) -> Vec<u16> {
         let sets = BTreeSet::from_iter(sets);
         let mut gateways = self.cover(feeder, sets.iter().copied());
-        // Until the next sealing, a log may lack what was damaged, in this boot or the one before.
-        let is_unsettled = |it: &Catalogue| {
-            it.seal_due > it.sealed_until
-                || gateways.iter().any(|gateway| self.has_damage(*gateway, it.sealed_until))
-        };
-        if self.catalogue().is_some_and(is_unsettled) {
+        // Until the next sealing, a log may lack what a power cut has taken.
+        if self.catalogue().is_some_and(|it| it.seal_due > it.sealed_until) {
             gateways.extend(sets.iter().copied().flatten().filter(|it| self.report(**it).is_some()));
         }
         gateways.extend(sets.iter().any(|set| self.needs_archive(set)).then_some(ARCHIVE));
@@ -178,10 +163,6 @@ impl Copies {
     pub fn lacks(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
         self.catalogue().is_none_or(|catalogue| {
             catalogue.has_lost(feeder, windows)
-                || catalogue.tenures(feeder).iter().filter(|it| overlap(&it.windows, windows)).any(|tenure| {
-                    let from = tenure.windows.start.max(windows.start);
-                    tenure.holders.iter().all(|it| !self.is_present(*it) || self.has_damage(*it, from))
-                })
                 || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
                 || catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0)
         })

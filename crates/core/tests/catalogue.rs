@@ -34,6 +34,7 @@ fn check(gateway: u16, files: Vec<FileId>) -> Change {
         stamp: Default::default(),
         log_is_whole: true,
         log_saved: 0,
+        log_from: Window(0),
         files: files.into(),
     }
 }

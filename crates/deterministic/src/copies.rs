@@ -39,16 +39,18 @@ impl Copies {
     }
 }
 
-/// Every block that a restart would find, in the log or in sealed files.
+/// Every block that a restart would find, in the log or in the sealed files of the time trimmed from it.
 pub fn durable_blocks(disk: &MemoryDisk) -> Vec<Block> {
     let copy = MemoryDisk::new();
     copy.restore(&disk.snapshot());
     let copy = Arc::new(copy);
     let log = Store::open(copy.clone()).expect("a healthy disk opens").reader();
-    let (sealed, mut blocks, mut cursor) = (Sealed::new(copy), Vec::new(), Some(0));
+    let mut blocks =
+        log.scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).expect("a healthy disk reads").blocks;
+    let (sealed, mut cursor) = (Sealed::new(copy), Some(0));
     while let Some(at) = cursor {
         // The scan that finds a file damaged fails, and the next leaves out what is lost of it.
-        if let Ok(page) = sealed.scan(&log, &[], Window(0)..Window::NEVER, at, usize::MAX) {
+        if let Ok(page) = sealed.scan(&log, &[], Window(0)..log.trimmed(), at, usize::MAX) {
             blocks.extend(page.blocks.into_iter().map(|bytes| Block::parse(bytes).expect("a checked block")));
             cursor = page.next;
         }

@@ -44,6 +44,14 @@ fn main() -> ExitCode {
     let (acked, applied, epochs) = (sum(|it| it.acked), sum(|it| it.applied), sum(|it| it.epochs));
     println!("{acked} readings acked, {applied} commands applied, {epochs} epochs issued");
     println!("{} readings refused because an earlier boot had their slot", sum(|it| it.rivals));
+    println!(
+        "{} seeds sealed a period, {} without a holder, {} supplemented one, {} copied a file, {} archived one",
+        sum(|it| it.history.sealed.into()),
+        sum(|it| it.history.awaited.into()),
+        sum(|it| it.history.supplemented.into()),
+        sum(|it| it.history.copied.into()),
+        sum(|it| it.history.archived.into()),
+    );
     let takeover_us = passed.iter().map(|it| it.takeover_us).max().unwrap_or(0);
     println!("the longest takeover after a lone fault took {} ms", takeover_us / 1000);
     ExitCode::from(u8::from(passed.len() as u64 != count))

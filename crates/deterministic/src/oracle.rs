@@ -15,6 +15,7 @@ use nordlicht_wire::{
 
 use crate::copies::Copies;
 use crate::meters::{ALLOWED, Heard};
+use crate::past::Reached;
 use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
 use crate::timeliness::Reigns;
 use crate::{MS, Micros};
@@ -25,8 +26,7 @@ type Identity = (FeederId, Window, SeatId, u8);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     pub acked: u64,
-    /// What gateways have kept of periods that were sealed without them.
-    pub kept_bytes: u64,
+    pub history: Reached,
     pub applied: u64,
     pub epochs: u64,
     /// Readings that were refused because an earlier boot had their slot.

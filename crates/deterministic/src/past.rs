@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nordlicht_coordinator::state::Command;
 use nordlicht_coordinator::{Limits, Thresholds};
-use nordlicht_core::catalogue::{ARCHIVE, File, FileId, SPAN_WINDOWS, settled_before};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, SPAN_WINDOWS, settled_before};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::{ClusterTime, Role};
 use nordlicht_store::{Archive, Block, Encoder, Row, Store, Union};
@@ -28,6 +28,30 @@ const LOGGED_SPANS: Range<i64> = -6..3;
 /// How long a claim of two copies may outlive one of them.
 const TO_SHOW: Micros = 1200 * SECOND / 1000;
 const TO_RESTORE: Micros = 7 * SECOND;
+
+/// Which parts of the history's upkeep a run has come to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reached {
+    pub sealed: bool,
+    /// A period was sealed while one of its holders was away.
+    pub awaited: bool,
+    /// A gateway had readings that a sealed period lacked.
+    pub supplemented: bool,
+    pub copied: bool,
+    pub archived: bool,
+}
+
+impl Reached {
+    fn note(&mut self, before: &Catalogue, after: &Catalogue) {
+        self.sealed |= before.attempt.is_some() && after.periods.len() > before.periods.len();
+        self.awaited |= after.files().any(|file| after.awaits(&file.id.windows()));
+        self.supplemented |= after.periods.values().any(|period| period.is_supplemented());
+        let gateways = |file: &File| file.holders.iter().filter(|holder| **holder != ARCHIVE).count();
+        self.copied |=
+            after.files().any(|new| before.file(new.id).is_some_and(|old| gateways(new) > gateways(old)));
+        self.archived |= after.files().any(File::is_archived);
+    }
+}
 
 /// No reading of the run itself is this old.
 pub fn is_past(block: &Block) -> bool {
@@ -166,8 +190,11 @@ impl World {
         if self.plan.thresholds.is_none() {
             return;
         }
-        let files = self.servers.iter().flat_map(|server| server.disk.files());
-        self.oracle.tally.kept_bytes = files.filter(|it| it.0.ends_with(".kept")).map(|it| it.1).sum();
+        let catalogues =
+            || self.log.states.iter().filter_map(|state| Some(&state.cluster.as_ref()?.catalogue));
+        catalogues()
+            .zip(catalogues().skip(1))
+            .for_each(|(before, after)| self.oracle.tally.history.note(before, after));
         let (copies, catalogue) = (self.copies_of_the_past(), self.log.cluster().catalogue.clone());
         self.oracle
             .require(copies.iter().all(|it| *it >= 2), now, || format!("the past has {copies:?} copies"));

@@ -135,7 +135,12 @@ impl Server {
                 let gateway = Gateway::new(me, coordinators, TELEMETRY, random, ledgers, writer.state());
                 let (queued, disk_free) = Default::default();
                 let stored = Stored { log: reader.clone(), sealed: Sealed::new(Arc::new(self.disk.clone())) };
-                let worker = Worker::new(Arc::new(self.disk.clone()), stored.sealed.clone(), reader);
+                let worker = Worker::new(
+                    Arc::new(self.disk.clone()),
+                    stored.sealed.clone(),
+                    reader,
+                    Some(Archive(Arc::new(network.archive.clone()))),
+                );
                 Machine::Gateway(Box::new(GatewayProcess {
                     gateway,
                     writer,

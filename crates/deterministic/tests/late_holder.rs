@@ -1,7 +1,5 @@
 //! One holder restarts with rot in its log, and the other, whose disk is intact, comes back a few seconds later.
 
-use std::time::Duration;
-
 use nordlicht_coordinator::Thresholds;
 use nordlicht_core::Role;
 use nordlicht_deterministic::{Damage, Fault, Plan, play};
@@ -25,16 +23,14 @@ fn the_good_copy_is_not_trimmed() {
 }
 
 #[test]
-fn a_gateway_keeps_only_what_was_sealed_without_it() {
-    let kept = |seed: u64, faults| {
-        let repair_after = Duration::from_secs(1);
-        let thresholds = Some(Thresholds { period_windows: 50, repair_after, ..Thresholds::default() });
-        play(Plan { faults, thresholds, lone: None, ..Plan::draw(seed * 1000) }, seed).unwrap().kept_bytes
+fn a_gateway_that_was_away_for_a_sealing_adds_nothing_that_the_files_have() {
+    let reached = |seed: u64, faults| {
+        let thresholds = Some(Thresholds { period_windows: 50, ..Thresholds::default() });
+        play(Plan { faults, thresholds, lone: None, ..Plan::draw(seed * 1000) }, seed).unwrap().history
     };
-    let away =
-        |gateway| vec![(2_500_000..11_500_000, Fault::PowerCut(Role::Gateway.node(gateway), Damage::Intact))];
-    let both = |seed| (kept(seed, Vec::new()), kept(seed, away(1)));
-    let all: Vec<_> = (0..12).into_par_iter().map(both).collect();
-    println!("{all:?}");
-    assert!(all.iter().all(|it| it.0 == 0) && all.iter().any(|it| it.1 > 0), "{all:?}");
+    let away = || vec![(2_500_000..13_500_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact))];
+    let all: Vec<_> =
+        (0..12).into_par_iter().map(|seed| [reached(seed, Vec::new()), reached(seed, away())]).collect();
+    assert!(all.iter().any(|it| it[1].awaited), "{all:?}");
+    assert!(all.iter().all(|it| !it[0].awaited && !it[0].supplemented && !it[1].supplemented), "{all:?}");
 }

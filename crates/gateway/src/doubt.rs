@@ -30,11 +30,19 @@ impl Doubt {
         self.heard.clear();
     }
 
-    /// A peer that has restarted has forgotten the damage, perhaps before it had offered everything.
-    pub fn on_doubt(&mut self, peer: u16, id: u64) {
-        if self.theirs.insert(peer, id) != Some(id) && self.damaged {
+    /// Returns whether this doubt of the peer's is new.
+    pub fn on_doubt(&mut self, peer: u16, id: u64) -> bool {
+        let is_new = self.theirs.insert(peer, id) != Some(id);
+        // A peer that has restarted has forgotten the damage, perhaps before it had offered everything.
+        if is_new && self.damaged {
             self.heard.remove(&peer);
         }
+        is_new
+    }
+
+    /// Whether the peer may still have readings that damage has taken from this gateway's log.
+    pub fn awaits(&self, peer: u16) -> bool {
+        self.damaged && !self.heard.contains(&peer)
     }
 
     pub fn on_answer(&mut self, peer: u16, id: u64) {

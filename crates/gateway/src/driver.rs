@@ -60,7 +60,7 @@ pub fn run(config: &NodeConfig) -> Result<()> {
     let socket = node.device_socket()?.divided(SOCKETS)?;
     while let Some((ledgers, store)) = open_log(&node) {
         let stored = Stored { log: store.reader(), sealed: Sealed::new(node.disk()) };
-        let worker = Worker::new(node.disk(), stored.sealed.clone(), store.reader());
+        let worker = Worker::new(node.disk(), stored.sealed.clone(), store.reader(), archive.clone());
         let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
         let writer = Writer::new(store);
         let mut gateway =

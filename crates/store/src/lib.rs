@@ -4,7 +4,6 @@
 //! gateway's log of blocks, and a [`Reader`] queries it from other threads. Older readings are in [`Sealed`] files.
 
 mod block;
-pub mod kept;
 mod log;
 pub mod past;
 mod row;

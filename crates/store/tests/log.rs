@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use common::{Id, block, contents, ids, open, scan};
 use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk, Snapshot, Space};
-use nordlicht_store::{Span, Store, kept, locate_blocks};
+use nordlicht_store::{Span, Store, locate_blocks};
 use nordlicht_wire::Window;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -266,22 +266,21 @@ proptest! {
 }
 
 #[test]
-fn what_is_kept_outlasts_trimming_and_a_power_cut_until_it_expires() {
+fn opening_tells_rot_from_what_a_power_cut_leaves() {
     let disk = MemoryDisk::new();
     let mut store = open(&disk);
-    let written = run(&mut store, 500, 3);
-    let keep = |windows| kept::keep(&disk, &store.reader(), windows);
-    assert_eq!(keep(Window(500)..Window(900)).unwrap(), None);
-    disk.set_full(true);
-    assert!(keep(Window(100)..Window(300)).is_err());
-    disk.set_full(false);
-    assert_eq!(kept::expire(&disk, Window(0)).unwrap(), 0);
-    let name = keep(Window(100)..Window(300)).unwrap().unwrap();
-    store.trim(Window(500)).unwrap();
-    disk.power_cut();
-
-    let other = MemoryDisk::new();
-    other.create("readings-0000000001.seg").unwrap().write_all_at(&disk.synced_from(&name, 0), 0).unwrap();
-    assert!(contents(&open(&other)).iter().eq(written.iter().filter(|id| (100..300).contains(&id.window.0))));
-    assert_eq!([299, 300, 0].map(|before| kept::expire(&disk, Window(before)).unwrap()), [1, 0, 0]);
+    for window in (0..200).map(Window) {
+        store.append(block(&Vec::from_iter((0..40).map(|seat| Id { feeder: 0, window, slot: 0, seat }))));
+    }
+    store.commit().unwrap();
+    let found = |harm: fn(&mut Vec<u8>)| {
+        let (mut snapshot, harmed) = (disk.snapshot(), MemoryDisk::new());
+        snapshot.0.values_mut().for_each(harm);
+        harmed.restore(&snapshot);
+        let reader = open(&harmed).reader();
+        (reader.damaged(), reader.lost())
+    };
+    assert_eq!(found(|bytes| bytes[5000] ^= 1), (1, 1));
+    assert_eq!(found(|bytes| bytes[5120..5632].fill(0)), (1, 0));
+    assert_eq!(found(|bytes| bytes.truncate(bytes.len() - 1)), (1, 0));
 }

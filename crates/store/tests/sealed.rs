@@ -66,7 +66,9 @@ impl Gateway {
             blocks.extend(page.blocks.into_iter().map(|bytes| Block::parse(bytes).unwrap()));
             cursor = page.next;
         }
-        Ok(ids(&blocks))
+        // No reading is twice in the log, or twice in the files.
+        let logged = self.log.reader().scan(feeders, windows, 0, usize::MAX)?.blocks.len();
+        Ok(&ids(&blocks[..logged]) | &ids(&blocks[logged..]))
     }
 
     fn copy_from(&self, other: &Self, seal: Seal) -> std::io::Result<()> {
@@ -111,6 +113,27 @@ fn logs_with_the_same_readings_seal_the_same_bytes() {
 }
 
 #[test]
+fn a_supplement_has_exactly_what_the_other_files_lack() {
+    let all = readings(0..3, 100..250, 70);
+    let first = only(&all, |id| id.feeder < 2 && (id.window.0 + u64::from(id.seat)) % 7 != 0);
+    let (sealer, mut late) = (Gateway::with(&first, 1), Gateway::with(&all, 2));
+    late.copy_from(&sealer, sealer.seal(FILE, &[0, 1]).unwrap().unwrap()).unwrap();
+    let ids = [FILE, FileId { tag: 8, ..FILE }, FileId { tag: 9, ..FILE }];
+    let [second, third] = [1, 2].map(|number| {
+        let without = ids[..number].iter().map(|id| late.sealed.file(*id).unwrap()).collect();
+        late.sealed
+            .seal(&late.log.reader(), ids[number], &[0, 1, 2])
+            .unwrap()
+            .without(without)
+            .finish()
+            .unwrap()
+    });
+    assert_eq!((second.unwrap().readings as usize, third), (all.len() - first.len(), None));
+    late.log.trim(FILE.until).unwrap();
+    assert_eq!(late.scan(&[], ALL_WINDOWS, usize::MAX).unwrap(), all);
+}
+
+#[test]
 fn the_fingerprint_covers_every_field() {
     let mut rows = Vec::new();
     block(&Vec::from_iter(readings(0..1, 100..102, 3))).rows(&mut rows).unwrap();
@@ -134,7 +157,7 @@ fn the_fingerprint_covers_every_field() {
 }
 
 #[test]
-fn a_query_finds_each_reading_once_before_and_after_a_trim() {
+fn a_query_finds_each_reading_before_and_after_a_trim() {
     let all = readings(0..4, 100..500, 5);
     let mut gateway = Gateway::with(&all, 1);
     let files = [(100, 250, [0, 2]), (100, 200, [1, 3]), (200, 400, [1, 3]), (250, 400, [0, 2])];

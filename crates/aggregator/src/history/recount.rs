@@ -49,8 +49,9 @@ pub struct Recount {
     until: u64,
     /// A period, and whether history has all its readings.
     compared: Option<(Window, bool)>,
-    /// The oldest chunk that could not be made final for want of a gateway, and the worst grade of such.
-    missed: Option<(u64, Grade)>,
+    /// The oldest chunk that could not be made final for want of a gateway, and the oldest that stayed stale.
+    missed: Option<u64>,
+    left_stale: Option<u64>,
     count: Option<Count>,
     rest_until: Mono,
     awaited_until: Option<Mono>,
@@ -64,13 +65,26 @@ fn key(number: u64) -> ChunkKey {
     ChunkKey::new(Step::Window, number)
 }
 
+/// Whether a gateway that was awaited has had its say, or a supplement has moved.
+fn is_supplemented(old: &Catalogue, new: &Catalogue) -> bool {
+    old.version != new.version
+        && (old.awaited != new.awaited
+            || new.periods.values().any(|period| period.version > old.version && period.is_supplemented()))
+}
+
 impl Recount {
-    /// What could not be settled may be once a gateway returns, or a period is sealed.
+    /// What could not be settled may be once a gateway returns, or a period is sealed or supplemented.
     pub fn follow(&mut self, copies: Copies) {
         let sealed = |copies: &Copies| copies.catalogue().map_or(0, |it| number(it.sealed_until));
         if let Some(old) = &self.copies {
-            if copies.present().any(|gateway| !old.is_present(gateway)) {
-                self.next_from = self.next_from.min(self.missed.map_or(u64::MAX, |(from, _)| from));
+            if let Some(from) = self.missed
+                && (copies.present().any(|gateway| !old.is_present(gateway))
+                    || old
+                        .catalogue()
+                        .zip(copies.catalogue())
+                        .is_some_and(|(old, new)| is_supplemented(old, new)))
+            {
+                self.next_from = self.next_from.min(from);
             }
             if sealed(old) != sealed(&copies) {
                 self.next_from = self.next_from.min(sealed(old));
@@ -126,7 +140,8 @@ impl Recount {
             let age = if self.awaited_until.is_none() { FINAL_WINDOWS } else { KEPT_WINDOWS + 50 };
             self.until = self.until.max(number(window.minus(age)));
             self.round = std::mem::replace(&mut self.next_from, self.until)..self.until;
-            self.missed.take_if(|(from, _)| *from >= self.round.start);
+            self.missed.take_if(|from| *from >= self.round.start);
+            self.left_stale.take_if(|from| *from >= self.round.start);
             self.awaited_until.get_or_insert(now + AWAITED_FOR);
             self.compared = None;
         }
@@ -144,7 +159,7 @@ impl Recount {
             self.rest_until = now + took.min(LONGEST_PATIENCE) * REST;
         } else if self.round.is_empty() {
             self.count = None;
-            if self.missed.is_none_or(|(_, grade)| grade > Grade::Stale) && self.next_from == self.until {
+            if self.left_stale.is_none() && self.next_from == self.until {
                 self.awaited_until = Some(Mono(0));
             }
         }
@@ -179,6 +194,9 @@ impl Recount {
         } else if catalogue.files_in(&windows).next().is_none() {
             let earlier = catalogue.periods.range(..windows.start).next_back();
             self.round.end = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
+            if catalogue.awaits(&(self::key(self.round.end).windows().start..windows.end)) {
+                self.miss(self.round.end, Grade::Open);
+            }
         } else if !self.has_whole_period(&windows, catalogue, stored) {
             // Only gateways count.
             match catalogue.files_in(&windows).all(|file| file.holders == [ARCHIVE]) {
@@ -189,8 +207,11 @@ impl Recount {
                 false => self.begin(Count::new(key, copies, catalogue)),
             }
         } else if summary.is_some() {
-            self.begin(Count::nothing(key));
+            self.begin(Count::nothing(key, catalogue));
         } else {
+            if catalogue.awaits(&windows) {
+                self.miss(key.number, Grade::Open);
+            }
             self.round.end -= 1;
         }
     }
@@ -203,8 +224,11 @@ impl Recount {
     }
 
     fn miss(&mut self, number: u64, grade: Grade) {
-        let (from, worst) = self.missed.unwrap_or((number, grade));
-        self.missed = Some((from.min(number), worst.min(grade)));
+        let oldest = |known: Option<u64>| Some(known.map_or(number, |from| from.min(number)));
+        self.missed = oldest(self.missed);
+        if grade <= Grade::Stale {
+            self.left_stale = oldest(self.left_stale);
+        }
     }
 
     fn has_whole_period(
@@ -229,14 +253,15 @@ impl Recount {
 }
 
 impl Count {
-    /// It makes final what history has.
-    fn nothing(key: ChunkKey) -> Self {
+    /// It makes final what history has, unless a gateway may yet add to it.
+    fn nothing(key: ChunkKey, catalogue: &Catalogue) -> Self {
+        let grade = if catalogue.awaits(&key.windows()) { Grade::Open } else { Grade::Final };
         let (awaited, asked, patience) = Default::default();
-        Self { chunk: Chunk::empty(key), grade: Grade::Final, awaited, asked, patience }
+        Self { chunk: Chunk::empty(key), grade, awaited, asked, patience }
     }
 
     fn new(key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Self {
-        let (mut count, windows) = (Self::nothing(key), key.windows());
+        let (mut count, windows) = (Self::nothing(key, catalogue), key.windows());
         for feeder in (0..=FeederId::MAX).take(catalogue.tenures.len()) {
             let sets = BTreeSet::from_iter(catalogue.holders(feeder, &windows));
             let gateways = copies.cover(feeder, sets.iter().copied());

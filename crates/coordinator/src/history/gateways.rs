@@ -155,14 +155,14 @@ impl Gateways {
         let mut is_due = at.0 >= self.saved_at.0 + SAVED_EVERY_US;
         for (&gateway, Gateway { heard, inventory, .. }) in &self.all {
             let Some(Heard { report, log_is_short, .. }) = heard else { continue };
-            let (stamp, log_saved) = (report.stamp, report.log_saved);
+            let GatewayReport { stamp, log_saved, log_from, .. } = *report;
             let disk = cluster.catalogue.disks.get(&gateway);
             if let Some(disk) = disk.filter(|disk| disk.stamp == stamp) {
                 is_due |= disk.log_saved == 0 && log_saved > 0;
                 saved.extend((log_saved > disk.log_saved).then_some((gateway, log_saved)));
             } else if let Some((_, files)) = inventory.clone().filter(|(listed, _)| *listed == stamp) {
                 let log_is_whole = !log_is_short || disk.is_some_and(|disk| disk.stamp.boot == stamp.boot);
-                changes.push(Change::Checked { gateway, stamp, log_is_whole, log_saved, files });
+                changes.push(Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, files });
             }
         }
         if is_due && !saved.is_empty() {

@@ -8,11 +8,12 @@ mod gathering;
 mod repair;
 mod retention;
 mod sealing;
+mod supplement;
 
 use std::time::Duration;
 
 use gateways::Gateways;
-use nordlicht_core::catalogue::Edit;
+use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
@@ -20,6 +21,7 @@ use repair::Repair;
 pub use retention::Limits;
 use retention::Retention;
 use sealing::Sealing;
+use supplement::Supplements;
 
 use crate::duties::Pace;
 use crate::state::Cluster;
@@ -49,9 +51,10 @@ impl Default for Thresholds {
 pub struct History {
     thresholds: Thresholds,
     gateways: Gateways,
-    /// The term in which `sealing`, `repair` and `retention` began their jobs.
+    /// The term in which the next four began their jobs.
     term: u64,
     sealing: Sealing,
+    supplements: Supplements,
     repair: Repair,
     retention: Retention,
     next_round: Mono,
@@ -60,12 +63,13 @@ pub struct History {
 
 impl History {
     pub fn new(thresholds: Thresholds) -> Self {
-        let (gateways, term, sealing, repair, next_round, pace) = Default::default();
+        let (gateways, term, sealing, supplements, repair, next_round, pace) = Default::default();
         Self {
             thresholds,
             gateways,
             term,
             sealing,
+            supplements,
             repair,
             retention: Retention::new(thresholds.limits),
             next_round,
@@ -113,16 +117,30 @@ impl History {
         }
         self.next_round = now + ROUND;
         if std::mem::replace(&mut self.term, term) != term {
-            (self.sealing, self.repair) = Default::default();
+            (self.sealing, self.supplements, self.repair) = Default::default();
             self.retention.start_term();
         }
         let catalogue = &cluster.catalogue;
         let mut changes = self.gateways.changes(at, cluster);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         gathering::plan(at, cluster, &states, &mut changes);
-        self.sealing.plan(at, self.thresholds.period_windows, cluster, &states, &mut changes);
+        // The catalogue has one attempt at a time. Supplements go first, or their gateways would miss this period too.
+        let period_windows = self.thresholds.period_windows;
+        if self.sealing.is_busy()
+            || !self.supplements.plan(at, period_windows, catalogue, &states, &mut changes)
+        {
+            self.sealing.plan(at, period_windows, cluster, &states, &mut changes);
+        }
+        let of_sealing = changes.len();
         self.repair.plan(now, cluster, &states, &mut changes);
         self.retention.plan((now, at), catalogue, &states, &mut changes);
+        // Files stay where they are while a supplement is compared with them.
+        for change in &mut changes[of_sealing..] {
+            if let Change::Surplus { files, .. } = change {
+                files.retain(|file| !self.supplements.compares(*file));
+            }
+        }
+        changes.retain(|change| !matches!(change, Change::Surplus { files, .. } if files.is_empty()));
         for (gateway, state) in states.running() {
             let disk = catalogue.disks.get(&gateway);
             let jobs = Jobs {
@@ -130,13 +148,10 @@ impl History {
                 checked: disk.map(|disk| disk.stamp),
                 kept_from: catalogue.kept_from,
                 sealed_until: catalogue.sealed_until,
+                trimmable: catalogue.trimmable(gateway),
                 abandoned: catalogue.abandoned.iter().copied().collect(),
-                gathered: state
-                    .present
-                    .map(|it| self.sealing.gathered(gateway, it.stamp.boot))
-                    .unwrap_or_default(),
-                seal: self.sealing.job(gateway, catalogue),
-                copies: self.repair.copies(gateway),
+                seal: self.sealing.job(gateway, catalogue).or(self.supplements.job(gateway, catalogue)),
+                copies: self.supplements.copies(gateway).unwrap_or_else(|| self.repair.copies(gateway)),
                 uploads: self.retention.uploads(gateway),
                 deletes: disk.iter().flat_map(|disk| &disk.surplus).copied().collect(),
                 recorded: repair::recorded(gateway, state, catalogue),

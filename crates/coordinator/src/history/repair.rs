@@ -176,16 +176,29 @@ impl Repair {
                 && spare_bytes(state) >= self.load(*target).bytes_in + file.seal.bytes
                 && !staying.iter().any(|holder| states.share_a_machine(*target, *holder))
         });
+        // Only a gateway that has both a supplement and the file that it adds to can count their windows.
+        let (windows, feeder) = (file.id.windows(), file.feeders.first());
+        let first =
+            cluster.catalogue.files_in(&windows).find(|it| feeder.is_some_and(|at| it.has_feeder(*at)));
         let ranked = able.filter_map(|(target, state, _)| {
             let (load, same_site) =
                 (self.load(target), staying.iter().any(|it| states.site(*it) == state.site));
             let is_busy = load.copies >= MOST_COPIES || load.bytes_in >= MOST_COPY_BYTES;
-            Some((same_site, is_busy, load.bytes_in, !spare_bytes(state), target, source_for(target)?))
+            let is_apart = first.is_some_and(|first| !first.holders.contains(&target));
+            Some((
+                same_site,
+                is_apart,
+                is_busy,
+                load.bytes_in,
+                !spare_bytes(state),
+                target,
+                source_for(target)?,
+            ))
         });
         match ranked.min() {
             None => Order::Impossible,
             Some((true, ..)) if staying.len() >= 2 => Order::Impossible,
-            Some((_, true, ..)) => Order::Later,
+            Some((_, _, true, ..)) => Order::Later,
             Some((.., target, source)) => {
                 let job = CopyJob { file: file.id, seal: file.seal, source };
                 self.count(&job, target);

@@ -116,7 +116,9 @@ impl Retention {
                 let present = file.holders.iter().copied().filter(|holder| states.present(*holder).is_some());
                 if file.is_archived() {
                     self.sweep.met_archived = true;
-                    for gateway in present.filter(|_| file.id.until <= self.leaving) {
+                    // Only gateways can count its windows again, once they are no longer awaited.
+                    let may_leave = file.id.until <= self.leaving && !catalogue.awaits(&file.id.windows());
+                    for gateway in present.filter(|_| may_leave) {
                         let waiting = catalogue.disks.get(&gateway).map_or(0, |disk| disk.surplus.len());
                         if waiting + leaving.get(&gateway).map_or(0, Vec::len) < MOST_SURPLUS {
                             leaving.entry(gateway).or_default().push(file.id);

@@ -1,13 +1,13 @@
 //! Seals one period after another, each feeder on the two gateways that have most of it already.
 //!
 //! Both first fetch whatever any running gateway has and they lack. The period is sealed once their seals agree.
+//! One holder of each tenure is enough, since the other can [supplement](super::supplement) the period later.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, Change, File, FileId, SPAN_WINDOWS, Tenure, settled_before};
-use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{FileJob, SealJob, Survey};
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterTime, Placement};
@@ -17,7 +17,7 @@ use super::gateways::States;
 use crate::state::Cluster;
 
 /// An attempt that takes longer is given up, in case other gateways would do better.
-const PATIENCE_US: u64 = 600_000_000;
+pub const PATIENCE_US: u64 = 600_000_000;
 
 struct Attempt {
     began: ClusterTime,
@@ -26,17 +26,18 @@ struct Attempt {
     files: Vec<File>,
     /// With their boots. Any that goes away is left out from then on.
     sources: BTreeMap<u16, u64>,
-    is_agreed: bool,
 }
 
 #[derive(Default)]
 pub struct Sealing {
     attempt: Option<Attempt>,
-    /// For each gateway, a boot and the latest windows that were sealed with it as a source.
-    gathered: BTreeMap<u16, (u64, Range<Window>)>,
 }
 
 impl Sealing {
+    pub fn is_busy(&self) -> bool {
+        self.attempt.is_some()
+    }
+
     pub fn plan(
         &mut self,
         at: ClusterTime,
@@ -46,23 +47,14 @@ impl Sealing {
         changes: &mut Vec<Change>,
     ) {
         let catalogue = &cluster.catalogue;
-        if let Some(done) =
-            self.attempt.take_if(|it| it.is_agreed && catalogue.sealed_until == it.windows.end)
-        {
-            for (gateway, boot) in done.sources {
-                let before = self.gathered(gateway, boot);
-                let from = if before.end == done.windows.start { before.start } else { done.windows.start };
-                self.gathered.insert(gateway, (boot, from..done.windows.end));
-            }
+        if self.attempt.take_if(|attempt| !attempt.goes_on(at, catalogue, states)).is_some() {
+            return;
         }
-        self.attempt.take_if(|attempt| !attempt.goes_on(at, catalogue, states));
         if self.attempt.is_none() {
-            let Some(step) = next_step(at, period_windows, catalogue, states) else { return };
-            match step {
-                Step::Known(periods) => {
-                    changes.extend(periods.into_iter().map(|(until, files)| Change::Sealed { until, files }))
-                }
-                Step::Seal(windows) => self.attempt = Attempt::new(at, windows, cluster, states),
+            match next_step(at, period_windows, catalogue, states) {
+                None => {}
+                Some(Step::Known(periods)) => changes.extend(periods),
+                Some(Step::Seal(windows)) => self.attempt = Attempt::new(at, windows, cluster, states),
             }
         }
         let Some(attempt) = &mut self.attempt else { return };
@@ -72,8 +64,8 @@ impl Sealing {
         match attempt.outcome(states) {
             Outcome::Open => {}
             Outcome::Agreed(files, rivals) => {
-                attempt.is_agreed = true;
-                changes.push(Change::Sealed { until: attempt.windows.end, files });
+                let sources = attempt.sources.keys().copied().collect();
+                changes.push(Change::Sealed { until: attempt.windows.end, files, sources });
                 changes.extend(rivals);
             }
             Outcome::Differs(file) => {
@@ -83,17 +75,13 @@ impl Sealing {
         }
     }
 
-    pub fn gathered(&self, gateway: u16, boot: u64) -> Range<Window> {
-        self.gathered.get(&gateway).filter(|it| it.0 == boot).map(|it| it.1.clone()).unwrap_or_default()
-    }
-
     pub fn job(&self, gateway: u16, catalogue: &Catalogue) -> Option<SealJob> {
         let attempt = self.attempt.as_ref().filter(|attempt| catalogue.attempt == Some(attempt.id()))?;
         let own = attempt.files.iter().filter(|file| file.holders.contains(&gateway));
         let job = |file: &File| {
             // Each of the two decodes every other file.
             let decode = file.holders[(file.id.tag % 2) as usize] == gateway;
-            FileJob { id: file.id, feeders: file.feeders.clone(), decode }
+            FileJob { id: file.id, feeders: file.feeders.clone(), without: Vec::new(), decode }
         };
         let files: Vec<_> = own.map(job).collect();
         let sources =
@@ -108,28 +96,15 @@ impl Sealing {
 }
 
 enum Step {
-    /// Periods that need no sealing, by their ends: they have these files already, or no readings.
-    Known(BTreeMap<Window, Vec<File>>),
+    /// Periods that need no sealing: they have these files already, or no readings.
+    Known(Vec<Change>),
     Seal(Range<Window>),
 }
 
-fn tenures_in<'a>(catalogue: &'a Catalogue, windows: &'a Range<Window>) -> impl Iterator<Item = &'a Tenure> {
-    catalogue.tenures.iter().flatten().filter(|tenure| overlap(&tenure.windows, windows))
-}
-
-/// Whether a tenure may be sealed from the holders that are `present`.
-///
-/// One that is away is waited for until it is lost, since the other may lack readings and not know it. One that knows
-/// its log to be damaged won't do alone even then.
-fn is_covered<'a>(
-    tenure: &Tenure,
-    states: &States,
-    present: impl Fn(u16) -> Option<&'a GatewayReport>,
-) -> bool {
-    let reports = || tenure.holders.iter().map(|holder| present(*holder));
-    let is_sound = |it: &GatewayReport| it.log_damaged_at < tenure.windows.start.max(Window(1));
-    tenure.holders.iter().all(|holder| present(*holder).is_some() || states.is_lost(*holder))
-        && (reports().all(|it| it.is_some()) || reports().flatten().any(is_sound))
+/// Whether each tenure of these windows has a holder that is a source.
+fn is_covered(catalogue: &Catalogue, windows: &Range<Window>, is_source: impl Fn(&u16) -> bool) -> bool {
+    let mut tenures = catalogue.tenures.iter().flatten().filter(|tenure| overlap(&tenure.windows, windows));
+    tenures.all(|tenure| tenure.holders.iter().any(&is_source))
 }
 
 fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states: &States) -> Option<Step> {
@@ -148,18 +123,20 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
     // Only sealing restores the second copy of what is too old for a move to have taken along.
     let is_short = |it: &Tenure| it.holders.iter().filter(|holder| states.stays(**holder)).count() < 2;
     let is_urgent = catalogue.seal_due > from
-        || states.all_present().any(|(_, _, report)| settled_before(report.log_damaged_at) > from)
         || catalogue.tenures.iter().flatten().any(|it| it.windows.end <= settled && is_short(it));
     let end = if is_urgent { settled } else { period_of(settled) };
     let (step, until) = match period_of(first) > from || first == settled {
-        true => (Step::Known([(first.min(end), Vec::new())].into()), first.min(end)),
+        true => {
+            let (until, sources) = (first.min(end), surveys.iter().map(|(gateway, _)| *gateway).collect());
+            (Step::Known(vec![Change::Sealed { until, files: Vec::new(), sources }]), until)
+        }
         false => {
             let until = period_of(from).plus(period_windows).min(end);
             (Step::Seal(from..until), until)
         }
     };
-    let is_ready = |tenure: &Tenure| is_covered(tenure, states, |holder| states.present(holder));
-    (from < until && tenures_in(catalogue, &(from..until)).all(is_ready)).then_some(step)
+    let is_present = |holder: &u16| states.present(*holder).is_some();
+    (from < until && is_covered(catalogue, &(from..until), is_present)).then_some(step)
 }
 
 /// Takes over the periods that the gateways have sealed and the catalogue doesn't know.
@@ -181,7 +158,8 @@ fn adopt(surveys: &[(u16, &Survey)]) -> Option<Step> {
             periods.entry(last.end).or_default().push(file);
         }
     }
-    (!periods.is_empty()).then_some(Step::Known(periods))
+    let sealed = |(until, files)| Change::Sealed { until, files, sources: Vec::new() };
+    (!periods.is_empty()).then(|| Step::Known(periods.into_iter().map(sealed).collect()))
 }
 
 enum Outcome {
@@ -205,7 +183,7 @@ impl Attempt {
             ..File::default()
         });
         let sources = states.all_present().map(|(gateway, _, report)| (gateway, report.stamp.boot)).collect();
-        Some(Self { began: at, files: files.collect(), windows, sources, is_agreed: false })
+        Some(Self { began: at, files: files.collect(), windows, sources })
     }
 
     fn id(&self) -> u64 {
@@ -222,8 +200,7 @@ impl Attempt {
             && !catalogue.abandoned.contains(&self.id())
             && at.0 < self.began.0 + PATIENCE_US
             && self.files.iter().flat_map(|file| &file.holders).all(can_seal)
-            && tenures_in(catalogue, &self.windows)
-                .all(|tenure| is_covered(tenure, states, |it| states.present(it).filter(|_| is_source(&it))))
+            && is_covered(catalogue, &self.windows, is_source)
     }
 
     fn outcome(&self, states: &States) -> Outcome {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use nordlicht_core::catalogue::{DiskStamp, FileId, Seal};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{FileJob, Jobs, Progress, SealedMessage, Survey};
-use nordlicht_wire::Window;
+use nordlicht_wire::{FeederId, Window};
 
 use crate::world::WALL_US;
 
@@ -19,6 +19,11 @@ pub struct Disk {
     pub silent_from: Option<Window>,
     /// How many files it has fetched.
     pub fetched: usize,
+    /// Its log has readings that the other holders lack, so its supplements are not empty.
+    pub has_more: bool,
+    /// All that it has ever owned.
+    feeders: BTreeSet<FeederId>,
+    trimmed: Window,
     log_found: u64,
     log_saved: u64,
     unrecorded: BTreeSet<FileId>,
@@ -26,13 +31,15 @@ pub struct Disk {
 
 impl Disk {
     pub fn boot(&mut self, boot: u64) {
-        (self.stamp, self.log_found) = (DiskStamp { boot, damaged: 0 }, self.log_saved);
+        (self.stamp, self.log_found) = (DiskStamp { boot, ..DiskStamp::default() }, self.log_saved);
         self.unrecorded.clear();
     }
 
     pub fn report(&mut self, report: &mut GatewayReport) {
         self.log_saved += 1;
         (report.stamp, report.log_found, report.log_saved) = (self.stamp, self.log_found, self.log_saved);
+        report.log_from = self.trimmed;
+        self.feeders.extend(report.owned.iter().map(|it| it.feeder));
     }
 
     pub fn on_jobs(&mut self, jobs: Jobs) -> SealedMessage {
@@ -44,10 +51,13 @@ impl Disk {
         }
         let seal = |file: &FileJob| {
             let readings = (file.id.until.0 - file.id.from.0) * file.feeders.len() as u64;
-            (file.id, Some(Seal { readings, fingerprint: 0, bytes: 2 * readings }))
+            assert!(file.without.iter().all(|(id, _)| self.files.contains(id)), "it can't compare {file:?}");
+            let is_new = file.without.is_empty() || self.has_more;
+            (file.id, is_new.then_some(Seal { readings, fingerprint: 0, bytes: 2 * readings }))
         };
         let sealed: Vec<_> = jobs.seal.iter().flat_map(|job| &job.files).map(seal).collect();
-        self.files.extend(sealed.iter().map(|(id, _)| id));
+        self.files.extend(sealed.iter().filter(|(_, seal)| seal.is_some()).map(|(id, _)| id));
+        self.trimmed = self.trimmed.max(jobs.trimmable);
         for job in &jobs.copies {
             self.fetched += usize::from(self.files.insert(job.file));
             self.unrecorded.insert(job.file);
@@ -56,14 +66,16 @@ impl Disk {
             !jobs.deletes.contains(id) && !jobs.abandoned.contains(&id.attempt()) && id.until > jobs.kept_from
         });
         self.unrecorded.retain(|id| !jobs.recorded.contains(id) && self.files.contains(id));
-        let is_silent = self.silent_from.is_some_and(|from| from <= jobs.sealed_until);
+        let is_silent = self.silent_from.is_some_and(|from| from <= jobs.trimmable);
         let log_from = if is_silent { Window::NEVER } else { Window::of_ms(WALL_US / 1000) };
         SealedMessage::Progress(Progress {
             stamp: self.stamp,
             spare_bytes: if self.is_full { 0 } else { 1 << 40 },
             survey: Some(Survey {
                 after: jobs.sealed_until,
+                trimmable: jobs.trimmable,
                 log_from,
+                feeders: self.feeders.iter().copied().collect(),
                 unlisted: Vec::new(),
                 has_more: false,
             }),

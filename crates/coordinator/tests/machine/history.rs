@@ -24,6 +24,9 @@ fn show(world: &World) -> String {
     let fetched =
         world.disks.iter().filter(|(_, disk)| disk.fetched > 0).map(|(it, disk)| (it, disk.fetched));
     writeln!(text, "fetched: {:?}", BTreeMap::from_iter(fetched)).unwrap();
+    if !catalogue.awaited.is_empty() {
+        writeln!(text, "awaited: {:?}", catalogue.awaited.keys()).unwrap();
+    }
     for loss in &catalogue.losses {
         writeln!(
             text,
@@ -57,6 +60,8 @@ fn play(world: &mut World, line: &str) -> String {
         "start" => world.boot(node()),
         "empty" => drop(world.disks.remove(&node().index)),
         "fill" => world.disks.get_mut(&node().index).unwrap().is_full = true,
+        "enrich" => world.disks.get_mut(&node().index).unwrap().has_more = true,
+        "rot" => world.disks.get_mut(&node().index).unwrap().stamp.lost_blocks += 1,
         other => panic!("no such step: {other}"),
     }
     String::new()
@@ -88,6 +93,11 @@ fn a_restart_copies_no_sealed_file() {
 #[test]
 fn a_lost_gateway_is_repaired_in_two_sites_and_a_double_loss_is_named() {
     transcript("repair");
+}
+
+#[test]
+fn a_late_holder_supplements_its_periods_and_damage_in_a_last_copy_is_a_loss() {
+    transcript("late");
 }
 
 #[test]

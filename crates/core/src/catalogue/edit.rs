@@ -36,6 +36,7 @@ pub enum Change {
         stamp: DiskStamp,
         log_is_whole: bool,
         log_saved: u64,
+        log_from: Window,
         files: Arc<Vec<FileId>>,
     },
     /// From window `from` on, the owner and the copy of each feeder both have all that these gateways have of it.
@@ -48,8 +49,15 @@ pub enum Change {
     Begin {
         attempt: u64,
     },
-    /// These files have every reading from `sealed_until` up to `until`.
+    /// These files have every reading of the `sources` from `sealed_until` up to `until`.
     Sealed {
+        until: Window,
+        files: Vec<File>,
+        sources: Vec<u16>,
+    },
+    /// These files have what a gateway's log has before `until`, and no listed file had.
+    Supplemented {
+        gateway: u16,
         until: Window,
         files: Vec<File>,
     },
@@ -86,9 +94,15 @@ impl Catalogue {
 
     fn change(&mut self, at: ClusterTime, change: &Change) {
         match *change {
-            Change::Checked { gateway, stamp, log_is_whole, log_saved, ref files } => {
+            Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, ref files } => {
                 let disk = self.disks.entry(gateway).or_default();
-                if disk.stamp.boot != stamp.boot {
+                let is_new = disk.stamp.boot != stamp.boot;
+                let is_damaged = stamp.lost_blocks > if is_new { 0 } else { disk.stamp.lost_blocks };
+                if is_new {
+                    // It may have come back with another disk.
+                    disk.log_sealed_until = log_from;
+                }
+                if is_new || is_damaged {
                     // Nobody compares what is older than the ledgers, until it is sealed.
                     self.seal_due = settled_before(at.window());
                 }
@@ -97,9 +111,10 @@ impl Catalogue {
                 self.take_stock(at, gateway, |it| {
                     files.binary_search(&it.id).is_ok() && !surplus.contains(&it.id)
                 });
-                if !log_is_whole {
+                if !log_is_whole || is_damaged {
                     self.lose_log(at, gateway);
                 }
+                self.advance(gateway, log_from);
             }
             Change::Gathered { from, ref gateways, ref feeders } => {
                 let tenures = Arc::make_mut(&mut self.tenures);
@@ -109,10 +124,21 @@ impl Catalogue {
                 self.abandon();
                 self.attempt = Some(attempt);
             }
-            Change::Sealed { until, ref files } => {
-                self.attempt.take_if(|attempt| files.iter().any(|file| file.id.attempt() == *attempt));
+            Change::Sealed { until, ref files, ref sources } => {
+                self.accept(files);
                 self.abandon();
+                for &gateway in sources {
+                    if self.trimmable(gateway) == self.sealed_until {
+                        self.advance(gateway, until);
+                    }
+                }
+                self.await_others(until);
                 self.seal(until, files.clone());
+            }
+            Change::Supplemented { gateway, until, ref files } => {
+                self.accept(files);
+                files.iter().for_each(|file| self.adopt(file));
+                self.advance(gateway, until);
             }
             Change::Saved(ref logs) => {
                 for (gateway, saved) in logs {
@@ -188,6 +214,7 @@ impl Catalogue {
         self.take_stock(at, gateway, |_| false);
         self.lose_log(at, gateway);
         self.disks.remove(&gateway);
+        self.awaited.remove(&gateway);
     }
 
     pub(super) fn forget_expired(&mut self) {
@@ -205,6 +232,32 @@ impl Catalogue {
                 Arc::make_mut(Arc::make_mut(&mut self.periods).entry(file.id.from).or_insert_with(empty));
             period.version = self.version;
             period.files.insert(period.files.partition_point(|other| other.id < file.id), file.clone());
+        }
+    }
+
+    /// Ends the attempt that has made these files.
+    fn accept(&mut self, files: &[File]) {
+        self.attempt.take_if(|attempt| files.iter().any(|file| file.id.attempt() == *attempt));
+    }
+
+    /// All that the gateway's log has before `until` is in listed files.
+    fn advance(&mut self, gateway: u16, until: Window) {
+        self.disks.entry(gateway).and_modify(|disk| disk.log_sealed_until = disk.log_sealed_until.max(until));
+        self.awaited.entry(gateway).and_modify(|windows| windows.start = windows.start.max(until));
+        self.awaited.retain(|_, windows| !windows.is_empty());
+    }
+
+    /// Notes the holders without which the time up to `until` is being sealed.
+    fn await_others(&mut self, until: Window) {
+        for Tenure { windows, holders } in self.tenures.iter().flatten().filter(|it| it.windows.start < until)
+        {
+            let sealed = windows.start..windows.end.min(until);
+            for holder in holders {
+                if self.disks.get(holder).is_none_or(|disk| disk.log_sealed_until < sealed.end) {
+                    let awaited = self.awaited.entry(*holder).or_insert(sealed.clone());
+                    *awaited = hull(awaited, &sealed);
+                }
+            }
         }
     }
 

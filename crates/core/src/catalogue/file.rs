@@ -1,4 +1,4 @@
-//! A sealed file: all readings of some feeders in one period.
+//! A sealed file: the readings of some feeders in one period.
 
 use std::fmt;
 use std::ops::Range;

@@ -54,6 +54,8 @@ pub struct Catalogue {
     /// Indexed by feeder. The last of each is that of its owner and copy.
     pub tenures: Arc<Vec<Vec<Tenure>>>,
     pub disks: BTreeMap<u16, CheckedDisk>,
+    /// The gateways that were away when a tenure of theirs was sealed, with the windows that they may yet add to.
+    pub awaited: BTreeMap<u16, Range<Window>>,
     /// Oldest first.
     pub losses: Vec<Loss>,
 }
@@ -62,8 +64,18 @@ pub struct Catalogue {
 pub struct Period {
     /// The catalogue's version when it last changed.
     pub version: u64,
-    /// In the order of their ids, and never none. No feeder is in two.
+    /// In the order of their ids, and never none. A feeder is in two only if the later is a supplement.
     pub files: Vec<File>,
+}
+
+impl Period {
+    pub fn windows(&self) -> Range<Window> {
+        self.files[0].id.windows()
+    }
+
+    pub fn is_supplemented(&self) -> bool {
+        self.files.last().map(|file| file.id.attempt()) != Some(self.files[0].id.attempt())
+    }
 }
 
 /// Some acked readings of a feeder's `windows` may be nowhere but with these gateways, each of which has them all.
@@ -74,11 +86,14 @@ pub struct Tenure {
     pub holders: Vec<u16>,
 }
 
-/// Changes whenever a gateway may have lost something: at each boot, and when it finds a sealed file damaged.
+/// Changes whenever a gateway may have lost something: at each boot, and when it finds damage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStamp {
     pub boot: u64,
+    /// Sealed files, and blocks of the log.
     pub damaged: u64,
+    /// The blocks among them that had been fsynced.
+    pub lost_blocks: u64,
 }
 
 /// A gateway's disk, as it was last held against the catalogue. Its copies count only while it has this stamp.
@@ -87,6 +102,8 @@ pub struct CheckedDisk {
     pub stamp: DiskStamp,
     /// Its log has been this long.
     pub log_saved: u64,
+    /// All that its log has before this window is in listed files, and may be trimmed.
+    pub log_sealed_until: Window,
     /// Files that it is no longer a holder of, and has yet to delete.
     pub surplus: BTreeSet<FileId>,
 }
@@ -152,6 +169,16 @@ impl Catalogue {
         let sealed = self.files_in(windows).filter(move |file| file.has_feeder(feeder));
         let open = self.tenures(feeder).iter().filter(move |tenure| overlap(&tenure.windows, windows));
         sealed.map(|file| &file.holders[..]).chain(open.map(|tenure| &tenure.holders[..]))
+    }
+
+    /// Whether a gateway that was away may yet add readings to these sealed windows.
+    pub fn awaits(&self, windows: &Range<Window>) -> bool {
+        self.awaited.values().any(|awaited| overlap(awaited, windows))
+    }
+
+    /// How far the gateway may trim its log. Below `sealed_until`, it has a supplement to seal first.
+    pub fn trimmable(&self, gateway: u16) -> Window {
+        self.disks.get(&gateway).map_or(Window(0), |disk| disk.log_sealed_until.min(self.sealed_until))
     }
 
     pub fn has_lost(&self, feeder: FeederId, windows: &Range<Window>) -> bool {

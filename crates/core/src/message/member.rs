@@ -182,8 +182,6 @@ pub struct GatewayReport {
     pub gathered: Vec<Gathered>,
     /// Its log has been trimmed up to here.
     pub log_from: Window,
-    /// When it last found a block of its log damaged, apart from torn ends at its start. Earlier windows may lack readings.
-    pub log_damaged_at: Window,
     /// The share of the last half second that the ingest thread worked, 0 to 1.
     pub busy: f32,
     /// How long the last commit took, or the unfinished one has taken if that is longer.

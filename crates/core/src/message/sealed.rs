@@ -43,14 +43,14 @@ pub enum SealedMessage {
 /// All that a gateway has to do now. Whatever an earlier one named, and this one doesn't, is called off.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Jobs {
-    /// The version of the catalogue that the next four are from.
+    /// The version of the catalogue that the next five are from.
     pub version: u64,
     pub checked: Option<DiskStamp>,
     pub kept_from: Window,
     pub sealed_until: Window,
+    /// All that its log has before this window is in listed files.
+    pub trimmable: Window,
     pub abandoned: Vec<u64>,
-    /// The latest windows that were sealed with all that this boot's log has of them.
-    pub gathered: Range<Window>,
     pub seal: Option<SealJob>,
     /// The most urgent first.
     pub copies: Vec<CopyJob>,
@@ -74,6 +74,8 @@ pub struct SealJob {
 pub struct FileJob {
     pub id: FileId,
     pub feeders: Arc<Vec<FeederId>>,
+    /// For a supplement: the files whose readings are left out. Each is on this gateway, or else in the archive.
+    pub without: Vec<(FileId, Seal)>,
     /// One of the two holders decodes what it has written, to see that it gives the same readings.
     pub decode: bool,
 }
@@ -95,19 +97,23 @@ pub struct Progress {
     /// There is no file, and so no seal, for feeders without readings.
     pub sealed: Vec<(FileId, Option<Seal>)>,
     pub copied: Vec<FileId>,
-    /// Copies that it has given up.
+    /// Copies that it has given up, and files that it could not seal at the last try.
     pub failed: Vec<FileId>,
     pub uploaded: Vec<FileId>,
     pub deleted: Vec<FileId>,
 }
 
-/// What a gateway has beyond the time that the catalogue has sealed.
+/// What a gateway has that is in no listed file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
     /// The catalogue's `sealed_until`.
     pub after: Window,
-    /// Its log has no reading between that and this.
+    /// As in the jobs.
+    pub trimmable: Window,
+    /// Its log has no reading between `trimmable` and this.
     pub log_from: Window,
+    /// Those of which its log has readings between `trimmable` and `after`, in rising order.
+    pub feeders: Vec<FeederId>,
     /// Its files of the next periods, if the coordinators are new or restored from a backup. No period is cut short.
     pub unlisted: Vec<File>,
     /// It has yet more of them.

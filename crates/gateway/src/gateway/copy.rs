@@ -49,10 +49,14 @@ impl Gateway {
             CopyMessage::Taken { id } => self.offers.on_taken(from.index, id),
             CopyMessage::Doubt { .. } if self.view.is_none() => {}
             CopyMessage::Doubt { id, damaged } => {
-                self.doubt.on_doubt(from.index, id);
-                self.compare_again(from.index);
-                self.offers.plan(from.index, if damaged { Scope::Shared } else { Scope::Former });
-                out.send(from, Message::Copy(CopyMessage::Doubted { id }));
+                if self.doubt.on_doubt(from.index, id) {
+                    self.compare_again(from.index);
+                    self.offers.plan(from.index, if damaged { Scope::Shared } else { Scope::Former });
+                }
+                // The answer tells a damaged owner that it has all its readings back.
+                if !damaged || self.offers.owed(from.index) != Some(Scope::Shared) {
+                    out.send(from, Message::Copy(CopyMessage::Doubted { id }));
+                }
             }
             CopyMessage::Doubted { id } => self.doubt.on_answer(from.index, id),
         }

@@ -172,7 +172,7 @@ impl Gateway {
                 self.land(now, out);
             }
             Done::Send(to, message) => out.send(to, message),
-            Done::Files(outcome) => self.files.on_outcome(now, outcome, self.log.state.trimmed, out),
+            Done::Files(outcome) => self.files.on_outcome(now, outcome, out),
             Done::Compared { from, purpose, differing } => {
                 self.on_compared(now, from, purpose, &differing, out)
             }

@@ -40,6 +40,7 @@ impl Gateway {
                     accepted_per_s: per_s(std::mem::take(&mut owned.desk.accepted)),
                     agreed: agreed
                         && !silent.contains(&copy)
+                        && !self.doubt.awaits(copy)
                         && self.offers.owed(copy) != Some(Scope::Shared),
                 }
             });
@@ -53,7 +54,6 @@ impl Gateway {
             busy: self.busy,
             commit_ms: self.log.commit_ms(now),
             log_from: self.log.state.trimmed,
-            log_damaged_at: self.files.log_damaged_at(self.member.time(now).unwrap_or_default().window()),
             log_found: self.log.found,
             log_saved: self.log.state.position,
             disk_failed: self.log.state.failed,
@@ -67,7 +67,6 @@ impl Gateway {
             ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
             ("gateway_log_bytes", self.log.state.bytes as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),
-            ("gateway_kept_files", self.files.kept_files as f64),
             ("gateway_credit", f64::from(self.credit.per_reading)),
         ];
         let gauges = gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();

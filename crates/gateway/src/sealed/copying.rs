@@ -7,7 +7,6 @@ use bytes::Bytes;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::message::sealed::{CopyJob, SealedMessage};
 use nordlicht_core::{Message, Mono, Outbox, Role};
-use nordlicht_wire::Window;
 
 use super::Task;
 use super::worker::Written;
@@ -53,8 +52,7 @@ impl Copying {
         self.copied.retain(|file| !recorded.contains(file));
     }
 
-    /// Queries find a file only once the log is `trimmed` beyond it, so none is fetched sooner.
-    pub fn ask(&mut self, now: Mono, trimmed: Window, tasks: &mut Vec<Task>, out: &mut Outbox) {
+    pub fn ask(&mut self, now: Mono, tasks: &mut Vec<Task>, out: &mut Outbox) {
         let is_dead = |it: &Transfer| !it.awaited.is_empty() && now.since(it.heard) > GIVE_UP_AFTER;
         for (file, _) in self.transfers.extract_if(.., |_, transfer| is_dead(transfer)) {
             self.failed.insert(file);
@@ -71,9 +69,7 @@ impl Copying {
         }
         self.waiting.retain(|&job| {
             let load = loads.entry(job.source).or_default();
-            let starts = self.transfers.len() < MOST_TRANSFERS
-                && load.0 + load.1 < BYTES_FROM_ONE
-                && job.file.until <= trimmed;
+            let starts = self.transfers.len() < MOST_TRANSFERS && load.0 + load.1 < BYTES_FROM_ONE;
             if starts {
                 load.1 += job.seal.bytes;
                 let transfer = Transfer { job, asked: 0, awaited: BTreeMap::new(), heard: now };

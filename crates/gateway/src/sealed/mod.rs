@@ -8,14 +8,12 @@ mod uploading;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use copying::Copying;
 use nordlicht_core::catalogue::{DiskStamp, FileId, settled_before};
 use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
-use nordlicht_wire::Window;
 pub use sealing::Sealing;
 use uploading::Uploading;
 pub use uploading::upload;
@@ -58,9 +56,6 @@ pub struct Files {
     pub stamp: DiskStamp,
     pub sealing: Sealing,
     pub bytes: u64,
-    pub kept_files: u64,
-    /// All that the log has before this is in sealed or kept files.
-    trimmable: Window,
     copying: Copying,
     uploading: Uploading,
     /// The newest catalogue that jobs have come from, the stamp that it has checked, and its leader.
@@ -68,8 +63,6 @@ pub struct Files {
     checked: Option<DiskStamp>,
     leader: Option<NodeId>,
     spare_bytes: u64,
-    /// How many blocks of the log it has found damaged, and when the last was reported. None if it has not been yet.
-    log_damage: (u64, Option<Window>),
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
     /// When each file that is to go may go.
@@ -77,7 +70,6 @@ pub struct Files {
     deleted: BTreeSet<FileId>,
     listing: Turn,
     tidying: Turn,
-    keeping: Turn,
     deleting: Turn,
     looking: Turn,
     verifying: Turn,
@@ -85,16 +77,12 @@ pub struct Files {
 
 impl Files {
     pub fn new(boot: u64) -> Self {
-        Self { stamp: DiskStamp { boot, damaged: 0 }, ..Self::default() }
+        Self { stamp: DiskStamp { boot, ..DiskStamp::default() }, ..Self::default() }
     }
 
     /// Whether the catalogue knows which files it has.
     pub fn is_checked(&self) -> bool {
         self.checked == Some(self.stamp)
-    }
-
-    pub fn log_damaged_at(&mut self, now: Window) -> Window {
-        if self.log_damage.0 == 0 { Window(0) } else { *self.log_damage.1.get_or_insert(now) }
     }
 
     pub fn copied_bytes(&self) -> u64 {
@@ -118,21 +106,29 @@ impl Files {
             self.tasks.extend(self.listing.take(now).then_some(Task::List));
             return;
         }
-        let Jobs { kept_from, sealed_until, abandoned, seal, copies, uploads, deletes, recorded, .. } = jobs;
+        let Jobs {
+            kept_from,
+            sealed_until,
+            trimmable,
+            abandoned,
+            seal,
+            copies,
+            uploads,
+            deletes,
+            recorded,
+            ..
+        } = jobs;
         self.sealing.follow(seal, &mut self.tasks);
         self.copying.follow(copies, &recorded, &mut self.tasks);
         self.uploading.follow(uploads);
         self.delete(now, deletes);
-        let unsure = self.unsure(log.state.trimmed.max(kept_from)..sealed_until, jobs.gathered);
-        let tidy = Tidy { kept_from, sealed_until, abandoned };
+        let tidy = Tidy { kept_from, sealed_until, trimmable, abandoned };
         if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
             let settled = settled_before(time.window());
             self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));
-        } else if !unsure.is_empty() {
-            self.tasks.extend(self.keeping.take(now).then_some(Task::Keep(unsure)));
-        } else if log.state.trimmed < sealed_until {
-            // Only now, since trimming makes every file of that time part of the answer to a query.
-            log.writes.push(Write::Trim(sealed_until));
+        } else if log.state.trimmed < trimmable {
+            // Only now, since tidying spares every file of the time that has been trimmed.
+            log.writes.push(Write::Trim(trimmable));
         }
         let progress = Progress {
             stamp: self.stamp,
@@ -140,20 +136,11 @@ impl Files {
             survey: self.tidied.as_ref().map(|(_, survey)| survey.clone()),
             sealed: self.sealing.seals(),
             copied: self.copying.copied.iter().copied().collect(),
-            failed: self.copying.failed.iter().copied().collect(),
+            failed: self.copying.failed.iter().copied().chain(self.sealing.failed()).collect(),
             uploaded: self.uploading.uploaded.iter().copied().collect(),
             deleted: self.deleted.iter().copied().collect(),
         };
         out.send(from, Message::Sealed(SealedMessage::Progress(progress)));
-    }
-
-    /// The first of the windows `due` for trimming in which the log may have readings that no file has.
-    fn unsure(&mut self, due: Range<Window>, gathered: Range<Window>) -> Range<Window> {
-        self.trimmable = self.trimmable.max(due.start);
-        if gathered.contains(&self.trimmable) {
-            self.trimmable = gathered.end;
-        }
-        self.trimmable..if self.trimmable < gathered.start { gathered.start } else { due.end }
     }
 
     fn delete(&mut self, now: Mono, mut files: Vec<FileId>) {
@@ -176,11 +163,10 @@ impl Files {
         self.tasks.extend(self.verifying.take(now).then_some(Task::Verify(file)));
     }
 
-    pub fn on_outcome(&mut self, now: Mono, outcome: Outcome, trimmed: Window, out: &mut Outbox) {
+    pub fn on_outcome(&mut self, now: Mono, outcome: Outcome, out: &mut Outbox) {
         let after = |worked: bool| if worked { now } else { now + RETRY };
         match outcome {
-            Outcome::Looked { damaged, bytes, space, kept_files } => {
-                self.kept_files = kept_files;
+            Outcome::Looked { damaged, bytes, space } => {
                 self.looking.end(now + LOOK_EVERY);
                 self.on_damaged(damaged);
                 (self.bytes, self.spare_bytes) = (bytes, space.free.saturating_sub(space.total / RESERVE));
@@ -196,10 +182,6 @@ impl Files {
                 self.tidying.end(after(tidied.is_some()));
                 self.tidied = tidied;
             }
-            Outcome::Kept(until) => {
-                self.keeping.end(after(until.is_some()));
-                self.trimmable = self.trimmable.max(until.unwrap_or_default());
-            }
             Outcome::Deleted(files) => {
                 self.deleting.end(after(!files.is_empty()));
                 self.deleted.extend(files);
@@ -213,17 +195,15 @@ impl Files {
             }
             Outcome::Written { file, bytes, result } => {
                 self.copying.on_written(file, bytes, result, &mut self.tasks, out);
-                self.copying.ask(now, trimmed, &mut self.tasks, out);
+                self.copying.ask(now, &mut self.tasks, out);
             }
         }
     }
 
     /// What was done before may be what is damaged. The next inventory tells.
     fn on_damaged(&mut self, damaged: Damaged) {
-        if damaged.in_log != self.log_damage.0 {
-            self.log_damage = (damaged.in_log, None);
-        }
-        if std::mem::replace(&mut self.stamp.damaged, damaged.all) != damaged.all {
+        let stamp = DiskStamp { damaged: damaged.all, lost_blocks: damaged.in_log, ..self.stamp };
+        if std::mem::replace(&mut self.stamp, stamp) != stamp {
             self.sealing.follow(None, &mut self.tasks);
             self.copying.copied.clear();
         }
@@ -233,6 +213,6 @@ impl Files {
         self.tasks.extend(self.looking.take(now).then_some(Task::Look(now)));
         self.uploading.tick(now, &mut self.tasks);
         self.sealing.tick(now, log, &mut self.tasks, out);
-        self.copying.ask(now, log.state.trimmed, &mut self.tasks, out);
+        self.copying.ask(now, &mut self.tasks, out);
     }
 }

@@ -20,6 +20,7 @@ struct Attempt {
     /// The commit that holds all that was fetched.
     after: Option<Ticket>,
     seals: BTreeMap<FileId, Option<Seal>>,
+    failed: Option<FileId>,
     writing: Turn,
 }
 
@@ -32,14 +33,16 @@ impl Sealing {
             (Some(attempt), Some(job)) if attempt.job.attempt == job.attempt => attempt.job = job,
             (attempt, job) => {
                 tasks.extend(attempt.is_some().then_some(Task::StopSealing));
-                let (gathered, next_ask, after, seals, writing) = Default::default();
-                *attempt = job.map(|job| Attempt { job, gathered, next_ask, after, seals, writing });
+                let (gathered, next_ask, after, seals, failed, writing) = Default::default();
+                *attempt = job.map(|job| Attempt { job, gathered, next_ask, after, seals, failed, writing });
             }
         }
     }
 
     pub(super) fn tick(&mut self, now: Mono, log: &Log, tasks: &mut Vec<Task>, out: &mut Outbox) {
-        let Some(Attempt { job, gathered, next_ask, after, seals, writing }) = &mut self.0 else { return };
+        let Some(Attempt { job, gathered, next_ask, after, seals, writing, .. }) = &mut self.0 else {
+            return;
+        };
         let open = job.sources.iter().filter(|(source, _)| !gathered.contains(source)).collect_vec();
         if open.is_empty() {
             let next = job.files.iter().find(|file| !seals.contains_key(&file.id));
@@ -67,8 +70,13 @@ impl Sealing {
     pub(super) fn on_sealed(&mut self, now: Mono, file: FileId, seal: Option<Option<Seal>>) {
         if let Some(attempt) = self.0.as_mut().filter(|attempt| attempt.job.attempt == file.attempt()) {
             attempt.writing.end(if seal.is_some() { now } else { now + RETRY });
+            attempt.failed = seal.is_none().then_some(file);
             attempt.seals.extend(seal.map(|seal| (file, seal)));
         }
+    }
+
+    pub(super) fn failed(&self) -> Option<FileId> {
+        self.0.as_ref()?.failed
     }
 
     pub(super) fn seals(&self) -> Vec<(FileId, Option<Seal>)> {

@@ -3,16 +3,16 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use itertools::Itertools;
 use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{File, FileId, Seal};
 use nordlicht_core::disk::{Disk, Space};
 use nordlicht_core::message::sealed::{FileJob, Survey};
-use nordlicht_store::{Check, Incoming, Scrub, Sealed, Sealer, Verifier, is_damage};
-use nordlicht_store::{Reader, Span, kept};
+use nordlicht_store::{Archive, Check, Incoming, Scrub, Sealed, SealedFile, Sealer, Verifier, is_damage};
+use nordlicht_store::{Reader, Span};
 use nordlicht_wire::Window;
 
 const UNLISTED_IN_A_SURVEY: usize = 500;
@@ -23,8 +23,6 @@ pub enum Task {
     List,
     /// No reading before the window will come to the log any more.
     Tidy(Tidy, Window),
-    /// Copies what the log has of these windows, before it is trimmed.
-    Keep(Range<Window>),
     Delete(Vec<FileId>),
     Verify(FileId),
     /// It is done in steps, between other tasks.
@@ -46,6 +44,7 @@ pub enum Task {
 pub struct Tidy {
     pub kept_from: Window,
     pub sealed_until: Window,
+    pub trimmable: Window,
     pub abandoned: Vec<u64>,
 }
 
@@ -53,7 +52,7 @@ pub struct Tidy {
 #[derive(Clone, Copy, PartialEq)]
 pub struct Damaged {
     pub all: u64,
-    /// Blocks of the log, without those that opening found, which a power cut leaves too.
+    /// Blocks of the log that had been fsynced.
     pub in_log: u64,
 }
 
@@ -63,13 +62,10 @@ pub enum Outcome {
         damaged: Damaged,
         bytes: u64,
         space: Space,
-        kept_files: u64,
     },
     /// The files that were left after so many had been found damaged.
     Listed(Option<(Damaged, Vec<FileId>)>),
     Tidied(Option<(Tidy, Survey)>),
-    /// Up to this window.
-    Kept(Option<Window>),
     Deleted(Vec<FileId>),
     Verified,
     Uploaded(FileId, bool),
@@ -99,23 +95,20 @@ pub struct Worker {
     disk: Arc<dyn Disk>,
     sealed: Sealed,
     log: Reader,
-    damaged_at_start: u64,
-    /// As at the last tidying, and those made since.
-    kept_files: u64,
+    archive: Option<Archive>,
     scrub: Scrub,
     sealing: Option<(FileJob, Option<Stage>)>,
     incoming: BTreeMap<FileId, Incoming>,
 }
 
 impl Worker {
-    pub fn new(disk: Arc<dyn Disk>, sealed: Sealed, log: Reader) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, sealed: Sealed, log: Reader, archive: Option<Archive>) -> Self {
         Self {
             disk,
-            damaged_at_start: log.damaged(),
-            kept_files: 0,
             scrub: Scrub::new(sealed.clone()),
             sealed,
             log,
+            archive,
             sealing: None,
             incoming: BTreeMap::new(),
         }
@@ -126,12 +119,7 @@ impl Worker {
             Task::Look(now) => {
                 logged("scrub", self.scrub.step(now));
                 let space = self.disk.space().unwrap_or_default();
-                Outcome::Looked {
-                    damaged: self.damaged(),
-                    bytes: self.sealed.bytes(),
-                    space,
-                    kept_files: self.kept_files,
-                }
+                Outcome::Looked { damaged: self.damaged(), bytes: self.sealed.bytes(), space }
             }
             Task::List => {
                 let damaged = self.damaged();
@@ -140,18 +128,6 @@ impl Worker {
             }
             Task::Tidy(tidy, settled) => {
                 Outcome::Tidied(logged("tidy", self.tidy(&tidy, settled)).map(|it| (tidy, it)))
-            }
-            Task::Keep(windows) => {
-                let made = kept::keep(&*self.disk, &self.log, windows.clone());
-                match &made {
-                    Ok(Some(file)) => {
-                        tracing::warn!(%file, "kept readings of a time that was sealed without this gateway");
-                        self.kept_files += 1;
-                    }
-                    Ok(None) => {}
-                    Err(error) => tracing::warn!("can't keep readings, so the log is not trimmed: {error}"),
-                }
-                Outcome::Kept(made.ok().map(|_| windows.end))
             }
             Task::Delete(mut files) => {
                 files.retain(|file| logged("delete", self.sealed.remove(*file)).is_some());
@@ -176,8 +152,9 @@ impl Worker {
     }
 
     fn damaged(&self) -> Damaged {
-        let in_log = self.log.damaged();
-        Damaged { all: in_log + self.sealed.damaged(), in_log: in_log - self.damaged_at_start }
+        // In this order, so that `all` has every block of `in_log`.
+        let in_log = self.log.lost();
+        Damaged { all: self.log.damaged() + self.sealed.damaged(), in_log }
     }
 
     fn set_sealing(&mut self, job: Option<FileJob>) -> Option<Outcome> {
@@ -205,7 +182,12 @@ impl Worker {
     /// The seal, or else the stage to go on with.
     fn advance(&self, job: &FileJob, stage: Option<Stage>) -> io::Result<Result<Option<Seal>, Stage>> {
         Ok(match stage {
-            None => Err(Stage::Writing(self.sealed.seal(&self.log, job.id, &job.feeders)?.into())),
+            None => {
+                let without =
+                    job.without.iter().map(|(id, seal)| self.open(*id, seal)).collect::<io::Result<_>>()?;
+                let sealer = self.sealed.seal(&self.log, job.id, &job.feeders)?;
+                Err(Stage::Writing(sealer.without(without).into()))
+            }
             Some(Stage::Writing(mut sealer)) => match sealer.step()? {
                 true => Err(Stage::Writing(sealer)),
                 false => match sealer.finish()? {
@@ -219,6 +201,13 @@ impl Worker {
                 self.sealed.watch(job.id, verifier.step())?.map(Some).ok_or(Stage::Checking(verifier))
             }
         })
+    }
+
+    fn open(&self, file: FileId, seal: &Seal) -> io::Result<SealedFile> {
+        match &self.archive {
+            Some(archive) if !self.sealed.has(file)? => archive.file(file, seal.bytes),
+            _ => self.sealed.file(file),
+        }
     }
 
     fn receive(&mut self, file: FileId, seal: Seal, offset: u64, bytes: &[u8]) -> io::Result<Written> {
@@ -236,7 +225,6 @@ impl Worker {
 
     /// Deletes the files that have expired or were never accepted, and looks for readings that aren't sealed.
     fn tidy(&mut self, tidy: &Tidy, settled: Window) -> io::Result<Survey> {
-        self.kept_files = kept::expire(&*self.disk, tidy.kept_from)?;
         let (trimmed, mut intact) = (self.log.trimmed(), self.sealed.list()?);
         // Whatever the log was trimmed for was accepted, even if coordinators restored from a backup don't know.
         let is_rubbish = |id: &FileId| {
@@ -252,11 +240,14 @@ impl Worker {
             let file = self.sealed.file(id)?;
             Ok(File { id, feeders: file.feeders().to_vec().into(), seal: file.seal(), ..File::default() })
         });
-        let first = self.log.first_span(Span::of(tidy.sealed_until))?;
+        let first = self.log.first_span(Span::of(tidy.trimmable))?;
+        let left = self.log.summarize(&[], Span::of(tidy.trimmable)..Span::of(tidy.sealed_until))?;
         let log_from = first.map_or(settled, |span| span.windows().start.min(settled));
         Ok(Survey {
             after: tidy.sealed_until,
+            trimmable: tidy.trimmable,
             log_from,
+            feeders: left.iter().map(|summary| summary.feeder).dedup().collect(),
             has_more,
             unlisted: unlisted.collect::<io::Result<_>>()?,
         })

@@ -17,6 +17,9 @@ use crate::{Block, Span};
 /// 32 MiB: the whole horizon of a gateway that writes 10 MB a second.
 const CACHED_ENTRIES: usize = 1 << 20;
 
+/// How many are damaged, and how many of those torn.
+type Stretches = (u64, u64);
+
 #[derive(Default)]
 pub struct Segment {
     /// Sorted ranges that cover its blocks. Until its index has been read, just the bounds.
@@ -64,6 +67,8 @@ pub struct Catalog {
     /// Segments whose entries are newer than their index file. These stay in memory.
     pub unsaved: BTreeSet<SegmentId>,
     pub damaged: u64,
+    /// Those of them that a power cut may have left of a write that was never synced.
+    pub torn: u64,
     /// Blocks of earlier spans are no part of the log, though a segment may still have some.
     pub trimmed: Span,
     /// The others that are in memory, with their counts of entries, the least recently used first.
@@ -155,17 +160,18 @@ impl Shared {
                 segment.spans.clear();
                 segment.cover(&entries);
                 segment.entries = Some(Arc::new(entries));
-                if let Some(stretches) = rebuilt {
+                if let Some((stretches, torn)) = rebuilt {
                     segment.revision += 1;
                     catalog.unsaved.insert(id);
                     catalog.damaged += stretches;
+                    catalog.torn += torn;
                 }
             }
         }
     }
 
-    /// If the index had to be rebuilt, also the count of damaged stretches.
-    fn load(&self, id: SegmentId, name: Option<Name>) -> io::Result<(Vec<Entry>, Option<u64>)> {
+    /// If the index had to be rebuilt, also what was damaged.
+    fn load(&self, id: SegmentId, name: Option<Name>) -> io::Result<(Vec<Entry>, Option<Stretches>)> {
         if let Some(name) = name {
             let source = Source::open(&*self.disk, &name)?;
             if let Ok(entries) = index::decode(id, &source.read(0, source.size)?) {
@@ -173,11 +179,16 @@ impl Shared {
             }
             tracing::warn!(file = %name, "rebuilding a damaged index");
         }
-        let (entries, stretches) = Source::open(&*self.disk, &Name::Segment(id))?.walk()?;
-        if stretches > 0 {
-            tracing::warn!(file = %Name::Segment(id), stretches, "skipped torn or damaged bytes");
+        let source = Source::open(&*self.disk, &Name::Segment(id))?;
+        let ((entries, stretches), mut torn) = (source.walk()?, 0);
+        for stretch in &stretches {
+            torn += u64::from(source.is_torn(stretch)?);
         }
-        Ok((entries, Some(stretches)))
+        let stretches = stretches.len() as u64;
+        if stretches > 0 {
+            tracing::warn!(file = %Name::Segment(id), stretches, torn, "skipped torn or damaged bytes");
+        }
+        Ok((entries, Some((stretches, torn))))
     }
 
     /// Passes on the blocks of `wanted`. Those that are damaged leave the index instead.

@@ -8,7 +8,7 @@ use nordlicht_wire::{FeederId, Window};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::catalog::{Segment, Shared};
+use super::catalog::Shared;
 use super::index::Entry;
 use super::{SegmentId, overlap};
 use crate::{Block, Span};
@@ -92,21 +92,6 @@ impl Reader {
         Ok(summaries)
     }
 
-    /// The end of the newest span before `before` that the log holds, or a bound on it.
-    pub fn end_before(&self, before: Span) -> io::Result<Option<Span>> {
-        let bounds = |(id, segment): (&SegmentId, &Segment)| Some((*id, segment.bounds()?));
-        let segments: Vec<_> = self.0.lock().segments.iter().filter_map(bounds).collect();
-        let mut end = None;
-        for (id, bounds) in segments.into_iter().filter(|(_, bounds)| bounds.start < before) {
-            end = end.max(if bounds.end <= before {
-                Some(bounds.end)
-            } else {
-                self.0.entries(id)?.iter().map(|entry| entry.span.next()).filter(|end| *end <= before).max()
-            });
-        }
-        Ok(end.filter(|end| Span::of(self.trimmed()) < *end))
-    }
-
     /// The first span from `from` on that the log holds, or a bound on it.
     pub fn first_span(&self, from: Span) -> io::Result<Option<Span>> {
         let catalog = self.0.lock();
@@ -118,6 +103,12 @@ impl Reader {
     /// As [`crate::Store::damaged`].
     pub fn damaged(&self) -> u64 {
         self.0.lock().damaged
+    }
+
+    /// The same without what a power cut leaves of an unfinished commit.
+    pub fn lost(&self) -> u64 {
+        let catalog = self.0.lock();
+        catalog.damaged - catalog.torn
     }
 
     /// Where the log starts: see [`crate::Store::trim`].

@@ -1,6 +1,7 @@
 //! Reading a segment's file, which is nothing but blocks laid end to end, through any damage.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::Bytes;
 use nordlicht_core::disk::{Disk, DiskFile, is_bad_sector};
@@ -14,6 +15,8 @@ const CHUNK: u64 = 1 << 20;
 /// The most that is written between two syncs.
 pub const MAX_UNSYNCED: usize = 16 << 20;
 const SECTOR: usize = 4096;
+/// The least that a disk writes whole or not at all.
+const SMALLEST_SECTOR: u64 = 512;
 
 /// A file whose missing and unreadable parts come back short or as zeros, for checksums to find.
 pub struct Source {
@@ -80,9 +83,9 @@ impl Source {
         Ok(damaged)
     }
 
-    /// Finds every intact block without an index, and counts the damaged stretches between them.
-    pub fn walk(&self) -> io::Result<(Vec<Entry>, u64)> {
-        let (mut entries, mut stretches, mut in_damage) = (Vec::new(), 0, false);
+    /// Finds every intact block without an index, and the damaged stretches between them.
+    pub fn walk(&self) -> io::Result<(Vec<Entry>, Vec<Range<u64>>)> {
+        let (mut entries, mut stretches) = (Vec::new(), Vec::<Range<u64>>::new());
         let (mut offset, mut ahead) = (0, Bytes::new());
         while offset < self.size.min(u32::MAX.into()) {
             if ahead.len() < Block::PREFIX {
@@ -98,8 +101,11 @@ impl Source {
             };
             // A damaged block's length can't be trusted, so the next may start at any byte.
             let step = block.as_ref().map_or(1, |block| block.bytes().len());
-            stretches += u64::from(block.is_none() && !in_damage);
-            in_damage = block.is_none();
+            match stretches.last_mut() {
+                _ if block.is_some() => {}
+                Some(last) if last.end == offset => last.end += 1,
+                _ => stretches.push(offset..offset + 1),
+            }
             entries.extend(
                 block.filter(|block| block.readings() > 0).map(|block| Entry::new(&block, offset as u32)),
             );
@@ -107,6 +113,17 @@ impl Source {
             offset += step as u64;
         }
         Ok((entries, stretches))
+    }
+
+    /// Whether a power cut can have left this damaged stretch: it ends the file, or is near the end and has a sector
+    /// that was never written, which reads as zeros.
+    pub fn is_torn(&self, stretch: &Range<u64>) -> io::Result<bool> {
+        if stretch.end >= self.size || self.size - stretch.start > MAX_UNSYNCED as u64 {
+            return Ok(stretch.end >= self.size);
+        }
+        let whole_until = stretch.end - stretch.end % SMALLEST_SECTOR;
+        let bytes = self.read(stretch.start, whole_until.saturating_sub(stretch.start))?;
+        Ok(bytes.rchunks(SMALLEST_SECTOR as usize).any(|sector| sector.iter().all(|byte| *byte == 0)))
     }
 
     /// Makes the file's end durable, whatever became of the last process's last sync.

@@ -85,6 +85,11 @@ impl Sealed {
         self.0.damaged.load(Relaxed)
     }
 
+    /// Whether it has the file, and doesn't know it to be damaged.
+    pub fn has(&self, id: FileId) -> io::Result<bool> {
+        self.with_files(|files| Ok(files.get(&id).is_some_and(|held| !held.damaged)))
+    }
+
     pub fn file(&self, id: FileId) -> io::Result<SealedFile> {
         self.watch(id, self.open(id).and_then(|file| SealedFile::open(file, id)))
     }
@@ -96,7 +101,7 @@ impl Sealed {
 
     /// Starts a file of what `log` holds of these feeders.
     pub fn seal(&self, log: &Reader, id: FileId, feeders: &[FeederId]) -> io::Result<Sealer> {
-        Ok(Sealer::new(self.create(id, feeders)?, log.clone()))
+        Ok(Sealer::new(self.create(id, feeders)?, log.clone(), self.clone()))
     }
 
     /// Up to `len` bytes of a file as it is, for another folder's [`Incoming`], which checks them.

@@ -24,7 +24,7 @@ pub struct RawPage {
 }
 
 impl Sealed {
-    /// As [`Reader::scan`], through the log and then the sealed files of the time that has been trimmed from it.
+    /// As [`Reader::scan`], through the log and then the sealed files. Until the log is trimmed, both may have a reading.
     ///
     /// The call that finds a file damaged fails. Later ones leave out what is lost of it.
     pub fn scan(
@@ -44,8 +44,7 @@ impl Sealed {
             };
         }
         if page.next.is_none() {
-            // Asked after the log, so that a trim in between repeats readings and hides none.
-            let windows = windows.start..windows.end.min(log.trimmed());
+            // Asked after the log, so that a trim in between hides no reading.
             let mut files = Vec::new();
             self.with_files(|held| {
                 files.extend(held.keys().filter(|id| overlap(&(id.from..id.until), &windows)));

@@ -7,8 +7,9 @@ use nordlicht_wire::FeederId;
 
 use super::draft::Draft;
 use super::index::{Entry, Index};
+use super::{Sealed, SealedFile};
 use crate::block::packed::Packer;
-use crate::{Block, Reader, Span};
+use crate::{Block, Reader, Span, Union};
 
 /// About 6 MB of blocks, and 20 ms.
 const READINGS_IN_A_STEP: u64 = 2_000_000;
@@ -79,11 +80,25 @@ pub struct Sealer {
     span: Span,
     /// The feeders of `span` that are still to do, with their counts of readings, the next last.
     left: Vec<(FeederId, u64)>,
+    folder: Sealed,
+    without: Vec<SealedFile>,
 }
 
 impl Sealer {
-    pub(super) fn new(writer: SealedWriter, log: Reader) -> Self {
-        Self { span: Span::of(writer.index.id.from), writer, log, left: Vec::new() }
+    pub(super) fn new(writer: SealedWriter, log: Reader, folder: Sealed) -> Self {
+        Self {
+            span: Span::of(writer.index.id.from),
+            writer,
+            log,
+            left: Vec::new(),
+            folder,
+            without: Vec::new(),
+        }
+    }
+
+    /// Leaves out the readings of these files.
+    pub fn without(self, without: Vec<SealedFile>) -> Self {
+        Self { without, ..self }
     }
 
     /// Does some milliseconds of work, and says whether any is left. Blocks that are damaged leave the log.
@@ -104,12 +119,27 @@ impl Sealer {
         }
         if !chosen.is_empty() {
             let blocks = self.log.scan(&chosen, self.span.windows(), 0, usize::MAX)?.blocks;
+            let blocks = if self.without.is_empty() { blocks } else { self.subtract(&chosen, blocks)? };
             self.writer.push(blocks)?.iter().try_for_each(|block| self.log.discard(block))?;
         }
         if self.left.is_empty() {
             self.span = self.span.next();
         }
         Ok(true)
+    }
+
+    /// What `blocks` have beyond the files that are left out. They are of these `feeders`, which are in rising order.
+    fn subtract(&self, feeders: &[FeederId], blocks: Vec<Block>) -> io::Result<Vec<Block>> {
+        let mut sealed = Union::default();
+        for file in &self.without {
+            let is_wanted = |it: &Entry| it.key.0 == self.span && feeders.binary_search(&it.key.1).is_ok();
+            let wanted: Vec<_> = file.index.entries.iter().copied().filter(is_wanted).collect();
+            for bytes in self.folder.watch(file.id(), file.blocks(&wanted))? {
+                sealed.add(&Block::parse(bytes)?);
+            }
+        }
+        // A block that doesn't decode is passed on, for the writer to find.
+        Ok(blocks.into_iter().filter_map(|block| sealed.add_new(&block).unwrap_or(Some(block))).collect())
     }
 
     /// Does the steps that are left, and then as [`SealedWriter::finish`].
