@@ -2,9 +2,10 @@
 
 #![no_main]
 
+use nordlicht_core::Message;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
-use nordlicht_core::{Message, Roster};
+use nordlicht_core::message::roster::RosterAnswer;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let Ok(message) = postcard::from_bytes::<Message>(bytes) else { return };
@@ -15,8 +16,9 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         Message::Control(ControlMessage::Digest(digest)) => {
             assert!(digest.votes().filter(|vote| vote.arrived <= digest.time).count() <= bytes.len());
         }
-        Message::Member(MemberMessage::RosterPatch(patch)) => {
-            drop(Roster::numbered(&[3, 2], 1).patched(patch))
+        Message::Member(MemberMessage::Map(update)) => drop(update.apply(None)),
+        Message::Member(MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. }) => {
+            tables.iter().for_each(|(_, table)| _ = (table.revision(), table.holder(7)));
         }
         _ => {}
     }

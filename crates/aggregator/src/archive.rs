@@ -1,16 +1,17 @@
 //! The thread that looks after the archive, and what it reports.
 
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use nordlicht_archive::Upkeep;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::{Message, Role, lock};
+use nordlicht_core::{Message, Role, Roster, lock};
 use nordlicht_runtime::Handle;
 
 use crate::View;
-use crate::http::Views;
+use crate::http::{Api, Views};
 
 const EVERY: Duration = Duration::from_secs(2);
 
@@ -29,13 +30,19 @@ impl Gauges {
     }
 }
 
-pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, gauges: Gauges) -> std::io::Result<()> {
+pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let run = move || {
+        let whole_roster = || {
+            runtime
+                .block_on(api.whole_roster())
+                .map_err(|_| io::Error::other("no coordinator sends the roster"))
+        };
         let mut was_failing = false;
         while !node.stopping() {
             let view = views.borrow().clone();
             if let Some(view) = view {
-                let outcome = tend(&mut upkeep, &view, &node, &gauges);
+                let outcome = tend(&mut upkeep, &view, &node, &api.archive_gauges, whole_roster);
                 if let (Err(error), false) = (&outcome, was_failing) {
                     tracing::warn!("can't look after the archive, and will try again: {error}");
                 }
@@ -47,7 +54,13 @@ pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, gauges: Gauges) -> 
     std::thread::Builder::new().name("archive".into()).spawn(run).map(drop)
 }
 
-fn tend(upkeep: &mut Upkeep, view: &View, node: &Handle, gauges: &Gauges) -> std::io::Result<()> {
+fn tend(
+    upkeep: &mut Upkeep,
+    view: &View,
+    node: &Handle,
+    gauges: &Gauges,
+    whole_roster: impl FnOnce() -> io::Result<Roster>,
+) -> io::Result<()> {
     let Some(catalogue) = view.copies.catalogue() else { return Ok(()) };
     let (archived, awaited) = view.copies.holdings().map_or((0, 0), |holdings| {
         let bytes = |wanted| {
@@ -66,5 +79,5 @@ fn tend(upkeep: &mut Upkeep, view: &View, node: &Handle, gauges: &Gauges) -> std
         let message = Message::Sealed(SealedMessage::ArchiveStock(stock));
         view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
     }
-    upkeep.record(view.time, catalogue, &view.census.roster, &view.map.settings)
+    upkeep.record(view.time, catalogue, &view.census.roster, &view.map.settings, whole_roster)
 }

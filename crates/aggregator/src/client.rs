@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use nordlicht_core::Roster;
+use nordlicht_core::roster::Listing;
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::{DeviceId, FeederId, Window};
@@ -150,7 +151,7 @@ impl Client {
     }
 
     pub fn roster(&self) -> Result<Roster, Error> {
-        self.get("/v1/roster")
+        self.get("/v1/roster").map(|Listing(roster)| roster)
     }
 
     /// Every window in `range` that has ended, for `ids`, or for all if `ids` is empty.

@@ -42,7 +42,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     if let Some(archive) = api.archive.clone() {
         let upkeep =
             nordlicht_archive::Upkeep::new(archive, config.retention.readings_age_s.map(Duration::from_secs));
-        crate::archive::start(upkeep, watched.clone(), node.handle(), api.archive_gauges.clone())?;
+        crate::archive::start(upkeep, watched.clone(), node.handle(), api.clone())?;
     }
 
     let limits = &config.retention;

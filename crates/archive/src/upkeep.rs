@@ -16,6 +16,10 @@ const LIST_EVERY: Duration = Duration::from_secs(3600);
 /// After a listing that failed, or that the catalogue has to learn from.
 const LIST_AGAIN: Duration = Duration::from_secs(10);
 const MOST_REPORTED: usize = 20_000;
+/// A large roster is not written anew for each enrolled device. No reading is sealed within 10 minutes, so it still
+/// has every seat of the files.
+const ROSTER_REST_US_PER_SEAT: u64 = 15;
+const LONGEST_ROSTER_REST_US: u64 = 300_000_000;
 
 pub struct Upkeep {
     archive: Archive,
@@ -27,7 +31,7 @@ pub struct Upkeep {
     /// Files that the catalogue should know and doesn't, by the last listing. They may be of an earlier life of the
     /// cluster, and readable only with that life's roster, so no record is replaced while there are any.
     unlisted: Option<usize>,
-    roster_version: Option<u64>,
+    roster: Option<(u64, ClusterTime)>,
     manifest: Option<Manifest>,
     /// By the version of the catalogue that it is for.
     complete_until: Option<(u64, Window)>,
@@ -42,7 +46,7 @@ impl Upkeep {
             ahead_of: None,
             next_listing: Mono(0),
             unlisted: None,
-            roster_version: None,
+            roster: None,
             manifest: None,
             complete_until: None,
         }
@@ -93,7 +97,7 @@ impl Upkeep {
         }
         // Someone may have deleted the records too.
         let has = |prefix| objects.iter().any(|object| object.0.starts_with(prefix));
-        self.roster_version.take_if(|_| !has(Roster::PREFIX));
+        self.roster.take_if(|_| !has(Roster::PREFIX));
         self.manifest.take_if(|_| !has(Manifest::PREFIX));
         if stock == ArchiveStock::default() {
             self.next_listing = now + LIST_EVERY;
@@ -126,19 +130,24 @@ impl Upkeep {
     }
 
     /// Writes the records that have changed. The roster goes first, so that it has every seat that a manifest covers.
+    /// `counts` is the present roster, and `whole` fetches it, or a later one, with its seats.
     pub fn record(
         &mut self,
         at: ClusterTime,
         catalogue: &Catalogue,
-        roster: &Roster,
+        counts: &Roster,
         settings: &Settings,
+        whole: impl FnOnce() -> io::Result<Roster>,
     ) -> io::Result<()> {
         if self.unlisted != Some(0) || catalogue.periods.is_empty() {
             return Ok(());
         }
-        if self.roster_version != Some(roster.version) {
+        let seats: u64 = counts.feeders().iter().map(|roll| u64::from(roll.seats())).sum();
+        let rest_us = (seats * ROSTER_REST_US_PER_SEAT).min(LONGEST_ROSTER_REST_US);
+        if self.roster.is_none_or(|(version, saved)| version < counts.version && at.0 >= saved.0 + rest_us) {
+            let roster = whole()?;
             roster.save(&self.archive, at)?;
-            self.roster_version = Some(roster.version);
+            self.roster = Some((roster.version, at));
         }
         let (kept_from, complete_until) = (catalogue.kept_from, self.complete_until(catalogue));
         let manifest = Manifest {

@@ -34,7 +34,7 @@ fn tend(archive: &Archive, catalogue: &Catalogue, seats: u32) -> (Option<Archive
     let mut upkeep = Upkeep::new(archive.clone(), Some(Duration::from_secs(600)));
     let stock = upkeep.audit(Mono(0), NOW, catalogue).unwrap();
     let (roster, settings) = (Roster::numbered(&[seats], 1), Settings::new(1, Droop::default()));
-    upkeep.record(ClusterTime(seats.into()), catalogue, &roster, &settings).unwrap();
+    upkeep.record(ClusterTime(seats.into()), catalogue, &roster, &settings, || Ok(roster.clone())).unwrap();
     (stock, upkeep.unlisted())
 }
 

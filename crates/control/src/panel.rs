@@ -16,7 +16,7 @@ pub fn region_sizes(roster: &Roster) -> Vec<u32> {
     let regions = roster.feeders().iter().map(|roll| usize::from(roll.region) + 1).max().unwrap_or(0);
     let mut sizes = vec![0; regions];
     for roll in roster.feeders() {
-        sizes[usize::from(roll.region)] += roll.runs.open();
+        sizes[usize::from(roll.region)] += roll.open();
     }
     sizes
 }

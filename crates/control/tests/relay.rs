@@ -50,7 +50,7 @@ fn place(reception: &mut Reception, version: u64, relays: [u16; 2], meters: u32)
         roster_version: 1,
         settings: Settings::new(1, Droop::default()),
     };
-    reception.configure(&map, &Arc::new(Roster::numbered(&[meters], 1)));
+    reception.configure(&Arc::new(map), &Arc::new(Roster::numbered(&[meters], 1)));
 }
 
 fn greet(
@@ -67,6 +67,8 @@ fn greet(
     reception.on_datagram(at(0), TIME, (address(port), Duration::ZERO, &hello), |frame| {
         welcome = Welcome::open(frame, &key).ok()
     });
+    let seat = (device < 6000).then_some(Seat { feeder: 0, index: device });
+    reception.on_found(at(0), TIME, (device, seat), |_, frame| welcome = Welcome::open(frame, &key).ok());
     welcome
 }
 

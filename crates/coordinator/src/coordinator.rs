@@ -7,21 +7,25 @@ use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
 use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, MemberMessage};
-use nordlicht_core::roster::PageCursor;
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 use nordlicht_lease::{Grant, Grantor, Terms};
 use nordlicht_wire::{RegionId, VerifyingKey};
 
+use crate::background::{Background, Job, Worker};
 use crate::duties::{Pace, Succession, agreed_changes};
-use crate::history::{History, Thresholds};
+use crate::history::Thresholds;
+use crate::partings::Partings;
 use crate::peers::{Gossip, PeerMessage, Peers};
+use crate::planner::{Input, Round};
 use crate::requests::{Context, Requests};
 use crate::state::{Cluster, Command, Founding, State};
 use crate::timekeeper::{Mark, Timekeeper};
-use crate::watch::Watch;
+use crate::watch::Liveness;
 
 /// How often [`Coordinator::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(20);
+/// How often the leader's planner is called while nothing happens.
+const ROUND: Duration = Duration::from_millis(50);
 const OVERVIEW_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Setup {
@@ -38,13 +42,14 @@ pub struct Setup {
     pub thresholds: Thresholds,
 }
 
-pub struct Coordinator {
+pub struct Coordinator<B = Worker> {
     /// For the log, which may lose or repeat them. The driver drains this after every call.
     pub proposals: Vec<Command>,
     /// First promises. The driver drains this before it sends the replies.
     pub grants: Vec<Grant>,
     /// The driver sets this before it names a leader, if the log may be a backup.
     pub restored_to: Option<ClusterTime>,
+    pub background: B,
     me: NodeId,
     boot: u64,
     first_voters: Voters,
@@ -62,8 +67,8 @@ pub struct Coordinator {
     seen_version: u64,
     grantor: Grantor,
     timekeeper: Timekeeper,
-    watch: Watch,
-    history: History,
+    liveness: Liveness,
+    partings: Partings,
     peers: Peers,
     requests: Requests,
     succession: Succession,
@@ -71,13 +76,21 @@ pub struct Coordinator {
     reserve_pace: Pace,
     adoption_pace: Pace,
     voters_pace: Pace,
-    plan_pace: Pace,
+    enrolment_pace: Pace,
+    next_round: Mono,
     next_gossip: Mono,
     overview: (Mono, Overview),
 }
 
 impl Coordinator {
+    /// One that does all its jobs itself.
     pub fn new(now: Mono, setup: Setup) -> Self {
+        Self::with(now, Worker::new(setup.thresholds), setup)
+    }
+}
+
+impl<B: Background> Coordinator<B> {
+    pub fn with(now: Mono, background: B, setup: Setup) -> Self {
         let Setup { me, boot, .. } = setup;
         let current = setup.coordinators.iter().map(|node| node.index).collect();
         Self {
@@ -98,8 +111,9 @@ impl Coordinator {
             seen_version: 0,
             grantor: Grantor::new(now, boot),
             timekeeper: Timekeeper::new(me.index, now, setup.wall_us, setup.mark),
-            watch: Watch::default(),
-            history: History::new(setup.thresholds),
+            liveness: Liveness::default(),
+            partings: Partings::default(),
+            background,
             peers: Peers::default(),
             requests: Requests::new(setup.token_key),
             succession: Succession::default(),
@@ -107,7 +121,8 @@ impl Coordinator {
             reserve_pace: Pace::default(),
             adoption_pace: Pace::default(),
             voters_pace: Pace::default(),
-            plan_pace: Pace::default(),
+            enrolment_pace: Pace::default(),
+            next_round: now,
             next_gossip: now,
             overview: (now, Overview::default()),
         }
@@ -118,13 +133,24 @@ impl Coordinator {
         let announced = self.cluster().map(|cluster| cluster.map.version);
         self.floor = state.epochs.floor(self.me.index, self.boot);
         self.ceiling = self.ceiling.max(state.epochs.ceiling);
-        self.state = state;
+        let old = std::mem::replace(&mut self.state, state.clone());
         self.requests.on_state(&self.state);
         self.answer_requests(now, out);
-        if let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.floor.is_some()) {
-            self.founding = None;
-            self.watch.on_cluster(now, cluster);
-            self.history.on_cluster(now, cluster);
+        self.run(now, Job::KeepMap(state.clone()), out);
+        if let Some((old, new)) =
+            old.cluster.as_ref().zip(state.cluster.as_ref()).filter(|_| announced.is_some())
+        {
+            self.partings.on_placements(now, &old.map.placements, &new.map.placements);
+        }
+        if state.next_enrolment().is_some_and(|(_, is_drafted)| !is_drafted) {
+            self.run(now, Job::DraftEnrolment(state.clone()), out);
+        }
+        if old.staged_rows() > state.staged_rows() {
+            self.run(now, Job::Discard(old), out);
+        }
+        if let Some(cluster) = state.cluster.as_ref().filter(|_| self.floor.is_some()) {
+            (self.founding, self.next_round) = (None, now);
+            self.run(now, Job::Plan(Input::State(state.clone())), out);
             let map_version = cluster.map.version;
             let others = cluster.map.nodes.keys().filter(|node| node.role != Role::Coordinator);
             for &node in others.filter(|_| announced != Some(map_version)) {
@@ -141,18 +167,18 @@ impl Coordinator {
         match message {
             Message::Lease(LeaseMessage::Request(request)) => self.on_lease_request(now, from, &request, out),
             Message::Member(message) => self.on_member(now, from, message, out),
-            Message::Sealed(message) => {
-                if let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.floor.is_some()) {
-                    self.history.on_message(from, message, cluster, out);
-                }
+            Message::Sealed(message) if self.floor.is_some() => {
+                self.run(now, Job::Plan(Input::Sealed(from, Box::new(message))), out)
             }
             Message::Admin(message) => {
+                let parting_relays =
+                    self.cluster().map_or_else(Vec::new, |it| self.partings.running(now, &it.map));
                 let context = self.time(now).filter(|_| self.floor.is_some()).map(|time| Context {
                     state: &self.state,
                     time,
                     has_leader: self.leader.is_some(),
                     lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
-                    parting_relays: self.watch.parting_relays(now),
+                    parting_relays,
                 });
                 if let Some(command) = self.requests.on_message(now, from, message, context, out) {
                     self.propose(command, out);
@@ -164,7 +190,7 @@ impl Coordinator {
     }
 
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
-        self.watch.liveness.tick(now);
+        self.liveness.tick(now);
         let voters = self.voters().clone();
         self.keep_time(now, &voters);
         self.gossip(now, out);
@@ -184,9 +210,7 @@ impl Coordinator {
             self.propose(Command::Reserve { used }, out);
         }
         if self.leader == Some(self.me.index) {
-            self.lead(now, time, cluster, &voters);
-            self.proposals
-                .extend(self.history.lead(now, time, self.term, cluster, out).map(Command::Catalogue));
+            self.lead(now, time, cluster, &voters, out);
         }
         self.send_overview(now, cluster, out);
     }
@@ -283,10 +307,8 @@ impl Coordinator {
                     .zip(listed.map(|info| (info.peer, info.public)))
                     .filter(|(has, listed)| has != listed);
                 match clash {
-                    Some((has, listed)) => self.watch.liveness.on_wrong_address(from, beat.boot, has, listed),
-                    None => {
-                        self.watch.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway)
-                    }
+                    Some((has, listed)) => self.liveness.on_wrong_address(from, beat.boot, has, listed),
+                    None => self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway),
                 }
                 if state.unadopted.contains(&from)
                     && self.adoption_pace.take(now, state.unadopted.len() as u64)
@@ -325,40 +347,25 @@ impl Coordinator {
             (MemberMessage::Saved { until }, _) if from.role == Role::Gateway => {
                 self.timekeeper.on_saved(from, until);
             }
-            (MemberMessage::Leave { boot }, _) => self.watch.liveness.on_leave(from, boot),
-            (MemberMessage::Report(report), Some(cluster))
-                if from.role == Role::Gateway && self.floor.is_some() =>
-            {
-                if let Some(report) = report.gateway {
-                    self.watch.liveness.on_report(from);
-                    self.history.on_report(now, from.index, &report, cluster);
-                    self.watch.on_report(now, from, report, cluster);
+            (MemberMessage::Leave { boot }, _) => self.liveness.on_leave(from, boot),
+            (MemberMessage::Report(report), Some(_)) if self.floor.is_some() => {
+                if report.gateway.is_some() {
+                    self.liveness.on_report(from);
                 }
+                self.run(now, Job::Plan(Input::Report(from, Box::new(report))), out);
             }
             (MemberMessage::MayAdopt, Some(_)) => {
                 let expected = !state.upgraded || state.unadopted.contains(&from);
                 let founded = state.epochs.founded().unwrap_or_default();
                 out.send(from, Message::Member(MemberMessage::Adoption { founded, expected }));
             }
-            (MemberMessage::FetchMap, Some(cluster)) => {
-                out.send(from, Message::Member(MemberMessage::Map(cluster.map.clone())));
+            (MemberMessage::FetchMap { held }, Some(_)) => {
+                self.run(now, Job::SendMap { to: from, held }, out)
             }
-            (MemberMessage::FetchRosterPatch { since }, Some(Cluster { roster, .. }))
-                if since < roster.version =>
+            (MemberMessage::AskRoster { id, version, question }, Some(Cluster { roster, .. }))
+                if version <= roster.version =>
             {
-                let first_page = || MemberMessage::Roster(roster.page(PageCursor::default()));
-                out.send(
-                    from,
-                    Message::Member(
-                        roster.patch_since(since).map_or_else(first_page, MemberMessage::RosterPatch),
-                    ),
-                );
-            }
-            (MemberMessage::FetchRoster { version, cursor }, Some(cluster))
-                if version <= cluster.roster.version =>
-            {
-                let cursor = if version == cluster.roster.version { cursor } else { PageCursor::default() };
-                out.send(from, Message::Member(MemberMessage::Roster(cluster.roster.page(cursor))));
+                self.run(now, Job::Answer { to: from, id, question, roster: roster.clone() }, out);
             }
             _ if from.role != Role::Coordinator => {}
             (MemberMessage::Echo(Echo { boot, sent, time: Some(time), .. }), _) if boot == self.boot => {
@@ -381,7 +388,7 @@ impl Coordinator {
     }
 
     fn on_gossip(&mut self, now: Mono, from: NodeId, gossip: Gossip, out: &mut Outbox) {
-        self.watch.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
+        self.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
         self.timekeeper.on_guess(now, from.index, gossip.boot, gossip.guess);
         self.ceiling = self.ceiling.max(gossip.ceiling);
 
@@ -407,13 +414,12 @@ impl Coordinator {
         let applied = self.cluster().map(|cluster| cluster.map.settings.version);
         let settings_in_force = applied.map_or(0, |applied| self.grantor.settings_in_force(now, applied));
         let cluster = self.cluster();
-        let opinion = cluster
-            .map(|cluster| self.watch.liveness.opinion(now, self.me, &cluster.map))
-            .unwrap_or_default();
-        let unchanged = self
-            .peers
-            .recent(now, self.me.index)
-            .is_some_and(|last| last.opinion == opinion && last.settings_in_force == settings_in_force);
+        let opinion =
+            cluster.map(|cluster| self.liveness.opinion(now, self.me, &cluster.map)).unwrap_or_default();
+        let drafted = self.state.next_enrolment().and_then(|(id, is_drafted)| is_drafted.then_some(id));
+        let unchanged = self.peers.recent(now, self.me.index).is_some_and(|last| {
+            (&last.opinion, last.settings_in_force, last.drafted) == (&opinion, settings_in_force, drafted)
+        });
         if now < self.next_gossip && unchanged && self.time(now).is_some() {
             return;
         }
@@ -425,6 +431,7 @@ impl Coordinator {
             ceiling: self.ceiling,
             voters_version: self.state.epochs.voters.version,
             settings_in_force,
+            drafted,
             opinion,
         };
         let message = PeerMessage::Gossip(gossip.clone()).encode();
@@ -457,24 +464,29 @@ impl Coordinator {
         }
     }
 
-    fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters) {
+    fn lead(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, voters: &Voters, out: &mut Outbox) {
         if let Some(step) = self.succession.next_step(now, cluster, voters, &self.peers)
             && self.voters_pace.take(now, voters.version)
         {
             self.proposals.push(step);
         }
-        if !self.plan_pace.allows(now, cluster.map.version) {
-            return;
+        if let Some((id, true)) = self.state.next_enrolment()
+            && voters.majority(|voter| Some(self.peers.recent(now, voter)?.drafted == Some(id))) == Some(true)
+            && self.enrolment_pace.take(now, id)
+        {
+            self.proposals.push(Command::Enrol { id, at: time });
         }
-        let mut changes = agreed_changes(now, self.me.index, &self.peers, voters);
-        // Opinions lag behind the map.
-        changes.retain(|(node, running)| {
-            cluster.map.nodes.get(node).is_some_and(|info| *running == (info.state == NodeState::Down))
-        });
-        if let Some(plan) = self.watch.plan(now, time, cluster, changes) {
-            self.plan_pace.take(now, cluster.map.version);
-            self.proposals.push(Command::Plan(plan));
+        let changes = agreed_changes(now, self.me.index, &self.peers, voters);
+        if !changes.is_empty() || now >= self.next_round {
+            self.next_round = now + ROUND;
+            let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));
+            let round = Round { time, term: self.term, changes, unheard: unheard.copied().collect() };
+            self.run(now, Job::Plan(Input::Lead(round)), out);
         }
+    }
+
+    fn run(&mut self, now: Mono, job: Job, out: &mut Outbox) {
+        self.background.run(now, job, out, &mut self.proposals);
     }
 
     fn propose(&mut self, command: Command, out: &mut Outbox) {

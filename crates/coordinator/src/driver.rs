@@ -13,6 +13,7 @@ use serde::Serialize;
 
 use crate::raft::{LOG_FILE, Leadership, Options, Provenance, Replica};
 use crate::state::{Cluster, Founding};
+use crate::threads::Threads;
 use crate::timekeeper::MARK_EVERY;
 use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
 
@@ -37,7 +38,7 @@ pub fn run(config: &NodeConfig, form: bool) -> anyhow::Result<()> {
 pub struct Driver {
     pub node: Node,
     replica: Replica,
-    coordinator: Coordinator,
+    coordinator: Coordinator<Threads>,
     leadership: Leadership,
     grants: u64,
     out: Outbox,
@@ -77,7 +78,8 @@ impl Driver {
             mark: replica.mark(),
             thresholds: thresholds(config),
         };
-        let coordinator = Coordinator::new(node.now(), setup);
+        let threads = Threads::start(&node, setup.thresholds, replica.proposer())?;
+        let coordinator = Coordinator::with(node.now(), threads, setup);
         Ok(Self { node, replica, coordinator, leadership: (0, None), grants: 0, out: Outbox::default() })
     }
 
@@ -183,8 +185,11 @@ impl Driver {
     fn report(&mut self) {
         let Some(cluster) = self.coordinator.cluster() else { return };
         let (term, leader) = self.leadership;
-        let counters =
-            [("coordinator_grants", self.grants), ("coordinator_raft_inputs_dropped", self.replica.dropped)];
+        let counters = [
+            ("coordinator_grants", self.grants),
+            ("coordinator_raft_inputs_dropped", self.replica.dropped),
+            ("coordinator_jobs_dropped", self.coordinator.background.dropped),
+        ];
         let gauges = [
             ("raft_leader", u64::from(leader == Some(self.node.id.index))),
             ("raft_term", term),

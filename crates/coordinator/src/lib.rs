@@ -3,18 +3,24 @@
 //! [`Coordinator`] and [`state::State`] own no socket, clock or disk. [`raft`] turns the first's proposals into
 //! the second's entries, and a simulation may put any log in its place.
 
+pub mod background;
 pub mod cli;
 mod coordinator;
 pub mod driver;
 mod duties;
 mod history;
+mod maps;
+mod partings;
 mod peers;
 pub mod placement;
+mod planner;
 pub mod raft;
 mod reboots;
 mod rebuild;
 mod requests;
+mod seats;
 pub mod state;
+mod threads;
 pub mod timekeeper;
 mod watch;
 

@@ -32,6 +32,8 @@ pub struct Gossip {
     pub voters_version: u64,
     /// None of its promises lets a controller command on older settings.
     pub settings_in_force: u64,
+    /// The next enrolment, once it could apply that without delay.
+    pub drafted: Option<u64>,
     pub opinion: Opinion,
 }
 

@@ -5,6 +5,7 @@ pub mod disk;
 pub mod frequency;
 pub mod homes;
 mod map;
+pub mod map_update;
 pub mod member;
 pub mod message;
 pub mod node;

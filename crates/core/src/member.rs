@@ -8,9 +8,11 @@ use std::time::Duration;
 
 pub use clock::Clock;
 use fetch::Fetcher;
+use nordlicht_wire::FeederId;
 
 use crate::message::lease::Stamp;
 use crate::message::member::{Echo, Heartbeat, MemberMessage, Report, Waiting};
+use crate::message::roster::RosterAnswer;
 use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, Role, Roster, Witnesses};
 
 /// What a relay without a sure time has learnt from its devices.
@@ -70,7 +72,7 @@ impl Member {
             waiting: None,
             saved_until: None,
             last_saved: Witnesses::default(),
-            fetcher: Fetcher::new(me.index.into()),
+            fetcher: Fetcher::new(me),
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
             next_report: Mono(0),
@@ -100,14 +102,15 @@ impl Member {
                 self.on_echo(now, from, echo, true, out)
             }
             MemberMessage::Changed { map_version } => self.fetcher.on_offer(now, from, map_version),
-            MemberMessage::Map(map) => {
-                self.fetcher.on_map(map);
-                if let Some(map) = self.fetcher.newest_map() {
+            MemberMessage::Map(update) => {
+                self.fetcher.on_update(now, *update);
+                if let Some(map) = self.map() {
                     self.coordinators = map.with_role(Role::Coordinator).map(|(node, _)| node).collect();
                 }
             }
-            MemberMessage::Roster(page) => self.fetcher.on_page(page),
-            MemberMessage::RosterPatch(patch) => self.fetcher.on_patch(patch),
+            MemberMessage::Roster { answer: RosterAnswer::Tables(tables), .. } => {
+                self.fetcher.on_tables(tables)
+            }
             _ => return,
         }
         self.fetcher.ask(now, out);
@@ -118,6 +121,7 @@ impl Member {
         if self.left || now < self.next_heartbeat {
             return;
         }
+        self.fetcher.tick(now, out);
         let (time, map_version) = (self.sure_time(now), self.map().map_or(0, |map| map.version));
         let settled = time.is_some() && map_version > 0;
         // A tentative time can last for days, and only devices end it.
@@ -181,25 +185,35 @@ impl Member {
         }
     }
 
-    /// The first map comes with the first roster, and the two always have the same feeders.
-    /// Otherwise either may change without the other: watch both versions.
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {
-        self.fetcher.current.as_ref().map(|(map, _)| map)
+        self.fetcher.current.as_ref().map(|current| &current.map)
     }
 
+    /// The counts of all the map's feeders. On a gateway or relay, the tables of those that it serves follow, each
+    /// time in a new `Arc` of the same version.
     pub fn roster(&self) -> Option<&Arc<Roster>> {
-        self.fetcher.current.as_ref().map(|(_, roster)| roster)
+        self.fetcher.current.as_ref().map(|current| &current.roster)
+    }
+
+    pub fn has_its_tables(&self) -> bool {
+        self.fetcher.has_its_tables()
+    }
+
+    /// Fetches the table of a feeder that it doesn't serve, and keeps it for a while.
+    pub fn want_table(&mut self, feeder: FeederId) {
+        self.fetcher.want_table(feeder);
     }
 
     pub fn report_due(&self, now: Mono) -> bool {
         !self.left && now >= self.next_report
     }
 
-    /// Sends the report to the aggregators, and a gateway's part of it to the coordinators.
+    /// Sends the report to the aggregators, and a gateway's or aggregator's part of it to the coordinators.
     pub fn report(&mut self, now: Mono, mut report: Report, out: &mut Outbox) {
         self.next_report = now + if report.gateway.is_some() { GATEWAY_REPORT } else { REPORT };
-        if report.gateway.is_some() {
-            let brief = Report { gateway: report.gateway.clone(), ..Report::default() };
+        if report.gateway.is_some() || report.aggregator.is_some() {
+            let (gateway, aggregator) = (report.gateway.clone(), report.aggregator.clone());
+            let brief = Report { gateway, aggregator, ..Report::default() };
             self.tell_coordinators(&MemberMessage::Report(brief), out);
         }
         let Some(map) = self.map() else { return };

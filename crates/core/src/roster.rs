@@ -1,66 +1,87 @@
 //! Which device holds which seat, and when.
+//!
+//! Coordinators have all of it. Other nodes have each feeder's counts, and the [`SeatTable`]s that they need.
 
-mod page;
-mod patch;
-mod runs;
+mod index;
+mod listing;
+mod table;
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
-pub use page::{Assembly, Page, PageCursor};
-pub use patch::Patch;
-pub use runs::Runs;
+pub use index::Index;
+pub use listing::{Listing, Run};
+pub use table::{Ids, SeatTable, Term};
 
-/// Consecutive devices on consecutive seats, enrolled for the same windows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run {
-    pub first_seat: SeatId,
-    pub first_device: DeviceId,
-    pub count: u32,
-    pub from: Window,
-    /// The first window in which these seats are empty again, or [`Window::NEVER`].
-    pub until: Window,
-    /// At `until` the devices go to another feeder, and are not revoked.
-    pub moved: bool,
-}
-
-impl Run {
-    pub fn covers(&self, window: Window) -> bool {
-        (self.from..self.until).contains(&window)
-    }
-}
-
-/// One feeder's seats. Seats are only ever added, so a stored reading's seat names its device for good.
+/// One feeder's part of the roster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roll {
     pub region: RegionId,
-    /// In the order of seats, from seat 0, without gaps.
-    pub runs: Runs,
+    seats: u32,
+    open: u32,
+    /// The windows at which the number of enrolled devices changes, and the number from then on.
+    headcounts: Arc<[(Window, u32)]>,
+    table: Option<Arc<SeatTable>>,
 }
 
 impl Roll {
+    pub fn new(region: RegionId, table: SeatTable) -> Self {
+        let (seats, open, headcounts) = (table.seats(), table.open(), table.headcounts().into());
+        Self { region, seats, open, headcounts, table: Some(Arc::new(table)) }
+    }
+
+    /// Taken or not. Seats are only ever added, so a stored reading's seat names its device for good.
     pub fn seats(&self) -> u32 {
-        self.runs.last().map_or(0, |run| run.first_seat + run.count)
+        self.seats
     }
 
-    pub fn run(&self, seat: SeatId) -> Option<&Run> {
-        self.runs.get(self.runs.partition_point(|run| run.first_seat + run.count <= seat))
+    /// The devices that are enrolled once every ordered change counts.
+    pub fn open(&self) -> u32 {
+        self.open
     }
 
-    pub fn device(&self, seat: SeatId) -> Option<DeviceId> {
-        self.run(seat).map(|run| run.first_device + (seat - run.first_seat))
+    /// The [`SeatTable::revision`] that goes with these counts.
+    pub fn revision(&self) -> u64 {
+        table::revision(self.seats, self.open)
     }
 
-    fn is_open(&self, seat: SeatId) -> bool {
-        self.run(seat).is_some_and(|run| run.until == Window::NEVER)
+    /// None on a node that has no need of it, or has not fetched it yet. It may be older or newer than the counts.
+    #[inline]
+    pub fn table(&self) -> Option<&Arc<SeatTable>> {
+        self.table.as_ref()
     }
 
-    /// The denominator of coverage. It visits every run, so callers keep the answer between changes.
+    /// The denominator of coverage. Of the other nodes, only aggregators are told it.
     pub fn enrolled(&self, window: Window) -> u32 {
-        self.runs.iter().filter(|run| run.covers(window)).map(|run| run.count).sum()
+        self.device_windows(window..window.plus(1)) as u32
+    }
+
+    /// [`Self::enrolled`] of each of `windows`, added up.
+    pub fn device_windows(&self, windows: Range<Window>) -> u64 {
+        let first = self.headcounts.partition_point(|(from, _)| *from <= windows.start).saturating_sub(1);
+        let steps = &self.headcounts[first..];
+        let ends = steps.iter().skip(1).map(|(from, _)| *from).chain([Window::NEVER]);
+        let spans = steps.iter().zip(ends).take_while(|((from, _), _)| *from < windows.end);
+        let overlap = |from: Window, until: Window| until.min(windows.end).0 - from.max(windows.start).0;
+        spans.map(|(&(from, count), until)| u64::from(count) * overlap(from, until)).sum()
+    }
+
+    /// The window from which its latest change counts.
+    pub fn last_change(&self) -> Window {
+        self.headcounts.last().map_or(Window(0), |(from, _)| *from)
+    }
+
+    /// Without the table, and without [`Self::enrolled`] unless `with_headcounts`.
+    pub fn counts(&self, with_headcounts: bool) -> Self {
+        let headcounts = if with_headcounts { self.headcounts.clone() } else { Arc::default() };
+        Self { headcounts, table: None, ..*self }
+    }
+
+    pub fn with_table(self, table: Option<Arc<SeatTable>>) -> Self {
+        Self { table, ..self }
     }
 }
 
@@ -68,44 +89,36 @@ impl Roll {
 pub struct Roster {
     pub version: u64,
     feeders: Vec<Roll>,
-    /// The runs that have no end, sorted by device. Built at first use, unless it came with the pages.
+    /// Built at first use.
     #[serde(skip)]
-    by_device: OnceLock<Arc<Vec<OpenRun>>>,
-    /// Set once a [`Patch`] has outdated `by_device`: the seats that it lacks.
-    #[serde(skip)]
-    newcomers: Option<BTreeMap<DeviceId, Seat>>,
-    /// Earlier versions, oldest first, each with the feeders that the next one changed.
-    #[serde(skip)]
-    ancestors: Vec<(u64, Vec<FeederId>)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct OpenRun {
-    first_device: DeviceId,
-    count: u32,
-    feeder: FeederId,
-    first_seat: SeatId,
+    index: OnceLock<Index>,
 }
 
 impl Roster {
     pub fn new(version: u64, feeders: Vec<Roll>) -> Self {
-        Self { version, feeders, ..Self::default() }
+        Self { version, feeders, index: OnceLock::new() }
+    }
+
+    /// `index` must have exactly the seats of `feeders`.
+    pub fn indexed(version: u64, feeders: Vec<Roll>, index: Index) -> Self {
+        Self { version, feeders, index: index.into() }
     }
 
     /// Devices numbered from 0 in the order of feeders, with feeder `f` in region `f % regions`.
     pub fn numbered(sizes: &[u32], regions: RegionId) -> Self {
-        let mut first_device = 0;
+        Self::named(sizes, regions, |numbers| Ids::Consecutive {
+            first: numbers.start,
+            count: numbers.len() as u32,
+        })
+    }
+
+    /// The same, where `ids` gives the ids of the devices with some numbers.
+    pub fn named(sizes: &[u32], regions: RegionId, ids: impl Fn(Range<u32>) -> Ids) -> Self {
+        let mut end = 0;
         let roll = |(feeder, &count): (usize, &u32)| {
-            let run = Run {
-                first_seat: 0,
-                first_device,
-                count,
-                from: Window(0),
-                until: Window::NEVER,
-                moved: false,
-            };
-            first_device += count;
-            Roll { region: (feeder % usize::from(regions)) as RegionId, runs: vec![run].into() }
+            end += count;
+            let table = SeatTable::default().changed(ids(end - count..end), &[], Window(0));
+            Roll::new((feeder % usize::from(regions)) as RegionId, table)
         };
         Self::new(1, sizes.iter().enumerate().map(roll).collect())
     }
@@ -115,48 +128,92 @@ impl Roster {
         &self.feeders
     }
 
+    #[inline]
     pub fn roll(&self, feeder: FeederId) -> Option<&Roll> {
         self.feeders.get(usize::from(feeder))
     }
 
+    /// See [`Roll::table`].
+    #[inline]
+    pub fn table(&self, feeder: FeederId) -> Option<&Arc<SeatTable>> {
+        self.roll(feeder)?.table()
+    }
+
+    /// Takes the new table, or None to drop the old one.
+    pub fn set_table(&mut self, feeder: FeederId, table: Option<Arc<SeatTable>>) {
+        self.index.take();
+        if let Some(roll) = self.feeders.get_mut(usize::from(feeder)) {
+            roll.table = table;
+        }
+    }
+
+    /// See [`Roll::counts`].
+    pub fn counts(&self, with_headcounts: bool) -> Self {
+        Self::new(self.version, self.feeders.iter().map(|roll| roll.counts(with_headcounts)).collect())
+    }
+
+    /// Like the three below, this is for a whole roster. It knows only of the tables that are there.
     pub fn device(&self, seat: Seat) -> Option<DeviceId> {
-        self.roll(seat.feeder)?.device(seat.index)
+        self.table(seat.feeder)?.device(seat.index)
     }
 
     /// The device's newest seat, unless it is revoked or was never enrolled.
     pub fn seat(&self, device: DeviceId) -> Option<Seat> {
-        let Some(newcomers) = &self.newcomers else { return self.indexed_seat(device) };
-        let seat = newcomers.get(&device).copied().or_else(|| self.indexed_seat(device))?;
-        self.roll(seat.feeder)?.is_open(seat.index).then_some(seat)
+        self.history(device).find(|(_, term)| term.is_open()).map(|(seat, _)| seat)
     }
 
-    fn indexed_seat(&self, device: DeviceId) -> Option<Seat> {
-        let index = self.by_device();
-        let run = index[..index.partition_point(|run| run.first_device <= device)].last()?;
-        let offset = device - run.first_device;
-        (offset < run.count).then(|| Seat { feeder: run.feeder, index: run.first_seat + offset })
+    /// Every seat that the device has ever held.
+    pub fn history(&self, device: DeviceId) -> impl Iterator<Item = (Seat, Term)> {
+        let term = |seat: Seat| Some((seat, self.table(seat.feeder)?.term(seat.index)?));
+        self.index().seats(device).filter_map(term)
     }
 
-    /// Builds the index of devices now, so that no later call pays for it.
-    pub fn index(&self) {
-        self.by_device();
-    }
-
-    fn by_device(&self) -> &[OpenRun] {
-        self.by_device.get_or_init(|| {
-            let mut index: Vec<_> = (0..=FeederId::MAX).zip(&self.feeders).flat_map(open_runs).collect();
-            index.sort_unstable();
-            index.into()
+    /// The first call builds it, which takes a second for 20 million devices.
+    pub fn index(&self) -> &Index {
+        self.index.get_or_init(|| {
+            let tables = (0..=FeederId::MAX).zip(&self.feeders);
+            let tables = tables.filter_map(|(feeder, roll)| Some((feeder, roll.table()?)));
+            Index::default().with(tables.flat_map(|(feeder, table)| {
+                table
+                    .devices()
+                    .zip(0..SeatId::MAX)
+                    .map(move |(device, index)| (device, Seat { feeder, index }))
+            }))
         })
     }
 }
 
-fn open_runs((feeder, roll): (FeederId, &Roll)) -> impl Iterator<Item = OpenRun> {
-    let open = roll.runs.iter().filter(|run| run.until == Window::NEVER && run.count > 0);
-    open.map(move |&Run { first_device, count, first_seat, .. }| OpenRun {
-        first_device,
-        count,
-        feeder,
-        first_seat,
-    })
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_roll_agrees_with_the_runs_that_it_was_made_of(
+            spans in prop::collection::vec((0..3u32, 1..9u32, 0..20u64, prop::option::of(0..20u64)), 0..8),
+            from in 0..25u64,
+            length in 1..10u64,
+        ) {
+            let (mut seats, mut devices) = (0, 7);
+            let run = |(gap, count, from, until): (u32, u32, u64, Option<u64>)| {
+                (seats, devices) = (seats + count, devices + gap + count);
+                let (from, until) = (Window(from), until.map_or(Window::NEVER, Window));
+                Run { first_seat: seats - count, first_device: devices - count, count, from, until, moved: false }
+            };
+            let runs: Vec<_> = spans.into_iter().map(run).collect();
+            let roster = Roster::new(1, vec![Roll::new(0, runs.iter().copied().collect())]);
+
+            let enrolled = |window| runs.iter().filter(move |run| run.term().covers(Window(window)));
+            let counted: u32 = (from..from + length).flat_map(enrolled).map(|run| run.count).sum();
+            prop_assert_eq!(roster.feeders[0].device_windows(Window(from)..Window(from + length)), u64::from(counted));
+            for (run, step) in runs.iter().flat_map(|run| (0..run.count).map(move |step| (run, step))) {
+                let held = (Seat { feeder: 0, index: run.first_seat + step }, run.term());
+                prop_assert_eq!(roster.history(run.first_device + step).collect::<Vec<_>>(), [held]);
+            }
+            let listed = postcard::to_stdvec(&Listing(roster.clone())).unwrap();
+            prop_assert_eq!(postcard::from_bytes::<Listing>(&listed).unwrap().0.feeders, roster.feeders);
+        }
+    }
 }

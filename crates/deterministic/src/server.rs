@@ -161,7 +161,7 @@ impl Server {
                     Relay::new(me, coordinators, boot),
                     reception,
                     Dispatch::new(boot),
-                    Hearsay::new(CONTROL),
+                    Hearsay::new(me, CONTROL),
                 )))
             }
             Role::Coordinator => {
@@ -240,8 +240,14 @@ impl Server {
                 let (relay, reception, dispatch, hearsay) = &mut **parts;
                 relay.tick(now, out);
                 let member = &mut relay.member;
-                if let Some(word) = member.roster().and_then(|roster| hearsay.word(now, roster)) {
-                    member.pass_on_hearsay(now, word);
+                if member.time_for_devices(now).is_none()
+                    && let Some((map, roster)) =
+                        member.map().zip(member.roster()).filter(|_| member.has_its_tables())
+                {
+                    relay.found.drain(..).for_each(|found| hearsay.on_found(found));
+                    let word = hearsay.word(now, roster);
+                    hearsay.ask(now, map, out);
+                    word.into_iter().for_each(|word| member.pass_on_hearsay(now, word));
                 }
                 if member.report_due(now) {
                     member.report(now, Report::default(), out);
@@ -250,6 +256,10 @@ impl Server {
                     (member.map(), member.roster(), member.time_for_devices(now))
                 {
                     reception.configure(map, roster);
+                    let mut replies = Datagrams(End::Node(self.id), network);
+                    for found in relay.found.drain(..) {
+                        reception.on_found(now, time, found, |to, frame| replies.reply(to, frame));
+                    }
                     reception.tick(now, time, out);
                     if let Some((region, deliveries)) = reception.relist(now) {
                         dispatch.set_deliveries(region, deliveries);

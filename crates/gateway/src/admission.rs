@@ -1,7 +1,7 @@
 //! Sorts a reading by its clear header, so that duplicates and excess cost no decryption.
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::roster::Roll;
+use nordlicht_core::roster::SeatTable;
 use nordlicht_wire::{HORIZON_WINDOWS, MAX_AHEAD_MS, ReadingHead, Refusal, Verdict};
 
 use crate::counters::Counters;
@@ -53,7 +53,7 @@ pub struct Admission<'a> {
     allowance: u16,
     /// Duplicates from then on are shed.
     repeats_end_ms: u64,
-    roll: &'a Roll,
+    table: &'a SeatTable,
     trust: Trust<'a>,
 }
 
@@ -63,7 +63,7 @@ impl<'a> Admission<'a> {
         time_is_sure: bool,
         credit: u8,
         repeats: Repeats,
-        roll: &'a Roll,
+        table: &'a SeatTable,
         trust: Trust<'a>,
     ) -> Self {
         let oldest_ms = time.window().minus(HORIZON_WINDOWS).start_ms();
@@ -79,7 +79,7 @@ impl<'a> Admission<'a> {
                 Repeats::Overdue => (time.ms() + 1).saturating_sub(OVERDUE_MS),
                 Repeats::All => (time.ms() + 1).saturating_sub(LIVE_MS),
             },
-            roll,
+            table,
             trust,
         }
     }
@@ -109,7 +109,7 @@ impl<'a> Admission<'a> {
             Some(Verdict::Refused(Refusal::TooOld))
         } else if !held && *limited {
             // What a gateway with an older roster has saved must not be saved again on another seat.
-            unenrolled(self.roll, *head)
+            unenrolled(self.table, *head)
         } else {
             None
         };
@@ -144,10 +144,10 @@ pub fn shed<T>(counter: &mut u64) -> Option<T> {
 }
 
 #[cold]
-fn unenrolled(roll: &Roll, head: ReadingHead) -> Option<Verdict> {
-    match roll.run(head.seat.index) {
-        Some(run) if run.covers(head.window()) => None,
-        Some(run) if run.moved && head.window() >= run.until => Some(Verdict::Moved),
+fn unenrolled(table: &SeatTable, head: ReadingHead) -> Option<Verdict> {
+    match table.term(head.seat.index) {
+        Some(term) if term.covers(head.window()) => None,
+        Some(term) if term.moved && head.window() >= term.until => Some(Verdict::Moved),
         _ => Some(Verdict::Refused(Refusal::NotEnrolled)),
     }
 }

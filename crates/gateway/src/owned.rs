@@ -22,8 +22,8 @@ pub struct Owned {
     pub feeder: FeederId,
     pub placement: Placement,
     pub desk: Desk,
-    /// The version of the roster that the desk has its seats from.
-    pub roster_version: Option<u64>,
+    /// The revision of the table that the desk has its seats from.
+    pub table_revision: Option<u64>,
     /// The tick, of each round of commits, on which this feeder commits.
     pub turn: u64,
     /// The tick of its last turn.
@@ -44,7 +44,7 @@ impl Owned {
             feeder,
             placement,
             desk: Desk::new(feeder, now),
-            roster_version: None,
+            table_revision: None,
             turn: 0,
             last_turn: tick,
             handed_over: None,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_core::roster::Roll;
+use nordlicht_core::roster::SeatTable;
 use nordlicht_wire::{FeederId, Join, Key, Kind, MasterKey, Reading, Seat};
 
 use crate::admission::shed;
@@ -38,7 +38,7 @@ impl Strays {
         &mut self,
         (kind, frame): (Kind, &[u8]),
         seat: Seat,
-        roll: &Roll,
+        table: &SeatTable,
         master: &MasterKey,
         hurried: bool,
         counters: &mut Counters,
@@ -50,11 +50,11 @@ impl Strays {
         let opened = &mut self.opened[index];
         // A tick is a quarter of a window, so this answers every device once a window. A few joins are enough
         // to tell the coordinators that an owner can't be reached.
-        let share = if hurried && kind == Kind::Join { 16 } else { 16 + roll.seats() / 4 };
+        let share = if hurried && kind == Kind::Join { 16 } else { 16 + table.seats() / 4 };
         if self.opened_in_all >= MOST_IN_A_TICK || *opened >= share {
             return shed(&mut counters.shed_strays);
         }
-        let Some(device) = roll.device(seat.index) else { return shed(&mut counters.rejected_unknown_seat) };
+        let Some(device) = table.device(seat.index) else { return shed(&mut counters.rejected_unknown_seat) };
         self.opened_in_all += 1;
         let key = master.device_key(device);
         let genuine = match kind {
@@ -65,7 +65,7 @@ impl Strays {
         *opened += u32::from(genuine);
         if genuine && kind == Kind::Join {
             let seats = self.joins.entry(seat.feeder).or_default();
-            seats.resize(seats.len().max(roll.seats().div_ceil(64) as usize), 0);
+            seats.resize(seats.len().max(table.seats().div_ceil(64) as usize), 0);
             Bit::of(seats, seat.index).claim();
         }
         genuine.then_some(key)

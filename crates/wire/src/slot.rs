@@ -9,6 +9,7 @@ pub type RegionId = u16;
 pub type SeatId = u32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct Seat {
     pub feeder: FeederId,
     pub index: SeatId,

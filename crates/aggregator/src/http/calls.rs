@@ -6,6 +6,7 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use nordlicht_core::message::admin::{AdminMessage, Proviso, Refusal, Reply, Request};
+use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Role, lock};
 use nordlicht_runtime::Handle;
@@ -54,6 +55,7 @@ impl Calls {
     pub fn take_reply(&self, from: NodeId, message: Message) -> Option<Message> {
         let id = match (from.role, &message) {
             (Role::Coordinator, Message::Admin(AdminMessage::Reply { id, .. })) => id,
+            (Role::Coordinator, Message::Member(MemberMessage::Roster { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Page { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Failed { id, .. })) => id,
             (Role::Gateway, Message::Query(QueryMessage::Contact { id, .. })) => id,

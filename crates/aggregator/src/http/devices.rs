@@ -6,15 +6,14 @@ use axum::Json;
 use axum::extract::Path;
 use nordlicht_core::message::query::{Cause, Contact, QueryMessage};
 use nordlicht_core::{Message, Role};
-use nordlicht_wire::{DeviceId, Seat, Window};
+use nordlicht_wire::{DeviceId, Seat};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::admission::QUERIES;
 use super::auth::Viewer;
-use super::readings::seats_of;
-use super::{Api, Failure, Routes, aside};
+use super::{Api, Failure, Routes};
 
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(3);
 /// A device reports five times a second, and repeats what is lost.
@@ -67,17 +66,13 @@ struct DeviceRefusal {
 async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>, Failure> {
     let Viewer { api, view, .. } = caller;
     api.admission.enter(QUERIES)?;
-    let roster = view.census.roster.clone();
-    let newest =
-        aside(move || seats_of(&roster, id)).await.into_iter().max_by_key(|(_, run)| (run.until, run.from));
-    let (feeder, run) =
-        newest.ok_or_else(|| Failure::not_found(format!("device {id} was never enrolled")))?;
+    let newest = api.seats_of(&view, id).await?.into_iter().max_by_key(|(_, term)| (term.until, term.from));
+    let (seat @ Seat { feeder, .. }, term) = newest.expect("it has had a seat");
     let placed = view.map.placements.get(usize::from(feeder)).zip(view.census.roster.roll(feeder));
     let (placement, roll) =
         placed.ok_or_else(|| Failure::unavailable(format!("feeder {feeder} has no gateway yet")))?;
-    let seat = Seat { feeder, index: run.first_seat + (id - run.first_device) };
     let Contact { since_ms, heard_ms, refused } = ask(&api, placement.owner, seat).await?;
-    let enrolled_until = (run.until != Window::NEVER).then(|| run.until.start_ms());
+    let enrolled_until = (!term.is_open()).then(|| term.until.start_ms());
     let state = if enrolled_until.is_some() {
         DeviceState::Revoked
     } else if heard_ms.is_some_and(|heard| heard + SILENT_MS > view.time.ms()) {
@@ -92,7 +87,7 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
         state,
         feeder,
         region: roll.region,
-        enrolled_from: run.from.start_ms(),
+        enrolled_from: term.from.start_ms(),
         enrolled_until,
         gateway: placement.owner,
         watched_since: since_ms,

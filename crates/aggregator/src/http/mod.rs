@@ -16,6 +16,7 @@ mod orders;
 mod params;
 mod plausible;
 mod readings;
+mod roster;
 mod server;
 mod windows;
 

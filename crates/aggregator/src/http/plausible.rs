@@ -43,7 +43,7 @@ pub fn check(view: &View, order: &Order) -> Result<(), Refusal> {
 /// `limit_w` gives the limit of the feeders together, from their devices.
 fn too_low(view: &View, concerns: impl Fn(u16) -> bool, limit_w: impl Fn(u64) -> u64) -> Option<String> {
     let rolls = (0..=u16::MAX).zip(view.census.roster.feeders()).filter(|(feeder, _)| concerns(*feeder));
-    let devices: u64 = rolls.map(|(_, roll)| u64::from(roll.runs.open())).sum();
+    let devices: u64 = rolls.map(|(_, roll)| u64::from(roll.open())).sum();
     let windows = view.select(Scope::Feeders, &[]).ok().and_then(|all| view.window(&all, view.current).ok());
     let loads = windows.iter().flatten().filter(|window| concerns(window.id));
     let (load_w, limit_w) = (loads.map(|window| window.power_w.abs()).sum::<f64>(), limit_w(devices));

@@ -9,8 +9,8 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use nordlicht_core::catalogue::{ARCHIVE, File};
 use nordlicht_core::message::query::QueryMessage;
-use nordlicht_core::roster::Run;
-use nordlicht_core::{Message, Role, Roster};
+use nordlicht_core::roster::Listing;
+use nordlicht_core::{Message, Role};
 use nordlicht_store::{Archive, Block, Row};
 use nordlicht_wire::{DeviceId, FeederId, Mode, SeatId, Window};
 use serde::Deserialize;
@@ -67,15 +67,13 @@ async fn readings(
     let Analyst { api, view, .. } = caller;
     api.admission.enter(QUERIES)?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
-    let roster = view.census.roster.clone();
-    let seats = aside(move || seats_of(&roster, device)).await;
-    let largest =
-        seats.iter().filter_map(|(feeder, _)| Some(view.census.roster.roll(*feeder)?.seats())).max();
-    let largest = largest.ok_or_else(|| Failure::not_found(format!("device {device} was never enrolled")))?;
+    let seats = api.seats_of(&view, device).await?;
+    let sizes = seats.iter().filter_map(|(seat, _)| Some(view.census.roster.roll(seat.feeder)?.seats()));
+    let largest = sizes.max().unwrap_or(1);
     let (asked, copies) = (params::windows_of(&range), api.calls.confirm(&view).await);
     let (mut sources, mut stale) = (Vec::new(), false);
-    for (feeder, run) in seats {
-        let (seat, held) = (run.first_seat + (device - run.first_device), run.from..run.until);
+    for (nordlicht_wire::Seat { feeder, index: seat }, term) in seats {
+        let held = term.from..term.until;
         let wanted = asked.start.max(held.start)..asked.end.min(held.end);
         stale |= !copies.is_agreed(feeder) || copies.lacks(feeder, &wanted);
         let sets = copies.catalogue().into_iter().flat_map(|catalogue| catalogue.holders(feeder, &wanted));
@@ -131,8 +129,8 @@ async fn blocks(
 /// Which device holds which seat of a feeder, and when. Blocks name seats.
 #[utoipa::path(get, path = "/v1/roster", responses((status = OK, content_type = "application/json")))]
 async fn roster(caller: Viewer, headers: HeaderMap) -> Result<Response, Failure> {
-    let roster = caller.view.census.roster.clone();
     caller.api.admission.enter(ROSTERS)?;
+    let roster = Listing(caller.api.whole_roster().await?);
     super::query(super::accepts_postcard(&headers), || Ok(roster)).await
 }
 
@@ -230,14 +228,6 @@ async fn fetch_archived(
         Ok(BlockPage { blocks: page.blocks, next: page.next })
     })
     .await
-}
-
-/// Every seat that the device has ever held.
-pub fn seats_of(roster: &Roster, device: DeviceId) -> Vec<(FeederId, Run)> {
-    let rolls = (0..=FeederId::MAX).zip(roster.feeders());
-    let runs = rolls.flat_map(|(feeder, roll)| roll.runs.iter().map(move |run| (feeder, *run)));
-    runs.filter(|(_, run)| device.checked_sub(run.first_device).is_some_and(|place| place < run.count))
-        .collect()
 }
 
 fn rows_of(page: BlockPage, seat: SeatId) -> Result<Vec<Row>, Failure> {

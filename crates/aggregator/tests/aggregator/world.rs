@@ -13,6 +13,7 @@ use nordlicht_aggregator::{Aggregator, Reader, Unknown, View};
 use nordlicht_control::controller::Logbook;
 use nordlicht_core::catalogue::{Catalogue, CheckedDisk, File, FileId, Seal, settled_before};
 use nordlicht_core::disk::MemoryDisk;
+use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
@@ -352,9 +353,11 @@ impl World {
                         map_version: self.map.version,
                     })
                 }
-                Message::Member(MemberMessage::FetchMap) => MemberMessage::Map(self.map.clone()),
-                Message::Member(MemberMessage::FetchRoster { cursor, .. }) => {
-                    MemberMessage::Roster(self.roster.page(cursor))
+                Message::Member(MemberMessage::FetchMap { .. }) => {
+                    let id = MapId { version: self.map.version, checksum: 0 };
+                    let edition =
+                        Edition { id, map: self.map.clone(), roster: Arc::new(self.roster.clone()) };
+                    MemberMessage::Map(Box::new(MapUpdate::between(None, &edition, true)))
                 }
                 Message::Windows(WindowsMessage::Refill { id, from })
                     if !self.cuts.contains(&(to.index, index)) =>

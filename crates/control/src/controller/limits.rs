@@ -62,7 +62,7 @@ impl Limiter {
         for (id, roll) in (0..=FeederId::MAX).zip(roster.feeders()).filter(|(_, roll)| roll.region == region)
         {
             while known.next_if(|feeder| feeder.id < id).is_some() {}
-            let enrolled = roll.runs.open();
+            let enrolled = roll.open();
             let feeder = known.next_if(|feeder| feeder.id == id).unwrap_or(Feeder {
                 id,
                 enrolled,

@@ -12,7 +12,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::Vote;
 
-use super::{Dispatch, Hearsay, Reception, Relay};
+use super::{Dispatch, Found, Hearsay, Reception, Relay};
 
 const MAX_SENDERS: usize = 4;
 /// A wake-up costs as much as ten copies, so a sender sleeps until this many may leave.
@@ -40,6 +40,8 @@ struct Shared {
     socket: DeviceSocket,
     membership: Mutex<Option<Membership>>,
     hearsay: Mutex<Hearsay>,
+    /// For the reception, which has asked for each.
+    found: Mutex<Vec<Found>>,
     reception_counters: Mutex<Report>,
     dispatch: Mutex<Dispatch>,
     /// One for each sender.
@@ -53,7 +55,8 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         node: node.handle(),
         socket: node.device_socket()?.sorted(LANES)?,
         membership: Mutex::default(),
-        hearsay: Mutex::new(Hearsay::new(config.secrets.control_key()?)),
+        hearsay: Mutex::new(Hearsay::new(node.id, config.secrets.control_key()?)),
+        found: Mutex::default(),
         reception_counters: Mutex::default(),
         dispatch: Mutex::new(Dispatch::new(node.boot)),
         calls: Default::default(),
@@ -105,9 +108,14 @@ impl Shared {
                 let clocks = member.time_for_devices(now).map(|time| (now, time));
                 *lock(&self.membership) =
                     Some(Membership { map: map.clone(), roster: roster.clone(), clocks });
-                if let Some(word) = clocks.is_none().then(|| lock(&self.hearsay).word(now, roster)).flatten()
-                {
-                    member.pass_on_hearsay(now, word);
+                if clocks.is_some() {
+                    lock(&self.found).append(&mut relay.found);
+                } else if member.has_its_tables() {
+                    let mut hearsay = lock(&self.hearsay);
+                    relay.found.drain(..).for_each(|found| hearsay.on_found(found));
+                    let word = hearsay.word(now, roster);
+                    hearsay.ask(now, map, &mut out);
+                    word.into_iter().for_each(|word| member.pass_on_hearsay(now, word));
                 }
             }
             if member.report_due(now) {
@@ -162,6 +170,10 @@ impl Shared {
                 reception.on_batch(now, arrived.is_full());
                 for arrival in arrived.iter_with_age() {
                     reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
+                }
+                let found = std::mem::take(&mut *lock(&self.found));
+                for found in found {
+                    reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
                 }
                 reception.tick(now, time, &mut out);
                 self.node.flush(&mut out);

@@ -9,9 +9,12 @@ use std::time::Duration;
 use nordlicht_core::member::Word;
 use nordlicht_core::message::member::Waiting;
 use nordlicht_core::witnesses::quorum;
-use nordlicht_core::{ClusterTime, Mono, Roster, Witnesses};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, Witnesses};
 use nordlicht_wire::{DeviceId, Hello, Kind, MasterKey, Seat, Vote, frames, phase_ms};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Found;
+use super::lookups::Lookups;
 
 /// One vote a seat, so that a few stolen keys can't outshout the fleet.
 const MAX_VOTES: usize = 1024;
@@ -42,10 +45,12 @@ pub struct Hearsay {
     /// Some of them, each with its uptime minus this node's clock.
     witnesses: Arc<Witnesses>,
     first_hello: Option<Mono>,
+    /// Genuine hellos, each with the uptime that it claims, if any.
+    lookups: Lookups<Option<u64>>,
 }
 
 impl Hearsay {
-    pub fn new(key: MasterKey) -> Self {
+    pub fn new(me: NodeId, key: MasterKey) -> Self {
         Self {
             key,
             unread: VecDeque::new(),
@@ -56,6 +61,7 @@ impl Hearsay {
             boots: BTreeMap::new(),
             witnesses: Arc::default(),
             first_hello: None,
+            lookups: Lookups::new(me),
         }
     }
 
@@ -68,6 +74,23 @@ impl Hearsay {
         {
             self.unread_bytes -= room(&old);
         }
+    }
+
+    /// Asks for the seats of the devices whose hellos [`Self::word`] has read. Most may be other relays'.
+    pub fn ask(&mut self, now: Mono, map: &ClusterMap, out: &mut Outbox) {
+        self.lookups.ask(now, map, out);
+    }
+
+    pub fn on_found(&mut self, (device, seat): Found) {
+        let Some(((arrived, waited_ms), seat)) = self.lookups.take(device).zip(seat) else { return };
+        if let Some(waited_ms) = waited_ms
+            && self.rebooted.insert(device)
+        {
+            let boot_ms = (arrived.0 / 1000).cast_signed() - waited_ms.cast_signed();
+            *self.boots.entry(boot_ms.div_euclid(BOOT_STEP_MS)).or_default() += 1;
+            Arc::make_mut(&mut self.witnesses).note(seat, -boot_ms);
+        }
+        self.first_hello = Some(self.first_hello.map_or(arrived, |first| first.min(arrived)));
     }
 
     /// The median time, late by the usual delay of a link. None until enough devices have spoken.
@@ -93,7 +116,7 @@ impl Hearsay {
             for (kind, frame) in frames(&datagram).flatten().filter(|_| now.since(at) <= KEPT_FOR) {
                 match kind {
                     Kind::Vote if self.offsets_us.len() < MAX_VOTES => self.on_vote(at, roster, frame),
-                    Kind::Hello if self.rebooted.len() < MAX_REBOOTED => self.on_hello(at, roster, frame),
+                    Kind::Hello if self.rebooted.len() < MAX_REBOOTED => self.on_hello(at, frame),
                     _ => {}
                 }
             }
@@ -112,7 +135,7 @@ impl Hearsay {
 
     fn on_vote(&mut self, now: Mono, roster: &Roster, frame: &[u8]) {
         if let Ok(seat) = Vote::peek(frame)
-            && let Some(device) = roster.device(seat).filter(|&device| roster.seat(device) == Some(seat))
+            && let Some(device) = roster.table(seat.feeder).and_then(|table| table.holder(seat.index))
             && let Ok(vote) = Vote::open(frame, &self.key.device_key(device))
         {
             let time_ms = vote.window.start_ms() + u64::from(phase_ms(seat));
@@ -121,19 +144,13 @@ impl Hearsay {
         }
     }
 
-    fn on_hello(&mut self, now: Mono, roster: &Roster, frame: &[u8]) {
+    fn on_hello(&mut self, now: Mono, frame: &[u8]) {
         if let Ok(Hello { device, .. }) = Hello::peek(frame)
-            && let Some(seat) = roster.seat(device)
+            && !self.rebooted.contains(&device)
             && let Ok(hello) = Hello::open(frame, &self.key.device_key(device))
+            && (hello.waited_ms().is_some() || self.first_hello.is_none())
         {
-            if let Some(waited_ms) = hello.waited_ms()
-                && self.rebooted.insert(device)
-            {
-                let boot_ms = (now.0 / 1000).cast_signed() - waited_ms.cast_signed();
-                *self.boots.entry(boot_ms.div_euclid(BOOT_STEP_MS)).or_default() += 1;
-                Arc::make_mut(&mut self.witnesses).note(seat, -boot_ms);
-            }
-            self.first_hello.get_or_insert(now);
+            self.lookups.add(now, device, hello.waited_ms());
         }
     }
 }
@@ -148,10 +165,18 @@ mod tests {
 
     use super::*;
 
+    const ME: NodeId = nordlicht_core::Role::Relay.node(0);
+
+    /// Reads what has come, and has a coordinator's answer for every device.
+    fn look_up(hearsay: &mut Hearsay, now: Mono, roster: &Roster) {
+        hearsay.word(now, roster);
+        (0..300).for_each(|device| hearsay.on_found((device, roster.seat(device))));
+    }
+
     #[test]
     fn neither_a_loud_few_nor_a_wrong_key_moves_the_time() {
         let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
-        let mut hearsay = Hearsay::new(key.clone());
+        let mut hearsay = Hearsay::new(ME, key.clone());
         let vote = |hearsay: &mut Hearsay, index, time_ms, key: &MasterKey| {
             let (seat, window) = (Seat { feeder: 0, index }, Window::of_ms(time_ms));
             let vote = Vote { seat, boot: 1, counter: 1, is_news: false, window, frequency_mhz: 50_000 };
@@ -167,7 +192,7 @@ mod tests {
     #[test]
     fn the_longest_wait_is_that_of_a_group_and_not_of_a_loud_few() {
         let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
-        let mut hearsay = Hearsay::new(key.clone());
+        let mut hearsay = Hearsay::new(ME, key.clone());
         for (devices, uptime_ms) in [(0..2, 900_000), (0..2, 950_000), (2..10, 8000), (10..200, 400)] {
             for device in devices {
                 let counter = Hello::counter_after(uptime_ms) + device % 2;
@@ -183,6 +208,7 @@ mod tests {
                 hearsay.on_datagram(Mono(1_000_000), &hello.seal(&key.device_key(device)));
             }
         }
+        look_up(&mut hearsay, Mono(1_000_000), &roster);
         let waiting = Waiting { uptime: Duration::from_secs(9), heard_for: Duration::from_secs(1) };
         let Some(Word::Rebooted(told, witnesses)) = hearsay.word(Mono(2_000_000), &roster) else { panic!() };
         assert_eq!(told, waiting);
@@ -194,7 +220,7 @@ mod tests {
     fn devices_have_no_time_if_many_have_rebooted_or_few_are_heard_for_long() {
         let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
         let word = |devices: std::ops::Range<u32>, round_trip_ms, sealer: &MasterKey, now_s: u64| {
-            let mut hearsay = Hearsay::new(key.clone());
+            let mut hearsay = Hearsay::new(ME, key.clone());
             for device in devices {
                 let hello = Hello {
                     device,
@@ -207,7 +233,7 @@ mod tests {
                 };
                 hearsay.on_datagram(Mono(0), &hello.seal(&sealer.device_key(device)));
             }
-            hearsay.word(Mono(0), &roster);
+            look_up(&mut hearsay, Mono(0), &roster);
             hearsay.word(Mono(now_s * 1_000_000), &roster)
         };
         let witnesses = Arc::new((0..25).map(|index| (Seat { feeder: 0, index }, 0)).collect());

@@ -2,11 +2,13 @@
 //!
 //! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
 
+mod directory;
 mod dispatch;
 pub(crate) mod driver;
 mod handover;
 mod hearsay;
 mod hello_limiter;
+mod lookups;
 mod pacer;
 mod reception;
 mod subscriptions;
@@ -18,10 +20,16 @@ pub use dispatch::{Batch, Dispatch};
 pub use hearsay::Hearsay;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::{DeviceId, Seat};
 pub use reception::Reception;
 
 use self::handover::Handover;
+
+/// A coordinator's word on where a device sits, if it is enrolled.
+pub type Found = (DeviceId, Option<Seat>);
 
 pub struct Relay {
     me: NodeId,
@@ -29,11 +37,19 @@ pub struct Relay {
     handover: Handover,
     /// Pass its map and roster to [`Reception::configure`].
     pub member: Member,
+    /// The driver drains this, for [`Reception::on_found`] or [`Hearsay::on_found`].
+    pub found: Vec<Found>,
 }
 
 impl Relay {
     pub fn new(me: NodeId, coordinators: Vec<NodeId>, boot: u64) -> Self {
-        Self { me, boot, handover: Handover::default(), member: Member::new(me, coordinators, boot) }
+        Self {
+            me,
+            boot,
+            handover: Handover::default(),
+            member: Member::new(me, coordinators, boot),
+            found: Vec::new(),
+        }
     }
 
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
@@ -54,6 +70,10 @@ impl Relay {
         out: &mut Outbox,
     ) -> bool {
         match (from.role, message) {
+            (
+                Role::Coordinator,
+                Message::Member(MemberMessage::Roster { answer: RosterAnswer::Seats(found), .. }),
+            ) => self.found.extend(found),
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent })) => {
                 let clock = ControlMessage::Clock {

@@ -1,5 +1,6 @@
 //! Everything that comes up to a relay from devices: hellos and votes.
 
+use std::collections::hash_map::Entry;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,15 +8,19 @@ use std::time::Duration;
 use nordlicht_core::message::control::{ControlMessage, Listener};
 use nordlicht_core::message::digest;
 use nordlicht_core::message::member::Report;
+use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
-    FeederId, Hello, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Values, Vote, Welcome,
+    FeederId, Hello, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Values, Vote, Welcome,
     Window, frames,
 };
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::Found;
+use super::directory::Directory;
 use super::hello_limiter::HelloLimiter;
-use super::subscriptions::{Greeting, Subscriptions};
+use super::lookups::Lookups;
+use super::subscriptions::{Greeting, LIFETIME, Subscriptions};
 use crate::digester::Digester;
 use crate::panel::{Panel, region_sizes};
 
@@ -24,16 +29,38 @@ const RELIST: Duration = Duration::from_secs(1);
 /// Hellos of devices that are not enrolled leave no state, so they can be replayed. This bounds the answers.
 const REFUSALS_PER_S: u32 = 10_000;
 
+/// The seats of other relays' feeders for which it remembers hellos. Beyond these, it answers and forgets.
+const MAX_GUEST_SEATS: u32 = 1 << 20;
+
+/// Gateways, then relays.
+type Addresses = ([SocketAddr; 2], [SocketAddr; 2]);
+
+/// A feeder from which a hello has come lately.
 #[derive(Default)]
 struct Feeder {
-    region: RegionId,
-    /// Gateways, then relays.
-    addresses: Option<([SocketAddr; 2], [SocketAddr; 2])>,
+    addresses: Option<Addresses>,
     subscriptions: Subscriptions,
+    greeted: Mono,
+    /// What it counts towards [`MAX_GUEST_SEATS`].
+    guest_seats: u32,
+}
+
+impl Feeder {
+    fn follow(&mut self, me: NodeId, id: FeederId, map: &ClusterMap) {
+        let rank =
+            map.placement(id).and_then(|placed| placed.relays.iter().position(|&relay| relay == me.index));
+        self.subscriptions.set_rank(rank.map(|rank| rank as u8));
+        self.addresses = addresses(id, map);
+    }
+}
+
+fn addresses(feeder: FeederId, map: &ClusterMap) -> Option<Addresses> {
+    map.gateway_addresses(feeder).zip(map.relay_addresses(feeder))
 }
 
 #[derive(Default)]
 struct Region {
+    /// Those in `Reception::feeders`.
     feeders: Vec<FeederId>,
     panel: Panel,
     listed_at: Mono,
@@ -45,6 +72,7 @@ struct Region {
 struct Counters {
     hellos: u64,
     shed_hellos: u64,
+    lookups: u64,
     old_key_hellos: u64,
     fixed_key_hellos: u64,
     votes: u64,
@@ -83,8 +111,11 @@ pub struct Reception {
     /// For devices that hold an older one.
     pub key_list: Option<KeyList>,
     roster: Arc<Roster>,
-    map_version: Option<u64>,
-    feeders: Vec<Feeder>,
+    map: Option<Arc<ClusterMap>>,
+    directory: Directory,
+    lookups: Lookups<(Hello, SocketAddr)>,
+    feeders: FxHashMap<FeederId, Feeder>,
+    guest_seats: u32,
     regions: Vec<Region>,
     /// The seats that have voted in each window that can be fresh. Few are due, so it stays in the cache.
     voted: [(Window, FxHashSet<Seat>); 3],
@@ -107,8 +138,11 @@ impl Reception {
             key,
             key_list: None,
             roster: Arc::default(),
-            map_version: None,
-            feeders: Vec::new(),
+            map: None,
+            directory: Directory::default(),
+            lookups: Lookups::new(me),
+            feeders: FxHashMap::default(),
+            guest_seats: 0,
             regions: Vec::new(),
             voted: Default::default(),
             digester: Digester::default(),
@@ -122,31 +156,28 @@ impl Reception {
     }
 
     /// Cheap if neither has changed. Until the first call, every frame is ignored.
-    pub fn configure(&mut self, map: &ClusterMap, roster: &Arc<Roster>) {
-        if self.map_version.replace(map.version) == Some(map.version) && self.roster.version == roster.version
-        {
+    pub fn configure(&mut self, map: &Arc<ClusterMap>, roster: &Arc<Roster>) {
+        if self.map.as_ref().is_some_and(|old| Arc::ptr_eq(old, map)) && Arc::ptr_eq(&self.roster, roster) {
             return;
         }
-        self.roster = Arc::clone(roster);
+        if !Arc::ptr_eq(&self.roster, roster) {
+            self.directory.follow(roster);
+            self.directory.step();
+        }
+        (self.map, self.roster) = (Some(Arc::clone(map)), Arc::clone(roster));
         let sizes = region_sizes(roster);
         let (homes, ids) = (Homes::of(map), (0..=RegionId::MAX).take(sizes.len()));
         let mut serves = vec![false; sizes.len()];
         self.regions.resize_with(sizes.len(), Region::default);
         for (region, panel) in self.regions.iter_mut().zip(sizes.into_iter().map(Panel::of)) {
             region.panel = panel;
-            region.feeders.clear();
             region.changed = true;
         }
-        self.feeders.resize_with(roster.feeders().len(), Feeder::default);
-        for (id, (feeder, roll)) in (0..=FeederId::MAX).zip(self.feeders.iter_mut().zip(roster.feeders())) {
-            let mine = map
-                .placement(id)
-                .map_or([false; 2], |placed| placed.relays.map(|relay| relay == self.me.index));
-            feeder.region = roll.region;
-            feeder.subscriptions.set_rank((0..2).find(|&rank| mine[usize::from(rank)]));
-            feeder.addresses = map.gateway_addresses(id).zip(map.relay_addresses(id));
-            self.regions[usize::from(roll.region)].feeders.push(id);
-            serves[usize::from(roll.region)] |= mine.contains(&true);
+        for (&id, feeder) in &mut self.feeders {
+            feeder.follow(self.me, id, map);
+        }
+        for (placement, roll) in map.placements.iter().zip(roster.feeders()) {
+            serves[usize::from(roll.region)] |= placement.relays.contains(&self.me.index);
         }
         self.digester.configure(&ids.map(|region| homes.controllers(region)).collect::<Vec<_>>());
         self.digester.serve(&serves);
@@ -166,7 +197,9 @@ impl Reception {
         (from, age, datagram): (SocketAddr, Duration, &[u8]),
         mut reply: impl FnMut(&[u8]),
     ) {
-        let Some(version) = self.map_version else { return };
+        if self.map.is_none() {
+            return;
+        }
         let sheds = !self.hello_limiter.admits(now);
         for frame in frames(datagram) {
             let outcome = frame.and_then(|(kind, frame)| match kind {
@@ -174,7 +207,7 @@ impl Reception {
                     self.counters.shed_hellos += 1;
                     Ok(())
                 }
-                Kind::Hello => self.on_hello(now, time, version, from, frame, &mut reply),
+                Kind::Hello => self.on_hello(now, time, from, frame, &mut reply),
                 Kind::Vote => self.on_vote(ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame),
                 _ => Err(Rejected::Malformed),
             });
@@ -186,9 +219,27 @@ impl Reception {
         }
     }
 
+    /// Answers the hello that waited for this. `reply` gets each frame, and where it goes.
+    pub fn on_found(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        (device, seat): Found,
+        mut reply: impl FnMut(SocketAddr, &[u8]),
+    ) {
+        if let Some((arrived, (hello, from))) = self.lookups.take(device) {
+            // The device takes the time for that in the middle of its round trip.
+            let time = ClusterTime(time.0.saturating_sub(now.since(arrived).as_micros() as u64 / 2));
+            let key_and_lot = self.key.key_and_lot(device);
+            self.welcome(now, time, (hello, from), key_and_lot, seat, &mut |frame| reply(from, frame));
+        }
+    }
+
     /// Sends the digest that is due. Call it after each batch of datagrams.
     pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
+        self.directory.step();
+        self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
         self.digest_due = now + self.digester.due_in(time);
     }
 
@@ -205,9 +256,16 @@ impl Reception {
             now.since(region.listed_at) >= if region.changed { pause } else { RELIST + pause }
         })?;
         let mut deliveries = Vec::with_capacity(region.listed);
-        for &id in &region.feeders {
-            self.feeders[usize::from(id)].subscriptions.deliveries(now, id, &mut deliveries);
-        }
+        region.feeders.retain(|id| {
+            let feeder = &self.feeders[id];
+            feeder.subscriptions.deliveries(now, *id, &mut deliveries);
+            let stays = self.roster.table(*id).is_some() || now.since(feeder.greeted) < LIFETIME;
+            if !stays {
+                self.guest_seats -= feeder.guest_seats;
+                self.feeders.remove(id);
+            }
+            stays
+        });
         deliveries.sort_by_key(|delivery| std::cmp::Reverse(delivery.urgency));
         (region.listed_at, region.listed, region.changed) = (now, deliveries.len(), false);
         Some((id, deliveries.into()))
@@ -217,6 +275,7 @@ impl Reception {
         let Counters {
             hellos,
             shed_hellos,
+            lookups,
             old_key_hellos,
             fixed_key_hellos,
             votes,
@@ -229,6 +288,7 @@ impl Reception {
         let counters = [
             ("relay_hellos", hellos),
             ("relay_shed_hellos", shed_hellos),
+            ("relay_lookups", lookups),
             ("relay_hellos_with_old_keys", old_key_hellos),
             ("relay_hellos_with_fixed_key", fixed_key_hellos),
             ("relay_votes", votes),
@@ -244,7 +304,7 @@ impl Reception {
             report.gauges.insert("loop_downlink_seconds".into(), f64::from(ms) / 2000.0);
         }
         let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
-        let outdated: u32 = self.feeders.iter().map(|feeder| feeder.subscriptions.outdated()).sum();
+        let outdated: u32 = self.feeders.values().map(|feeder| feeder.subscriptions.outdated()).sum();
         report.gauges.insert("devices_with_old_firmware".into(), outdated.into());
         report.gauges.insert("relay_listeners".into(), listeners as f64);
     }
@@ -253,31 +313,64 @@ impl Reception {
         &mut self,
         now: Mono,
         time: ClusterTime,
-        version: u64,
         from: SocketAddr,
         frame: &[u8],
         reply: &mut impl FnMut(&[u8]),
     ) -> Result<(), Rejected> {
         let (key, lot) = self.key.key_and_lot(Hello::peek(frame)?.device);
         let hello = Hello::open(frame, &key)?;
-        let place = if let Some(seat) = self.roster.seat(hello.device) {
-            let feeder = &mut self.feeders[usize::from(seat.feeder)];
-            let region = &mut self.regions[usize::from(feeder.region)];
-            // A feeder that has no gateways yet gets no answer: "not enrolled" would be wrong.
-            let Some((gateways, relays)) = feeder.addresses else { return Ok(()) };
-            let greeting = feeder.subscriptions.on_hello(now, seat.index, &hello, from);
+        match self.directory.seat(hello.device, &self.roster) {
+            Some(seat) => self.welcome(now, time, (hello, from), (key, lot), Some(seat), reply),
+            None if self.lookups.add(now, hello.device, (hello, from)) => self.counters.lookups += 1,
+            None => self.counters.shed_hellos += 1,
+        }
+        Ok(())
+    }
+
+    /// Answers a genuine hello.
+    fn welcome(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        (hello, from): (Hello, SocketAddr),
+        (key, lot): (Key, u32),
+        seat: Option<Seat>,
+        reply: &mut impl FnMut(&[u8]),
+    ) {
+        let place = if let Some(seat) = seat {
+            // A feeder that this relay doesn't know yet gets no answer: "not enrolled" would be wrong.
+            let (Some(map), Some(roll)) = (&self.map, self.roster.roll(seat.feeder)) else { return };
+            let region = &mut self.regions[usize::from(roll.region)];
+            let guest_seats = if roll.table().is_some() { 0 } else { roll.seats() };
+            let (addresses, greeting) = match self.feeders.entry(seat.feeder) {
+                Entry::Vacant(_) if self.guest_seats + guest_seats > MAX_GUEST_SEATS => {
+                    (addresses(seat.feeder, map), Greeting::Refreshed)
+                }
+                entry => {
+                    let feeder = entry.or_insert_with(|| {
+                        let mut feeder = Feeder { guest_seats, ..Feeder::default() };
+                        feeder.follow(self.me, seat.feeder, map);
+                        region.feeders.push(seat.feeder);
+                        self.guest_seats += guest_seats;
+                        feeder
+                    });
+                    feeder.greeted = now;
+                    (feeder.addresses, feeder.subscriptions.on_hello(now, seat.index, &hello, from))
+                }
+            };
+            let Some((gateways, relays)) = addresses else { return };
             if greeting == Greeting::Replayed {
                 self.counters.replayed += 1;
-                return Ok(());
+                return;
             }
             region.changed |= greeting == Greeting::Subscribed;
             self.counters.hellos += 1;
             self.round_trips.add(hello.round_trip_ms);
             Some(Place {
                 seat,
-                region: feeder.region,
+                region: roll.region,
                 rank: region.panel.rank(lot, time),
-                version,
+                version: map.version,
                 gateways,
                 relays,
             })
@@ -287,7 +380,7 @@ impl Reception {
             self.refusals =
                 (second, if self.refusals.0 == second { self.refusals.1.saturating_add(1) } else { 1 });
             if self.refusals.1 > REFUSALS_PER_S {
-                return Ok(());
+                return;
             }
             None
         };
@@ -312,18 +405,25 @@ impl Reception {
             self.counters.old_key_hellos += 1;
             reply(&list.frame(device));
         }
-        Ok(())
     }
 
     fn on_vote(&mut self, arrived: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
         let seat = Vote::peek(frame)?;
-        let run = self.roster.roll(seat.feeder).and_then(|roll| roll.run(seat.index));
-        let Some(run) = run.filter(|run| run.covers(arrived.window())) else {
+        let roll = self.roster.roll(seat.feeder);
+        if roll.is_some_and(|roll| roll.table().is_none()) {
+            self.counters.stray_votes += 1;
+            return Ok(());
+        }
+        let is_enrolled = |table: &&Arc<SeatTable>| {
+            table.term(seat.index).is_some_and(|term| term.covers(arrived.window()))
+        };
+        let voter =
+            roll.and_then(|roll| Some((roll.region, roll.table().filter(is_enrolled)?.device(seat.index)?)));
+        let Some((region, device)) = voter else {
             self.counters.not_enrolled += 1;
             return Ok(());
         };
-        let region = self.feeders[usize::from(seat.feeder)].region;
-        let (key, lot) = self.key.key_and_lot(run.first_device + (seat.index - run.first_seat));
+        let (key, lot) = self.key.key_and_lot(device);
         let Vote { window, frequency_mhz, is_news, .. } = Vote::open(frame, &key)?;
         if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
             return Err(Rejected::Malformed);

@@ -9,7 +9,7 @@ use nordlicht_wire::{FeederId, Hello, SeatId, VERSION};
 use rustc_hash::FxHashMap;
 
 /// A device greets each of its relays at least every 40 s.
-const LIFETIME: Duration = Duration::from_secs(100);
+pub const LIFETIME: Duration = Duration::from_secs(100);
 /// For a feeder that is not this relay's. The device moves on, unless it has a newer map than the relay.
 const GUEST_LIFETIME: Duration = Duration::from_secs(3);
 /// A link of unknown speed, or a concentrator, which has links of every speed behind it.

@@ -115,7 +115,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
         let data = Bytes::from(
             spawn_blocking(move || postcard::to_stdvec(&*state)).await?.map_err(io::Error::other)?,
         );
-        self.store.save_snapshot(self.meta.clone(), data.clone()).await?;
+        self.store.compact(self.meta.clone(), data.clone());
         Ok(Snapshot { meta: self.meta.clone(), snapshot: data })
     }
 }

@@ -12,6 +12,7 @@ mod task;
 #[cfg(test)]
 mod tests;
 mod v1;
+mod writer;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -111,6 +112,12 @@ impl Replica {
     /// Only the leader's proposals enter the log.
     pub fn propose(&mut self, command: Command) {
         self.push(Input::Propose(command));
+    }
+
+    /// The same, for another thread. What finds the queue full is proposed again.
+    pub fn proposer(&self) -> impl Fn(Command) + Clone + Send + use<> {
+        let inputs = self.inputs.downgrade();
+        move |command| _ = inputs.upgrade().map(|inputs| inputs.try_send(Input::Propose(command)).is_ok())
     }
 
     /// The newest map version that any node has shown.

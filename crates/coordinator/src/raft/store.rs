@@ -1,46 +1,43 @@
 //! Raft's log, vote and snapshot: all in memory, and written to disk by a thread of their own.
-//!
-//! A write that fails is repeated until it succeeds. To Raft, a full disk is a slow one.
 
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_core::disk::{Disk, DiskFile};
+use nordlicht_core::disk::Disk;
 use nordlicht_runtime::FORM_CLUSTER;
 use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 
 use super::file::{Contents, Ending, NAME, Record};
-use super::origin::{Origin, Provenance, REMEDY, file_time_us};
+use super::origin::{Origin, Provenance, REMEDY};
+use super::writer::Writer;
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 use crate::state::Command;
 use crate::timekeeper::Mark;
 
-const TEMPORARY: &str = "raft.new";
-pub const SET_ASIDE: &str = "raft.set-aside";
-const RETRY: Duration = Duration::from_millis(200);
-/// The file is rewritten when it has doubled, and grown by at least this.
-const GARBAGE_BYTES: u64 = 1 << 20;
-
 #[derive(Default)]
-struct Inner {
-    contents: Contents,
+pub struct Inner {
+    pub contents: Contents,
     /// Records that the writer has not taken yet. Raft stops adding to them while the disk stalls.
-    unwritten: Vec<u8>,
-    waiting: Vec<IOFlushed<Types>>,
-    new_mark: bool,
-    rewrite: bool,
-    remove_marker: bool,
+    pub unwritten: Vec<u8>,
+    pub waiting: Vec<IOFlushed<Types>>,
+    pub new_mark: bool,
+    /// The file can't be continued, so nothing is flushed before it has been replaced.
+    pub rewrite: bool,
+    /// The file could be much shorter, and a shorter one is to be written beside it.
+    pub compact: bool,
+    /// That one is ready.
+    pub compacted: bool,
+    pub remove_marker: bool,
     /// Keep the file under another name, before the rewrite.
-    set_aside: bool,
+    pub set_aside: bool,
     /// Nothing is written until the log is known to be this cluster's.
-    held: bool,
-    closed: bool,
+    pub held: bool,
+    pub closed: bool,
 }
 
 #[derive(Clone)]
@@ -76,7 +73,7 @@ impl Store {
         // The first write is a rewrite: it drops a torn end, and syncs whatever a crash left in the page cache.
         let inner = Inner { contents, held, rewrite: true, ..Inner::default() };
         let store = Self { shared: Arc::new((Mutex::new(inner), Condvar::new())), forming };
-        let writer = Writer { store: store.clone(), disk, file: None, size: 0, rewritten_size: 0 };
+        let writer = Writer::new(store.clone(), disk);
         std::thread::Builder::new().name("raft-disk".into()).spawn(move || writer.run())?;
         Ok(store)
     }
@@ -117,14 +114,26 @@ impl Store {
         });
     }
 
+    /// For a snapshot from the leader.
     pub async fn save_snapshot(&self, meta: SnapshotMeta, data: Bytes) -> io::Result<()> {
+        self.take_snapshot(meta, data, |inner| inner.rewrite = true);
+        self.flushed().await
+    }
+
+    /// For one that was built here. The file has all that it covers, so nobody need wait for it.
+    pub fn compact(&self, meta: SnapshotMeta, data: Bytes) {
+        self.take_snapshot(meta, data, |inner| inner.compact = true);
+    }
+
+    fn take_snapshot(&self, meta: SnapshotMeta, data: Bytes, then: impl FnOnce(&mut Inner)) {
+        let mut freed_unlocked = None;
         self.change(|inner| {
             // One from the leader may have overtaken one built here.
             if inner.contents.snapshot.as_ref().is_none_or(|(old, _)| old.last_log_id <= meta.last_log_id) {
-                (inner.contents.snapshot, inner.rewrite) = (Some((meta, data)), true);
+                freed_unlocked = inner.contents.snapshot.replace((meta, data));
+                then(inner);
             }
         });
-        self.flushed().await
     }
 
     /// Ends the writer, without waiting for a disk that may be stalled.
@@ -138,115 +147,17 @@ impl Store {
         wait.await.map_err(io::Error::other)?
     }
 
-    fn change(&self, change: impl FnOnce(&mut Inner)) {
+    pub(super) fn wait_while(&self, is_idle: impl FnMut(&mut Inner) -> bool) -> MutexGuard<'_, Inner> {
+        self.shared.1.wait_while(self.lock(), is_idle).unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub(super) fn change(&self, change: impl FnOnce(&mut Inner)) {
         change(&mut self.lock());
         self.shared.1.notify_one();
     }
 
-    fn lock(&self) -> MutexGuard<'_, Inner> {
+    pub(super) fn lock(&self) -> MutexGuard<'_, Inner> {
         self.shared.0.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-struct Writer {
-    store: Store,
-    disk: Arc<dyn Disk>,
-    file: Option<Box<dyn DiskFile>>,
-    size: u64,
-    rewritten_size: u64,
-}
-
-impl Writer {
-    fn run(mut self) {
-        let (mut waiting, mut failing) = (Vec::new(), false);
-        loop {
-            let idle = |inner: &mut Inner| {
-                let has_work = failing
-                    || inner.rewrite
-                    || inner.new_mark
-                    || inner.remove_marker
-                    || !inner.unwritten.is_empty()
-                    || !inner.waiting.is_empty();
-                !inner.closed && (inner.held || !has_work)
-            };
-            let mut inner = self
-                .store
-                .shared
-                .1
-                .wait_while(self.store.lock(), idle)
-                .unwrap_or_else(PoisonError::into_inner);
-            if inner.closed {
-                return;
-            }
-            waiting.append(&mut inner.waiting);
-            let mut tail = std::mem::take(&mut inner.unwritten);
-            if std::mem::take(&mut inner.new_mark) {
-                Record::Mark(inner.contents.mark).write(&mut tail);
-            }
-            // After a failed fsync nothing says which pages were kept, so all are written again.
-            let rewrite = std::mem::take(&mut inner.rewrite)
-                || failing
-                || self.size > 2 * self.rewritten_size + GARBAGE_BYTES;
-            let whole = rewrite.then(|| inner.contents.clone());
-            let remove_marker = std::mem::take(&mut inner.remove_marker);
-            let set_aside = std::mem::take(&mut inner.set_aside);
-            drop(inner);
-
-            if set_aside && let Err(error) = self.disk.rename(NAME, SET_ASIDE) {
-                tracing::error!("cannot keep {NAME} as {SET_ASIDE}: {error}");
-            }
-            let written = match whole {
-                Some(contents) => self.replace(contents.encode()),
-                None => self.append(tail),
-            };
-            match written.and_then(|()| if remove_marker { self.remove_marker() } else { Ok(()) }) {
-                Ok(()) => {
-                    failing = false;
-                    waiting.drain(..).for_each(|flushed| flushed.io_completed(Ok(())));
-                }
-                Err(error) => {
-                    if !std::mem::replace(&mut failing, true) {
-                        tracing::error!(
-                            "cannot write {NAME}, and will keep trying; leases go on meanwhile: {error}"
-                        );
-                    }
-                    self.store.lock().remove_marker |= remove_marker;
-                    std::thread::sleep(RETRY);
-                }
-            }
-        }
-    }
-
-    fn append(&mut self, mut bytes: Vec<u8>) -> io::Result<()> {
-        if let Some(file) = self.file.as_ref().filter(|_| !bytes.is_empty()) {
-            Record::Written(file_time_us()).write(&mut bytes);
-            file.write_all_at(&bytes, self.size)?;
-            file.sync()?;
-            self.size += bytes.len() as u64;
-        }
-        Ok(())
-    }
-
-    /// The new file states no time of writing, since the rename changes its ctime at any later moment.
-    fn replace(&mut self, bytes: Vec<u8>) -> io::Result<()> {
-        let file = self.disk.create(TEMPORARY)?;
-        file.set_size(0)?;
-        file.write_all_at(&bytes, 0)?;
-        file.sync()?;
-        self.disk.rename(TEMPORARY, NAME)?;
-        self.disk.sync_folder()?;
-        self.file = Some(self.disk.open(NAME)?);
-        (self.size, self.rewritten_size) = (bytes.len() as u64, bytes.len() as u64);
-        // So that a backup which is taken now is known for one too.
-        self.store.lock().new_mark = true;
-        Ok(())
-    }
-
-    fn remove_marker(&self) -> io::Result<()> {
-        match self.disk.remove(FORM_CLUSTER) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed.and_then(|()| self.disk.sync_folder()),
-        }
     }
 }
 
@@ -314,11 +225,16 @@ impl RaftLogStorage<Types> for Store {
         Ok(())
     }
 
-    /// The file already lost these entries when the snapshot was saved.
+    /// The file loses these entries when the snapshot is written.
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        let contents = &mut self.lock().contents;
-        contents.entries.retain(|entry| entry.index() > last.index);
-        contents.purged = Some(last);
+        let purged: Vec<_> = {
+            let contents = &mut self.lock().contents;
+            contents.purged = Some(last);
+            let count = contents.entries.partition_point(|entry| entry.index() <= last.index);
+            contents.entries.drain(..count).collect()
+        };
+        // They may hold an enrolment's rows.
+        tokio::task::spawn_blocking(|| drop(purged));
         Ok(())
     }
 }

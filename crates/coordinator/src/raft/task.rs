@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_core::{Mono, Role};
+use nordlicht_core::message::admin::MAX_ROWS_PER_PART;
+use nordlicht_core::{Mono, NodeId, Role};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Config, SnapshotPolicy};
 use tokio::sync::{mpsc, watch};
@@ -18,7 +19,8 @@ use super::guard::{Bar, Guard, Standing};
 use super::machine::{Machine, Snapshot};
 use super::origin::{Origin, REMEDY, Verdict};
 use super::rpc::{Answer, Call, Exchange, Network, Packet};
-use super::store::{SET_ASIDE, Store};
+use super::store::Store;
+use super::writer::SET_ASIDE;
 use super::{Findings, Index, Input, Leadership, LogId, Options, Raft, Vote, members};
 use crate::state::State;
 
@@ -75,8 +77,8 @@ pub struct Task {
     member_change: JoinSet<()>,
     /// A snapshot that is arriving.
     transfer: (u64, Vec<u8>),
-    /// The roster and the coordinators when a snapshot was last asked for.
-    snapshot_of: Option<(u64, Vec<u16>)>,
+    /// The staged rows and the coordinators at the last chores.
+    landmarks: Option<(usize, Vec<NodeId>)>,
     complained: Instant,
     /// A leader's entry that contradicts one applied here, and the coordinators that are known to have it or more.
     rival: Option<(LogId, BTreeSet<Index>)>,
@@ -113,7 +115,7 @@ impl Task {
             jobs: JoinSet::new(),
             member_change: JoinSet::new(),
             transfer: (0, Vec::new()),
-            snapshot_of: None,
+            landmarks: None,
             complained: Instant::now(),
             ballot: (None, Instant::now()),
         }
@@ -210,12 +212,11 @@ impl Task {
         {
             self.member_change.spawn(members::take(raft.clone(), step));
         }
-        // A snapshot frees an enrolment's rows. It also lets a restart find coordinators that the config doesn't name.
-        let landmarks = (
-            cluster.roster.version,
-            cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect(),
-        );
-        if self.snapshot_of.replace(landmarks).is_some_and(|old| Some(old) != self.snapshot_of) {
+        // A snapshot frees a large enrolment's rows. It also lets a restart find coordinators that the config doesn't name.
+        let rows = state.staged_rows();
+        let coordinators: Vec<_> = cluster.map.with_role(Role::Coordinator).map(|(node, _)| node).collect();
+        let before = self.landmarks.replace((rows, coordinators.clone()));
+        if before.is_some_and(|old| old.0 >= rows + MAX_ROWS_PER_PART || old.1 != coordinators) {
             self.spawn(async move { raft.trigger().snapshot().await.ok() });
         }
     }

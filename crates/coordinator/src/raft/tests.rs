@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nordlicht_core::disk::MemoryDisk;
+use nordlicht_core::disk::{Disk, MemoryDisk};
 use openraft::StorageError;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::testing::log::{StoreBuilder, Suite};
@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::file::{Contents, Ending, NAME, Record};
 use super::machine::Machine;
 use super::rpc::Packet;
-use super::{Entry, LogId, Provenance, Store, Types, Vote};
+use super::{Entry, LogId, Provenance, SnapshotMeta, Store, Types, Vote};
 use crate::peers::PeerMessage;
 use crate::state::Command;
 
@@ -72,6 +72,27 @@ async fn what_was_reported_flushed_survives_a_power_cut_even_after_failed_writes
         log_of(&contents),
         [entry(1, 0), entry(1, 1), entry(1, 2), entry(2, 3)].map(|entry| entry.log_id)
     );
+}
+
+#[tokio::test]
+async fn entries_that_come_while_a_snapshot_is_written_are_in_the_shorter_file() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut store = Store::open(disk.clone(), true, &Provenance::default()).unwrap();
+    store.blocking_append((0..5).map(|index| entry(1, index))).await.unwrap();
+    let meta = SnapshotMeta { last_log_id: Some(entry(1, 3).log_id), ..SnapshotMeta::default() };
+    store.compact(meta, vec![7; 20 << 20].into());
+    let mut next = 5;
+    while disk.open(NAME).unwrap().size().unwrap() < 20 << 20 {
+        store.blocking_append([entry(1, next)]).await.unwrap();
+        next += 1;
+    }
+    store.blocking_append([entry(1, next)]).await.unwrap();
+    store.close();
+    disk.power_cut();
+
+    let (contents, _) = Contents::load(&*disk).unwrap();
+    assert!(contents.snapshot.is_some());
+    assert_eq!(log_of(&contents), (4..=next).map(|index| entry(1, index).log_id).collect::<Vec<_>>());
 }
 
 #[test]

@@ -9,6 +9,8 @@ use std::io;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+use nordlicht_core::roster;
+use nordlicht_wire::Window;
 use openraft::Membership;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -34,6 +36,23 @@ fn by_name<New: DeserializeOwned>(old: impl Serialize) -> io::Result<New> {
     drop(old);
     ciborium::from_reader(&named[..])
         .map_err(|error| io::Error::other(format!("cannot convert {} from format 1: {error}", file::NAME)))
+}
+
+#[derive(Deserialize)]
+struct Roll {
+    region: u16,
+    /// First seat, first device, count, from, until and moved.
+    runs: Vec<(u32, u32, u32, u64, u64, bool)>,
+}
+
+/// It is written as today's, which shares no field with it but the region.
+impl Serialize for Roll {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let runs = self.runs.iter().map(|&(first_seat, first_device, count, from, until, moved)| {
+            roster::Run { first_seat, first_device, count, from: Window(from), until: Window(until), moved }
+        });
+        roster::Roll::new(self.region, runs.collect()).serialize(serializer)
+    }
 }
 
 macro_rules! frozen {
@@ -108,8 +127,6 @@ frozen! {
     struct Droop { deadband_mhz: u16, full_mhz: u16 }
 
     struct Roster { version: u64, feeders: Vec<Roll> }
-    struct Roll { region: u16, runs: Vec<Run> }
-    struct Run { first_seat: u32, first_device: u32, count: u32, from: u64, until: u64, moved: bool }
     enum Row {
         Enrol { device: u32, feeder: u16, region: Option<u16> },
         Move { device: u32, feeder: u16, region: Option<u16> },

@@ -1,5 +1,6 @@
 //! What the coordinators agree on through Raft, and the commands that change it.
 
+mod draft;
 mod enrolment;
 mod epochs;
 mod orders;
@@ -7,6 +8,7 @@ mod redundancy;
 mod restore;
 mod summary;
 mod upgrade;
+mod uploads;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -78,6 +80,21 @@ pub enum Command {
     Catalogue(Edit),
     /// The node has been heard since the upgrade, so its data folder has a name.
     Adopted(NodeId),
+    /// Applies the enrolment that was ordered with this id, if it is next.
+    Enrol {
+        id: u64,
+        at: ClusterTime,
+    },
+}
+
+/// An order, and who gave it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Signed {
+    id: u64,
+    token: u64,
+    who: String,
+    order: Order,
+    proviso: Proviso,
 }
 
 /// What a new cluster starts with.
@@ -124,7 +141,10 @@ pub struct State {
     pub raft_voters: BTreeSet<u16>,
     pub audit: Arc<VecDeque<Arc<AuditEntry>>>,
     outcomes: Arc<VecDeque<(u64, Arc<Outcome>)>>,
-    uploads: enrolment::Uploads,
+    uploads: uploads::Uploads,
+    /// Those that have been ordered and not yet applied.
+    #[serde(default)]
+    enrolments: VecDeque<enrolment::Queued>,
     /// False while the entries of format 1 are replayed, which must have the effect that they had then.
     #[serde(default)]
     pub upgraded: bool,
@@ -190,19 +210,30 @@ impl State {
                 let outcome = self.uploads.stage(at, upload, part, rows);
                 self.remember(id, outcome);
             }
-            // It is not remembered, since its sender may try again.
-            Command::Order { ref order, proviso, .. } if self.supersedes(order, proviso.seen) => {}
             Command::Order { id, at, token, ref who, ref order, proviso } => {
-                let outcome = orders::obey(self, index, at, token, order, proviso.force || !self.upgraded);
-                if let Ok((_, note)) = &outcome {
-                    let note = [note.as_str(), if proviso.force { "forced" } else { "" }].join("; ");
-                    let note = note.trim_matches([';', ' ']).to_owned();
-                    let (who, order) = (who.clone(), order.clone());
-                    self.enter(AuditEntry { number: 0, at, token, who, order, version: index, note });
+                let signed = Signed { id, token, who: who.clone(), order: order.clone(), proviso };
+                let Order::Enrol { upload, parts } = *order else { return self.carry_out(index, at, signed) };
+                self.queue_enrolment(signed, upload, parts);
+                if !self.upgraded {
+                    self.finish_enrolment(index, id, at);
                 }
-                self.remember(id, outcome.map(|(reply, _)| reply));
             }
+            Command::Enrol { id, at } => self.finish_enrolment(index, id, at),
         }
+    }
+
+    fn carry_out(&mut self, index: u64, at: ClusterTime, Signed { id, token, who, order, proviso }: Signed) {
+        // It is not remembered, since its sender may try again.
+        if self.supersedes(&order, proviso.seen) {
+            return;
+        }
+        let outcome = orders::obey(self, index, at, token, &order, proviso.force || !self.upgraded);
+        if let Ok((_, note)) = &outcome {
+            let note = [note.as_str(), if proviso.force { "forced" } else { "" }].join("; ");
+            let note = note.trim_matches([';', ' ']).to_owned();
+            self.enter(AuditEntry { number: 0, at, token, who, order, version: index, note });
+        }
+        self.remember(id, outcome.map(|(reply, _)| reply));
     }
 
     /// What became of an operator's request.
@@ -223,7 +254,7 @@ impl State {
 
     /// Builds the roster's index now, after a snapshot was decoded, so that no lease waits for it later.
     pub fn index_roster(&self) {
-        self.cluster.iter().for_each(|cluster| cluster.roster.index());
+        self.cluster.iter().for_each(|cluster| _ = cluster.roster.index());
     }
 
     pub fn map_version(&self) -> u64 {

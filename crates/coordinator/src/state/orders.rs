@@ -31,9 +31,9 @@ pub fn obey(
     Arc::make_mut(&mut cluster.map).version = version;
     let mut done = (Reply::Done { map_version: version }, String::new());
     match *order {
-        Order::Enrol { upload, parts } => {
-            let parts = state.uploads.take(upload, parts)?;
-            done = enrolment::enrol(&mut cluster, at, &parts, force, state.upgraded)?;
+        Order::Enrol { upload, .. } => {
+            state.uploads.remove(upload);
+            done = enrolment::enrol(state, &mut cluster, at, force)?;
         }
         Order::AddNode { node, ref info } => add_node(&mut cluster, node, info, state.upgraded)?,
         Order::DrainNode { node } => {

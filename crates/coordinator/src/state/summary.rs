@@ -7,7 +7,7 @@ use nordlicht_wire::DeviceId;
 const NAMED: usize = 10;
 
 /// The devices with one kind of change.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Devices {
     pub count: u32,
     first: [DeviceId; NAMED],

@@ -1,10 +1,9 @@
 //! Each feeder's measured load, and when it last moved.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use nordlicht_core::message::member::GatewayReport;
-use nordlicht_core::{ClusterMap, Mono, Placement, RELAY_PARTING};
+use nordlicht_core::{ClusterMap, Mono, Placement};
 use nordlicht_wire::FeederId;
 
 use crate::placement::FeederCondition;
@@ -31,8 +30,6 @@ struct Feeder {
 #[derive(Debug, Default)]
 pub struct Feeders {
     all: Vec<Feeder>,
-    /// When each relay last lost a feeder.
-    relays_left: BTreeMap<u16, Mono>,
 }
 
 impl Feeders {
@@ -43,8 +40,6 @@ impl Feeders {
             feeder.owner_changed = mark(new.owner != old.owner, feeder.owner_changed);
             feeder.copy_changed = mark(![old.owner, old.copy].contains(&new.copy), feeder.copy_changed);
             feeder.relay_changed = mark(new.relays != old.relays, feeder.relay_changed);
-            let left = old.relays.into_iter().filter(|relay| !new.relays.contains(relay));
-            self.relays_left.extend(left.map(|relay| (relay, now)));
             feeder.two_copies = feeder.two_copies.filter(|_| new.epoch == old.epoch);
         }
         self.all.truncate(map.placements.len());
@@ -77,14 +72,6 @@ impl Feeders {
         self.all.get(usize::from(feeder)).is_some_and(|feeder| 100 * u64::from(joins_per_s) > feeder.accepted)
     }
 
-    /// The relays that some devices may still take for theirs.
-    pub fn parting_relays(&self, now: Mono) -> impl Iterator<Item = u16> {
-        self.relays_left
-            .iter()
-            .filter(move |(_, left)| now.since(**left) < RELAY_PARTING)
-            .map(|(relay, _)| *relay)
-    }
-
     /// `conditions` come with their nominal weights, which stand unless a feeder is clearly hotter.
     pub fn describe(&self, now: Mono, conditions: &mut [FeederCondition]) {
         for (condition, feeder) in conditions.iter_mut().zip(&self.all) {
@@ -104,32 +91,4 @@ impl Feeders {
 
 fn within(now: Mono, moment: Option<Mono>, span: Duration) -> bool {
     moment.is_some_and(|moment| now.since(moment) < span)
-}
-
-#[cfg(test)]
-mod tests {
-    use nordlicht_core::Settings;
-    use nordlicht_core::settings::Droop;
-
-    use super::*;
-
-    #[test]
-    fn a_relay_that_lost_a_feeder_is_parting_until_its_devices_have_greeted() {
-        let mut feeders = Feeders::default();
-        for (version, relays) in [(1, [0, 1]), (2, [2, 1])] {
-            let placements = vec![Placement { epoch: 1, owner: 0, copy: 1, relays }];
-            let settings = Settings::new(1, Droop::default());
-            let map = ClusterMap {
-                version,
-                nodes: BTreeMap::new(),
-                placements,
-                owners: Vec::new(),
-                roster_version: 1,
-                settings,
-            };
-            feeders.on_map(Mono(0), &map);
-        }
-        assert_eq!(feeders.parting_relays(Mono(20_000_000)).collect::<Vec<_>>(), [0]);
-        assert_eq!(feeders.parting_relays(Mono(24_000_000)).count(), 0);
-    }
 }

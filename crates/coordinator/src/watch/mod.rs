@@ -28,7 +28,6 @@ const CHOICE_ROUND: Duration = Duration::from_millis(1000);
 
 #[derive(Debug, Default)]
 pub struct Watch {
-    pub liveness: Liveness,
     symptoms: Symptoms,
     feeders: Feeders,
     /// Gateways that have said that their logs have readings.
@@ -63,11 +62,6 @@ impl Watch {
         }
     }
 
-    pub fn parting_relays(&self, now: Mono) -> Vec<NodeId> {
-        let relays = self.feeders.parting_relays(now).map(|relay| Role::Relay.node(relay));
-        relays.filter(|relay| matches!(self.running.get(relay), Some((true, _)))).collect()
-    }
-
     /// What the leader should propose, given the nodes that a majority sees differently from the map.
     pub fn plan(
         &mut self,
@@ -75,6 +69,7 @@ impl Watch {
         time: ClusterTime,
         cluster: &Cluster,
         running: Vec<(NodeId, bool)>,
+        unheard: &[NodeId],
     ) -> Option<Plan> {
         if running.is_empty() && now < self.next_repair {
             return None;
@@ -84,7 +79,7 @@ impl Watch {
         if by_choice {
             self.next_choice = now + CHOICE_ROUND;
         }
-        let conditions = self.conditions(now, cluster, &running);
+        let conditions = self.conditions(now, cluster, &running, unheard);
         let plan = Plan {
             map_version: cluster.map.version,
             running,
@@ -97,7 +92,13 @@ impl Watch {
         (plan != Plan { map_version: plan.map_version, at: time, ..Plan::default() }).then_some(plan)
     }
 
-    fn conditions(&self, now: Mono, cluster: &Cluster, changes: &[(NodeId, bool)]) -> Conditions {
+    fn conditions(
+        &self,
+        now: Mono,
+        cluster: &Cluster,
+        changes: &[(NodeId, bool)],
+        unheard: &[NodeId],
+    ) -> Conditions {
         let mut conditions = Conditions::nominal(&cluster.map, &cluster.roster);
         let fitness = |node: NodeId, by_map: Fitness, absence: Duration| {
             let change = changes.iter().find(|(changed, _)| *changed == node);
@@ -106,7 +107,7 @@ impl Watch {
                 Some((true, Some(since))) if now.since(since) < ARRIVAL => Fitness::Arriving,
                 Some((false, Some(since))) if now.since(since) < absence => Fitness::Arriving,
                 Some((false, _)) => Fitness::Gone,
-                _ if !self.liveness.has_heard(node) => Fitness::Arriving,
+                _ if unheard.contains(&node) => Fitness::Arriving,
                 _ => by_map,
             }
         };

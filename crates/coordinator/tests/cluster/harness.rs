@@ -259,6 +259,7 @@ fn stand_in(mut node: Node, config: &NodeConfig, seen: &Mutex<Seen>, paused: &[A
                 _ => {}
             }
         }
+        member.want_table(1);
         member.tick(node.now(), &mut out);
         if let Some(map) = member.map() {
             node.set_peers(map);

@@ -240,8 +240,8 @@ fn every_coordinator_is_replaced_and_the_last_gets_a_large_snapshot() {
     (3..6).for_each(|index| cluster.start_coordinator(index));
     cluster.start_members();
     cluster.force_takeover();
-    until("the map is back", || cluster.seen().map.clone());
-    assert_eq!(cluster.seen().roster.as_ref().unwrap().seat(1002).map(|seat| seat.feeder), Some(1));
+    let table = until("the roster is back", || cluster.seen().roster.as_ref()?.table(1).cloned());
+    assert_eq!(table.holder(100), Some(1002));
     cluster.assert_leases_were_exclusive();
 }
 

@@ -4,31 +4,58 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_coordinator::state::Command;
-use nordlicht_core::message::admin::{Order, Refusal, Reply, Row};
-use nordlicht_core::{ClusterTime, Mono, Role};
+use nordlicht_core::message::admin::{Order, Proviso, Refusal, Reply, Row};
+use nordlicht_core::{ClusterTime, Mono, NodeId, Placement, Role};
 use nordlicht_wire::Seat;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use crate::world::{WALL_US, World, founding};
 
-fn enrol(world: &mut World, rows: &[Row]) -> Result<Reply, Refusal> {
-    let (upload, parts) = (world.now, rows.chunks(40));
+/// Returns the order that would apply them.
+fn stage(world: &mut World, upload: u64, rows: &[Row]) -> Order {
+    let parts = rows.chunks(40);
     for (part, rows) in (0..).zip(parts.clone()) {
         // The second is a retry under a new id.
         for id in [0, 1].map(|retry| (upload << 16) + 2 * u64::from(part) + retry) {
-            world.commit(&Command::Stage {
-                id,
-                at: ClusterTime(WALL_US + world.now),
-                upload,
-                part,
-                rows: Arc::new(rows.to_vec()),
-            });
+            let (at, rows) = (ClusterTime(WALL_US + world.now), Arc::new(rows.to_vec()));
+            world.commit(&Command::Stage { id, at, upload, part, rows });
         }
     }
-    let reply = world.order(Order::Enrol { upload, parts: parts.len() as u32 });
+    Order::Enrol { upload, parts: parts.len() as u32 }
+}
+
+fn enrol(world: &mut World, rows: &[Row]) -> Result<Reply, Refusal> {
+    let order = stage(world, world.now, rows);
+    let reply = world.order(order);
     world.run(400);
     reply
+}
+
+/// Every member has the coordinators' map and counts, and their tables of the feeders that it serves.
+fn assert_members_follow(world: &World) {
+    for (node, member) in &world.members {
+        let (map, roster) = (member.map().unwrap(), member.roster().unwrap());
+        assert_eq!(**map, *world.map());
+        let is_aggregator = node.role == Role::Aggregator;
+        assert_eq!(roster.counts(true).feeders(), world.roster().counts(is_aggregator).feeders());
+        for feeder in served(world, *node) {
+            assert_eq!(roster.table(feeder), world.roster().table(feeder), "{node}, feeder {feeder}");
+        }
+    }
+}
+
+fn served(world: &World, node: NodeId) -> Vec<u16> {
+    let serves = |placement: &Placement| match node.role {
+        Role::Gateway => [placement.owner, placement.copy].contains(&node.index),
+        role => role == Role::Relay && placement.relays.contains(&node.index),
+    };
+    (0..).zip(&world.map().placements).filter(|(_, it)| serves(it)).map(|(feeder, _)| feeder).collect()
+}
+
+fn held(world: &World, node: NodeId) -> Vec<u16> {
+    let rolls = (0..).zip(world.members[&node].roster().unwrap().feeders());
+    rolls.filter(|(_, roll)| roll.table().is_some()).map(|(feeder, _)| feeder).collect()
 }
 
 #[test]
@@ -61,7 +88,8 @@ fn random_changes_keep_seats_and_coverage_true() {
         let Ok(Reply::Enrolled { from, .. }) = enrol(&mut world, &rows) else { panic!("refused") };
         assert!((1800..2600).contains(&(from.start_ms() - now.ms())));
 
-        let roster = world.members[&Role::Gateway.node(0)].roster().unwrap();
+        assert_members_follow(&world);
+        let roster = world.roster();
         for device in 11_000..15_000 {
             assert_eq!(roster.seat(device).map(|seat| seat.feeder), model.get(&device).copied());
         }
@@ -107,26 +135,61 @@ fn new_feeders_and_regions_are_placed_and_reach_the_nodes() {
     let member = &world.members[&Role::Relay.node(1)];
     let (map, roster) = (member.map().unwrap(), member.roster().unwrap());
     assert_eq!((map.placements.len(), map.settings.regions.len(), roster.roll(4).unwrap().region), (5, 3, 2));
-    assert_eq!(roster.seat(u32::MAX), Some(Seat { feeder: 3, index: 0 }));
+    assert_members_follow(&world);
+    assert_eq!(world.roster().seat(u32::MAX), Some(Seat { feeder: 3, index: 0 }));
     assert!(map.gateway_addresses(4).is_some_and(|pair| pair[0] != pair[1]));
 }
 
 #[test]
-fn nodes_fetch_only_the_feeders_that_changed_until_their_index_is_due() {
-    let mut world = World::start(founding(3, 2, 3, 2));
-    let held = |world: &World| world.members[&Role::Relay.node(0)].roster().unwrap().clone();
-    for (devices, is_patched) in
-        [(900_000..909_000, true), (910_000..919_000, false), (920_000..920_001, true)]
-    {
-        let old = held(&world);
-        let rows: Vec<_> =
-            devices.clone().map(|device| Row::Enrol { device, feeder: 1, region: None }).collect();
-        enrol(&mut world, &rows).unwrap();
-        let new = held(&world);
-        assert_eq!(new.feeders(), world.roster().feeders());
-        assert!((900_000..921_000).all(|device| new.seat(device) == world.roster().seat(device)));
-        assert!(new.seat(devices.start).is_some());
-        // Pages are copies, and a patch leaves the other feeders as they are.
-        assert_eq!(new.feeders()[0].runs.is_shared_with(&old.feeders()[0].runs), is_patched);
+fn a_node_holds_the_tables_that_it_needs_and_an_heir_has_them_before_its_owner_dies() {
+    let mut world = World::start(founding(6, 6, 60, 6));
+    let (victim, guest_of) = (Role::Gateway.node(0), Role::Gateway.node(1));
+    let hold_only_theirs =
+        |world: &World| world.members.keys().all(|&it| held(world, it) == served(world, it));
+    assert!(hold_only_theirs(&world) && held(&world, victim).len() < 30);
+    let before: BTreeMap<_, _> = world.members.keys().map(|&node| (node, held(&world, node))).collect();
+
+    world.kill(victim);
+    world.run(1000);
+    assert_members_follow(&world);
+    for (feeder, placement) in (0..).zip(&world.map().placements) {
+        assert!(placement.owner != 0 && before[&Role::Gateway.node(placement.owner)].contains(&feeder));
     }
+
+    let foreign = (0..60).find(|feeder| !held(&world, guest_of).contains(feeder)).unwrap();
+    world.members.get_mut(&guest_of).unwrap().want_table(foreign);
+    world.run(200);
+    assert!(held(&world, guest_of).contains(&foreign));
+    world.run(90_000);
+    assert!(hold_only_theirs(&world));
+}
+
+#[test]
+fn one_new_device_makes_nodes_fetch_one_table() {
+    let (mut world, relay) = (World::start(founding(3, 2, 3, 2)), Role::Relay.node(0));
+    let old = world.members[&relay].roster().unwrap().clone();
+    enrol(&mut world, &[Row::Enrol { device: 900_000, feeder: 1, region: None }]).unwrap();
+    assert_members_follow(&world);
+    let new = world.members[&relay].roster().unwrap();
+    let is_kept = |feeder| Arc::ptr_eq(old.table(feeder).unwrap(), new.table(feeder).unwrap());
+    assert_eq!([0, 1, 2].map(is_kept), [true, false, true]);
+}
+
+#[test]
+fn an_order_passes_an_enrolment_that_is_not_yet_drafted_and_a_late_enrolment_undoes_nothing() {
+    let mut world = World::start(founding(3, 2, 3, 2));
+    let (at, seen) = (ClusterTime(WALL_US + world.now), world.map().version);
+    let orders = [1, 2]
+        .map(|feeder| stage(&mut world, feeder.into(), &[Row::Move { device: 0, feeder, region: None }]));
+    for (id, order) in (1000..).zip(orders) {
+        let proviso = Proviso { seen, ..Proviso::default() };
+        world.commit(&Command::Order { id, at, token: 1, who: String::new(), order, proviso });
+    }
+    world.order(Order::EmergencyStop { stop: true }).unwrap();
+    assert!(world.map().settings.emergency_stop && world.state.outcome(1000).is_none());
+
+    world.run(400);
+    assert!(matches!(world.state.outcome(1000), Some(Ok(Reply::Enrolled { moved: 1, .. }))));
+    assert_eq!((world.state.outcome(1001), world.state.next_enrolment()), (None, None));
+    assert_eq!(world.roster().seat(0).unwrap().feeder, 1);
 }

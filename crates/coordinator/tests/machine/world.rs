@@ -188,6 +188,11 @@ impl World {
             order,
             proviso,
         });
+        for _ in 0..10 {
+            if self.state.outcome(id).is_none() {
+                self.run(20);
+            }
+        }
         self.state.outcome(id).unwrap().clone()
     }
 

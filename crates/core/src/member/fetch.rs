@@ -1,130 +1,160 @@
-//! Keeps a node's map and roster up to date.
+//! Keeps a node's map up to date, and the seat tables of the feeders that it serves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_wire::FeederId;
+
+use crate::map_update::{Edition, MapUpdate};
 use crate::message::member::MemberMessage;
-use crate::roster::{Assembly, Page, Patch};
-use crate::{ClusterMap, Message, Mono, NodeId, Outbox, Roster};
+use crate::message::roster::{RosterQuestion, SEATS_IN_AN_ANSWER};
+use crate::roster::SeatTable;
+use crate::{Message, Mono, NodeId, Outbox, Placement, Role};
 
 /// An unanswered fetch is repeated after this, at the next coordinator.
 const RETRY: Duration = Duration::from_millis(150);
 const OFFER_LIFE: Duration = Duration::from_millis(700);
+/// How long a node keeps the table of a feeder that it doesn't serve. Devices go on sending to one that has lost it.
+const GUEST_LIFE: Duration = Duration::from_secs(40);
+/// Anybody can send a frame that names a feeder, so only this many tables are fetched for that reason.
+const MAX_GUESTS: usize = 256;
+const FEEDERS_IN_A_QUESTION: usize = 1024;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Fetcher {
-    /// A map and a roster with the same feeders.
-    pub current: Option<(Arc<ClusterMap>, Arc<Roster>)>,
-    newest_map: Option<Arc<ClusterMap>>,
-    newest_roster: Option<Arc<Roster>>,
-    assembly: Assembly,
+    me: NodeId,
+    pub current: Option<Edition>,
     /// The map version that each coordinator last named, and when.
     offers: BTreeMap<NodeId, (u64, Mono)>,
-    /// Picks among the coordinators that offer.
+    /// Picks among the coordinators that offer. Nodes start at different turns, and so share out the work.
     turn: usize,
-    map_asked: Option<Mono>,
-    page_asked: Option<Mono>,
+    /// Until when the last fetch of each kind may still be answered.
+    map_due: Option<Mono>,
+    tables_due: Option<Mono>,
+    /// Feeders that it doesn't serve, and since when it has a reason to keep their tables.
+    guests: BTreeMap<FeederId, Mono>,
+    /// The tables that it needs, and lacks or has outdated.
+    missing: BTreeSet<FeederId>,
+    last_tick: Mono,
 }
 
 impl Fetcher {
-    /// Nodes that start at different turns share out the work among the coordinators.
-    pub fn new(turn: usize) -> Self {
-        Self { turn, ..Self::default() }
-    }
-
-    /// It may name nodes that the current one doesn't, while its roster is on the way.
-    pub fn newest_map(&self) -> Option<&Arc<ClusterMap>> {
-        self.newest_map.as_ref()
+    pub fn new(me: NodeId) -> Self {
+        let (current, offers, map_due, tables_due, guests, missing, last_tick) = Default::default();
+        Self { me, current, offers, turn: me.index.into(), map_due, tables_due, guests, missing, last_tick }
     }
 
     pub fn on_offer(&mut self, now: Mono, from: NodeId, map_version: u64) {
         self.offers.insert(from, (map_version, now));
     }
 
-    pub fn on_map(&mut self, map: Arc<ClusterMap>) {
-        if map.version > self.map_version() {
-            self.map_asked = None;
-            self.newest_map = Some(map);
-            self.publish();
+    pub fn on_update(&mut self, now: Mono, update: MapUpdate) {
+        if update.id.version <= self.map_version() {
+            return;
         }
+        self.map_due = None;
+        let Some(new) = update.apply(self.current.as_ref()) else { return };
+        self.missing.clear();
+        for ((feeder, placement), roll) in
+            (0..=FeederId::MAX).zip(&new.map.placements).zip(new.roster.feeders())
+        {
+            if serves(self.me, placement) {
+                self.guests.remove(&feeder);
+            } else if roll.table().is_some() || self.guests.contains_key(&feeder) {
+                self.guests.entry(feeder).or_insert(now);
+            } else {
+                continue;
+            }
+            if roll.table().is_none_or(|table| table.revision() < roll.revision()) {
+                self.missing.insert(feeder);
+            }
+        }
+        self.current = Some(new);
     }
 
-    pub fn on_page(&mut self, page: Page) {
-        if page.version > self.assembly.version.max(self.roster_version()) {
-            self.assembly = Assembly::new(page.version);
-        }
-        if self.assembly.needs(&page) {
-            self.page_asked = None;
-            if let Some(roster) = self.assembly.add(page) {
-                self.newest_roster = Some(Arc::new(roster));
-                self.publish();
+    pub fn on_tables(&mut self, tables: Vec<(FeederId, Arc<SeatTable>)>) {
+        let Some(Edition { roster, .. }) = &mut self.current else { return };
+        for (feeder, table) in tables {
+            let Some(roll) = roster.roll(feeder).filter(|_| self.missing.contains(&feeder)) else { continue };
+            // An answer to a repeated question must not start a second series of them.
+            self.tables_due = None;
+            let revision = table.revision();
+            if revision >= roll.revision() {
+                self.missing.remove(&feeder);
+            }
+            if roll.table().is_none_or(|held| held.revision() < revision) {
+                Arc::make_mut(roster).set_table(feeder, Some(table));
             }
         }
     }
 
-    pub fn on_patch(&mut self, patch: Patch) {
-        self.page_asked = None;
-        if let Some(roster) = self.newest_roster.as_ref().and_then(|old| old.patched(patch)) {
-            (self.newest_roster, self.assembly) = (Some(Arc::new(roster)), Assembly::default());
-            self.publish();
+    pub fn has_its_tables(&self) -> bool {
+        self.missing.is_empty()
+    }
+
+    pub fn want_table(&mut self, feeder: FeederId) {
+        let roll = self.current.as_ref().and_then(|current| current.roster.roll(feeder));
+        if roll.is_some_and(|roll| roll.table().is_none())
+            && self.guests.len() < MAX_GUESTS
+            && self.missing.insert(feeder)
+        {
+            self.guests.entry(feeder).or_insert(self.last_tick);
+        }
+    }
+
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        self.last_tick = now;
+        self.ask(now, out);
+        let Some(Edition { roster, .. }) = &mut self.current else { return };
+        for (feeder, _) in self.guests.extract_if(.., |_, since| now.since(*since) >= GUEST_LIFE) {
+            self.missing.remove(&feeder);
+            Arc::make_mut(roster).set_table(feeder, None);
         }
     }
 
     pub fn ask(&mut self, now: Mono, out: &mut Outbox) {
-        if let Some(source) = self.source(now, self.map_asked, self.map_version() + 1) {
-            self.map_asked = Some(now);
-            out.send(source, Message::Member(MemberMessage::FetchMap));
+        if let Some(source) = self.source(now, self.map_due, self.map_version() + 1) {
+            self.map_due = Some(now + RETRY);
+            let held = self.current.as_ref().map(|current| current.id);
+            out.send(source, Message::Member(MemberMessage::FetchMap { held }));
         }
-        let wanted = self.newest_map.as_ref().map_or(0, |map| map.roster_version);
-        if wanted > self.roster_version()
-            && let Some(source) = self.source(now, self.page_asked, self.map_version())
-        {
-            let is_first_try = wanted > self.assembly.version;
-            if is_first_try {
-                self.assembly = Assembly::new(wanted);
-            }
-            self.page_asked = Some(now);
-            let Assembly { version, cursor, .. } = self.assembly;
-            let fetch = match &self.newest_roster {
-                Some(old) if is_first_try => MemberMessage::FetchRosterPatch { since: old.version },
-                _ => MemberMessage::FetchRoster { version, cursor },
-            };
-            out.send(source, Message::Member(fetch));
+        let Some(current) = self.current.as_ref().filter(|_| !self.missing.is_empty()) else { return };
+        let roster = current.roster.clone();
+        if let Some(source) = self.source(now, self.tables_due, roster.version) {
+            let feeders: Vec<_> = self.missing.iter().copied().take(FEEDERS_IN_A_QUESTION).collect();
+            let first_seats = roster.roll(feeders[0]).map_or(0, |roll| roll.seats());
+            self.tables_due = Some(now + RETRY * (1 + first_seats / SEATS_IN_AN_ANSWER));
+            let question = RosterQuestion::Tables(feeders);
+            out.send(
+                source,
+                Message::Member(MemberMessage::AskRoster { id: 0, version: roster.version, question }),
+            );
         }
     }
 
     /// A coordinator that has at least `map_version`, unless the last fetch may still be answered.
-    fn source(&mut self, now: Mono, asked: Option<Mono>, map_version: u64) -> Option<NodeId> {
-        if asked.is_some_and(|asked| now.since(asked) < RETRY) {
+    fn source(&mut self, now: Mono, due: Option<Mono>, map_version: u64) -> Option<NodeId> {
+        if due.is_some_and(|due| now < due) {
             return None;
         }
         let able =
             self.offers.iter().filter(|(_, offer)| offer.0 >= map_version && now.since(offer.1) < OFFER_LIFE);
         let count = Some(able.clone().count()).filter(|&count| count > 0)?;
-        self.turn += usize::from(asked.is_some());
+        self.turn += usize::from(due.is_some());
         able.map(|(node, _)| *node).nth(self.turn % count)
     }
 
-    fn publish(&mut self) {
-        let (Some(map), Some(roster)) = (&self.newest_map, &self.newest_roster) else { return };
-        if map.placements.len() == roster.feeders().len() {
-            self.current = Some((map.clone(), roster.clone()));
-        } else if let Some((old, _)) = &mut self.current
-            && old.settings.version < map.settings.version
-        {
-            // A roster can take seconds to fetch, and an order must not wait for it.
-            let mut settings = map.settings.clone();
-            settings.regions.truncate(old.settings.regions.len());
-            Arc::make_mut(old).settings = settings;
-        }
-    }
-
     fn map_version(&self) -> u64 {
-        self.newest_map.as_ref().map_or(0, |map| map.version)
+        self.current.as_ref().map_or(0, |current| current.id.version)
     }
+}
 
-    fn roster_version(&self) -> u64 {
-        self.newest_roster.as_ref().map_or(0, |roster| roster.version)
+/// A feeder's copy has its table too, so that it need not wait for it when it takes over.
+fn serves(node: NodeId, placement: &Placement) -> bool {
+    match node.role {
+        Role::Gateway => [placement.owner, placement.copy].contains(&node.index),
+        Role::Relay => placement.relays.contains(&node.index),
+        _ => false,
     }
 }

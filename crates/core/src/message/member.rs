@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Lane;
 use super::lease::Stamp;
+use super::roster::{RosterAnswer, RosterQuestion};
 use crate::catalogue::DiskStamp;
-use crate::roster::{Page, PageCursor, Patch};
+use crate::map_update::{MapId, MapUpdate};
 use crate::{ClusterMap, ClusterTime, Mono, NodeId, Placement, Witnesses};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,24 +34,25 @@ pub enum MemberMessage {
     Changed {
         map_version: u64,
     },
-    FetchMap,
-    Map(Arc<ClusterMap>),
-    FetchRoster {
-        version: u64,
-        cursor: PageCursor,
+    FetchMap {
+        held: Option<MapId>,
     },
-    /// The page that was asked for, or the first page if the coordinator has a newer roster.
-    Roster(Page),
+    Map(Box<MapUpdate>),
+    /// A coordinator whose roster is older than `version` stays silent. `id` is 0 unless a client waits.
+    AskRoster {
+        id: u64,
+        version: u64,
+        question: RosterQuestion,
+    },
+    Roster {
+        id: u64,
+        answer: RosterAnswer,
+    },
     Report(Report),
     /// Among coordinators: one of Raft's calls or answers.
     Raft(Bytes),
     /// Among coordinators: anything else.
     Peer(Bytes),
-    /// The answer is a patch, or else the roster's first page.
-    FetchRosterPatch {
-        since: u64,
-    },
-    RosterPatch(Patch),
     /// An echo whose time may be far behind: no device has been heard since a blackout.
     TentativeEcho(Echo),
     /// A relay's answer to an echo without a sure time: it hears devices, but they can't tell it the time.
@@ -97,7 +98,7 @@ pub enum MemberMessage {
 impl MemberMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Map(_) | Self::Roster(_) | Self::RosterPatch(_) | Self::Report(_) => Lane::Bulk,
+            Self::Map(_) | Self::AskRoster { .. } | Self::Roster { .. } | Self::Report(_) => Lane::Bulk,
             // Votes and heartbeats must not queue behind a snapshot or an enrolment.
             Self::Raft(bytes) | Self::Peer(bytes) if bytes.len() + 8 > Lane::URGENT_BYTES => Lane::Bulk,
             _ => Lane::Urgent,
@@ -147,6 +148,7 @@ pub struct Report {
     /// Each appears in `/metrics` as `nordlicht_<name>`.
     pub gauges: BTreeMap<String, f64>,
     pub gateway: Option<GatewayReport>,
+    pub aggregator: Option<super::history::AggregatorReport>,
 }
 
 impl Report {

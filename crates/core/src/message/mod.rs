@@ -11,6 +11,7 @@ pub mod lease;
 pub mod member;
 pub mod power;
 pub mod query;
+pub mod roster;
 pub mod sealed;
 pub mod windows;
 

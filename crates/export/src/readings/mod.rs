@@ -121,7 +121,7 @@ impl Export<'_> {
             rows.clear();
             block.rows(&mut rows)?;
             for &row in rows.iter().filter(|row| windows.contains(&row.window)) {
-                let device = (roll.device(row.seat)).with_context(|| {
+                let device = roll.table().and_then(|table| table.device(row.seat)).with_context(|| {
                     format!("the roster lacks seat {} of feeder {feeder}; try again", row.seat)
                 })?;
                 batch.push(Reading { row, device, feeder, region: roll.region })?;

@@ -71,7 +71,7 @@ impl Gateway {
         }
         let Some(Some(owned)) = self.owned.get_mut(usize::from(run.feeder)) else { return false };
         owned.offered += run.frames.len() as u32;
-        if owned.roster_version.is_none() {
+        if owned.table_revision.is_none() {
             self.counters.shed_not_ready += run.frames.len() as u64;
         } else if self.log.is_behind() {
             self.counters.shed_disk_behind += run.frames.len() as u64;
@@ -101,7 +101,7 @@ impl Gateway {
                 let Some((owned, ledger, runs)) = jobs.get_mut(turn.wrapping_sub(Desk::WARMING_STEPS)) else {
                     continue;
                 };
-                let Some(roll) = roster.roll(owned.feeder) else { continue };
+                let Some(table) = roster.table(owned.feeder) else { continue };
                 let mut tally = self.live.tally(owned.feeder);
                 let (desk, trust) = owned.desk_with_trust(steady_since);
                 let context = &mut Context {
@@ -110,7 +110,7 @@ impl Gateway {
                     trust,
                     credit,
                     hurried,
-                    roll,
+                    table,
                     ledger,
                     tally: &mut tally,
                     hand,
@@ -130,7 +130,7 @@ impl Gateway {
     fn on_headroom(&mut self, frame: &[u8]) -> usize {
         let Some(seat) = Kind::Headroom.seat(frame) else { return self.malformed(frame) };
         match self.owned.get_mut(usize::from(seat.feeder)) {
-            Some(Some(owned)) if owned.roster_version.is_some() => {
+            Some(Some(owned)) if owned.table_revision.is_some() => {
                 owned.desk.take_headroom(seat.index, frame, &mut self.counters);
             }
             _ => self.counters.shed_headroom_reports += 1,
@@ -151,7 +151,7 @@ impl Gateway {
     fn on_join(&mut self, from: SocketAddr, frame: &[u8], replies: &mut impl Replies) -> usize {
         let Some(seat) = Kind::Join.seat(frame) else { return self.malformed(frame) };
         match self.owned.get_mut(usize::from(seat.feeder)) {
-            Some(Some(owned)) if owned.roster_version.is_none() => self.counters.shed_not_ready += 1,
+            Some(Some(owned)) if owned.table_revision.is_none() => self.counters.shed_not_ready += 1,
             Some(Some(owned)) => {
                 owned.offered += 1;
                 if let Some(key) = owned.desk.admit_join(seat.index, frame, &mut self.counters) {
@@ -175,8 +175,13 @@ impl Gateway {
             self.counters.rejected_unknown_seat += 1;
             return;
         };
+        let Some(table) = roll.table() else {
+            self.member.want_table(seat.feeder);
+            self.counters.shed_strays += 1;
+            return;
+        };
         if let Some(key) =
-            self.strays.admit((kind, frame), seat, roll, &self.master, self.hurried, &mut self.counters)
+            self.strays.admit((kind, frame), seat, table, &self.master, self.hurried, &mut self.counters)
         {
             self.route(from, seat, Servers::of(frame), &key, replies);
         }

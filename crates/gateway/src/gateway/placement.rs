@@ -96,7 +96,9 @@ impl Gateway {
             }
         }
         self.assign_turns();
-        let stale = self.owned.iter().flatten().filter(|owned| owned.roster_version != Some(roster.version));
+        let stale = self.owned.iter().flatten().filter(|owned| {
+            roster.table(owned.feeder).is_some_and(|table| owned.table_revision != Some(table.revision()))
+        });
         self.to_enrol = stale.map(|owned| owned.feeder).collect();
     }
 
@@ -129,9 +131,9 @@ impl Gateway {
         else {
             return;
         };
-        if let Some(roll) = roster.roll(feeder) {
-            owned.desk.enrol(roll, &self.master, time.window());
-            owned.roster_version = Some(roster.version);
+        if let Some(table) = roster.table(feeder) {
+            owned.desk.enrol(table, &self.master, time.window());
+            owned.table_revision = Some(table.revision());
         }
     }
 

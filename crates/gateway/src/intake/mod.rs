@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use nordlicht_control::live::Tally;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::query::Cause;
-use nordlicht_core::roster::Roll;
+use nordlicht_core::roster::SeatTable;
 use nordlicht_store::Row;
 use nordlicht_wire::{
     FeederId, HORIZON_WINDOWS, HeadroomReport, Join, Key, MasterKey, Reading, ReadingHead, Rejected, SeatId,
@@ -65,7 +65,7 @@ pub struct Context<'a> {
     /// Otherwise the time may be far behind.
     pub time_is_sure: bool,
     pub trust: Trust<'a>,
-    pub roll: &'a Roll,
+    pub table: &'a SeatTable,
     pub ledger: &'a mut Ledger,
     pub credit: u8,
     /// Datagrams are queueing, so hardly anything but new readings is worth opening.
@@ -117,17 +117,17 @@ impl Desk {
         }
     }
 
-    /// Adds the roll's new seats, and notes whose enrolment is limited.
-    pub fn enrol(&mut self, roll: &Roll, master: &MasterKey, now: Window) {
-        self.chairs.reserve_exact((roll.seats() as usize).saturating_sub(self.chairs.len()));
-        for run in roll.runs.iter() {
-            let limited = run.from > now.minus(HORIZON_WINDOWS) || run.until != Window::NEVER;
-            for step in 0..run.count {
-                if let Some(chair) = self.chairs.get_mut((run.first_seat + step) as usize) {
+    /// Adds the table's new seats, and notes whose enrolment is limited.
+    pub fn enrol(&mut self, table: &SeatTable, master: &MasterKey, now: Window) {
+        self.chairs.reserve_exact((table.seats() as usize).saturating_sub(self.chairs.len()));
+        for (seats, term) in table.terms() {
+            let limited = term.from > now.minus(HORIZON_WINDOWS) || !term.is_open();
+            for (seat, device) in seats.filter_map(|seat| Some((seat, table.device(seat)?))) {
+                if let Some(chair) = self.chairs.get_mut(seat as usize) {
                     chair.limited = limited;
                     continue;
                 }
-                let key = master.device_key(run.first_device + step);
+                let key = master.device_key(device);
                 let (slots, source, quota, live) = Default::default();
                 self.chairs.push(Chair { key, slots, source, quota, limited, live });
             }

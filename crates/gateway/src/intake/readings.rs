@@ -64,7 +64,7 @@ impl Desk {
             context.time_is_sure,
             context.credit,
             self.repeats_wanted(context),
-            context.roll,
+            context.table,
             context.trust,
         );
         let (rows_before, sources_before) = (self.rows.len(), self.sources.len());

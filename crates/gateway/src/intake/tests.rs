@@ -6,7 +6,7 @@ use std::sync::Arc;
 use nordlicht_control::live::Tally;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_core::roster::{Roll, Run};
+use nordlicht_core::roster::{Run, SeatTable};
 use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
@@ -22,7 +22,7 @@ const CREDIT: u8 = 2;
 
 struct Bench {
     desk: Desk,
-    roll: Roll,
+    table: SeatTable,
     ledger: Ledger,
     hand: Hand,
     hurried: bool,
@@ -46,10 +46,10 @@ fn bench() -> Bench {
         run(10, 1, NOW.minus(10), false),
         run(11, 1, NOW.minus(10), true),
     ];
-    let (mut desk, roll) = (Desk::new(0, NOW), Roll { region: 0, runs: runs.into() });
-    desk.enrol(&roll, &MASTER, NOW);
+    let (mut desk, table) = (Desk::new(0, NOW), runs.into_iter().collect::<SeatTable>());
+    desk.enrol(&table, &MASTER, NOW);
     let (ledger, hand, hurried, steady_since, unsettled) = Default::default();
-    Bench { desk, roll, ledger, hand, hurried, now_ms: NOW_MS, steady_since, unsettled }
+    Bench { desk, table, ledger, hand, hurried, now_ms: NOW_MS, steady_since, unsettled }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -69,7 +69,7 @@ fn opened(frame: &[u8]) -> Ack {
 impl Bench {
     /// Returns the load that they add.
     fn take(&mut self, frames: &[[u8; Reading::LEN]]) -> Tally {
-        let Self { desk, roll, ledger, hand, hurried, now_ms, steady_since, unsettled } = self;
+        let Self { desk, table, ledger, hand, hurried, now_ms, steady_since, unsettled } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], 1).into());
         let tally = &mut Tally::new(0);
         desk.take(
@@ -80,7 +80,7 @@ impl Bench {
                 trust: Trust::new(Some(*steady_since), unsettled.as_ref()),
                 credit: CREDIT,
                 hurried: *hurried,
-                roll,
+                table,
                 ledger,
                 tally,
                 hand,

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use nordlicht_core::roster::{Roll, Run};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Roster, Settings};
 use nordlicht_wire::{DeviceId, RegionId};
@@ -110,22 +109,12 @@ impl Fleet {
     }
 
     pub fn roster(&self) -> Roster {
-        let numbered = Roster::numbered(&self.feeder_sizes(), self.regions);
-        let Some(ids) = &self.ids else { return numbered };
-        let seats = |&run: &Run| {
-            let first_device = move |seat| ids[(run.first_device + seat) as usize];
-            (0..run.count).map(move |seat| Run {
-                first_seat: seat,
-                first_device: first_device(seat),
-                count: 1,
-                ..run
-            })
-        };
-        let roll = |roll: &Roll| Roll {
-            region: roll.region,
-            runs: roll.runs.iter().flat_map(seats).collect::<Vec<_>>().into(),
-        };
-        Roster::new(numbered.version, numbered.feeders().iter().map(roll).collect())
+        match &self.ids {
+            Some(ids) => Roster::named(&self.feeder_sizes(), self.regions, |numbers| {
+                numbers.map(|number| ids[number as usize]).collect()
+            }),
+            None => Roster::numbered(&self.feeder_sizes(), self.regions),
+        }
     }
 
     pub fn settings(&self, droop: Droop) -> Settings {

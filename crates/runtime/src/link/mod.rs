@@ -287,7 +287,7 @@ impl Links {
     fn outsider_may_send(&self, from: NodeId, message: &Message) -> bool {
         self.me.role == Role::Coordinator
             && match message {
-                Message::Member(MemberMessage::Heartbeat(_) | MemberMessage::FetchMap) => true,
+                Message::Member(MemberMessage::Heartbeat(_) | MemberMessage::FetchMap { .. }) => true,
                 Message::Member(MemberMessage::Raft(_)) => from.role == Role::Coordinator,
                 _ => false,
             }

@@ -38,8 +38,11 @@ fn a_removed_node_is_heard_only_asking_for_the_map_until_it_is_added_again() {
         assert!(coordinator.try_recv().is_none());
         (counter(&coordinator, "dropped_not_in_map") == 3).then_some(())
     });
-    gateway.send(COORDINATOR, &Message::Member(MemberMessage::FetchMap));
-    assert!(matches!(until(|| coordinator.try_recv()), (GATEWAY, Message::Member(MemberMessage::FetchMap))));
+    gateway.send(COORDINATOR, &Message::Member(MemberMessage::FetchMap { held: None }));
+    assert!(matches!(
+        until(|| coordinator.try_recv()),
+        (GATEWAY, Message::Member(MemberMessage::FetchMap { held: None }))
+    ));
 
     coordinator.set_peers(&ClusterMap { version: 3, ..cluster.map() });
     assert_linked(&mut gateway, &mut coordinator);

@@ -1,0 +1,96 @@
+//! Seats, which an aggregator doesn't hold, and asks a coordinator for.
+
+use std::time::Duration;
+
+use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::roster::{RosterAnswer, RosterQuestion};
+use nordlicht_core::roster::Term;
+use nordlicht_core::{Message, Roster};
+use nordlicht_wire::{DeviceId, FeederId, Seat};
+use tokio::time::{Instant, sleep};
+
+use super::{Api, Failure};
+use crate::View;
+
+/// How long one coordinator may stay silent before the next is asked. Each is asked twice.
+const PATIENCE: Duration = Duration::from_secs(1);
+const WHOLE_PATIENCE: Duration = Duration::from_secs(60);
+const VIEW_PAUSE: Duration = Duration::from_millis(50);
+const FEEDERS_IN_A_QUESTION: usize = 1024;
+
+impl Api {
+    /// Every seat that the device has held in the view's roster. There is at least one.
+    pub(super) async fn seats_of(&self, view: &View, device: DeviceId) -> Result<Vec<(Seat, Term)>, Failure> {
+        let RosterAnswer::History(mut seats) =
+            self.ask_roster(view, RosterQuestion::History(device), &mut 0).await?
+        else {
+            return Err(unanswered());
+        };
+        seats.retain(|(seat, _)| {
+            view.census.roster.roll(seat.feeder).is_some_and(|it| seat.index < it.seats())
+        });
+        if seats.is_empty() {
+            Err(Failure::not_found(format!("device {device} was never enrolled")))
+        } else {
+            Ok(seats)
+        }
+    }
+
+    /// One version of the roster with every table, no older than the present view's.
+    pub(crate) async fn whole_roster(&self) -> Result<Roster, Failure> {
+        let (mut whole, mut turn, deadline) = (Roster::default(), 0, Instant::now() + WHOLE_PATIENCE);
+        while Instant::now() < deadline {
+            let view = self.view()?;
+            let counts = &view.census.roster;
+            if whole.version != counts.version {
+                let rolls = (0..=FeederId::MAX).zip(counts.feeders());
+                let rolls = rolls.map(|(feeder, roll)| roll.clone().with_table(whole.table(feeder).cloned()));
+                whole = Roster::new(counts.version, rolls.collect());
+            }
+            let revisions = || {
+                let rolls = (0..=FeederId::MAX).zip(whole.feeders());
+                rolls.map(|(feeder, roll)| {
+                    (feeder, roll.table().map(|it| it.revision()), Some(roll.revision()))
+                })
+            };
+            let outdated = revisions().filter(|(_, held, wanted)| held < wanted);
+            let feeders: Vec<_> = outdated.map(|(feeder, ..)| feeder).take(FEEDERS_IN_A_QUESTION).collect();
+            if revisions().all(|(_, held, wanted)| held == wanted) {
+                return Ok(whole);
+            } else if feeders.is_empty() {
+                // Some are newer than the view.
+                sleep(VIEW_PAUSE).await;
+            } else if let RosterAnswer::Tables(tables) =
+                self.ask_roster(&view, RosterQuestion::Tables(feeders), &mut turn).await?
+            {
+                tables.into_iter().for_each(|(feeder, table)| whole.set_table(feeder, Some(table)));
+            }
+        }
+        Err(Failure::unavailable("the coordinators did not send the whole roster within a minute"))
+    }
+
+    /// `turn` is left at the coordinator that answered.
+    async fn ask_roster(
+        &self,
+        view: &View,
+        question: RosterQuestion,
+        turn: &mut usize,
+    ) -> Result<RosterAnswer, Failure> {
+        let (id, version, coordinators) =
+            (rand::random::<u64>() | 1, view.census.roster.version, view.coordinators());
+        let (mut call, message) =
+            (self.calls.open(id), Message::Member(MemberMessage::AskRoster { id, version, question }));
+        for _ in 0..2 * coordinators.len() {
+            let asked = call.ask(coordinators[*turn % coordinators.len()], &message, PATIENCE).await;
+            if let Some(Message::Member(MemberMessage::Roster { answer, .. })) = asked {
+                return Ok(answer);
+            }
+            *turn += 1;
+        }
+        Err(unanswered())
+    }
+}
+
+fn unanswered() -> Failure {
+    Failure::unavailable("no coordinator answers, and only they know which device has which seat")
+}

@@ -1,0 +1,89 @@
+//! The work that grows with the fleet. A real coordinator gives each kind a thread, so that no lease waits for any of
+//! it, and no failover for an enrolment.
+
+use std::sync::Arc;
+
+use nordlicht_core::map_update::MapId;
+use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::roster::RosterQuestion;
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Roster};
+
+use crate::history::Thresholds;
+use crate::maps::Maps;
+use crate::planner::{self, Planner};
+use crate::seats;
+use crate::state::{Command, State};
+
+pub enum Job {
+    Plan(planner::Input),
+    /// Keeps the map, so that later ones can be sent as changes to it.
+    KeepMap(Arc<State>),
+    SendMap {
+        to: NodeId,
+        held: Option<MapId>,
+    },
+    Answer {
+        to: NodeId,
+        id: u64,
+        question: RosterQuestion,
+        roster: Arc<Roster>,
+    },
+    DraftEnrolment(Arc<State>),
+    /// Freeing the rows of an enrolment takes time too.
+    Discard(Arc<State>),
+}
+
+impl Job {
+    pub const KINDS: [&str; 4] = ["planner", "maps", "roster", "enrolment"];
+
+    /// Its place in [`Self::KINDS`]. Jobs of different kinds share no state, and may run in any order.
+    pub fn kind(&self) -> usize {
+        match self {
+            Self::Plan(_) => 0,
+            Self::KeepMap(_) | Self::SendMap { .. } => 1,
+            Self::Answer { .. } => 2,
+            Self::DraftEnrolment(_) | Self::Discard(_) => 3,
+        }
+    }
+
+    pub fn has_new_state(&self) -> bool {
+        matches!(self, Self::Plan(planner::Input::State(_)) | Self::KeepMap(_) | Self::DraftEnrolment(_))
+    }
+}
+
+/// Where a [`crate::Coordinator`] has its jobs done. The results go to `out` and `proposals`, or later by another way.
+pub trait Background {
+    fn run(&mut self, now: Mono, job: Job, out: &mut Outbox, proposals: &mut Vec<Command>);
+}
+
+/// Does each job at once.
+pub struct Worker {
+    planner: Planner,
+    maps: Maps,
+}
+
+impl Worker {
+    pub fn new(thresholds: Thresholds) -> Self {
+        Self { planner: Planner::new(thresholds), maps: Maps::default() }
+    }
+}
+
+impl Background for Worker {
+    fn run(&mut self, now: Mono, job: Job, out: &mut Outbox, proposals: &mut Vec<Command>) {
+        match job {
+            Job::Plan(input) => self.planner.take(now, input, out, proposals),
+            Job::KeepMap(state) => state.cluster.iter().for_each(|cluster| self.maps.on_cluster(cluster)),
+            Job::SendMap { to, held } => {
+                if let Some(update) = self.maps.update(to, held) {
+                    out.send(to, Message::Member(MemberMessage::Map(Box::new(update))));
+                }
+            }
+            Job::Answer { to, id, question, roster } => {
+                let answer = seats::answer(&roster, question);
+                out.send(to, Message::Member(MemberMessage::Roster { id, answer }));
+            }
+            Job::DraftEnrolment(state) => state.draft_enrolment(),
+            Job::Discard(_) => {}
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Hears the gateways' reports, and on the leader turns them into changes of placement and of the catalogue.
+
+use std::sync::Arc;
+
+use nordlicht_core::message::member::Report;
+use nordlicht_core::message::sealed::SealedMessage;
+use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Outbox, Role};
+
+use crate::duties::Pace;
+use crate::history::{History, Thresholds};
+use crate::state::{Command, State};
+use crate::watch::Watch;
+
+pub enum Input {
+    /// Of a coordinator that has caught up.
+    State(Arc<State>),
+    Report(NodeId, Box<Report>),
+    Sealed(NodeId, Box<SealedMessage>),
+    Lead(Round),
+}
+
+/// What the leader knows from heartbeats.
+pub struct Round {
+    pub time: ClusterTime,
+    pub term: u64,
+    /// The nodes that a majority sees otherwise than its map, each with whether it is running.
+    pub changes: Vec<(NodeId, bool)>,
+    /// Those that have not been ready since they or this coordinator last started.
+    pub unheard: Vec<NodeId>,
+}
+
+pub struct Planner {
+    state: Arc<State>,
+    watch: Watch,
+    history: History,
+    pace: Pace,
+}
+
+impl Planner {
+    pub fn new(thresholds: Thresholds) -> Self {
+        Self {
+            state: Arc::default(),
+            watch: Watch::default(),
+            history: History::new(thresholds),
+            pace: Pace::default(),
+        }
+    }
+
+    pub fn take(&mut self, now: Mono, input: Input, out: &mut Outbox, proposals: &mut Vec<Command>) {
+        if let Input::State(state) = &input {
+            self.state = state.clone();
+        }
+        let Some(cluster) = &self.state.cluster else { return };
+        match input {
+            Input::State(_) => {
+                self.watch.on_cluster(now, cluster);
+                self.history.on_cluster(now, cluster);
+            }
+            Input::Report(from, report) => {
+                if let (Role::Gateway, Some(report)) = (from.role, report.gateway) {
+                    self.history.on_report(now, from.index, &report, cluster);
+                    self.watch.on_report(now, from, report, cluster);
+                }
+            }
+            Input::Sealed(from, message) => self.history.on_message(from, *message, cluster, out),
+            Input::Lead(Round { time, term, mut changes, unheard }) => {
+                // Opinions lag behind the map.
+                changes.retain(|(node, running)| {
+                    cluster
+                        .map
+                        .nodes
+                        .get(node)
+                        .is_some_and(|info| *running == (info.state == NodeState::Down))
+                });
+                if self.pace.allows(now, cluster.map.version)
+                    && let Some(plan) = self.watch.plan(now, time, cluster, changes, &unheard)
+                {
+                    self.pace.take(now, cluster.map.version);
+                    proposals.push(Command::Plan(plan));
+                }
+                proposals.extend(self.history.lead(now, time, term, cluster, out).map(Command::Catalogue));
+            }
+        }
+    }
+}
