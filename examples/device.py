@@ -405,7 +405,8 @@ class Device:
         self.clocks.keep_relays(relays)
 
     def change_seat(self) -> None:
-        may_leave = self.is_refused or all(reading.moved for reading in self.unacked.values())
+        oldest = next(iter(self.unacked.values()), None)
+        may_leave = self.seat is None or self.is_refused or (oldest is not None and oldest.moved)
         if self.welcomed_seat not in (None, self.seat) and may_leave:
             self.seat, self.headroom = self.welcomed_seat, None
             for reading in self.unacked.values():

@@ -108,6 +108,16 @@ class Vectors(unittest.TestCase):
         self.device.on_ack(3 * SECOND, b"\x20" + bytes(5) + (9_000_000_001).to_bytes(5, "little") + b"\1\0\0\0\4")
         self.assertEqual(sent_for(range(10, 12)), 2)
 
+    def test_it_takes_a_new_seat_once_its_oldest_reading_has_moved(self) -> None:
+        self.device.welcomed_seat = Seat(18, 1)
+        self.device.change_seat()
+        for window in range(3):
+            self.device.tick(SECOND + (48 + 200 * window) * MS)
+        for window, feeder in (1, 17), (0, 18):  # The last reading's answer is lost.
+            first = (9_000_000_000 + window).to_bytes(5, "little")
+            self.device.on_ack(2 * SECOND, b"\x25" + bytes(5) + first + b"\1\0\0\0\4")
+            self.assertEqual(self.device.seat and self.device.seat.feeder, feeder)
+
     def test_a_sample_that_contradicts_the_order_leaves_only_the_offset(self) -> None:
         self.device.receive(SECOND + 150 * MS, self.vectors["command"])
         for window, (mhz, order, mode) in enumerate([(50_060, -200, 0x04), (50_059, 100, 0x84), (50_300, -200, 0x04)]):
