@@ -56,19 +56,19 @@ fn delayed_messages_come_late_and_in_order() {
 
 #[test]
 fn the_trip_to_another_site_delays_both_lanes_and_outlasts_an_orderly_stop() {
-    let cluster = Cluster::new();
-    let (mut coordinator, gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
-    let trip_us = DELAY.as_micros() as u64;
-    cluster.order(&gateway, Faults { far: vec![Party::Node(COORDINATOR)], trip_us, ..Faults::default() });
-    for message in [urgent(1), bulk(1, 10)] {
-        let start = Instant::now();
-        gateway.send(COORDINATOR, &message);
-        assert_eq!(next(&mut coordinator), (GATEWAY, 1));
-        assert!(start.elapsed() >= DELAY);
-    }
-    gateway.send(COORDINATOR, &urgent(2));
-    drop(gateway);
-    assert_eq!(next(&mut coordinator), (GATEWAY, 2));
+    until(|| {
+        let cluster = Cluster::new();
+        let (mut coordinator, gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
+        let trip_us = DELAY.as_micros() as u64;
+        cluster.order(&gateway, Faults { far: vec![Party::Node(COORDINATOR)], trip_us, ..Faults::default() });
+        for message in [urgent(1), bulk(1, 10)] {
+            let start = Instant::now();
+            gateway.send(COORDINATOR, &message);
+            assert_eq!(next(&mut coordinator), (GATEWAY, 1));
+            assert!(start.elapsed() >= DELAY);
+        }
+        stops_promptly_after(gateway, &urgent(2)).then(|| assert_eq!(next(&mut coordinator), (GATEWAY, 2)))
+    });
 }
 
 #[test]
@@ -77,7 +77,6 @@ fn devices_are_cut_off_and_delayed() {
     let gateway = cluster.start(GATEWAY);
     let (socket, device) = (gateway.device_socket().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
     let (mut batch, address) = (RecvBatch::new(4), device.local_addr().unwrap());
-    device.set_read_timeout(Some(DEADLINE)).unwrap();
 
     cluster.order(&gateway, cut(Party::Devices, Direction::Both, None));
     device.send_to(b"lost", socket.local_addr()).unwrap();
@@ -94,6 +93,7 @@ fn devices_are_cut_off_and_delayed() {
     assert_eq!(batch.iter().collect::<Vec<_>>(), [(address, &b"up"[..])]);
     socket.send_to(address, b"down");
     let mut reply = [0; 9];
+    assert!(wait_readable(&[device.as_fd()], DEADLINE));
     let len = device.recv(&mut reply).unwrap();
     assert_eq!(&reply[..len], b"down");
     assert!(start.elapsed() >= 2 * DELAY);

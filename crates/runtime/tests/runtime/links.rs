@@ -112,12 +112,12 @@ fn a_restarted_node_speaks_and_hears_at_once() {
 
 #[test]
 fn the_last_message_of_a_stopping_node_leaves() {
-    let cluster = Cluster::new();
-    let (mut coordinator, mut gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
-    assert_linked(&mut gateway, &mut coordinator);
-    gateway.send(COORDINATOR, &bulk(9, 100));
-    drop(gateway);
-    assert_eq!(next(&mut coordinator), (GATEWAY, 9));
+    until(|| {
+        let cluster = Cluster::new();
+        let (mut coordinator, mut gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
+        assert_linked(&mut gateway, &mut coordinator);
+        stops_promptly_after(gateway, &bulk(9, 100)).then(|| assert_eq!(next(&mut coordinator), (GATEWAY, 9)))
+    });
 }
 
 fn assert_refused(stranger: &Node, node: &mut Node) {

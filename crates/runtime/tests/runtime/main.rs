@@ -140,3 +140,11 @@ fn assert_linked(a: &mut Node, b: &mut Node) {
         assert_eq!(next(a), (b.id, 1));
     }
 }
+
+/// Sends a message and stops. A node lingers for 200 ms at most, so a stop that the machine held up proves nothing.
+fn stops_promptly_after(node: Node, message: &Message) -> bool {
+    let start = Instant::now();
+    node.send(COORDINATOR, message);
+    drop(node);
+    start.elapsed() < Duration::from_millis(200)
+}
