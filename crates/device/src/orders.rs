@@ -1,6 +1,6 @@
 //! Which commands a device obeys, how far, and for how long. `docs/safety.md` has the argument.
 
-use nordlicht_wire::{Command, DRIFT_PARTS, FeederId, Fence, MAX_HOLD_MS, RegionId, Vote};
+use nordlicht_wire::{Command, FeederId, Fence, MAX_HOLD_MS, RegionId, Vote, drift};
 
 use crate::DeviceTime;
 use crate::clocks::Clocks;
@@ -128,7 +128,7 @@ impl Orders {
         self.clocks.learn(now, command, age_us);
         let mut order = Order {
             fence: head.fence,
-            hold_until: DeviceTime(now.0 + left_us - left_us / DRIFT_PARTS),
+            hold_until: DeviceTime(now.0 + drift::at_least(left_us)),
             response: head.response,
             frequency_mhz: head.frequency_mhz,
             activations: [command.order_for(feeder), command.overruled_order_for(feeder)],

@@ -3,7 +3,7 @@
 /// Safety assumes that every monotonic clock runs within this of the right rate.
 pub const MAX_PPM: u64 = 1000;
 /// Two such clocks part by less than one part in this many.
-pub const PARTS: u64 = 1_000_000 / (2 * MAX_PPM) - 1;
+const PARTS: u64 = 1_000_000 / (2 * MAX_PPM) - 1;
 
 /// How far another clock can gain or lose while this one advances by `span_us`.
 #[inline(always)]

@@ -20,7 +20,6 @@ mod uplink;
 mod vote;
 
 pub use command::{Anchor, Command, CommandHead, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
-pub use drift::PARTS as DRIFT_PARTS;
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use frame::{Frames, HEADER, Kind, Rejected, TAG, frames};
 pub use headroom::{Headroom, HeadroomReport, ScaledHeadroom};
