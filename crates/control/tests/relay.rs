@@ -37,7 +37,7 @@ fn reception(index: u16) -> Reception {
 }
 
 fn place(reception: &mut Reception, version: u64, relays: [u16; 2], meters: u32) {
-    let nodes = [Role::Gateway, Role::Relay, Role::Controller]
+    let nodes = [Role::Gateway, Role::Relay, Role::Controller, Role::Coordinator]
         .into_iter()
         .flat_map(|role| (0..3).map(move |n| role.node(n)));
     let info =
@@ -67,7 +67,7 @@ fn greet(
     reception.on_datagram(at(0), TIME, (address(port), Duration::ZERO, &hello), |frame| {
         welcome = Welcome::open(frame, &key).ok()
     });
-    let seat = (device < 6000).then_some(Seat { feeder: 0, index: device });
+    let seat = (device != 6000).then_some(Seat { feeder: 0, index: device });
     reception.on_found(at(0), TIME, (device, seat), |_, frame| welcome = Welcome::open(frame, &key).ok());
     welcome
 }
@@ -93,6 +93,39 @@ fn only_a_rising_hello_is_answered_and_it_moves_only_its_own_device() {
     assert_eq!(ports, [100, 1999]);
     assert_eq!(listeners(&mut relay, 99_000).len(), 2);
     assert!(listeners(&mut relay, 101_000).is_empty());
+}
+
+#[test]
+fn coordinators_are_asked_in_turn_about_a_first_hello_and_not_about_the_next() {
+    let (mut relay, key) = (reception(0), KEY.device_key(5));
+    let hello = |counter, key: &nordlicht_wire::Key| {
+        Hello { device: 5, boot: 1, counter, version: VERSION, bundled: false, round_trip_ms: 0, key_list: 0 }
+            .seal(key)
+    };
+    let asked = |relay: &mut Reception, ms| {
+        let mut out = Outbox::default();
+        relay.tick(at(ms), TIME, &mut out);
+        out.0
+            .iter()
+            .filter(|(to, _)| to.role == Role::Coordinator)
+            .map(|(to, _)| to.index)
+            .collect::<Vec<_>>()
+    };
+    relay.on_datagram(at(0), TIME, (address(6), Duration::ZERO, &hello(2, &KEY.device_key(6))), |_| panic!());
+    assert!(asked(&mut relay, 0).is_empty(), "it is forged");
+    relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello(2, &key)), |_| panic!());
+    assert_eq!([0, 50, 110].map(|ms| asked(&mut relay, ms)), [vec![0], vec![], vec![1]]);
+
+    let mut told = Vec::new();
+    for _ in 0..2 {
+        relay.on_found(at(120), TIME, (5, Some(Seat { feeder: 0, index: 5 })), |to, frame| {
+            told.push((to.port(), Welcome::open(frame, &key).unwrap().cluster_time_us))
+        });
+    }
+    assert_eq!(told, [(9, TIME.0 - 60_000)]);
+    let mut welcomes = 0;
+    relay.on_datagram(at(200), TIME, (address(9), Duration::ZERO, &hello(4, &key)), |_| welcomes += 1);
+    assert_eq!((welcomes, asked(&mut relay, 400)), (1, vec![]));
 }
 
 #[test]
@@ -142,10 +175,11 @@ fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
 fn passed_on(relay: &mut Reception) -> Vec<(Seat, u8)> {
     let mut out = Outbox::default();
     relay.tick(at(0), TIME, &mut out);
-    let digests = out.0.iter().filter(|(to, _)| to.index == 0).map(|(_, message)| match message {
-        Message::Control(ControlMessage::Digest(digest)) => digest,
-        _ => panic!("not a digest"),
-    });
+    let digests =
+        out.0.iter().filter(|(to, _)| *to == Role::Controller.node(0)).map(|(_, message)| match message {
+            Message::Control(ControlMessage::Digest(digest)) => digest,
+            _ => panic!("not a digest"),
+        });
     digests.flat_map(|digest| digest.votes()).map(|vote| (vote.seat, vote.rank)).collect()
 }
 
@@ -154,7 +188,11 @@ fn a_genuine_vote_is_passed_on_once_with_the_rank_that_its_meter_was_told() {
     let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
     place(&mut relay, 1, [0, 1], 200_000);
     let mut ranked = Vec::new();
-    for seat in (0..10_000).map(|index| Seat { feeder: 0, index }).filter(|it| phase_ms(*it) < 100) {
+    for seat in (0..10_001)
+        .map(|index| Seat { feeder: 0, index })
+        .filter(|it| it.index != 6000)
+        .filter(|it| phase_ms(*it) < 100)
+    {
         let rank = greet(&mut relay, seat.index, 1, 100, 0).unwrap().place.unwrap().rank;
         ranked.extend((rank < u8::MAX).then_some((seat, rank)));
         let vote =
@@ -179,6 +217,7 @@ fn old_firmware_is_welcomed_and_counted_until_it_is_replaced() {
             Hello { device: 5, boot, counter: 2, version, bundled: false, round_trip_ms: 0, key_list: 0 };
         let (mut report, mut welcomes) = (Default::default(), 0);
         relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello.seal(&key)), |_| welcomes += 1);
+        relay.on_found(at(0), TIME, (5, Some(Seat { feeder: 0, index: 5 })), |_, _| welcomes += 1);
         relay.add_counters(&mut report);
         (welcomes, report.gauges["devices_with_old_firmware"])
     });

@@ -41,6 +41,7 @@ pub struct Driver {
     coordinator: Coordinator<Threads>,
     leadership: Leadership,
     grants: u64,
+    enrolments_waiting: usize,
     out: Outbox,
 }
 
@@ -80,7 +81,15 @@ impl Driver {
         };
         let threads = Threads::start(&node, setup.thresholds, replica.proposer())?;
         let coordinator = Coordinator::with(node.now(), threads, setup);
-        Ok(Self { node, replica, coordinator, leadership: (0, None), grants: 0, out: Outbox::default() })
+        Ok(Self {
+            node,
+            replica,
+            coordinator,
+            leadership: (0, None),
+            grants: 0,
+            enrolments_waiting: 0,
+            out: Outbox::default(),
+        })
     }
 
     /// Until the node is stopped, or its log turns out to be a stranger's.
@@ -151,6 +160,7 @@ impl Driver {
         self.coordinator.on_leader(term, leader);
         if let Some(state) = state {
             state.cluster.iter().for_each(|cluster| self.node.set_peers(&cluster.map));
+            self.enrolments_waiting = state.enrolments_waiting();
             let before = self.coordinator.cluster().cloned();
             self.coordinator.on_state(self.node.now(), state, &mut self.out);
             before
@@ -194,6 +204,7 @@ impl Driver {
             ("raft_leader", u64::from(leader == Some(self.node.id.index))),
             ("raft_term", term),
             ("cluster_time_tentative", self.coordinator.is_tentative(self.node.now()).into()),
+            ("coordinator_enrolments_waiting", self.enrolments_waiting as u64),
             ("coordinator_map_version", cluster.map.version),
         ];
         let mut report = Report {

@@ -92,6 +92,9 @@ impl Author {
             bundled: self.chance(0.75),
             liars: self.chance(0.25),
         };
+        if devices <= 1_000_000 && Self::new(Draws::new(seed, "ids")).chance(0.5) {
+            self.line("ids = \"scattered\"");
+        }
         if !self.shape.bundled {
             self.line("access = \"direct\"");
         }

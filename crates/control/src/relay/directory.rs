@@ -1,84 +1,32 @@
-//! From a device to its seat, for the feeders whose tables a relay holds.
+//! The seats of the devices that have greeted, on the feeders whose tables the relay holds.
 //!
-//! It follows the roster a few thousand seats at a time, so that no vote waits for a large enrolment.
-
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
-use std::sync::Arc;
+//! A coordinator is asked about a device's first hello. So memory goes with the devices that come, and an enrolment
+//! makes no work here.
 
 use nordlicht_core::Roster;
-use nordlicht_core::roster::SeatTable;
-use nordlicht_wire::{DeviceId, FeederId, Seat, SeatId};
+use nordlicht_wire::{DeviceId, Seat};
 use rustc_hash::FxHashMap;
 
-/// About a quarter of a millisecond.
-const SEATS_IN_A_STEP: u32 = 4096;
-/// So many hash tables, since each stops to grow.
-const SHARD_BITS: u32 = 7;
-
-struct Change {
-    feeder: FeederId,
-    table: Arc<SeatTable>,
-    seats: Range<SeatId>,
-    adds: bool,
-}
+/// So many hash tables, since votes wait while one grows or is swept.
+const SHARD_BITS: u32 = 8;
 
 pub struct Directory {
     shards: Vec<FxHashMap<DeviceId, Seat>>,
-    /// What the shards have, once the changes are made.
-    tables: BTreeMap<FeederId, Arc<SeatTable>>,
-    changes: VecDeque<Change>,
+    /// How many may have seats of feeders that have gone.
+    unswept: usize,
+    last_swept: usize,
 }
 
 impl Default for Directory {
     fn default() -> Self {
-        Self {
-            shards: vec![FxHashMap::default(); 1 << SHARD_BITS],
-            tables: BTreeMap::new(),
-            changes: VecDeque::new(),
-        }
+        Self { shards: vec![FxHashMap::default(); 1 << SHARD_BITS], unswept: 0, last_swept: 0 }
     }
 }
 
 impl Directory {
-    pub fn follow(&mut self, roster: &Roster) {
-        let gone = self.tables.extract_if(.., |feeder, _| roster.table(*feeder).is_none());
-        let removal = |(feeder, table): (_, Arc<SeatTable>)| Change {
-            feeder,
-            seats: 0..table.seats(),
-            table,
-            adds: false,
-        };
-        self.changes.extend(gone.map(removal));
-        for (feeder, roll) in (0..=FeederId::MAX).zip(roster.feeders()) {
-            let Some(table) = roll.table() else { continue };
-            let seats = self.tables.insert(feeder, table.clone()).map_or(0, |old| old.seats())..table.seats();
-            if !seats.is_empty() {
-                self.changes.push_back(Change { feeder, table: table.clone(), seats, adds: true });
-            }
-        }
-    }
-
-    /// Makes some of the changes that wait.
-    pub fn step(&mut self) {
-        let mut room = SEATS_IN_A_STEP;
-        while let Some(Change { feeder, table, seats, adds }) = self.changes.front_mut() {
-            for index in seats {
-                let (seat, Some(device)) = (Seat { feeder: *feeder, index }, table.device(index)) else {
-                    continue;
-                };
-                let shard = &mut self.shards[shard_of(device)];
-                if *adds && table.holder(index).is_some() {
-                    shard.insert(device, seat);
-                } else if shard.get(&device) == Some(&seat) {
-                    shard.remove(&device);
-                }
-                room -= 1;
-                if room == 0 {
-                    return;
-                }
-            }
-            self.changes.pop_front();
+    pub fn note(&mut self, device: DeviceId, seat: Seat, roster: &Roster) {
+        if roster.table(seat.feeder).is_some() {
+            self.shards[shard_of(device)].insert(device, seat);
         }
     }
 
@@ -86,6 +34,18 @@ impl Directory {
     pub fn seat(&self, device: DeviceId, roster: &Roster) -> Option<Seat> {
         let seat = *self.shards[shard_of(device)].get(&device)?;
         (roster.table(seat.feeder)?.holder(seat.index) == Some(device)).then_some(seat)
+    }
+
+    pub fn on_new_roster(&mut self) {
+        self.unswept = self.shards.len();
+    }
+
+    /// Forgets some of the seats whose tables have gone.
+    pub fn sweep(&mut self, roster: &Roster) {
+        if self.unswept > 0 {
+            (self.unswept, self.last_swept) = (self.unswept - 1, (self.last_swept + 1) % self.shards.len());
+            self.shards[self.last_swept].retain(|_, seat| roster.table(seat.feeder).is_some());
+        }
     }
 }
 
@@ -95,24 +55,24 @@ fn shard_of(device: DeviceId) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use nordlicht_wire::Window;
+
     use super::*;
 
     #[test]
-    fn it_follows_the_tables_in_steps_and_frees_what_has_gone() {
+    fn it_knows_no_seat_that_has_ended_and_frees_those_of_feeders_that_have_gone() {
         let (mut roster, mut directory) = (Roster::numbered(&[6000, 10], 1), Directory::default());
-        let found =
-            |it: &Directory, roster: &Roster| (0..7000).filter_map(|device| it.seat(device, roster)).count();
-        directory.follow(&roster);
-        directory.step();
-        assert_eq!(found(&directory, &roster), SEATS_IN_A_STEP as usize);
-        directory.step();
-        assert_eq!(found(&directory, &roster), 6010);
-
+        (0..6010).for_each(|device| directory.note(device, roster.seat(device).unwrap(), &roster));
+        let table = roster.table(1).unwrap();
+        roster.set_table(1, Some(Arc::new(table.changed(table.ids_with(&[]), &[(4, true)], Window(9)))));
         roster.set_table(0, None);
-        directory.follow(&roster);
-        assert_eq!(directory.seat(6003, &roster), Some(Seat { feeder: 1, index: 3 }));
-        assert_eq!(found(&directory, &roster), 10);
-        (0..2).for_each(|_| directory.step());
+        let seats = [5, 6003, 6004].map(|device| directory.seat(device, &roster));
+        assert_eq!(seats, [None, Some(Seat { feeder: 1, index: 3 }), None]);
+
+        directory.on_new_roster();
+        (0..1 << SHARD_BITS).for_each(|_| directory.sweep(&roster));
         assert_eq!(directory.shards.iter().map(|shard| shard.len()).sum::<usize>(), 10);
     }
 }

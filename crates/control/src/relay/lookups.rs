@@ -1,4 +1,4 @@
-//! Hellos of devices on other relays' feeders, which wait while a coordinator is asked for their seats.
+//! Hellos of devices that the relay doesn't know, which wait while a coordinator is asked for their seats.
 
 use std::time::Duration;
 

@@ -161,8 +161,7 @@ impl Reception {
             return;
         }
         if !Arc::ptr_eq(&self.roster, roster) {
-            self.directory.follow(roster);
-            self.directory.step();
+            self.directory.on_new_roster();
         }
         (self.map, self.roster) = (Some(Arc::clone(map)), Arc::clone(roster));
         let sizes = region_sizes(roster);
@@ -230,6 +229,7 @@ impl Reception {
         if let Some((arrived, (hello, from))) = self.lookups.take(device) {
             // The device takes the time for that in the middle of its round trip.
             let time = ClusterTime(time.0.saturating_sub(now.since(arrived).as_micros() as u64 / 2));
+            seat.into_iter().for_each(|seat| self.directory.note(device, seat, &self.roster));
             let key_and_lot = self.key.key_and_lot(device);
             self.welcome(now, time, (hello, from), key_and_lot, seat, &mut |frame| reply(from, frame));
         }
@@ -238,7 +238,7 @@ impl Reception {
     /// Sends the digest that is due. Call it after each batch of datagrams.
     pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
-        self.directory.step();
+        self.directory.sweep(&self.roster);
         self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
         self.digest_due = now + self.digester.due_in(time);
     }

@@ -47,6 +47,10 @@ impl State {
         self.cluster.iter().for_each(|cluster| _ = self.draft(cluster));
     }
 
+    pub fn enrolments_waiting(&self) -> usize {
+        self.enrolments.len()
+    }
+
     pub fn staged_rows(&self) -> usize {
         self.uploads.rows()
     }
@@ -117,6 +121,10 @@ pub fn enrol(
             map.settings
                 .regions
                 .resize(draft.regions, RegionSettings { manual: None, dispatch: None, ..first });
+        }
+        if state.upgraded && old.feeders().iter().all(|roll| roll.seats() == 0) {
+            // Their sizes were not known, and nothing has to be copied yet.
+            map.placements.clear();
         }
         placement::place_new_feeders(map, &cluster.roster);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nordlicht_coordinator::state::Command;
 use nordlicht_core::message::admin::{Order, Proviso, Refusal, Reply, Row};
-use nordlicht_core::{ClusterTime, Mono, NodeId, Placement, Role};
+use nordlicht_core::{ClusterTime, Mono, NodeId, Placement, Role, Roster};
 use nordlicht_wire::Seat;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -138,6 +138,20 @@ fn new_feeders_and_regions_are_placed_and_reach_the_nodes() {
     assert_members_follow(&world);
     assert_eq!(world.roster().seat(u32::MAX), Some(Seat { feeder: 3, index: 0 }));
     assert!(map.gateway_addresses(4).is_some_and(|pair| pair[0] != pair[1]));
+}
+
+#[test]
+fn the_first_enrolment_places_the_feeders_by_their_sizes() {
+    let mut empty = founding(4, 3, 1, 2);
+    Arc::make_mut(&mut empty).roster = Roster::numbered(&[0; 40], 2);
+    let mut world = World::start(empty);
+    let feeder = |device: u32| (device.trailing_zeros() * 4 + device / 64 % 4) as u16 % 40;
+    let rows: Vec<_> =
+        (1..4000).map(|device| Row::Enrol { device, feeder: feeder(device), region: None }).collect();
+    enrol(&mut world, &rows).unwrap();
+    let placed = world.map().placements.clone();
+    world.run(30_000);
+    assert_eq!(world.map().placements, placed);
 }
 
 #[test]

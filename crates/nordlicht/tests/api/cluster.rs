@@ -66,7 +66,7 @@ impl Cluster {
     }
 
     /// `line` gives the subcommand, which runs in the folder.
-    fn of(line: impl FnOnce(&Path) -> String) -> Self {
+    pub fn of(line: impl FnOnce(&Path) -> String) -> Self {
         let (permit, folder) = (permit(), TempDir::new().unwrap());
         let (mut up, line) = (nordlicht(), line(folder.path()));
         let up =

@@ -8,6 +8,7 @@ mod common;
 mod copies;
 mod crowds;
 mod devices;
+mod large_enrolment;
 mod orders;
 mod power;
 mod windows;
