@@ -24,8 +24,6 @@ use crate::watch::Liveness;
 
 /// How often [`Coordinator::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(20);
-/// How often the leader's planner is called while nothing happens.
-const ROUND: Duration = Duration::from_millis(50);
 const OVERVIEW_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Setup {
@@ -77,7 +75,6 @@ pub struct Coordinator<B = Worker> {
     adoption_pace: Pace,
     voters_pace: Pace,
     enrolment_pace: Pace,
-    next_round: Mono,
     next_gossip: Mono,
     overview: (Mono, Overview),
 }
@@ -122,7 +119,6 @@ impl<B: Background> Coordinator<B> {
             adoption_pace: Pace::default(),
             voters_pace: Pace::default(),
             enrolment_pace: Pace::default(),
-            next_round: now,
             next_gossip: now,
             overview: (now, Overview::default()),
         }
@@ -149,7 +145,7 @@ impl<B: Background> Coordinator<B> {
             self.run(now, Job::Discard(old), out);
         }
         if let Some(cluster) = state.cluster.as_ref().filter(|_| self.floor.is_some()) {
-            (self.founding, self.next_round) = (None, now);
+            self.founding = None;
             self.run(now, Job::Plan(Input::State(state.clone())), out);
             let map_version = cluster.map.version;
             let others = cluster.map.nodes.keys().filter(|node| node.role != Role::Coordinator);
@@ -477,12 +473,9 @@ impl<B: Background> Coordinator<B> {
             self.proposals.push(Command::Enrol { id, at: time });
         }
         let changes = agreed_changes(now, self.me.index, &self.peers, voters);
-        if !changes.is_empty() || now >= self.next_round {
-            self.next_round = now + ROUND;
-            let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));
-            let round = Round { time, term: self.term, changes, unheard: unheard.copied().collect() };
-            self.run(now, Job::Plan(Input::Lead(round)), out);
-        }
+        let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));
+        let round = Round { time, term: self.term, changes, unheard: unheard.copied().collect() };
+        self.run(now, Job::Plan(Input::Lead(round)), out);
     }
 
     fn run(&mut self, now: Mono, job: Job, out: &mut Outbox) {
