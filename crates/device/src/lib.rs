@@ -17,9 +17,11 @@ mod greeter;
 mod host;
 mod orders;
 mod schedule;
+mod time;
 
 pub use backlog::{Backlog, Held};
 pub use command_keys::CommandKeys;
 pub use device::{Contacts, Device, Provision};
-pub use host::{DeviceTime, Event, Host, Path};
+pub use host::{Event, Host, Path};
 pub use orders::{Ignored, Order};
+pub use time::DeviceTime;

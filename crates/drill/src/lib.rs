@@ -5,6 +5,7 @@ extern crate nordlicht_runtime;
 
 pub mod cli;
 mod hosts;
+mod options;
 mod play;
 mod rig;
 mod up;

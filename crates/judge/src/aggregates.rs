@@ -27,7 +27,7 @@ impl Scope {
     fn name(self, window: u64) -> String {
         match self {
             Self::Region(region) => format!("region {region}, window {window}"),
-            Self::Feeder(feeder) => crate::storage::place(feeder, window),
+            Self::Feeder(feeder) => crate::findings::place(feeder, window),
         }
     }
 }

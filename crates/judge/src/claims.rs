@@ -7,6 +7,7 @@ use nordlicht_record::{Micros, Outcome, Record, SECOND};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS};
 use rustc_hash::FxHashMap;
 
+use crate::evidence::{Evidence, Held};
 use crate::findings::{Findings, Kind, clock};
 use crate::health::Health;
 use crate::spans::{DAWN, NEVER, Spans};
@@ -14,22 +15,6 @@ use crate::windows::WINDOW;
 
 /// How long a death may take to show.
 const NOTICE: Micros = SECOND;
-
-/// Some acked readings that have the same holders.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub struct Held {
-    pub feeders: Vec<FeederId>,
-    /// Each gateway that may have held them on its disk: from when, and until when.
-    pub holders: Vec<(u16, Micros, Micros)>,
-    pub acked: Micros,
-}
-
-/// What the disks showed after the run.
-pub struct Evidence {
-    pub held: Vec<Held>,
-    /// The feeders of which some acked reading was on no disk that could be read.
-    pub incomplete: BTreeSet<FeederId>,
-}
 
 /// By feeder: when some acked reading had fewer than two copies on running gateways, and since when one had none.
 #[derive(Default)]

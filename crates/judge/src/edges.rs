@@ -3,16 +3,15 @@
 use std::collections::BTreeMap;
 
 use nordlicht_record::devices::{Answer, Response, Trip};
-use nordlicht_record::{MILLISECOND, Micros, Record};
+use nordlicht_record::{Micros, Record};
 use nordlicht_wire::{FeederId, RegionId};
 
 use crate::health::Health;
 use crate::leases::{Leases, TAKEOVER};
 use crate::percentile::Times;
+use crate::report::DEADLINE;
 use crate::spans::NEVER;
 use crate::{Edge, Figure};
-
-pub const DEADLINE: Micros = 100 * MILLISECOND;
 
 /// An edge that was left out, in some or all of its regions.
 #[derive(Clone, Debug, PartialEq, Eq)]

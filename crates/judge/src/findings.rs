@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_record::Micros;
+use nordlicht_wire::FeederId;
 
 use crate::Violations;
 
@@ -116,4 +117,15 @@ impl Findings {
 /// A time as evidence shows it.
 pub(crate) fn clock(at: Micros) -> String {
     format!("{:.3} s", at as f64 / 1e6)
+}
+
+pub fn place(feeder: FeederId, window: u64) -> String {
+    format!("feeder {feeder}, window {window}")
+}
+
+pub fn grouped(number: u64) -> String {
+    match number {
+        0..1000 => number.to_string(),
+        _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
+    }
 }

@@ -6,11 +6,11 @@ use nordlicht_record::{Law, MILLISECOND, Micros, Record, SECOND};
 use nordlicht_wire::RegionId;
 use rayon::prelude::*;
 
-use crate::edges::DEADLINE;
 use crate::frequency::TrueFrequency;
 use crate::health::Health;
 use crate::leases::{Leases, TAKEOVER};
 use crate::percentile::Times;
+use crate::report::DEADLINE;
 use crate::spans::Spans;
 use crate::tracking::{STEP, followers};
 

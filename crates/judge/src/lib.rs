@@ -7,6 +7,7 @@ mod claims;
 pub mod cli;
 mod complete;
 mod edges;
+mod evidence;
 mod findings;
 mod frequency;
 mod health;

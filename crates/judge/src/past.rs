@@ -7,7 +7,7 @@ use nordlicht_record::past::{PastFile, PastMinute, SealedCopy};
 use nordlicht_record::{Micros, Record};
 use rustc_hash::FxHashMap;
 
-use crate::claims::{Evidence, Held};
+use crate::evidence::{Evidence, Held};
 use crate::findings::{Findings, Kind};
 use crate::health::{Health, gateways_gone};
 use crate::spans::{DAWN, NEVER};

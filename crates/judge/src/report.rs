@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use nordlicht_record::Micros;
+use nordlicht_record::{MILLISECOND, Micros};
 use serde::{Serialize, Serializer};
 
 /// A number that may be infinite, which is written `"inf"`.
@@ -90,7 +90,7 @@ pub struct Edge {
 
 impl Edge {
     pub fn is_late(&self) -> bool {
-        self.p99_ms > Figure::ms(crate::edges::DEADLINE)
+        self.p99_ms > Figure::ms(DEADLINE)
     }
 }
 
@@ -113,3 +113,5 @@ pub struct Grid {
     pub min_hz: f64,
     pub max_hz: f64,
 }
+
+pub const DEADLINE: Micros = 100 * MILLISECOND;

@@ -8,8 +8,8 @@ use nordlicht_record::{Entry, Fault, Micros, Outcome, Record, SECOND, Tally};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Interval, SeatId, State, Values};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::claims::Evidence;
-use crate::findings::{Findings, Kind, clock};
+use crate::evidence::Evidence;
+use crate::findings::{Findings, Kind, clock, place};
 use crate::health::{Health, Node, Role, gateways_gone};
 use crate::past::Past;
 use crate::spans::DAWN;
@@ -271,10 +271,6 @@ fn entry(reading: &Listed) -> Entry {
             state: State(reading.state),
         },
     }
-}
-
-pub fn place(feeder: FeederId, window: u64) -> String {
-    format!("feeder {feeder}, window {window}")
 }
 
 fn describe(reading: &Listed) -> String {

@@ -2,9 +2,7 @@
 
 use std::fmt::{self, Display};
 
-use nordlicht_record::Run;
-
-use crate::findings::clock;
+use crate::findings::{clock, grouped};
 use crate::{Edge, Figure, Report, Verdict};
 
 pub const EDGE_COLUMNS: [&str; 10] = [
@@ -19,11 +17,6 @@ pub const EDGE_COLUMNS: [&str; 10] = [
     "worst region",
     "worst feeder",
 ];
-
-pub fn title(run: &Run) -> String {
-    let devices = run.feeders.iter().map(|feeder| u64::from(feeder.devices)).sum();
-    format!("{}: {} devices for {} s, seed {}", run.name, grouped(devices), run.duration_s, run.seed)
-}
 
 impl Verdict {
     pub(crate) fn outcome(&self) -> &'static str {
@@ -200,11 +193,4 @@ fn listed(parts: impl IntoIterator<Item = Option<String>>) -> String {
 /// Rounded down, so that nearly all never reads as all.
 fn percent(share: f64) -> String {
     format!("{:.2}%", (share * 1e4).floor() / 100.0)
-}
-
-pub fn grouped(number: u64) -> String {
-    match number {
-        0..1000 => number.to_string(),
-        _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
-    }
 }

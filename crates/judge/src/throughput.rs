@@ -5,11 +5,10 @@ use std::collections::BTreeMap;
 use nordlicht_record::devices::{Summary, Wait};
 use nordlicht_record::{Micros, Record, SECOND};
 
-use crate::findings::{Findings, Kind};
+use crate::findings::{Findings, Kind, place};
 use crate::health::Health;
 use crate::percentile::Times;
 use crate::spans::Spans;
-use crate::storage::place;
 use crate::windows::{Account, Windows};
 use crate::{Figure, Readings};
 

@@ -1,22 +1,20 @@
 //! Runs every check, and puts the results together.
 
 use nordlicht_record::devices::Wait;
-use nordlicht_record::{MILLISECOND, Micros, Record};
+use nordlicht_record::{MILLISECOND, Micros, Record, Run};
 
 use crate::aggregates::{Aggregates, Coverage};
-use crate::edges::{DEADLINE, Unscored};
-use crate::findings::{Findings, Kind};
+use crate::edges::{self, Unscored};
+use crate::findings::{Findings, Kind, grouped};
 use crate::frequency::TrueFrequency;
 use crate::health::Health;
 use crate::leases::Leases;
 use crate::past::Past;
+use crate::report::DEADLINE;
 use crate::spans::Spans;
-use crate::tracking::Following;
+use crate::tracking::{self, Following};
 use crate::windows::Windows;
-use crate::{
-    Figure, Grid, Report, claims, complete, edges, holds, lag, limits, storage, throughput, tracking,
-    wrong_way,
-};
+use crate::{Figure, Grid, Report, claims, complete, holds, lag, limits, storage, throughput, wrong_way};
 
 const VOID_ABOVE: Micros = 5 * MILLISECOND;
 /// How many equal stretches the charts divide the scenario into.
@@ -125,7 +123,7 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     Ok(Verdict {
         report,
         findings,
-        title: crate::summary::title(run),
+        title: title(run),
         unscored,
         short: health.short,
         clock_error,
@@ -150,4 +148,9 @@ fn check_run(record: &Record, findings: &mut Findings) {
             findings.add(Kind::FailedFaults, 1, fault.at_us, || format!("{}: {cause}", fault.action));
         }
     }
+}
+
+pub fn title(run: &Run) -> String {
+    let devices = run.feeders.iter().map(|feeder| u64::from(feeder.devices)).sum();
+    format!("{}: {} devices for {} s, seed {}", run.name, grouped(devices), run.duration_s, run.seed)
 }

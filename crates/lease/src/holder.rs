@@ -7,7 +7,7 @@ use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, NodeState, Outbox, Role};
 use nordlicht_wire::RegionId;
 
-use crate::tenure::Tenure;
+use crate::tenure::{Lease, Tenure};
 use crate::{Contact, RENEW, RoundTrips, TERM};
 
 /// With a longer one, commands begin to lack the time to reach slow devices.
@@ -23,13 +23,6 @@ const CALM: Duration = Duration::from_millis(50);
 const MOST_POSTPONED: Duration = Duration::from_secs(4);
 /// A controller gets back a region that it has handed over only if nobody else can take it. It tries again after this.
 const HAND_OVER_AGAIN: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Lease {
-    pub epoch: u64,
-    /// No successor is granted before the holder's clock reads this.
-    pub until: Mono,
-}
 
 /// An attempt to let leases run out while no command needs them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 pub use contact::{Contact, RoundTrips};
 pub use grantor::{Grant, Grantor, Terms};
-pub use holder::{Holder, Lease};
+pub use holder::Holder;
 use nordlicht_wire::drift;
+pub use tenure::Lease;
 
 /// How long a promise stands, on the coordinator's clock, from the latest moment at which its request can have been
 /// sent. It sets the time that a takeover needs.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::lease::{Answer, Ask, Voters};
 
-use crate::{Lease, STAMP_LIFE, TERM};
+use crate::{STAMP_LIFE, TERM};
 
 /// A claim is repeated only for this long, so all its promises are made within one term, and overlap.
 const CLAIM_REPEATS: Duration = TERM.saturating_sub(STAMP_LIFE).saturating_sub(Duration::from_millis(5));
@@ -133,4 +133,11 @@ impl Tenure {
         self.phase = Phase::Claiming { epoch: self.last_claimed, since: now };
         true
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Lease {
+    pub epoch: u64,
+    /// No successor is granted before the holder's clock reads this.
+    pub until: Mono,
 }

@@ -8,6 +8,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
+use nordlicht_core::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -76,4 +77,10 @@ pub mod node_id {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<NodeId, D::Error> {
         String::deserialize(deserializer)?.parse().map_err(serde::de::Error::custom)
     }
+}
+
+pub const OWNER_PREFIX: &str = "owner.";
+
+pub fn owner_file(cluster: &str, node: NodeId) -> String {
+    format!("{OWNER_PREFIX}{cluster}.{}-{}", node.role.name(), node.index)
 }

@@ -9,18 +9,14 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use anyhow::{Result, bail, ensure};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::message::member::MemberMessage;
-use nordlicht_core::{ClusterTime, Message, NodeId, Role};
+use nordlicht_core::{ClusterTime, Message, Role};
 
+use crate::files::{OWNER_PREFIX, owner_file};
 use crate::link::{Links, Receiver};
 use crate::{NodeConfig, RealDisk};
 
-const PREFIX: &str = "owner.";
 const ASK_EVERY: Duration = Duration::from_millis(50);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
-
-pub fn owner_file(cluster: &str, node: NodeId) -> String {
-    format!("{PREFIX}{cluster}.{}-{}", node.role.name(), node.index)
-}
 
 pub enum Found {
     /// Named as this node's, or without data.
@@ -33,7 +29,8 @@ pub enum Found {
 pub fn inspect(disk: &RealDisk, config: &NodeConfig) -> Result<Found> {
     let (cluster, names) = (config.secrets.cluster(), disk.list()?);
     let (own, me) = (owner_file(&cluster, config.id), config.id);
-    if let Some(other) = names.iter().filter(|name| **name != own).find_map(|name| name.strip_prefix(PREFIX))
+    if let Some(other) =
+        names.iter().filter(|name| **name != own).find_map(|name| name.strip_prefix(OWNER_PREFIX))
     {
         let (their_cluster, node) = other.split_once('.').unwrap_or((other, "a node"));
         let node = node.replace('-', ":");

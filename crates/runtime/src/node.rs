@@ -50,7 +50,7 @@ impl Node {
         let id = config.id;
         let real = RealDisk::open(&config.data)?;
         let found = folder::inspect(&real, config)?;
-        let real = real.owned_by(folder::owner_file(&config.secrets.cluster(), id));
+        let real = real.owned_by(crate::owner_file(&config.secrets.cluster(), id));
         let drill = config.drill.as_ref().map(|drill| Drill::start(id, &drill.dir)).transpose()?;
         let (links, thread) = Links::start(config, drill.clone())?;
         let mut receiver = Receiver::new(links.clone());

@@ -124,7 +124,11 @@ impl Fleet {
     /// The id by which the servers know device number `device`.
     pub fn id(&self, device: u32) -> DeviceId {
         let seat = self.seat(device);
-        FeederIds::of(self, seat.feeder).id(seat.index)
+        self.ids_on(seat.feeder).id(seat.index)
+    }
+
+    pub fn ids_on(&self, feeder: FeederId) -> FeederIds {
+        FeederIds::new(self.ids, self.seed, (feeder, self.feeders.len() as u16), self.devices_on(feeder))
     }
 
     pub fn meter(&self, device: DeviceId) -> Meter {

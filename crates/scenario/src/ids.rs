@@ -1,9 +1,11 @@
 //! The ids by which the servers know a fleet's devices. A scenario itself numbers them from 0.
 
+use std::ops::Range;
+
 use nordlicht_wire::{DeviceId, FeederId, SeatId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Draws, Fleet};
+use crate::Draws;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,11 +36,9 @@ impl FeederIds {
         u32::MAX / u32::from(feeders)
     }
 
-    pub fn of(fleet: &Fleet, feeder: FeederId) -> Self {
-        let (numbers, feeders) = (fleet.devices_on(feeder), fleet.feeders.len() as u16);
-        let (draws, blocks_each) =
-            (Draws::new(fleet.seed, "id"), Self::blocks(feeders) / numbers.len() as u32);
-        Self { ids: fleet.ids, draws, feeder, feeders, first_number: numbers.start, blocks_each }
+    pub(crate) fn new(ids: Ids, seed: u64, (feeder, feeders): (FeederId, u16), numbers: Range<u32>) -> Self {
+        let (draws, blocks_each) = (Draws::new(seed, "id"), Self::blocks(feeders) / numbers.len() as u32);
+        Self { ids, draws, feeder, feeders, first_number: numbers.start, blocks_each }
     }
 
     pub fn id(&self, seat: SeatId) -> DeviceId {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use nordlicht_scenario::{Action, DeviceSet, FeederIds, Link, Scenario};
+use nordlicht_scenario::{Action, DeviceSet, Link, Scenario};
 use nordlicht_wire::Class;
 
 const BASE: &str = "seed = 1\nduration_s = 20\n[cluster]\ngateways = 3\naggregators = 2\ncontrollers = 2\n\
@@ -130,7 +130,7 @@ fn a_feeder_island_has_its_own_frequency_until_it_rejoins() {
 fn scattered_ids_are_distinct_and_spread_over_32_bits() {
     let fleet = parse("ids = 'scattered'").fleet;
     let mut all: Vec<_> = (0..50_000).map(|device| (fleet.id(device), fleet.seat(device))).collect();
-    let [own, other] = [7, 8].map(|feeder| FeederIds::of(&fleet, feeder));
+    let [own, other] = [7, 8].map(|feeder| fleet.ids_on(feeder));
     let ids: Vec<_> = fleet.devices_on(7).map(|device| fleet.id(device)).collect();
     assert!(ids.is_sorted() && ids[0] < 1 << 23 && ids[ids.len() - 1] > 255 << 24);
     assert!((0..).zip(ids).all(|(seat, id)| own.seat(id) == Some(seat) && other.seat(id).is_none()));

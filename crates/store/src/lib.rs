@@ -4,6 +4,7 @@
 //! gateway's log of blocks, and a [`Reader`] queries it from other threads. Older readings are in [`Sealed`] files.
 
 mod block;
+mod location;
 mod log;
 pub mod past;
 mod row;

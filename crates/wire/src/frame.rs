@@ -1,9 +1,9 @@
-//! What all frames share: the kind byte, splitting a bundle, sealing and opening.
+//! What all frames share: the kind byte, sealing and opening.
 
 use aegis::aegis128l::Aegis128L;
 
 use crate::bytes::{Reader, Writer};
-use crate::{Ack, HeadroomReport, Hello, Join, Key, KeyList, Reading, Route, Seat, Vote, Welcome};
+use crate::{Key, Seat};
 
 pub const HEADER: usize = 16;
 pub const TAG: usize = 16;
@@ -27,24 +27,6 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// The kind that starts `bytes`, and the length of its frame.
-    #[inline]
-    fn of(bytes: &[u8]) -> Option<(Self, usize)> {
-        Some(match bytes.first()? >> 4 {
-            1 => (Self::Reading, Reading::LEN),
-            2 => (Self::Ack, Ack::LEN),
-            3 => (Self::Join, Join::LEN),
-            4 => (Self::Route, Route::LEN),
-            5 => (Self::Hello, Hello::LEN),
-            6 => (Self::Welcome, Welcome::LEN),
-            8 => (Self::Command, bytes.len()),
-            9 => (Self::KeyList, KeyList::FRAME),
-            11 => (Self::Headroom, HeadroomReport::LEN),
-            12 => (Self::Vote, Vote::LEN),
-            _ => return None,
-        })
-    }
-
     /// The seat that a frame's clear header names. Only frames to and from gateways, and votes, name one.
     #[inline]
     pub fn seat(self, frame: &[u8]) -> Option<Seat> {
@@ -70,30 +52,6 @@ pub enum Rejected {
     Malformed,
     /// The tag or signature is wrong.
     Forged,
-}
-
-/// The frames of a datagram. After one error it ends, since the next frame's start is unknown.
-#[inline]
-pub fn frames(datagram: &[u8]) -> Frames<'_> {
-    Frames(datagram)
-}
-
-pub struct Frames<'a>(&'a [u8]);
-
-impl<'a> Iterator for Frames<'a> {
-    type Item = Result<(Kind, &'a [u8]), Rejected>;
-
-    #[inline]
-    fn next(&mut self) -> Option<Self::Item> {
-        let bytes = core::mem::take(&mut self.0);
-        if bytes.is_empty() {
-            return None;
-        }
-        let split = Kind::of(bytes).and_then(|(kind, len)| Some((kind, bytes.split_at_checked(len)?)));
-        let Some((kind, (frame, rest))) = split else { return Some(Err(Rejected::Malformed)) };
-        self.0 = rest;
-        Some(Ok((kind, frame)))
-    }
 }
 
 /// Builds a frame. `fill` writes the header after its first byte, then the plaintext.

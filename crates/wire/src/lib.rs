@@ -5,6 +5,7 @@
 
 #![no_std]
 
+mod bundle;
 mod bytes;
 mod command;
 pub mod drift;
@@ -19,9 +20,10 @@ mod slot;
 mod uplink;
 mod vote;
 
+pub use bundle::{Frames, frames};
 pub use command::{Anchor, Command, CommandHead, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
-pub use frame::{Frames, HEADER, Kind, Rejected, TAG, frames};
+pub use frame::{HEADER, Kind, Rejected, TAG};
 pub use headroom::{Headroom, HeadroomReport, ScaledHeadroom};
 pub use key_list::KeyList;
 pub use keys::{Key, MasterKey};

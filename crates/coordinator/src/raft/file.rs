@@ -8,50 +8,12 @@ use std::io;
 use bytes::Bytes;
 use nordlicht_core::disk::{Disk, is_bad_sector};
 use openraft::entry::RaftEntry;
-use serde::{Deserialize, Serialize};
 
-use super::origin::Origin;
+use super::record::{HEAD, NAME, Origin, Record};
 use super::{Entry, LogId, SnapshotMeta, Vote, v1};
 use crate::timekeeper::Mark;
 
-pub const NAME: &str = "raft.log";
 const FORMAT: u32 = 2;
-/// The body's length, that length's CRC-32C, and the body's.
-const HEAD: usize = 12;
-
-#[derive(Serialize, Deserialize)]
-pub enum Record {
-    /// Always the first.
-    Format(u32),
-    Snapshot(SnapshotMeta, Bytes),
-    Vote(Vote),
-    Entry(Entry),
-    /// Removes the entries from this index on.
-    Truncate(u64),
-    /// The coordinator had caught up, or had never taken part.
-    Whole,
-    Mark(Mark),
-    /// The name of the cluster.
-    Cluster(String),
-    Origin(Origin),
-    /// Ends every write: when it was made, by the file system's clock.
-    Written(u64),
-    /// The file was found to be a copy, and the coordinator has not caught up since.
-    Copied,
-}
-
-impl Record {
-    pub fn write(&self, out: &mut Vec<u8>) {
-        let start = out.len();
-        out.extend([0; HEAD]);
-        postcard::to_io(self, &mut *out).expect("plain data always encodes");
-        let (head, body) = out[start..].split_at_mut(HEAD);
-        let len = u32::try_from(body.len()).expect("a snapshot is below 4 GiB").to_le_bytes();
-        head.copy_from_slice(
-            [len, crc32c::crc32c(&len).to_le_bytes(), crc32c::crc32c(body).to_le_bytes()].as_flattened(),
-        );
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {

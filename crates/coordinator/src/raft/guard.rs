@@ -12,7 +12,7 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use super::file::Contents;
-use super::origin::{self, Origin, Verdict};
+use super::record::Origin;
 use super::{Index, LogId, Vote};
 
 /// How long to wait for more than a bare majority. Every running node's heartbeat arrives within it too.
@@ -113,7 +113,7 @@ impl Guard {
     }
 
     pub fn whose_log(&self, now: Mono, own: &Standing) -> Verdict {
-        origin::judge(own, &self.recent(now).collect(), &self.configured, now.since(self.started) < PATIENCE)
+        judge(own, &self.recent(now).collect(), &self.configured, now.since(self.started) < PATIENCE)
     }
 
     fn recent(&self, now: Mono) -> impl Iterator<Item = (Index, &Standing)> {
@@ -161,5 +161,39 @@ impl Guard {
         let restored_to =
             (!is_sound && known.values().any(|standing| standing.copied)).then_some(newest.in_majority);
         sets.iter().all(enough).then_some(Bar { vote, last_log: newest.last_log, seen_version, restored_to })
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    Own,
+    Undecided,
+    /// These coordinators have the cluster's real log.
+    Stranger(Vec<Index>),
+}
+
+/// Whose the log is, by the answers of the `others`. `patient` is true while more may still be expected.
+pub fn judge(
+    own: &Standing,
+    others: &BTreeMap<Index, &Standing>,
+    configured: &BTreeSet<Index>,
+    patient: bool,
+) -> Verdict {
+    let (foreign, kin): (BTreeMap<Index, &Standing>, BTreeMap<Index, &Standing>) =
+        others.iter().partition(|(_, other)| Origin::differ(own.origin, other.origin));
+    let is_majority = |count: usize| 2 * count > configured.len();
+    let outranks = |other: &&Standing| other.trusted || other.named && !own.named;
+    if foreign.values().any(outranks) || is_majority(foreign.len()) {
+        return Verdict::Stranger(foreign.into_keys().collect());
+    }
+    let alike = kin.values().filter(|other| other.origin == own.origin).count();
+    let unopposed =
+        foreign.is_empty() && is_majority(1 + kin.len()) && (!patient || 1 + kin.len() >= configured.len());
+    let vouched = kin.values().any(|other| other.trusted);
+    // A log from a cluster of one needs no votes, so even a named one first gives the others time to object.
+    if own.named && !patient || is_majority(1 + alike) || unopposed || vouched {
+        Verdict::Own
+    } else {
+        Verdict::Undecided
     }
 }

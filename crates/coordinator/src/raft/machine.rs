@@ -13,8 +13,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use super::file::Record;
-use super::origin::Origin;
+use super::record::{Origin, Record};
 use super::store::Store;
 use super::{LogId, SnapshotMeta, Types};
 use crate::state::State;

@@ -6,13 +6,13 @@ mod guard;
 mod machine;
 mod members;
 mod origin;
+mod record;
 mod rpc;
 mod store;
 mod task;
 #[cfg(test)]
 mod tests;
 mod v1;
-mod writer;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -20,10 +20,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-pub use file::NAME as LOG_FILE;
+
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::Disk;
 pub use origin::Provenance;
+pub use record::NAME as LOG_FILE;
 pub use rpc::Post;
 use store::Store;
 use tokio::sync::{mpsc, watch};

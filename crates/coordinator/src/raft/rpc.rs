@@ -8,7 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use nordlicht_core::Lane;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
+use openraft::network::v2::RaftNetworkV2;
+use openraft::network::{RPCOption, RaftNetworkFactory};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendResult, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -19,7 +20,7 @@ use tokio::time::{Instant, timeout};
 
 use super::guard::Standing;
 use super::machine::Snapshot;
-use super::origin::Origin;
+use super::record::Origin;
 use super::store::Store;
 use super::{Index, SnapshotMeta, Types, Vote};
 

@@ -14,13 +14,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::file::{NAME, Record};
-use super::guard::{Bar, Guard, Standing};
+use super::guard::{Bar, Guard, Standing, Verdict};
 use super::machine::{Machine, Snapshot};
-use super::origin::{Origin, REMEDY, Verdict};
+use super::origin::REMEDY;
+use super::record::{NAME, Origin, Record};
 use super::rpc::{Answer, Call, Exchange, Network, Packet};
+use super::store::SET_ASIDE;
 use super::store::Store;
-use super::writer::SET_ASIDE;
 use super::{Findings, Index, Input, Leadership, LogId, Options, Raft, Vote, members};
 use crate::state::State;
 

@@ -9,8 +9,9 @@ use openraft::testing::log::{StoreBuilder, Suite};
 use proptest::prelude::*;
 use tokio::sync::watch;
 
-use super::file::{Contents, Ending, NAME, Record};
+use super::file::{Contents, Ending};
 use super::machine::Machine;
+use super::record::{NAME, Record};
 use super::rpc::Packet;
 use super::{Entry, LogId, Provenance, SnapshotMeta, Store, Types, Vote};
 use crate::peers::PeerMessage;
@@ -136,7 +137,7 @@ proptest! {
 #[test]
 fn a_log_that_cannot_be_opened_stops_the_start_and_is_left_alone() {
     let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join(super::file::NAME);
+    let path = folder.path().join(NAME);
     std::os::unix::fs::symlink(&path, &path).unwrap();
     let disk = nordlicht_runtime::RealDisk::open(folder.path()).unwrap();
     assert!(Store::open(Arc::new(disk), false, &Provenance::default()).is_err());

@@ -15,15 +15,15 @@ use openraft::Membership;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Index, LogId, SnapshotMeta, Vote, file};
+use super::{Index, LogId, SnapshotMeta, Vote, record};
 
 /// None if `body` is no record of format 1. An error means that it is one, and that today's types can't hold it.
-pub fn read(body: &[u8]) -> Option<io::Result<file::Record>> {
+pub fn read(body: &[u8]) -> Option<io::Result<record::Record>> {
     Some(match postcard::from_bytes(body).ok()? {
         Record::Snapshot(meta, data) => {
             by_name::<crate::state::State>(postcard::from_bytes::<State>(&data).ok()?).map(|state| {
                 let data = postcard::to_stdvec(&state).expect("plain data always encodes");
-                file::Record::Snapshot(meta, data.into())
+                record::Record::Snapshot(meta, data.into())
             })
         }
         record => by_name(record),
@@ -35,7 +35,7 @@ fn by_name<New: DeserializeOwned>(old: impl Serialize) -> io::Result<New> {
     ciborium::into_writer(&old, &mut named).map_err(io::Error::other)?;
     drop(old);
     ciborium::from_reader(&named[..])
-        .map_err(|error| io::Error::other(format!("cannot convert {} from format 1: {error}", file::NAME)))
+        .map_err(|error| io::Error::other(format!("cannot convert {} from format 1: {error}", record::NAME)))
 }
 
 #[derive(Deserialize)]

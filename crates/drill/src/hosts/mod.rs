@@ -23,7 +23,7 @@ pub use collect::collect;
 
 use self::crew::Crew;
 use self::file::Hosts;
-use crate::cli::DrillOptions;
+use crate::options::DrillOptions;
 use crate::play::{self, Folders, Script, Setup};
 use crate::rig::{self, Interrupt};
 

@@ -6,13 +6,13 @@ use anyhow::{Context, Result};
 use nordlicht_aggregator::client::Client;
 use nordlicht_aggregator::reply::Enrolled;
 use nordlicht_core::message::admin::MAX_ROWS_PER_ENROLMENT;
-use nordlicht_scenario::{FeederIds, Fleet};
+use nordlicht_scenario::Fleet;
 use nordlicht_wire::{WINDOW_MS, Window};
 
 /// Returns the first window in which all count.
 pub fn enrol(client: &Client, fleet: &Fleet) -> Result<Window> {
     let mut rows = fleet.feeder_ids().flat_map(|feeder| {
-        let ids = FeederIds::of(fleet, feeder);
+        let ids = fleet.ids_on(feeder);
         (0..fleet.devices_on(feeder).len() as u32).map(move |seat| (ids.id(seat), feeder))
     });
     let mut from = Window(0);

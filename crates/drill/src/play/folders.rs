@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::cli::DrillOptions;
+use crate::options::DrillOptions;
 use crate::rig;
 
 /// Marks a folder as a drill's, and names the drill if it spans hosts.

@@ -33,8 +33,8 @@ pub use folders::{Folders, earlier_records};
 pub use resolve::Resolved;
 
 use self::starving::Void;
-use crate::cli::DrillOptions;
 use crate::hosts::crew::Crew;
+use crate::options::DrillOptions;
 use crate::rig::process::Crowded;
 use crate::rig::{self, Interrupt};
 

@@ -6,7 +6,8 @@ mod timeline;
 use nordlicht_record::{Direction, Fault, Run};
 
 use self::chart::{Band, Chart, Series, Style};
-use crate::summary::{EDGE_COLUMNS, edge_cells, grouped};
+use crate::findings::grouped;
+use crate::summary::{EDGE_COLUMNS, edge_cells};
 use crate::tracking::Following;
 use crate::{Edge, Verdict};
 

@@ -6,70 +6,14 @@ use std::net::SocketAddr;
 use nordlicht_core::Role;
 use nordlicht_core::settings::Droop;
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
-use toml::Spanned;
 
-use super::{ClusterSpec, Fleet, NodeSpec, Retention};
-use crate::files::Source;
+use super::problem::{Problem, Table, require};
+use super::{ClusterSpec, Fleet, NodeSpec, OPERATOR, Retention};
 
 /// They are in every coordinator's config, and in one entry of the log.
 const MAX_FOUNDING_IDS: usize = 1_000_000;
 /// A seat's index has three bytes on the wire.
 const MAX_FEEDER_SIZE: u32 = 1 << 24;
-
-pub struct Problem {
-    table: Table,
-    pub cause: String,
-}
-
-#[derive(Clone, Copy)]
-pub enum Table {
-    Top,
-    Fleet,
-    Droop,
-    Retention,
-    Archive,
-    Node(usize),
-    Concentrator(usize),
-}
-
-impl Table {
-    pub fn blame(self, outcome: Result<(), String>) -> Result<(), Problem> {
-        outcome.map_err(|cause| Problem { table: self, cause })
-    }
-}
-
-impl Problem {
-    /// Names the file, and the line on which the faulty table starts.
-    pub fn locate(self, source: &Source) -> anyhow::Error {
-        #[derive(Default, Deserialize)]
-        #[serde(default)]
-        struct Tables {
-            fleet: Option<Spanned<IgnoredAny>>,
-            droop: Option<Spanned<IgnoredAny>>,
-            retention: Option<Spanned<IgnoredAny>>,
-            archive: Option<Spanned<IgnoredAny>>,
-            node: Vec<Spanned<IgnoredAny>>,
-            concentrator: Vec<Spanned<IgnoredAny>>,
-        }
-        let tables: Tables = source.parse().unwrap_or_default();
-        let table = match self.table {
-            Table::Top => None,
-            Table::Fleet => tables.fleet.as_ref(),
-            Table::Droop => tables.droop.as_ref(),
-            Table::Retention => tables.retention.as_ref(),
-            Table::Archive => tables.archive.as_ref(),
-            Table::Node(index) => tables.node.get(index),
-            Table::Concentrator(index) => tables.concentrator.get(index),
-        };
-        source.error(table.map(Spanned::span), self.cause)
-    }
-}
-
-pub fn require(holds: bool, cause: impl FnOnce() -> String) -> Result<(), String> {
-    if holds { Ok(()) } else { Err(cause()) }
-}
 
 impl ClusterSpec {
     pub(crate) fn check(&self) -> Result<(), Problem> {
@@ -82,10 +26,9 @@ impl ClusterSpec {
             let (id, here) = (node.id, Table::Node(index));
             here.blame(node.check())?;
             here.blame(require(ids.insert(id), || format!("{id} is listed twice")))?;
-            here.blame(require(
-                ![crate::link::OPERATOR, Role::Gateway.node(u16::MAX)].contains(&id),
-                || format!("the name {id} is reserved"),
-            ))?;
+            here.blame(require(![OPERATOR, Role::Gateway.node(u16::MAX)].contains(&id), || {
+                format!("the name {id} is reserved")
+            }))?;
             for address in [Some(node.peer), node.public].into_iter().flatten() {
                 if let Some(other) = owners.insert(address, id) {
                     return here.blame(Err(format!("{id} uses {address}, which {other} has already")));

@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use nordlicht_wire::FeederId;
 use serde::{Deserialize, Serialize};
 
-use super::check::require;
+use super::problem::require;
 use crate::files::Source;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ mod concentrator;
 mod loopback;
 mod node;
 mod outlook;
+mod problem;
 mod secrets;
 
 pub use archive::{ArchiveConfig, ArchiveKey};
@@ -14,5 +15,5 @@ pub use cluster::{ClusterSpec, Fleet, NodeSpec, Retention};
 pub use concentrator::ConcentratorConfig;
 pub use loopback::{Counts, free_port};
 pub use node::{Coordinator, DrillConfig, Initial, NodeConfig};
-pub(crate) use secrets::read_private;
-pub use secrets::{ApiTls, ElderKey, Key32, LinkGeneration, LinkSecrets, Secrets};
+pub use secrets::{ApiTls, ElderKey, Key32, LinkGeneration, LinkSecrets, OPERATOR, Secrets};
+pub(crate) use secrets::{dns_name, read_private};

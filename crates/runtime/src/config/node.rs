@@ -9,7 +9,7 @@ use nordlicht_core::settings::Droop;
 use nordlicht_core::{NodeId, NodeInfo, Role, Roster, Settings};
 use serde::{Deserialize, Serialize};
 
-use super::check::{Problem, Table, require};
+use super::problem::{Problem, Table, require};
 use super::{ArchiveConfig, Fleet, NodeSpec, Retention, Secrets};
 use crate::files::{Source, folder_of, node_id};
 
@@ -90,6 +90,8 @@ impl NodeConfig {
             *relative = folder_of(path).join(&*relative);
         }
         config.secrets = Secrets::load(&config.secrets_file, config.id)?;
+        crate::link::Tls::new(config.id, &config.secrets.link)
+            .with_context(|| format!("{} is not for {}", config.secrets_file.display(), config.id))?;
         Ok(config)
     }
 

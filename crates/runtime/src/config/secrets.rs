@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::ArchiveKey;
 use crate::files::{Source, node_id};
 
+/// The name by which an operator calls a coordinator. No node may have it.
+pub const OPERATOR: NodeId = Role::Aggregator.node(u16::MAX);
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Key32(#[serde(with = "hex")] pub [u8; 32]);
 
@@ -153,7 +156,6 @@ impl Secrets {
     }
 
     fn check(&self, id: NodeId) -> Result<()> {
-        crate::link::Tls::new(id, &self.link)?;
         match id.role {
             Role::Gateway => self.telemetry_key().map(drop),
             Role::Relay => self.control_key().and(self.key_list()).map(drop),
@@ -178,4 +180,9 @@ pub(crate) fn read_private(path: &Path) -> Result<Source<'_>> {
     let others = if metadata.uid() == 0 && metadata.gid() == 0 { 0o007 } else { 0o077 };
     ensure!(metadata.mode() & others == 0, "other users can read {0}; run chmod 600 {0}", path.display());
     Ok(source)
+}
+
+/// The name in a node's certificate. It is never looked up.
+pub fn dns_name(id: NodeId) -> String {
+    format!("{}-{}.nordlicht.internal", id.role.name(), id.index)
 }

@@ -15,7 +15,8 @@ use tokio::time::{sleep, timeout};
 
 use super::dial::HANDSHAKE_WITHIN;
 use super::tls::Incoming;
-use super::{Links, MAX_MESSAGE_BYTES, OPERATOR, operator};
+use super::{Links, MAX_MESSAGE_BYTES, operator};
+use crate::config::OPERATOR;
 
 /// With this many under way, a new caller ends the oldest. So idle strangers can't keep nodes out.
 const MAX_HANDSHAKES: usize = 256;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nordlicht_core::message::admin::AdminMessage;
-use nordlicht_core::{Message, NodeId, Role};
+use nordlicht_core::{Message, NodeId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -15,9 +15,8 @@ use tokio::time::timeout;
 use super::tls::Incoming;
 use super::{Links, Tls, encode};
 use crate::ClusterDir;
+pub use crate::config::OPERATOR;
 
-/// No node may have this name.
-pub const OPERATOR: NodeId = Role::Aggregator.node(u16::MAX);
 const MAX_BYTES: u32 = 1 << 16;
 const VISIT: Duration = Duration::from_secs(10);
 

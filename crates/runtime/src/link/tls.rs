@@ -19,8 +19,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use super::{id_bytes, id_from_bytes};
-use crate::config::LinkSecrets;
-use crate::provision::dns_name;
+use crate::config::{LinkSecrets, dns_name};
 
 /// Names the version of the greeting, the framing and the messages.
 const PROTOCOL: &[u8] = b"nordlicht/1";

@@ -10,14 +10,9 @@ use rcgen::{
 };
 
 use crate::ApiTls;
-use crate::config::Key32;
+use crate::config::{Key32, dns_name};
 
 const API_AUTHORITY: &str = "Nordlicht API authority";
-
-/// The name in a node's certificate. It is never looked up.
-pub fn dns_name(id: NodeId) -> String {
-    format!("{}-{}.nordlicht.internal", id.role.name(), id.index)
-}
 
 /// Everything follows from the root, so provisioning twice writes the same bytes.
 pub struct LinkAuthority<'a> {

@@ -8,8 +8,7 @@ use nordlicht_wire::{KeyList, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use super::certificates::{LinkAuthority, api_authority, api_certificate};
-use crate::config::{ElderKey, Key32, LinkGeneration, LinkSecrets};
-use crate::link::OPERATOR;
+use crate::config::{ElderKey, Key32, LinkGeneration, LinkSecrets, OPERATOR};
 use crate::{ApiTls, ArchiveKey, ClusterSpec, Secrets};
 
 const FORMER_TOKEN_KEYS: usize = 2;

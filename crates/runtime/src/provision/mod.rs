@@ -20,7 +20,6 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{KeyList, MasterKey, SigningKey, VerifyingKey};
 
-pub(crate) use certificates::dns_name;
 pub use keys::RotationStep;
 
 use self::keys::RootKeys;

@@ -25,7 +25,7 @@ pub struct Directory {
 impl Directory {
     /// All of a feeder's devices that a shard has.
     pub fn new(homes: Range<u32>, fleet: &Fleet, feeder: FeederId, by_seat: Arc<[u32]>) -> Self {
-        let (first_number, ids) = (fleet.devices_on(feeder).start, FeederIds::of(fleet, feeder));
+        let (first_number, ids) = (fleet.devices_on(feeder).start, fleet.ids_on(feeder));
         Self { homes, feeder, first_number, by_seat, moved: FxHashMap::default(), ids }
     }
 

@@ -4,22 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use nordlicht_core::disk::Disk;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::Window;
 
 use super::names::Name;
 use super::segment::Source;
 use crate::Span;
-
-/// Where a block lies. To read it, give those bytes of the file to [`crate::Block::parse`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Location {
-    pub file: Arc<str>,
-    pub offset: u64,
-    pub len: u32,
-    pub feeder: FeederId,
-    pub span: Span,
-    pub readings: u32,
-}
+use crate::location::Location;
 
 /// Every intact block that a query would find: the log's in its order, and then those of sealed files.
 /// It reads them all, and believes no index of the log.

@@ -13,7 +13,8 @@ mod trim;
 use std::io;
 use std::ops::Range;
 
-pub use inspect::{Location, locate_blocks, locate_blocks_after};
+pub use crate::location::Location;
+pub use inspect::{locate_blocks, locate_blocks_after};
 pub(crate) use reader::Feeders;
 pub use reader::{Page, Reader, Summary};
 pub use store::Store;

@@ -11,7 +11,7 @@ use nordlicht_core::disk::{Disk, DiskFile, MemoryDisk};
 use nordlicht_wire::{FeederId, Window};
 
 use super::file::{ReadAt, read};
-use super::folder::Held;
+use super::name::Held;
 use super::scan::{Scan, Source, key_of};
 use super::{Check, RawPage, Sealed, SealedFile, Verifier};
 use crate::Damage;

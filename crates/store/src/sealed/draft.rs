@@ -11,10 +11,6 @@ use super::Sealed;
 /// Small enough that a sync of the log never waits long behind one of these.
 const MAX_UNSYNCED: u64 = 8 << 20;
 
-pub fn is_draft(name: &str) -> bool {
-    name.starts_with("readings-") && name.ends_with(".draft")
-}
-
 /// It is removed unless it is published.
 pub struct Draft {
     folder: Sealed,
@@ -27,7 +23,8 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn create(folder: Sealed, disk: Arc<dyn Disk>, number: u64) -> io::Result<Self> {
+    pub fn create(folder: &Sealed) -> io::Result<Self> {
+        let (folder, (disk, number)) = (folder.clone(), folder.next_draft()?);
         let name = format!("readings-{number}.draft");
         Ok(Self { file: disk.create(&name)?, folder, disk, name, unsynced: 0, failed: false })
     }

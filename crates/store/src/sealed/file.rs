@@ -8,8 +8,8 @@ use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::DiskFile;
 use nordlicht_wire::FeederId;
 
-use super::folder::Held;
 use super::index::{Entry, FOOTER, Index};
+use super::name::Held;
 use crate::block::packed::{MAGIC_AND_VERSION, Unpacker};
 use crate::{Block, Damage, Row};
 

@@ -2,20 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::{Disk, DiskFile};
 use nordlicht_core::lock;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::Window;
 
-use super::draft::{self, Draft};
 use super::index::Entry;
-use super::{Check, Incoming, SealedFile, SealedWriter, Sealer, Verifier, file, is_damage};
+use super::name::{Held, is_draft};
+use super::{Check, SealedFile, Verifier, file, is_damage};
+use crate::Location;
 use crate::log::unless_missing;
-use crate::{Location, Reader};
 
 /// Clones share the folder, and may be used from any thread. Every call may block, but for the two that count.
 #[derive(Clone)]
@@ -28,30 +29,6 @@ struct Folder {
     bytes: AtomicU64,
     damaged: AtomicU64,
     drafts: AtomicU64,
-}
-
-/// What a file's name says beyond its id.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Held {
-    pub bytes: u64,
-    /// It counts as no copy. It stays until it is replaced or removed, since it may be the last of most of its blocks.
-    pub damaged: bool,
-}
-
-impl Held {
-    pub fn name(self, FileId { from, until, tag }: FileId) -> String {
-        let extension = if self.damaged { "damaged" } else { "sealed" };
-        format!("readings-{}-{}-{tag:x}-{}.{extension}", from.0, until.0, self.bytes)
-    }
-
-    pub fn parse(name: &str) -> Option<(FileId, Self)> {
-        let (fields, extension) = name.strip_prefix("readings-")?.split_once('.')?;
-        let mut fields = fields.split('-');
-        let mut number = |radix| u64::from_str_radix(fields.next()?, radix).ok();
-        let id = FileId { from: Window(number(10)?), until: Window(number(10)?), tag: number(16)? };
-        let held = Self { bytes: number(10)?, damaged: extension == "damaged" };
-        (held.name(id) == name).then_some((id, held))
-    }
 }
 
 impl Sealed {
@@ -94,16 +71,6 @@ impl Sealed {
         self.watch(id, self.open(id).and_then(|file| SealedFile::open(file, id)))
     }
 
-    /// Starts a file that the caller fills. It replaces any other with that id.
-    pub fn create(&self, id: FileId, feeders: &[FeederId]) -> io::Result<SealedWriter> {
-        Ok(SealedWriter::new(self.draft()?, id, feeders))
-    }
-
-    /// Starts a file of what `log` holds of these feeders.
-    pub fn seal(&self, log: &Reader, id: FileId, feeders: &[FeederId]) -> io::Result<Sealer> {
-        Ok(Sealer::new(self.create(id, feeders)?, log.clone(), self.clone()))
-    }
-
     /// Up to `len` bytes of a file as it is, for another folder's [`Incoming`], which checks them.
     pub fn read_piece(&self, id: FileId, offset: u64, len: usize) -> io::Result<Bytes> {
         let read = |file: Box<dyn DiskFile>| {
@@ -111,11 +78,6 @@ impl Sealed {
             file::read(&*file, offset.min(size)..offset.saturating_add(len as u64).min(size))
         };
         self.watch(id, self.open(id).and_then(read))
-    }
-
-    /// Starts a copy of a file. Once whole, it replaces any other with that id.
-    pub fn receive(&self, id: FileId, seal: Seal) -> io::Result<Incoming> {
-        Ok(Incoming::new(self.draft()?, id, seal))
     }
 
     /// Checks a whole file in one go. For steps, give [`Self::file`] to a [`Verifier`], and errors to [`Self::watch`].
@@ -197,7 +159,7 @@ impl Sealed {
     ) -> io::Result<&'a mut BTreeMap<FileId, Held>> {
         let (disk, mut found) = (&self.0.disk, BTreeMap::new());
         for name in disk.list()? {
-            if known.is_none() && draft::is_draft(&name) {
+            if known.is_none() && is_draft(&name) {
                 disk.remove(&name)?;
             }
             found.extend(Held::parse(&name));
@@ -223,9 +185,9 @@ impl Sealed {
         Ok(known.insert(found))
     }
 
-    fn draft(&self) -> io::Result<Draft> {
-        self.with_files(|_| Ok(()))?;
-        Draft::create(self.clone(), self.0.disk.clone(), self.0.drafts.fetch_add(1, Relaxed))
+    /// The disk, and a number that no other draft has. Those of an earlier process are gone by then.
+    pub(super) fn next_draft(&self) -> io::Result<(Arc<dyn Disk>, u64)> {
+        self.with_files(|_| Ok((self.0.disk.clone(), self.0.drafts.fetch_add(1, Relaxed))))
     }
 }
 

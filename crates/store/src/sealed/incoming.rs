@@ -6,6 +6,7 @@ use std::io;
 use nordlicht_core::catalogue::{FileId, Seal};
 
 use super::draft::Draft;
+use super::folder::Sealed;
 use super::{Check, SealedFile, Verifier};
 use crate::Damage;
 
@@ -56,5 +57,12 @@ impl Incoming {
             return Err(Damage::Malformed.into());
         }
         self.draft.publish(self.id, self.seal.bytes)
+    }
+}
+
+impl Sealed {
+    /// Starts a copy of a file. Once whole, it replaces any other with that id.
+    pub fn receive(&self, id: FileId, seal: Seal) -> io::Result<Incoming> {
+        Ok(Incoming::new(Draft::create(self)?, id, seal))
     }
 }

@@ -9,6 +9,7 @@ mod file;
 mod folder;
 mod incoming;
 mod index;
+mod name;
 mod scan;
 mod scrub;
 mod verify;

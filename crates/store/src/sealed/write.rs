@@ -148,3 +148,15 @@ impl Sealer {
         self.writer.finish()
     }
 }
+
+impl Sealed {
+    /// Starts a file that the caller fills. It replaces any other with that id.
+    pub fn create(&self, id: FileId, feeders: &[FeederId]) -> io::Result<SealedWriter> {
+        Ok(SealedWriter::new(Draft::create(self)?, id, feeders))
+    }
+
+    /// Starts a file of what `log` holds of these feeders.
+    pub fn seal(&self, log: &Reader, id: FileId, feeders: &[FeederId]) -> io::Result<Sealer> {
+        Ok(Sealer::new(self.create(id, feeders)?, log.clone(), self.clone()))
+    }
+}

@@ -11,9 +11,10 @@ use std::time::Duration;
 use nordlicht_core::disk::{Disk, DiskFile};
 use nordlicht_runtime::FORM_CLUSTER;
 
-use super::file::{Contents, NAME, Record};
-use super::origin::file_time_us;
-use super::store::{Inner, Store};
+use super::{Inner, Store};
+use crate::raft::file::Contents;
+use crate::raft::origin::file_time_us;
+use crate::raft::record::{NAME, Record};
 
 const REWRITTEN: &str = "raft.new";
 const COMPACTED: &str = "raft.next";

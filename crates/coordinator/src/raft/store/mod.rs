@@ -1,5 +1,7 @@
 //! Raft's log, vote and snapshot: all in memory, and written to disk by a thread of their own.
 
+mod writer;
+
 use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
@@ -12,9 +14,11 @@ use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 
-use super::file::{Contents, Ending, NAME, Record};
-use super::origin::{Origin, Provenance, REMEDY};
-use super::writer::Writer;
+pub use self::writer::SET_ASIDE;
+use self::writer::Writer;
+use super::file::{Contents, Ending};
+use super::origin::{Provenance, REMEDY};
+use super::record::{NAME, Origin, Record};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 use crate::state::Command;
 use crate::timekeeper::Mark;
@@ -147,7 +151,7 @@ impl Store {
         wait.await.map_err(io::Error::other)?
     }
 
-    pub(super) fn wait_while(&self, is_idle: impl FnMut(&mut Inner) -> bool) -> MutexGuard<'_, Inner> {
+    fn wait_while(&self, is_idle: impl FnMut(&mut Inner) -> bool) -> MutexGuard<'_, Inner> {
         self.shared.1.wait_while(self.lock(), is_idle).unwrap_or_else(PoisonError::into_inner)
     }
 

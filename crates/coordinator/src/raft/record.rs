@@ -1,0 +1,51 @@
+//! One record of a coordinator's file.
+
+use bytes::Bytes;
+use nordlicht_core::ClusterTime;
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, SnapshotMeta, Vote};
+use crate::timekeeper::Mark;
+
+pub const NAME: &str = "raft.log";
+
+/// The body's length, that length's CRC-32C, and the body's.
+pub const HEAD: usize = 12;
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    /// Always the first.
+    Format(u32),
+    Snapshot(SnapshotMeta, Bytes),
+    Vote(Vote),
+    Entry(Entry),
+    /// Removes the entries from this index on.
+    Truncate(u64),
+    /// The coordinator had caught up, or had never taken part.
+    Whole,
+    Mark(Mark),
+    /// The name of the cluster.
+    Cluster(String),
+    Origin(Origin),
+    /// Ends every write: when it was made, by the file system's clock.
+    Written(u64),
+    /// The file was found to be a copy, and the coordinator has not caught up since.
+    Copied,
+}
+
+impl Record {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.extend([0; HEAD]);
+        postcard::to_io(self, &mut *out).expect("plain data always encodes");
+        let (head, body) = out[start..].split_at_mut(HEAD);
+        let len = u32::try_from(body.len()).expect("a snapshot is below 4 GiB").to_le_bytes();
+        head.copy_from_slice(
+            [len, crc32c::crc32c(&len).to_le_bytes(), crc32c::crc32c(body).to_le_bytes()].as_flattened(),
+        );
+    }
+}
+
+/// When a cluster was formed. It tells two clusters apart even if they have the same keys, or logs of format 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin(pub ClusterTime);
