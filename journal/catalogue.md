@@ -58,9 +58,7 @@ Sealing from the founding time on was dropped for the same reason: new coordinat
 no log has. That is also the whole migration of 0.2's logs.
 
 Logs were at first trimmed on the catalogue's word alone. Review found three ways in which a period is sealed without a gateway that has the only good copy: the other holder has rot that it
-doesn't know of, the coordinators come from a backup older than the gateway, or two gateways are cut off in turn. Each ended in a silent deletion. So the leader now tells each gateway which windows
-were sealed with it as a source, and the gateway copies the rest aside before it trims. A leader that doesn't know says nothing, which errs towards keeping. Not trimming at all would have hidden every later sealed file
-on that gateway. Comparing counts with the files can't show that one set lies within another. Comparing readings, and sealing the difference as a further file, would end the false alarms and mend the history, and is not built.
+doesn't know of, the coordinators come from a backup older than the gateway, or two gateways are cut off in turn. Each ended in a silent deletion. [supplements.md](supplements.md) has what followed.
 
 ## What went
 
@@ -84,7 +82,7 @@ One run each, in the dev profile, on one machine with several times more work th
 ## Wrong guesses
 
 - That two sealers always agree once they have exchanged readings. Two logs can hold different readings in one slot, and no fetching changes that, so sealing would have been retried for ever. With equal counts the first file now stands and is copied.
-- That sealing need not wait for a holder that is away (91446bb). The aim was a long blackout from which one gateway never returns: the last readings then have one copy for `repair_after_s`. But when both holders lost power, one came back damaged and the intact one 8 s later, the first sealed alone and the second trimmed the only good copy: acked readings were lost in 5 of 100 seeds, with nothing reported. Being late shows in `status`, and so the wait is back.
+- That sealing need not wait for a holder that is away (91446bb). The aim was a long blackout from which one gateway never returns: the last readings then have one copy for `repair_after_s`. But when both holders lost power, one came back damaged and the intact one 8 s later, the first sealed alone and the second trimmed the only good copy: acked readings were lost in 5 of 100 seeds, with nothing reported. The wait came back, until [supplements](supplements.md) made it needless.
 - That only the last second before a death can be unpublished. A late reading, acked just before both holders died, left a window from 1.1 s earlier one short and not `stale`. With one death the next owner publishes it. With both, the whole tenure is now stale.
 - That a reader need ask only one holder that counts. A scan leaves out damaged blocks, and the stamp showed that a quarter of a second later, or for the log never: pages had 191 of 233 readings, and 0 of 5, without `stale`. Two sealers that each dropped a block also looked like two with rival readings. Now all damage changes the stamp, and a scan that is ahead of its stamp fails.
 - That a seed could demand two copies at its last instant. Three of 240 failed, each in the middle of a move by choice, which starts 10 s after the last fault. The demand is now that each feeder is whole at some look in the last 3 s.

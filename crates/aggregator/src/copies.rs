@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Replica, has_archive};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
+use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterMap, NodeState, Role};
 use nordlicht_wire::{FeederId, Window};
 
@@ -164,6 +165,7 @@ impl Copies {
         self.catalogue().is_none_or(|catalogue| {
             catalogue.has_lost(feeder, windows)
                 || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
+                || overlap(&catalogue.unaudited, &(windows.start..windows.end.min(catalogue.sealed_until)))
                 || catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0)
         })
     }

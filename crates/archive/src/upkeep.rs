@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{ArchiveStock, Catalogue, FileId};
+use nordlicht_core::ranges::{hull, overlap};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
@@ -24,7 +26,8 @@ const LONGEST_ROSTER_REST_US: u64 = 300_000_000;
 pub struct Upkeep {
     archive: Archive,
     max_age: Option<Duration>,
-    last_loss: Option<ClusterTime>,
+    /// The time of the last loss, and what was unaudited, at the last call.
+    known: (Option<ClusterTime>, Range<Window>),
     /// The catalogue's `sealed_until`, if the last listing had later files.
     ahead_of: Option<Window>,
     next_listing: Mono,
@@ -42,7 +45,7 @@ impl Upkeep {
         Self {
             archive,
             max_age,
-            last_loss: None,
+            known: Default::default(),
             ahead_of: None,
             next_listing: Mono(0),
             unlisted: None,
@@ -74,8 +77,8 @@ impl Upkeep {
         catalogue: &Catalogue,
     ) -> io::Result<Option<ArchiveStock>> {
         // The archive may have what was just lost, or what the catalogue has just passed over.
-        let last_loss = catalogue.losses.last().map(|loss| loss.at);
-        let has_news = std::mem::replace(&mut self.last_loss, last_loss) != last_loss;
+        let known = (catalogue.losses.last().map(|loss| loss.at), catalogue.unaudited.clone());
+        let has_news = std::mem::replace(&mut self.known, known) != self.known;
         let has_news = has_news
             | self.ahead_of.take_if(|sealed_until| *sealed_until != catalogue.sealed_until).is_some();
         if now < self.next_listing && !has_news {
@@ -99,10 +102,11 @@ impl Upkeep {
         let has = |prefix| objects.iter().any(|object| object.0.starts_with(prefix));
         self.roster.take_if(|_| !has(Roster::PREFIX));
         self.manifest.take_if(|_| !has(Manifest::PREFIX));
-        if stock == ArchiveStock::default() {
+        let is_news = stock != ArchiveStock::default() || !catalogue.unaudited.is_empty();
+        if !is_news {
             self.next_listing = now + LIST_EVERY;
         }
-        Ok(Some(stock).filter(|stock| *stock != ArchiveStock::default()))
+        Ok(is_news.then_some(stock))
     }
 
     fn compare(&mut self, held: &BTreeMap<FileId, u64>, catalogue: &Catalogue) -> io::Result<ArchiveStock> {
@@ -122,10 +126,17 @@ impl Upkeep {
         self.ahead_of =
             Some(catalogue.sealed_until).filter(|sealed| unlisted.iter().any(|(id, _)| id.until > *sealed));
         let own: Vec<_> =
-            unlisted.into_iter().filter(|(id, _)| catalogue.can_adopt(*id)).take(MOST_REPORTED).collect();
+            unlisted.iter().copied().filter(|(id, _)| catalogue.can_adopt(*id)).take(MOST_REPORTED).collect();
         if !own.is_empty() {
             stock.unlisted = describe(&self.archive, &own, |_| ())?;
         }
+        let is_unaudited = |id: &FileId| {
+            id.attempt() >= catalogue.founded.ms()
+                && overlap(&id.windows(), &catalogue.unaudited)
+                && stock.unlisted.binary_search_by_key(id, |file| file.id).is_err()
+        };
+        let unaudited = unlisted.iter().map(|(id, _)| id).filter(|id| is_unaudited(id)).map(FileId::windows);
+        stock.unaudited = unaudited.reduce(|a, b| hull(&a, &b)).unwrap_or_default();
         Ok(stock)
     }
 

@@ -82,7 +82,10 @@ fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_l
     let (mut restored, whole) = (archived(&archive, &[1]), archived(&archive, &[1, 2, 3]));
     tend(&archive, &whole, 9);
     let mut upkeep = Upkeep::new(archive.clone(), None);
-    assert_eq!(upkeep.audit(Mono(0), NOW, &restored).unwrap(), None);
+    restored.restore(0);
+    let early = upkeep.audit(Mono(0), NOW, &restored).unwrap().unwrap();
+    restored.apply(0, &Edit { basis: 0, at: NOW, changes: vec![Change::Audited(early)] });
+    assert_eq!((restored.files().count(), restored.unaudited.clone()), (1, Window(6000)..Window(12_000)));
     // The gateways have nothing of that time, so the leader passes over it.
     restored.seal(whole.sealed_until, Vec::new());
     let stock = upkeep.audit(Mono(1), NOW, &restored).unwrap().unwrap();
@@ -92,7 +95,7 @@ fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_l
             &Edit { basis: version - 1, at: NOW, changes: vec![Change::Audited(stock.clone())] },
         );
     }
-    assert!(restored.files().eq(whole.files()));
+    assert!(restored.files().eq(whole.files()) && restored.unaudited.is_empty());
     assert_eq!(tend(&archive, &restored, 7), (None, 0));
     tend(&archive, &restored, 7);
     assert_eq!(rebuild(&archive, NOW, |_| ()).unwrap().roster.feeders()[0].seats(), 9);

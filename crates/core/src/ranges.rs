@@ -6,6 +6,11 @@ pub fn overlap<T: Ord + Copy>(a: &Range<T>, b: &Range<T>) -> bool {
     a.start.max(b.start) < a.end.min(b.end)
 }
 
+/// The shortest range that has both.
+pub fn hull<T: Ord + Copy>(a: &Range<T>, b: &Range<T>) -> Range<T> {
+    a.start.min(b.start)..a.end.max(b.end)
+}
+
 /// The same points as `ranges`, sorted, and with none that is empty or touches the next.
 pub fn merged<T: Copy + Ord>(ranges: impl IntoIterator<Item = (T, T)>) -> Vec<(T, T)> {
     let mut ranges: Vec<_> = ranges.into_iter().filter(|(start, end)| start < end).collect();

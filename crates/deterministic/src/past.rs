@@ -187,14 +187,14 @@ impl World {
     pub fn demand_two_copies(&mut self) {
         let (now, short) = (self.network.now, &self.short);
         self.oracle.require(short.is_empty(), now, || format!("feeders {short:?} are still short of a copy"));
-        if self.plan.thresholds.is_none() {
-            return;
-        }
         let catalogues =
             || self.log.states.iter().filter_map(|state| Some(&state.cluster.as_ref()?.catalogue));
         catalogues()
             .zip(catalogues().skip(1))
             .for_each(|(before, after)| self.oracle.tally.history.note(before, after));
+        if self.plan.thresholds.is_none() {
+            return;
+        }
         let (copies, catalogue) = (self.copies_of_the_past(), self.log.cluster().catalogue.clone());
         self.oracle
             .require(copies.iter().all(|it| *it >= 2), now, || format!("the past has {copies:?} copies"));

@@ -34,3 +34,24 @@ fn a_gateway_that_was_away_for_a_sealing_adds_nothing_that_the_files_have() {
     assert!(all.iter().any(|it| it[1].awaited), "{all:?}");
     assert!(all.iter().all(|it| !it[0].awaited && !it[0].supplemented && !it[1].supplemented), "{all:?}");
 }
+
+/// The coordinators restart too, so nobody knows that the log of the first gateway to return has lost its end.
+#[test]
+fn readings_that_only_a_late_holder_has_join_the_history() {
+    let is_supplemented = |seed: u64| {
+        let dark = 4_000_000..5_000_000;
+        let mut faults = vec![
+            (dark.clone(), Fault::Blackout),
+            (dark.start + 10_000..dark.end, Fault::Leap(3600)),
+            (dark.clone(), Fault::PowerCut(Role::Gateway.node(0), Damage::Torn)),
+            (dark.start..11_500_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact)),
+        ];
+        faults.extend((0..6).map(|feeder| (dark.clone(), Fault::DevicesOff(feeder))));
+        let plan = Plan { faults, thresholds: None, lone: None, loses_time: true, ..Plan::draw(seed * 1000) };
+        play(plan, seed)
+            .map(|tally| tally.history.supplemented)
+            .map_err(|failure| format!("seed {seed}: {failure}"))
+    };
+    let all: Vec<_> = (0..12).into_par_iter().map(is_supplemented).collect();
+    assert!(all.iter().all(Result::is_ok) && all.contains(&Ok(true)), "{all:#?}");
+}

@@ -3,17 +3,21 @@ use rayon::prelude::*;
 
 /// Each of these once found a bug, catches a command without a deadline (123, 125), or is a long run (499).
 const KEPT: &[u64] = &[
-    123, 125, 281, 309, 426, 499, 537, 1007, 1049, 1127, 1505, 2089, 3193, 3610, 4010, 4999, 12110, 14025,
-    19358, 23083, 26425, 43524, 45123, 79515, 85039, 90965, 206404, 1002231, 1009627, 1010625, 1017144,
-    1021386, 1031080, 1033008, 1035152,
+    106, 123, 125, 281, 309, 426, 499, 537, 1007, 1049, 1127, 1505, 2089, 2398, 3193, 3610, 4010, 4999,
+    12110, 14025, 19358, 23083, 26425, 43524, 45123, 79515, 85039, 90965, 206404, 1002231, 1009627, 1010625,
+    1017144, 1021386, 1031080, 1033008, 1035152,
 ];
 
 #[test]
 fn every_promise_holds_under_a_fixed_set_of_seeds() {
-    (0..96).into_par_iter().chain(KEPT.par_iter().copied()).for_each(|seed| {
+    let play = |seed| {
         let tally = run(seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
         assert!(tally.acked > 3000 && tally.applied > 1000 && tally.epochs >= 2, "seed {seed}: {tally:?}");
-    });
+        tally.history
+    };
+    let all: Vec<_> = (0..96).into_par_iter().chain(KEPT.par_iter().copied()).map(play).collect();
+    let reached = all.iter().map(|it| [it.sealed, it.awaited, it.copied, it.archived]);
+    assert!((0..4).all(|part| reached.clone().any(|it| it[part])), "{all:?}");
 }
 
 #[test]

@@ -149,6 +149,7 @@ impl History {
                 kept_from: catalogue.kept_from,
                 sealed_until: catalogue.sealed_until,
                 trimmable: catalogue.trimmable(gateway),
+                newest_attempt: catalogue.newest_attempt,
                 abandoned: catalogue.abandoned.iter().copied().collect(),
                 seal: self.sealing.job(gateway, catalogue).or(self.supplements.job(gateway, catalogue)),
                 copies: self.supplements.copies(gateway).unwrap_or_else(|| self.repair.copies(gateway)),

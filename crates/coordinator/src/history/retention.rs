@@ -86,6 +86,9 @@ impl Retention {
         let files: Vec<_> =
             self.uploads.iter().filter(|(id, gateway)| is_done(id, **gateway)).map(|(id, _)| *id).collect();
         changes.extend((!files.is_empty()).then_some(Change::Copied { gateway: ARCHIVE, files }));
+        if self.limits.archive_after.is_none() && !catalogue.unaudited.is_empty() {
+            self.stock.get_or_insert_default();
+        }
         // The aggregator says it again if this is lost.
         if let Some(stock) = self.stock.take() {
             // No file may leave a gateway in the edit that finds it missing from the archive.

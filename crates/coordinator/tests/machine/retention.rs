@@ -88,16 +88,10 @@ fn files_leave_the_gateways_only_once_the_archive_has_them() {
         (catalogue(world).losses.len(), catalogue(world).file(newest.id).unwrap().is_archived())
     };
     assert_eq!(
-        audit(
-            &mut world,
-            ArchiveStock { missing: vec![oldest.id, newest.id], found: vec![], unlisted: vec![] }
-        ),
+        audit(&mut world, ArchiveStock { missing: vec![oldest.id, newest.id], ..Default::default() }),
         (1, true)
     );
-    assert_eq!(
-        audit(&mut world, ArchiveStock { missing: vec![], found: vec![oldest.id], unlisted: vec![] }),
-        (0, true)
-    );
+    assert_eq!(audit(&mut world, ArchiveStock { found: vec![oldest.id], ..Default::default() }), (0, true));
 
     let fetched = |world: &World| world.disks.values().map(|disk| disk.fetched).sum::<usize>();
     world.kill(Role::Gateway.node(0));

@@ -11,7 +11,7 @@ use super::{
     ARCHIVE, ArchiveStock, Catalogue, DiskStamp, File, FileId, Loss, Period, SPAN_WINDOWS, Tenure,
     settled_before,
 };
-use crate::ranges::overlap;
+use crate::ranges::{hull, overlap};
 use crate::{ClusterTime, Placement};
 
 const ABANDONED_KEPT: usize = 256;
@@ -122,7 +122,7 @@ impl Catalogue {
             }
             Change::Begin { attempt } => {
                 self.abandon();
-                self.attempt = Some(attempt);
+                (self.attempt, self.newest_attempt) = (Some(attempt), self.newest_attempt.max(attempt));
             }
             Change::Sealed { until, ref files, ref sources } => {
                 self.accept(files);
@@ -157,7 +157,9 @@ impl Catalogue {
             Change::Deleted { gateway, ref files } => {
                 self.disks.entry(gateway).or_default().surplus.retain(|id| !files.contains(id));
             }
-            Change::Audited(ArchiveStock { ref missing, ref found, ref unlisted }) => {
+            Change::Audited(ArchiveStock { ref missing, ref found, ref unlisted, ref unaudited }) => {
+                self.unaudited =
+                    self.unaudited.start.max(unaudited.start)..self.unaudited.end.min(unaudited.end);
                 unlisted.iter().for_each(|file| self.adopt(file));
                 let is_in = |files: &[FileId], file: &File| files.binary_search(&file.id).is_ok();
                 self.take_stock(at, ARCHIVE, |it| {
@@ -238,6 +240,7 @@ impl Catalogue {
     /// Ends the attempt that has made these files.
     fn accept(&mut self, files: &[File]) {
         self.attempt.take_if(|attempt| files.iter().any(|file| file.id.attempt() == *attempt));
+        self.newest_attempt = files.iter().map(|file| file.id.attempt()).fold(self.newest_attempt, u64::max);
     }
 
     /// All that the gateway's log has before `until` is in listed files.
@@ -337,10 +340,6 @@ impl Catalogue {
                 (hull(&next.windows, &oldest.windows), next.sealed && oldest.sealed);
         }
     }
-}
-
-fn hull(a: &Range<Window>, b: &Range<Window>) -> Range<Window> {
-    a.start.min(b.start)..a.end.max(b.end)
 }
 
 fn end_last(tenures: &mut Vec<Tenure>, at: ClusterTime) {

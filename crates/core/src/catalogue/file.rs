@@ -23,6 +23,8 @@ pub struct ArchiveStock {
     pub found: Vec<FileId>,
     /// Files that were sealed after the backup from which the coordinators have been restored.
     pub unlisted: Vec<File>,
+    /// What is left of [`super::Catalogue::unaudited`]: the windows of such files that can't be listed yet.
+    pub unaudited: Range<Window>,
 }
 
 /// Names a sealed file on every gateway. No two contents ever have the same name.

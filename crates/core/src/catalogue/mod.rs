@@ -47,6 +47,8 @@ pub struct Catalogue {
     pub seal_due: Window,
     /// The attempt at sealing that is under way.
     pub attempt: Option<u64>,
+    /// The newest that it has heard of.
+    pub newest_attempt: u64,
     /// The last attempts that came to nothing. Their files are rubbish.
     pub abandoned: VecDeque<u64>,
     /// By their first window. Those without readings are left out.
@@ -56,6 +58,8 @@ pub struct Catalogue {
     pub disks: BTreeMap<u16, CheckedDisk>,
     /// The gateways that were away when a tenure of theirs was sealed, with the windows that they may yet add to.
     pub awaited: BTreeMap<u16, Range<Window>>,
+    /// After a restore from a backup: windows of which the archive may have files that are not listed here.
+    pub unaudited: Range<Window>,
     /// Oldest first.
     pub losses: Vec<Loss>,
 }
@@ -179,6 +183,11 @@ impl Catalogue {
     /// How far the gateway may trim its log. Below `sealed_until`, it has a supplement to seal first.
     pub fn trimmable(&self, gateway: u16) -> Window {
         self.disks.get(&gateway).map_or(Window(0), |disk| disk.log_sealed_until.min(self.sealed_until))
+    }
+
+    /// It has come from a backup, and may lack any file.
+    pub fn restore(&mut self, version: u64) {
+        (self.version, self.unaudited) = (version, all_time());
     }
 
     pub fn has_lost(&self, feeder: FeederId, windows: &Range<Window>) -> bool {

@@ -43,13 +43,14 @@ pub enum SealedMessage {
 /// All that a gateway has to do now. Whatever an earlier one named, and this one doesn't, is called off.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Jobs {
-    /// The version of the catalogue that the next five are from.
+    /// The version of the catalogue that the next six are from.
     pub version: u64,
     pub checked: Option<DiskStamp>,
     pub kept_from: Window,
     pub sealed_until: Window,
     /// All that its log has before this window is in listed files.
     pub trimmable: Window,
+    pub newest_attempt: u64,
     pub abandoned: Vec<u64>,
     pub seal: Option<SealJob>,
     /// The most urgent first.
@@ -114,7 +115,7 @@ pub struct Survey {
     pub log_from: Window,
     /// Those of which its log has readings between `trimmable` and `after`, in rising order.
     pub feeders: Vec<FeederId>,
-    /// Its files of the next periods, if the coordinators are new or restored from a backup. No period is cut short.
+    /// Its files of the next periods or of newer attempts, if the coordinators are new or restored from a backup. No period is cut short.
     pub unlisted: Vec<File>,
     /// It has yet more of them.
     pub has_more: bool,

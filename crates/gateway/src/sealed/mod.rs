@@ -122,7 +122,8 @@ impl Files {
         self.copying.follow(copies, &recorded, &mut self.tasks);
         self.uploading.follow(uploads);
         self.delete(now, deletes);
-        let tidy = Tidy { kept_from, sealed_until, trimmable, abandoned };
+        let tidy =
+            Tidy { kept_from, sealed_until, trimmable, newest_attempt: jobs.newest_attempt, abandoned };
         if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
             let settled = settled_before(time.window());
             self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));

@@ -45,6 +45,7 @@ pub struct Tidy {
     pub kept_from: Window,
     pub sealed_until: Window,
     pub trimmable: Window,
+    pub newest_attempt: u64,
     pub abandoned: Vec<u64>,
 }
 
@@ -233,7 +234,8 @@ impl Worker {
         for id in intact.iter().chain(&self.sealed.list_damaged()?).filter(|id| is_rubbish(id)) {
             self.sealed.remove(*id)?;
         }
-        intact.retain(|id| !is_rubbish(id) && id.from >= tidy.sealed_until && id.until <= trimmed);
+        let is_unlisted = |id: &FileId| id.from >= tidy.sealed_until || id.attempt() > tidy.newest_attempt;
+        intact.retain(|id| !is_rubbish(id) && is_unlisted(id) && id.until <= trimmed);
         let last = intact.get(UNLISTED_IN_A_SURVEY).map_or(Window::NEVER, |id| id.from);
         let has_more = intact.last().is_some_and(|id| id.from > last);
         let unlisted = intact.iter().take_while(|id| id.from <= last).map(|&id| {

@@ -94,7 +94,15 @@ fn readings_move_to_the_archive_once_it_answers_and_outlive_every_disk() {
     for node in cluster.nodes().into_iter().filter(|node| node.role == Role::Coordinator) {
         fs::write(cluster.dir.data_path(node).join("raft.log"), &backup).unwrap();
     }
+    is_open.store(false, Relaxed);
     cluster.start_all();
+    cluster.await_status("the coordinators to pass over the archived time", |status| {
+        status.emergency_stop && status.one_copy.is_empty()
+    });
+    let lacking: ReadingPage =
+        eventually("a device's page", || cluster.client().get("/v1/devices/0/readings?from=0").ok());
+    assert!(lacking.stale);
+    is_open.store(true, Relaxed);
     cluster.await_status("both aggregators to have the archive's files again", |status| {
         let sizes = status.nodes.iter().filter_map(|node| node.gauges.get("archive_bytes"));
         sizes.filter(|bytes| **bytes > 0.0).count() == 2 && status.one_copy.is_empty()
