@@ -178,7 +178,7 @@ mod tests {
             bundler.push(Mono(port.into()), server(port), &[0x10; 38], |to, _| sent.push(to.port()));
         }
         assert_eq!(bundler.bundles.len(), MAX_BUNDLES);
-        bundler.flush(Mono(20_000), |to, _| sent.push(to.port()));
+        bundler.flush(Mono(100) + READING_LINGER, |to, _| sent.push(to.port()));
         sent.sort_unstable();
         assert_eq!(sent, (0..100).collect::<Vec<_>>());
     }
