@@ -22,7 +22,7 @@ const DIRECT_REPLAY_WINDOWS: usize = 8;
 /// Losses among so many of the newest readings show that a link is full. An outage leaves none there.
 const RECENT: usize = 20;
 /// What a full link drops costs it nothing, and with fewer retries than this it would stand idle at times.
-const LEAST_ON_A_FULL_LINK: usize = 2;
+const LEAST_ON_A_FULL_LINK: usize = 3;
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     /// Call it once a window, with a backlog that is not empty.

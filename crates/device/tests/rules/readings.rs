@@ -172,5 +172,5 @@ fn separate_losses_slow_the_retries_and_an_outage_does_not() {
         }
         retries
     });
-    assert_eq!(retries, [4, 2]);
+    assert_eq!(retries, [4, 3]);
 }
