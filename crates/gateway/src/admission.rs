@@ -89,7 +89,7 @@ impl<'a> Admission<'a> {
         head.time_ms + LIVE_MS > self.now_ms
     }
 
-    /// `None` sheds the frame unopened. A seat is `limited` if its enrolment starts or ends near the present.
+    /// `None` sheds the frame unopened. A seat is `limited` unless it is known to be enrolled at that time.
     /// Most duplicates are shed without a look at the seat's state, which may be far away in memory.
     #[inline(always)]
     pub fn sort(
@@ -97,9 +97,12 @@ impl<'a> Admission<'a> {
         head: &ReadingHead,
         held: bool,
         quota: &Quota,
-        limited: &bool,
+        limited: impl Fn() -> bool,
         counters: &mut Counters,
     ) -> Option<Sort> {
+        if !held && self.is_live(head) && head.time_ms <= self.now_ms + MAX_AHEAD_MS && !limited() {
+            return Some(Sort::Live);
+        }
         let unwanted = if head.time_ms > self.now_ms + MAX_AHEAD_MS {
             if head.time_ms <= self.latest_ms {
                 return shed(&mut counters.shed_early);
@@ -107,7 +110,7 @@ impl<'a> Admission<'a> {
             Some(Verdict::Refused(Refusal::FutureDated))
         } else if head.time_ms < self.oldest_ms {
             Some(Verdict::Refused(Refusal::TooOld))
-        } else if !held && *limited {
+        } else if !held && limited() {
             // What a gateway with an older roster has saved must not be saved again on another seat.
             unenrolled(self.table, *head)
         } else {

@@ -4,9 +4,10 @@
 
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::power::{self, ClassPower, FeederPower};
-use nordlicht_runtime::prefetch_at;
-use nordlicht_store::Row;
-use nordlicht_wire::{Class, FeederId, Headroom, HeadroomReport, Mode, ScaledHeadroom, Window};
+use nordlicht_runtime::{prefetch_all, prefetch_at};
+use nordlicht_wire::{
+    Class, FeederId, Headroom, HeadroomReport, Interval, Mode, ScaledHeadroom, SeatId, Values, Window,
+};
 
 /// A window is first sent this long after its end, when nearly all its readings are in,
 const SEND_AFTER_MS: u64 = 100;
@@ -80,32 +81,23 @@ impl Headrooms {
         prefetch_at(&self.reported, seat);
     }
 
-    /// Takes new readings.
-    #[inline(never)]
-    pub fn count(&mut self, rows: &[Row], now: Window) {
+    #[inline]
+    pub fn warm_window(&self, window: Window) {
+        prefetch_all(&self.open[(window.0 % WINDOWS) as usize]);
+    }
+
+    /// For new readings of one window and interval.
+    #[inline(always)]
+    pub fn counter(&mut self, window: Window, interval: Interval, now: Window) -> Counter<'_> {
         // One window ahead, since a device's clock may be.
-        let first = now.plus(2).minus(WINDOWS);
-        for Row { window, seat, interval, values, .. } in rows {
-            if window.0.wrapping_sub(first.0) >= WINDOWS {
-                continue;
+        let is_open = window.0.wrapping_sub(now.plus(2).minus(WINDOWS).0) < WINDOWS;
+        let open = is_open.then(|| &mut self.open[(window.0 % WINDOWS) as usize]).map(|open| {
+            if open.window != window {
+                *open = Open { window, ..Open::default() };
             }
-            let open = &mut self.open[(window.0 % WINDOWS) as usize];
-            if open.window != *window {
-                *open = Open { window: *window, ..Open::default() };
-            }
-            let (eighths, state) = (i64::from(interval.eighths()), values.state);
-            open.eighths += eighths as u32;
-            open.watt_eighths += eighths * i64::from(values.power_w);
-            let Some(&Some(reported)) = self.reported.get(*seat as usize) else { continue };
-            let Headroom { baseline_w, up_w, down_w } = reported.into();
-            // A report may be older than the charge.
-            let is_battery_at = |charge| (state.class() == Class::Battery) & (state.charge() == charge);
-            let sums = &mut open.sums[state.mode() as usize][state.class() as usize];
-            sums.eighths += eighths;
-            sums.up += eighths * i64::from(up_w) * i64::from(!is_battery_at(EMPTY));
-            sums.down += eighths * i64::from(down_w) * i64::from(!is_battery_at(FULL));
-            sums.delivered += eighths * (i64::from(baseline_w) - i64::from(values.power_w));
-        }
+            open
+        });
+        Counter { open, reported: &self.reported, eighths: interval.eighths().into() }
     }
 
     /// Adds the windows that are due. Call it about every 50 ms.
@@ -123,6 +115,35 @@ impl Headrooms {
                 reported.take_if(|_| *sweeps == 0);
             }
         }
+    }
+}
+
+pub struct Counter<'a> {
+    open: Option<&'a mut Open>,
+    reported: &'a [Option<ScaledHeadroom>],
+    eighths: i64,
+}
+
+impl Counter<'_> {
+    #[inline(always)]
+    pub fn warm(&self, seat: usize) {
+        prefetch_at(self.reported, seat);
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, seat: SeatId, &Values { power_w, state, .. }: &Values) {
+        let (Some(open), eighths) = (&mut self.open, self.eighths) else { return };
+        open.eighths += eighths as u32;
+        open.watt_eighths += eighths * i64::from(power_w);
+        let Some(&Some(reported)) = self.reported.get(seat as usize) else { return };
+        let Headroom { baseline_w, up_w, down_w } = reported.into();
+        // A report may be older than the charge.
+        let is_battery_at = |charge| (state.class() == Class::Battery) & (state.charge() == charge);
+        let sums = &mut open.sums[state.mode() as usize][state.class() as usize];
+        sums.eighths += eighths;
+        sums.up += eighths * i64::from(up_w) * i64::from(!is_battery_at(EMPTY));
+        sums.down += eighths * i64::from(down_w) * i64::from(!is_battery_at(FULL));
+        sums.delivered += eighths * (i64::from(baseline_w) - i64::from(power_w));
     }
 }
 
@@ -156,7 +177,8 @@ impl Open {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Interval, Seat, State, Values};
+    use nordlicht_store::Row;
+    use nordlicht_wire::{Seat, State};
 
     use super::*;
 
@@ -180,7 +202,8 @@ mod tests {
 
     fn sums(headrooms: &mut Headrooms, rows: &[Row], now: Window) -> Vec<FeederPower> {
         let mut due = Vec::new();
-        headrooms.count(rows, now);
+        rows.iter()
+            .for_each(|row| headrooms.counter(row.window, row.interval, now).add(row.seat, &row.values));
         headrooms.send(0, ClusterTime((now.end_ms() + SEND_AFTER_MS) * 1000), &mut due);
         due
     }

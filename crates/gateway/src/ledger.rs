@@ -23,7 +23,7 @@ pub struct Bit<'a> {
 impl<'a> Bit<'a> {
     /// `None` if the bitmap ends before it.
     #[inline]
-    fn find(bits: &'a mut [u64], seat: SeatId) -> Option<Self> {
+    pub fn find(bits: &'a mut [u64], seat: SeatId) -> Option<Self> {
         Some(Self { word: bits.get_mut(seat as usize / 64)?, mask: 1 << (seat % 64) })
     }
 
@@ -169,20 +169,20 @@ impl Ledger {
         &mut self.spans[index].1[place]
     }
 
-    /// A reading's bit, unless no reading has made room for it yet.
+    /// A slot's bits, as far as room has been made for them. The sums of what is claimed follow with
+    /// [`Self::add_own`].
     #[inline]
-    pub fn bit(&mut self, window: Window, slot: u8, seat: SeatId) -> Option<Bit<'_>> {
-        let (index, place) = self.find(window);
-        let entry = &mut self.spans[index.ok()?].1[place];
+    pub fn bits(&mut self, window: Window, slot: u8) -> &mut [u64] {
+        let (Ok(index), place) = self.find(window) else { return &mut [] };
+        let entry = &mut self.spans[index].1[place];
         let range = entry.range(slot);
-        Bit::find(entry.words.get_mut(range)?, seat)
+        entry.words.get_mut(range).unwrap_or_default()
     }
 
-    /// A reading's bit, in a slot with room for so many seats. The sums of what is claimed follow with
-    /// [`Self::add_own`].
+    /// A slot's bits, with room for so many seats.
     #[inline(never)]
-    pub fn make_bit(&mut self, window: Window, slot: u8, seat: SeatId, seats: usize) -> Bit<'_> {
-        Bit::of(self.entry(window).bits_mut(slot, seats), seat)
+    pub fn make_room(&mut self, window: Window, slot: u8, seats: usize) -> &mut [u64] {
+        self.entry(window).bits_mut(slot, seats)
     }
 
     /// Starts loading the list of spans. Each step of warming needs what the one before has loaded.
@@ -280,7 +280,9 @@ impl Ledger {
         if block.rows(&mut rows).is_err() {
             return;
         }
-        rows.retain(|row| self.make_bit(row.window, row.slot(), row.seat, row.seat as usize + 1).claim());
+        rows.retain(|row| {
+            Bit::of(self.make_room(row.window, row.slot(), row.seat as usize + 1), row.seat).claim()
+        });
         self.add_own(&nordlicht_store::Encoder::default().encode(block.feeder(), &rows));
     }
 }
@@ -371,7 +373,7 @@ mod tests {
         let mut ledgers = Ledgers::default();
         let readings = [(0, 3, 100, 0), (0, 3, 101, 5), (0, 4, 100, 0), (0, 4, 900, 0), (2, 70, 7, 0)];
         for (feeder, seat, window, slot) in readings {
-            ledgers.of(feeder).make_bit(Window(window), slot, seat, seat as usize + 1).claim();
+            Bit::of(ledgers.of(feeder).make_room(Window(window), slot, seat as usize + 1), seat).claim();
         }
         let ends = [(0, 3, 20_400), (0, 4, 180_200), (2, 70, 1600)];
         let ends = ends.map(|(feeder, index, ms)| (Seat { feeder, index }, ms));

@@ -43,6 +43,9 @@ impl Strays {
         hurried: bool,
         counters: &mut Counters,
     ) -> Option<Key> {
+        if frame[0] & 0xF0 == Kind::Headroom as u8 {
+            return shed(&mut counters.shed_headroom_reports);
+        }
         let index = usize::from(seat.feeder);
         if index >= self.opened.len() {
             self.opened.resize(index + 1, 0);

@@ -52,7 +52,12 @@ impl State {
 
     #[inline(always)]
     pub const fn class(self) -> Class {
-        Class::ALL[(self.0 & 3) as usize]
+        match self.0 & 3 {
+            0 => Class::Battery,
+            1 => Class::HeatPump,
+            2 => Class::Charger,
+            _ => Class::Solar,
+        }
     }
 
     #[inline(always)]
@@ -197,15 +202,21 @@ impl Reading {
         writer.uint::<2>(frequency_mhz).uint::<1>(state.0).uint::<3>(power);
     }
 
-    /// The readings at the start of a bundle that name the same feeder.
+    /// The readings and headroom reports at the start of a bundle that name the same feeder. They are equally long.
     #[inline]
     pub fn run(bundle: &[u8]) -> &[[u8; Self::LEN]] {
         let frames = bundle.as_chunks::<{ Self::LEN }>().0;
-        // The kind, without the interval, and the feeder.
-        let name = |frame: &[u8; Self::LEN]| Reader(frame).u32() & 0xFF_FFF0;
-        let wanted = frames.first().map_or(0, name) & !0xFF | Kind::Reading as u32;
-        let belongs = |frame: &&[u8; Self::LEN]| name(frame) == wanted;
+        let feeder = |frame: &[u8; Self::LEN]| Reader(&frame[1..]).u16();
+        let wanted = frames.first().map_or(0, feeder);
+        let belongs = |frame: &&[u8; Self::LEN]| {
+            feeder(frame) == wanted && (Self::is_one(frame) || frame[0] & 0xF0 == Kind::Headroom as u8)
+        };
         &frames[..frames.iter().take_while(belongs).count()]
+    }
+
+    #[inline(always)]
+    pub fn is_one(frame: &[u8; Self::LEN]) -> bool {
+        frame[0] & 0xF0 == Kind::Reading as u8
     }
 
     /// The header, not yet authenticated.

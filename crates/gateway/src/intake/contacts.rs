@@ -3,7 +3,7 @@
 use nordlicht_core::message::query::{Cause, Contact};
 use nordlicht_wire::{HORIZON_WINDOWS, SeatId, Window};
 
-use crate::ledger::Ledger;
+use crate::ledger::{Bit, Ledger};
 
 /// Times are seconds since 1970.
 pub struct Contacts {
@@ -45,7 +45,7 @@ impl Contacts {
         let heard = self.heard.get(seat as usize).copied().filter(|second| *second > 0).or_else(|| {
             let mut windows = (0..HORIZON_WINDOWS).map(|back| self.since.minus(back));
             let is_set = |window: &Window| {
-                (0..8).any(|slot| ledger.bit(*window, slot, seat).is_some_and(|bit| bit.is_set()))
+                (0..8).any(|slot| Bit::find(ledger.bits(*window, slot), seat).is_some_and(|bit| bit.is_set()))
             };
             windows.find(is_set).map(second)
         });

@@ -17,8 +17,7 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
 use nordlicht_store::Row;
 use nordlicht_wire::{
-    FeederId, HORIZON_WINDOWS, HeadroomReport, Join, Key, MasterKey, Reading, ReadingHead, Rejected, SeatId,
-    Values, Window,
+    FeederId, HeadroomReport, Join, Key, MasterKey, Reading, ReadingHead, Rejected, SeatId, Values, Window,
 };
 
 use self::acks::Note;
@@ -45,14 +44,14 @@ struct Chair {
     slots: u32,
     source: u32,
     quota: Quota,
-    /// Its enrolment starts or ends, so each reading's window has to be checked against it.
-    limited: bool,
+    /// Its enrolment ends, so each reading's window has to be checked against it.
+    ends: bool,
     live: LiveFrames,
 }
 
 const _: () = assert!(size_of::<Chair>() == 32);
 
-/// Consecutive readings of one feeder in one train of datagrams.
+/// Consecutive readings of one feeder in one train of datagrams, and the headroom reports among them.
 pub struct Run<'a> {
     pub feeder: FeederId,
     pub from: SocketAddr,
@@ -78,6 +77,8 @@ pub struct Context<'a> {
 pub struct Desk {
     feeder: FeederId,
     chairs: Vec<Chair>,
+    /// The last start of an enrolment. Earlier readings have to be checked against their own.
+    all_enrolled_from: Window,
     first: Window,
     pub rows: Vec<Row>,
     /// New readings since the last report.
@@ -102,6 +103,7 @@ impl Desk {
         Self {
             feeder,
             chairs,
+            all_enrolled_from: Window(0),
             first: now.minus(1),
             rows,
             accepted,
@@ -117,19 +119,20 @@ impl Desk {
         }
     }
 
-    /// Adds the table's new seats, and notes whose enrolment is limited.
-    pub fn enrol(&mut self, table: &SeatTable, master: &MasterKey, now: Window) {
+    /// Adds the table's new seats, and notes when enrolments start and end.
+    pub fn enrol(&mut self, table: &SeatTable, master: &MasterKey, _now: Window) {
         self.chairs.reserve_exact((table.seats() as usize).saturating_sub(self.chairs.len()));
         for (seats, term) in table.terms() {
-            let limited = term.from > now.minus(HORIZON_WINDOWS) || !term.is_open();
+            let ends = !term.is_open();
+            self.all_enrolled_from = self.all_enrolled_from.max(term.from);
             for (seat, device) in seats.filter_map(|seat| Some((seat, table.device(seat)?))) {
                 if let Some(chair) = self.chairs.get_mut(seat as usize) {
-                    chair.limited = limited;
+                    chair.ends = ends;
                     continue;
                 }
                 let key = master.device_key(device);
                 let (slots, source, quota, live) = Default::default();
-                self.chairs.push(Chair { key, slots, source, quota, limited, live });
+                self.chairs.push(Chair { key, slots, source, quota, ends, live });
             }
         }
     }

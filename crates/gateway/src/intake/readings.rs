@@ -2,15 +2,26 @@
 
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
-use nordlicht_wire::{Ack, Reading, ReadingHead, Window};
+use nordlicht_store::Row;
+use nordlicht_wire::{Ack, Reading, ReadingHead, Values, Window};
 
 use super::acks::{bit, note};
-use super::{Context, Desk, LOOK_AHEAD, Run, row};
+use super::{Context, Desk, LOOK_AHEAD, Run};
 use crate::admission::{Admission, Sort};
 use crate::ledger::{Bit, Ledger};
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
+
+/// Why a reading needs more than [`Desk::take_slot`] does.
+enum Stop {
+    /// It is the first of its slot. Only an authentic reading may make the ledger grow.
+    NoRoom(Window, u8),
+    /// It may be from a second device on its seat.
+    Rival,
+    /// It is authentic, but a duplicate or to be refused.
+    NotNew(Sort, Values),
+}
 
 impl Desk {
     /// How many calls of [`Self::warm`] prepare a run.
@@ -30,6 +41,7 @@ impl Desk {
         match step {
             0 => {
                 ledger.warm_spans();
+                self.headrooms.warm_window(Reading::head_of(&run.frames[0]).window());
                 self.sources.last().into_iter().for_each(prefetch);
                 prefetch(&run.frames[0]);
             }
@@ -37,7 +49,7 @@ impl Desk {
             _ => {
                 slots().into_iter().for_each(|(window, slot)| ledger.warm_bits(window, slot));
                 run.frames.iter().take(LOOK_AHEAD).for_each(|frame| self.warm_chair(frame));
-                (0..LOOK_AHEAD).step_by(2).for_each(|ahead| self.warm_row(ahead));
+                (0..LOOK_AHEAD).step_by(2).for_each(|ahead| prefetch_at(&self.rows, self.rows.len() + ahead));
             }
         }
     }
@@ -49,14 +61,7 @@ impl Desk {
         self.headrooms.warm(seat);
     }
 
-    #[inline(always)]
-    fn warm_row(&self, ahead: usize) {
-        prefetch_at(&self.rows, self.rows.len() + ahead);
-    }
-
     /// Sorts, opens and accepts a run's frames.
-    ///
-    /// The cipher waits for every earlier write to reach the cache, so all that this writes must be warm.
     #[inline(never)]
     pub fn take(&mut self, run: &Run<'_>, context: &mut Context<'_>) {
         let admission = Admission::new(
@@ -68,54 +73,110 @@ impl Desk {
             context.trust,
         );
         let (rows_before, sources_before) = (self.rows.len(), self.sources.len());
-        let (source, mut tally, mut genuine) =
-            (self.source(run.from, run.frames.len() > 1), *context.tally, false);
-        for (index, frame) in run.frames.iter().enumerate() {
-            if let Some(later) = run.frames.get(index + LOOK_AHEAD) {
-                self.warm_chair(later);
+        let (source, mut answered) = (self.source(run.from, run.frames.len() > 1), false);
+        let mut frames = run.frames;
+        while let Some(frame) = frames.first() {
+            if !Reading::is_one(frame) {
+                self.take_headroom(Reading::head_of(frame).seat.index, frame, &mut context.hand.counters);
+                frames = &frames[1..];
+                continue;
             }
-            self.warm_row(LOOK_AHEAD);
-            let (head, seats, counters) =
-                (Reading::head_of(frame), self.chairs.len(), &mut context.hand.counters);
-            let (seat, window, slot) = (head.seat.index, head.window(), head.slot());
-            let Some(chair) = self.chairs.get_mut(seat as usize) else {
-                counters.rejected_unknown_seat += 1;
+            let (taken, stop) = self.take_slot(frames, &admission, source, context);
+            frames = &frames[taken..];
+            match stop {
+                None => continue,
+                Some(Stop::NoRoom(window, slot)) => {
+                    context.ledger.make_room(window, slot, self.chairs.len());
+                    continue;
+                }
+                Some(Stop::Rival) => self.check_rival(&frames[0]),
+                Some(Stop::NotNew(sort, values)) => {
+                    self.turn_away(&frames[0], sort, values, source, context);
+                    answered = true;
+                }
+            }
+            frames = &frames[1..];
+        }
+        if !answered && self.rows.len() == rows_before {
+            self.sources.truncate(sources_before);
+        }
+        self.accepted += (self.rows.len() - rows_before) as u32;
+    }
+
+    /// Takes frames while they are readings for the same slot as the first, as most of a train are. Returns how many
+    /// it took.
+    ///
+    /// The cipher waits for every earlier write to reach the cache, so all that this writes must be warm.
+    #[inline(never)]
+    fn take_slot(
+        &mut self,
+        frames: &[[u8; Reading::LEN]],
+        admission: &Admission<'_>,
+        source: u32,
+        Context { time, ledger, tally, hand, .. }: &mut Context<'_>,
+    ) -> (usize, Option<Stop>) {
+        let first = Reading::head_of(&frames[0]);
+        let (window, slot, interval) = (first.window(), first.slot(), first.interval);
+        let (window_ms, slot_ms) = (window.start_ms(), window.start_ms() + u64::from(slot * interval.ms()));
+        let bits = ledger.bits(window, slot);
+        let step = window.0.wrapping_sub(self.first.0);
+        // Each of two devices on one seat must get the acks of its own readings.
+        let is_acked_together = step < Ack::WINDOWS && self.shared.is_empty();
+        let is_early = window < self.all_enrolled_from;
+        let mut power = self.headrooms.counter(window, interval, time.window());
+        let chairs = &mut self.chairs[..];
+        for (index, frame) in frames.iter().enumerate() {
+            let head = ReadingHead { interval, ..Reading::head_of(frame) };
+            if frame[0] != frames[0][0] || head.time_ms.wrapping_sub(slot_ms) >= interval.ms().into() {
+                return (index, None);
+            }
+            if let Some(later) = frames.get(index + LOOK_AHEAD) {
+                let seat = Reading::head_of(later).seat.index as usize;
+                prefetch_at(chairs, seat);
+                power.warm(seat);
+            }
+            prefetch_at(&self.rows, self.rows.len() + LOOK_AHEAD);
+            let seat = head.seat.index;
+            let Some(chair) = chairs.get_mut(seat as usize) else {
+                hand.counters.rejected_unknown_seat += 1;
                 continue;
             };
-            let found = context.ledger.bit(window, slot, seat);
+            let found = Bit::find(bits, seat);
             let held = found.as_ref().is_some_and(Bit::is_set);
-            let Some(sort) = admission.sort(&head, held, &chair.quota, &chair.limited, counters) else {
+            let limited = || is_early || chair.ends;
+            let Some(sort) = admission.sort(&head, held, &chair.quota, limited, &mut hand.counters) else {
                 if held && slot == 0 && admission.is_live(&head) && chair.live.has_rival_of(window, frame) {
-                    self.check_rival(seat, frame);
+                    return (index, Some(Stop::Rival));
                 }
                 continue;
             };
             let Ok(values) = Reading::open_values(frame, &chair.key) else {
-                counters.rejected_forged += 1;
+                hand.counters.rejected_forged += 1;
                 self.contacts.on_refused(seat, Cause::WrongKey);
                 continue;
             };
-            genuine = true;
             if !matches!(sort, Sort::Live | Sort::Old) || !values.is_valid() {
-                self.turn_away(frame, sort, values, source, context);
-                continue;
+                return (index, Some(Stop::NotNew(sort, values)));
             }
+            let Some(found) = found else { return (index, Some(Stop::NoRoom(window, slot))) };
 
-            match found {
-                Some(found) => found.claim(),
-                None => context.ledger.make_bit(window, slot, seat, seats).claim(),
-            };
-            self.rows.push(row(&head, values));
-            match window.0.wrapping_sub(self.first.0) {
-                // Each of two devices on one seat must get the acks of its own readings.
-                step @ ..Ack::WINDOWS if self.shared.is_empty() || !self.shared.contains(&seat) => {
-                    (chair.slots, chair.source) = (chair.slots | bit(step, slot), source)
-                }
-                _ => note(&mut self.late, seat, source, window, slot),
+            found.claim();
+            self.rows.push(Row {
+                window,
+                seat,
+                offset_ms: (head.time_ms - window_ms) as u8,
+                interval,
+                values,
+            });
+            power.add(seat, &values);
+            if is_acked_together || step < Ack::WINDOWS && !self.shared.contains(&seat) {
+                (chair.slots, chair.source) = (chair.slots | bit(step, slot), source);
+            } else {
+                note(&mut self.late, seat, source, window, slot);
             }
             if matches!(sort, Sort::Old) {
-                chair.quota.old = chair.quota.old.saturating_add(head.interval.eighths().into());
-                context.hand.credit_spent += 1;
+                chair.quota.old = chair.quota.old.saturating_add(interval.eighths().into());
+                hand.credit_spent += 1;
             } else {
                 tally.add(&head, &values);
                 if slot == 0 {
@@ -123,11 +184,6 @@ impl Desk {
                 }
             }
         }
-        if !genuine {
-            self.sources.truncate(sources_before);
-        }
-        *context.tally = tally;
-        self.headrooms.count(&self.rows[rows_before..], context.time.window());
-        self.accepted += (self.rows.len() - rows_before) as u32;
+        (frames.len(), None)
     }
 }

@@ -1,7 +1,7 @@
 //! Answers to authenticated readings that are not new, or can't count.
 
 use nordlicht_core::message::query::Cause;
-use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, SeatId, Values, Verdict};
+use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict};
 
 use super::acks::{bit, note};
 use super::{Context, Desk, row};
@@ -40,7 +40,8 @@ impl Desk {
 
     /// Takes a frame for a live slot that another frame has filled.
     #[cold]
-    pub(super) fn check_rival(&mut self, seat: SeatId, frame: &[u8; Reading::LEN]) {
+    pub(super) fn check_rival(&mut self, frame: &[u8; Reading::LEN]) {
+        let seat = Reading::head_of(frame).seat.index;
         if !self.shared.contains(&seat)
             && Reading::open_values(frame, &self.chairs[seat as usize].key).is_ok()
         {

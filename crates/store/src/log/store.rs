@@ -29,6 +29,8 @@ pub struct Store {
     shared: Arc<Shared>,
     buffer: Vec<Block>,
     buffered_bytes: usize,
+    /// Room for the buffer end to end. Fresh pages for each commit would cost more than the copy.
+    joined: Vec<u8>,
     /// The segment that takes new blocks. Each run starts its own, so nothing is written near a torn end.
     open: Option<OpenSegment>,
     /// The newest segment, and how much of it is committed.
@@ -56,6 +58,7 @@ impl Store {
             shared: Arc::new(shared),
             buffer: Vec::new(),
             buffered_bytes: 0,
+            joined: Vec::new(),
             open: None,
             end,
             doubtful,
@@ -146,7 +149,9 @@ impl Store {
             (self.end.0, self.end.1.into()),
             "a commit goes at the log's end"
         );
-        let (mut bytes, mut entries) = (Vec::with_capacity(self.buffered_bytes), Vec::new());
+        let (bytes, mut entries) = (&mut self.joined, Vec::new());
+        bytes.clear();
+        bytes.shrink_to(MAX_UNSYNCED);
         for block in &self.buffer {
             entries.push(Entry::new(block, open.committed as u32 + bytes.len() as u32));
             bytes.extend_from_slice(block.bytes());
