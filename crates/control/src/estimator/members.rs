@@ -19,8 +19,8 @@ const MEMORY_US: u64 = 60_000_000;
 const DELAY_STEP_US: i32 = 400;
 /// More late votes in a row than this are no stall.
 const LATE_VOTES: u8 = 5;
-/// A third of the least lead that proves a move in a large region.
-const CALM_LEAD: i32 = 8 * WHOLE_VOTE;
+/// Well under the least lead that proves a move in a large region, and more than noise gives in seconds.
+const CALM_LEAD: i32 = 15 * WHOLE_VOTE;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Member {
@@ -109,6 +109,12 @@ impl Members {
         }
     }
 
+    /// Brings a member's row into the cache. Waiting for memory is most of a vote's cost, unless many wait at once.
+    #[inline]
+    pub fn prefetch(&self, seat: Seat) {
+        std::hint::black_box(self.places.get(&seat).map(|&place| self.rows[place as usize]));
+    }
+
     /// Returns whether the vote counts: it is its member's first in a later window.
     #[inline]
     pub fn take(&mut self, relay: u16, vote: &Vote) -> bool {
@@ -132,7 +138,7 @@ impl Members {
         if !row.abstains(feeder, self.estimate_mhz, Suspects::AndFrozen) {
             for (lead, direction) in self.leads.iter_mut().zip([Direction::Down, Direction::Up]) {
                 let weight = weight(mhz, i32::from(self.estimate_mhz) + direction as i32, direction);
-                *lead = (*lead + weight - 1).clamp(0, 4 * CALM_LEAD);
+                *lead = (*lead + weight - 1).clamp(0, 2 * CALM_LEAD);
             }
         }
         true

@@ -2,7 +2,7 @@
 //!
 //! The estimate moves as far as [`rule`] proves. That one rule is put to three polls: the latest votes of the quick
 //! members, those of all members, and as a safety net a census, in which suspects count too. While the votes are
-//! calm, only the census is taken, seven times a second. `docs/control.md` explains it.
+//! calm, no poll is taken. `docs/control.md` explains it.
 
 mod members;
 mod rule;
@@ -40,6 +40,8 @@ const POLL_US: u64 = 1 << 12;
 const POLL_VOTES: usize = 1000;
 /// With each census comes a poll of a whole window.
 const POLLS_TO_A_CENSUS: u64 = 8;
+/// The most votes that wait for the next update.
+const BATCH: usize = 256;
 const RESCHEDULE_US: u64 = 500_000;
 
 /// What the last census found.
@@ -55,6 +57,8 @@ struct Census {
     known_us: Option<u64>,
     /// Too few votes to move the estimate are still enough to stop it from being acted on.
     is_doubted: bool,
+    /// Many are heard and few are suspects, so that votes which are calm need no poll.
+    may_rest: bool,
 }
 
 #[derive(Default)]
@@ -64,6 +68,8 @@ pub struct Estimator {
     members: Members,
     schedule: Schedule,
     poll: Poll,
+    /// Each with its relay.
+    waiting: Vec<(u16, Vote)>,
     census: Census,
 
     /// The start of the spans that last moved it down, and up. Earlier votes can't take that back.
@@ -98,12 +104,10 @@ impl Estimator {
             (self.members.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
             (self.census, self.quota) = Default::default();
         }
-        if self.members.take(relay, vote) {
-            self.last_vote_us = now.0;
-            self.schedule.on_vote(vote.arrived.0);
-            if !self.members.are_calm() {
-                self.has_news = [true; 3];
-            }
+        self.last_vote_us = now.0;
+        self.waiting.push((relay, *vote));
+        if self.waiting.len() == BATCH {
+            self.take_votes();
         }
     }
 
@@ -114,6 +118,7 @@ impl Estimator {
 
     /// Call it after new votes, and at least every 60 ms. The estimate is only as fresh as the last call.
     pub fn update(&mut self, now: ClusterTime) {
+        self.take_votes();
         let (now_us, before_us) = (now.0, std::mem::replace(&mut self.updated_us, now.0));
         // Each region has its own point in each period, so that no command waits for the work of all.
         let shift_us = self.members.feeders.first().map_or(0, |feeder| u64::from(feeder.id) * 123_457);
@@ -129,10 +134,14 @@ impl Estimator {
             self.members.judge_feeders(now_us);
             self.take_poll(Voters::All(POLL_VOTES), now_us);
         }
-        let is_old = self.census.known_us.is_none_or(|known_us| now_us.abs_diff(known_us) > HEARD_US / 2);
-        if is_due(POLLS_TO_A_CENSUS * poll_us) && (std::mem::take(&mut self.has_news[2]) || is_old) {
-            self.take_poll(Voters::All(usize::MAX), now_us);
-            self.take_census(now_us);
+        if is_due(POLLS_TO_A_CENSUS * poll_us) {
+            let polls = std::mem::take(&mut self.has_news[2]) || !self.census.may_rest;
+            if polls {
+                self.take_poll(Voters::All(usize::MAX), now_us);
+            }
+            if polls || self.census.known_us.is_none_or(|known_us| now_us.abs_diff(known_us) > HEARD_US / 2) {
+                self.take_census(now_us, polls);
+            }
         }
     }
 
@@ -172,6 +181,18 @@ impl Estimator {
         self.members.dropped
     }
 
+    fn take_votes(&mut self) {
+        self.waiting.iter().for_each(|(_, vote)| self.members.prefetch(vote.seat));
+        for (relay, vote) in self.waiting.drain(..) {
+            if self.members.take(relay, &vote) {
+                self.schedule.on_vote(vote.arrived.0);
+                if !(self.census.may_rest && self.members.are_calm()) {
+                    self.has_news = [true; 3];
+                }
+            }
+        }
+    }
+
     fn take_poll(&mut self, voters: Voters, now_us: u64) {
         for &suspects in self.census.suspects {
             self.poll.start(self.census.meters);
@@ -188,9 +209,9 @@ impl Estimator {
         }
     }
 
-    fn take_census(&mut self, now_us: u64) {
+    fn take_census(&mut self, now_us: u64, polls: bool) {
         let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
-        let suspects = self.members.judge(heard_us);
+        let (suspected, suspects) = self.members.judge(heard_us);
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
         for row in self.members.heard(alive_us) {
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
@@ -204,8 +225,9 @@ impl Estimator {
         let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
         let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota());
         let known_us = is_enough.then_some(newest_us.min(now_us));
-        self.census = Census { heard, suspects, abstained, meters, known_us, is_doubted: false };
-        if is_back {
+        let may_rest = is_enough && heard as usize >= POLL_VOTES && 4 * suspected < heard;
+        self.census = Census { heard, suspects, abstained, meters, known_us, is_doubted: false, may_rest };
+        if is_back && polls {
             self.count_all(now_us);
         }
         if is_enough {

@@ -135,8 +135,8 @@ impl Members {
 
     /// Names the dissenters, if two fifths of the members heard from `since_us` on agree with the estimate, and no side
     /// of it has half.
-    /// Returns the ways in which to take each poll, the more suspicious first.
-    pub fn judge(&mut self, since_us: u64) -> &'static [Suspects] {
+    /// Returns the number of suspects, and the ways in which to take each poll, the more suspicious first.
+    pub fn judge(&mut self, since_us: u64) -> (u32, &'static [Suspects]) {
         let (mut heard, mut suspects, mut sides) = (0, 0, [0; 2]);
         for row @ Member { record, .. } in self.heard(since_us) {
             heard += 1;
@@ -148,7 +148,7 @@ impl Members {
             self.rows.iter_mut().for_each(|row| row.record.is_dissenter |= row.record.far_votes >= 2);
         }
         let has_frozen = FROZEN_SHARE.contains(&(100 * suspects / heard.max(1)));
-        &[Suspects::AndFrozen, Suspects::Dissenters][usize::from(!has_frozen)..]
+        (suspects as u32, &[Suspects::AndFrozen, Suspects::Dissenters][usize::from(!has_frozen)..])
     }
 
     /// Names the feeders that dissent, if those that agree have most of the meters.
