@@ -1,39 +1,34 @@
 //! The aggregator's state machine.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_control::live::LoadMerger;
+use nordlicht_core::homes::Homes;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::AdminMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::{MemberMessage, Report};
-use nordlicht_core::message::power::PowerMessage;
+use nordlicht_core::message::power::{PowerMessage, RegionPower};
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::message::windows::{FeederWindow, WindowsMessage};
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, Window};
+use nordlicht_core::message::windows::{Publish, WindowsMessage};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_wire::{RegionId, Window};
 
 use crate::access::Access;
-use crate::balancer::Balancer;
-use crate::census::Census;
-use crate::chunk::{Chunk, Logged};
+use crate::chunk::Chunk;
 use crate::cluster::Cluster;
-use crate::feed::{Head, LAST_PIECE_MS};
-use crate::feeds::Feeds;
+use crate::feed::Head;
 use crate::headcount::Headcount;
-use crate::recall::Recall;
-use crate::recent::Recent;
+use crate::layout::Layout;
+use crate::region::{OwnedRegion, SETTLE_MS, ended_before};
 use crate::touch::Touch;
-use crate::view::{View, is_partial};
+use crate::view::View;
 
-/// A window becomes the current one this long after its end, however little has arrived.
-const SETTLE_MS: u64 = 700;
-/// How far a gateway's or controller's cluster time may be ahead of this node's.
-const AHEAD_WINDOWS: u64 = 25;
-const SEEN_EVERY: Duration = Duration::from_millis(200);
-/// Chunks that wait for the driver. Beyond it the oldest are dropped, and repaired from other aggregators.
-const MAX_DUE_CHUNKS: usize = 256;
+const CHORES_EVERY: Duration = Duration::from_millis(200);
+/// A third of the time after which a gateway takes an aggregator for unreachable.
+const SEEN_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Counters {
@@ -42,27 +37,17 @@ struct Counters {
     windows_out_of_range: u64,
     commands_logged: u64,
     commands_out_of_range: u64,
-    chunks_dropped: u64,
 }
 
 /// What exists once the coordinators have given the time, the map and the roster.
-struct Serving {
-    census: Arc<Census>,
-    /// The first window that an earlier life of this aggregator can't have published.
+struct Fleet {
+    map: Arc<ClusterMap>,
+    roster: Arc<Roster>,
+    layout: Arc<Layout>,
     started: Window,
-    /// From here on, memory holds all that any earlier life can have published.
-    known_from: Window,
-    feeds: Feeds,
+    /// The window for which every region has made room.
+    reached: Window,
     current: Window,
-    next_seen: Mono,
-}
-
-impl Serving {
-    /// What history may be told of all feeders together.
-    fn touch(&self, now: Mono, window: Window) -> Touch {
-        let known = Touch { from: self.known_from, ..Touch::ALL };
-        self.feeds.touches(now, window, known).of_all(self.feeds.map()).and(known)
-    }
 }
 
 pub struct Aggregator {
@@ -70,14 +55,18 @@ pub struct Aggregator {
     boot: u64,
     member: Member,
     loads: LoadMerger,
-    balancer: Balancer,
-    recent: Recent,
-    recall: Recall,
     cluster: Cluster,
     access: Access,
     headcount: Headcount,
-    serving: Option<Serving>,
-    due: Vec<Chunk>,
+    fleet: Option<Fleet>,
+    regions: BTreeMap<RegionId, OwnedRegion>,
+    /// The boot and number of each gateway's newest `Publish`, until that is confirmed.
+    seen: BTreeMap<NodeId, (u64, u64)>,
+    next_seen: Mono,
+    next_chores: Mono,
+    /// The window in which the command log was last held against the leases, unless those have changed since.
+    leases_checked: Option<Window>,
+    due: Vec<(RegionId, Chunk)>,
     counters: Counters,
 }
 
@@ -87,14 +76,16 @@ impl Aggregator {
             me,
             boot,
             member: Member::new(me, coordinators, boot),
-            loads: LoadMerger::new(),
-            balancer: Balancer::default(),
-            recent: Recent::default(),
-            recall: Recall::default(),
+            loads: LoadMerger::default(),
             cluster: Cluster::default(),
             access: Access::default(),
             headcount: Headcount::default(),
-            serving: None,
+            fleet: None,
+            regions: BTreeMap::new(),
+            seen: BTreeMap::new(),
+            next_seen: Mono(0),
+            next_chores: Mono(0),
+            leases_checked: None,
             due: Vec::new(),
             counters: Counters::default(),
         }
@@ -104,47 +95,43 @@ impl Aggregator {
         &self.member
     }
 
-    /// [`Message::History`] is for the [`crate::history::Keeper`], and replies are for whoever asked.
+    /// [`Message::History`] is for the [`crate::history::HistoryWriter`], and replies are for whoever asked.
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
         match (from.role, message) {
             (_, Message::Member(MemberMessage::Report(report))) => self.on_report(now, from, report),
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Coordinator, Message::Admin(AdminMessage::Overview(overview))) => {
                 self.cluster.on_overview(now, from, overview, out);
+                self.leases_checked = None;
             }
             (Role::Coordinator, Message::Sealed(SealedMessage::Catalogue(update))) => {
                 self.cluster.on_catalogue(now, from, *update, out);
             }
             (Role::Controller, Message::Control(ControlMessage::Issued(issued))) => {
-                let command = Logged::new(from, &issued);
-                self.cluster.on_command(now, command.clone());
-                let logged = self.reach(now).is_some() && self.recent.log(command);
-                self.counters.commands_logged += u64::from(logged);
-                self.counters.commands_out_of_range += u64::from(!logged);
+                if let Some(region) = self.follow(now).and(self.regions.get_mut(&issued.region)) {
+                    let logged = region.on_issued(now, from, &issued);
+                    self.counters.commands_logged += u64::from(logged);
+                    self.counters.commands_out_of_range += u64::from(!logged);
+                }
             }
-            (Role::Controller, Message::Control(ControlMessage::Recalled { windows, issued })) => {
-                let Some(_) = self.reach(now) else { return };
-                issued.iter().for_each(|issued| _ = self.recent.log(Logged::new(from, issued)));
-                self.recent.mark_logged(self.recall.on_recalled(from, windows));
+            (Role::Controller, Message::Control(ControlMessage::Recalled { region, windows, issued })) => {
+                if let Some(region) = self.follow(now).and(self.regions.get_mut(&region)) {
+                    region.on_recalled(from, windows, &issued);
+                }
             }
             (Role::Gateway, Message::Power(PowerMessage::Feeders(feeders))) => {
-                self.member.time(now).inspect(|time| self.balancer.on_feeders(time.window(), &feeders));
+                let (Some(time), Some(fleet)) = (self.member.time(now), &self.fleet) else { return };
+                for power in &feeders {
+                    if let Some((region, place)) = fleet.layout.place(power.feeder)
+                        && let Some(region) = self.regions.get_mut(&region)
+                    {
+                        region.balancer.on_feeder(time.window(), place, power);
+                    }
+                }
             }
             (_, Message::Control(message)) => self.loads.on_message(from, &message),
-            (
-                Role::Gateway,
-                Message::Windows(WindowsMessage::Publish { boot, seq, refilled, windows, standing }),
-            ) => {
-                // What is ignored before the start shows as a gap, and is asked for again.
-                let Some(time) = self.reach(now) else { return };
-                let all_kept = self.revise(time.window(), &windows);
-                let Some(Serving { feeds, .. }) = &mut self.serving else { return };
-                let head = Head { boot, seq, refilled };
-                self.counters.gaps +=
-                    u64::from(feeds.on_publish(now, time, from.index, head, standing, all_kept));
-                if let Some(catalogue) = self.cluster.catalogue() {
-                    feeds.settle(from.index, catalogue, now, time.window());
-                }
+            (Role::Gateway, Message::Windows(WindowsMessage::Publish(publish))) => {
+                self.on_publish(now, from, publish);
             }
             _ => {}
         }
@@ -153,73 +140,62 @@ impl Aggregator {
     /// Call it at least every 20 ms.
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
         self.member.tick(now, out);
-        let (Some(time), Some(map), Some(roster)) =
-            (self.member.time(now), self.member.map(), self.member.roster())
-        else {
-            return;
-        };
-        self.loads.tick(now, map, out);
+        let (Some(time), Some(fleet)) = (self.follow(now), &mut self.fleet) else { return };
+        let (map, window) = (&fleet.map, time.window());
+        self.loads.tick(now, map, &fleet.roster, out);
         self.access.tick(now);
-        let window = time.window();
-        self.recent.reach(window, window.plus(AHEAD_WINDOWS));
-        let serving = self.serving.get_or_insert_with(|| Serving {
-            census: Arc::new(Census::new(roster.clone(), None)),
-            started: window,
-            known_from: window,
-            feeds: Feeds::new(self.boot, map.clone(), window),
-            current: Window(0),
-            next_seen: now,
-        });
-        serving.feeds.follow(map, window);
-        self.cluster.catalogue().into_iter().for_each(|catalogue| serving.feeds.follow_catalogue(catalogue));
-        let restored_from = serving.feeds.restored_from().max(serving.started.minus(HORIZON_WINDOWS));
-        serving.known_from = serving.known_from.min(restored_from);
-        if serving.census.roster.version != roster.version {
-            serving.census = Arc::new(Census::new(roster.clone(), Some(&serving.census)));
+        let checks_leases = self.leases_checked.replace(window) != Some(window);
+        let mut powers = Vec::new();
+        for (&id, region) in &mut self.regions {
+            self.cluster
+                .catalogue()
+                .into_iter()
+                .for_each(|catalogue| region.feeds.follow_catalogue(catalogue));
+            powers.extend(region.balancer.tick((id, time), &map.settings, &fleet.roster, &mut region.recent));
+            region.advance(now, time, &fleet.roster);
+            if checks_leases {
+                let holders = self.cluster.lease_holders(now, id, map);
+                let may_hold = |controller| holders.as_ref().is_none_or(|it| it.contains(&controller));
+                region.recent.mark_logged(region.recall.tick(window, map, may_hold));
+            }
         }
+        send_powers(powers, map, out);
+        let served = self.regions.iter().filter(|(id, _)| map.owners(**id).serving.contains(&self.me.index));
+        let settled = served.map(|(_, region)| region.current).min();
+        fleet.current = fleet.current.max(settled.unwrap_or(ended_before(time, SETTLE_MS)));
 
-        self.balancer.tick(time, map, &serving.census, &mut self.recent, out);
-
-        // A gateway that has not spoken since a window's last piece was due holds that window back, until
-        // it speaks or counts as silent. Otherwise a lost piece would pass for silent devices.
-        let pause = serving.feeds.pause(now);
-        let settle_ms = SETTLE_MS.max(LAST_PIECE_MS + pause.as_millis() as u64);
-        serving.current = serving.current.max(Window::of_ms(time.ms().saturating_sub(settle_ms + WINDOW_MS)));
-        while self.balancer.has_passed(serving.current.plus(1))
-            && is_in(&self.recent, &serving.census, serving.current.plus(1))
-        {
-            serving.current = serving.current.plus(1);
+        self.regions.iter_mut().for_each(|(id, region)| region.feeds.ask(now, *id, out));
+        if now >= self.next_seen {
+            self.next_seen = now + SEEN_EVERY;
+            for (gateway, (boot, seq)) in std::mem::take(&mut self.seen) {
+                out.send(gateway, Message::Windows(WindowsMessage::Seen { boot, seq }));
+            }
         }
-
-        let may_hold = |controller| self.cluster.may_hold_a_lease(now, controller, map);
-        self.recent.mark_logged(self.recall.tick(window, map, may_hold));
-
-        let seen_due = now >= serving.next_seen;
-        serving.feeds.ask(now, seen_due, out);
-        if seen_due {
-            serving.next_seen = now + SEEN_EVERY;
-            serving.feeds.forget(window);
+        if now >= self.next_chores {
+            self.next_chores = now + CHORES_EVERY;
             self.cluster.forget_strangers(map);
-            self.recall.ask(out);
-            self.recent.pass_on(now, window, serving.touch(now, window), &mut self.due);
-            let excess = self.due.len().saturating_sub(MAX_DUE_CHUNKS);
-            self.counters.chunks_dropped += self.due.drain(..excess).count() as u64;
+            for (&id, region) in &mut self.regions {
+                region.recall.ask(id, out);
+                self.due.extend(region.pass_on(now, window).into_iter().map(|chunk| (id, chunk)));
+            }
         }
     }
 
-    /// The chunks that history should save now.
-    pub fn take_chunks(&mut self) -> Vec<Chunk> {
+    /// The chunks that history should save now. Take them after each tick, and before the next view.
+    pub fn take_chunks(&mut self) -> Vec<(RegionId, Chunk)> {
         std::mem::take(&mut self.due)
     }
 
     /// The parts of the command log that have grown since the last call, as chunks without totals.
-    pub fn take_logs(&mut self) -> Vec<Chunk> {
-        self.recent.take_logs()
+    pub fn take_logs(&mut self) -> Vec<(RegionId, Chunk)> {
+        let each = self.regions.iter_mut();
+        each.flat_map(|(&id, region)| region.recent.take_logs().into_iter().map(move |log| (id, log)))
+            .collect()
     }
 
     /// The window that live views show.
     pub fn current(&self) -> Option<Window> {
-        self.serving.as_ref().map(|serving| serving.current)
+        self.fleet.as_ref().map(|fleet| fleet.current)
     }
 
     /// Whether it may have missed an enrolment that counts by now.
@@ -229,22 +205,24 @@ impl Aggregator {
 
     /// A snapshot of all that it knows, once the coordinators have been heard. It copies no totals.
     pub fn view(&self, now: Mono) -> Option<View> {
-        let (serving, time) = (self.serving.as_ref()?, self.member.time(now)?);
-        let counted = self.headcount.touch(time.window());
+        let (fleet, time) = (self.fleet.as_ref()?, self.member.time(now)?);
+        let (counted, copies) = (self.headcount.touch(time.window()), self.cluster.copies(now, &fleet.map));
+        let shared = Arc::new(copies.clone());
+        let view =
+            |region: &OwnedRegion| region.view((now, time), counted, fleet.roster.clone(), shared.clone());
         Some(View {
             me: self.me,
             now,
             time,
-            map: serving.feeds.map().clone(),
-            census: serving.census.clone(),
-            chunks: self.recent.snapshot(),
-            touches: serving.feeds.touches(now, time.window(), counted),
-            started: serving.started,
-            known_from: serving.known_from,
-            current: serving.current,
+            map: fleet.map.clone(),
+            roster: fleet.roster.clone(),
+            layout: fleet.layout.clone(),
+            regions: self.regions.iter().map(|(id, region)| (*id, Arc::new(view(region)))).collect(),
+            started: fleet.started,
+            current: fleet.current,
             cluster: self.cluster.clone(),
-            copies: self.cluster.copies(now, serving.feeds.map()),
-            tokens_until: self.access.tokens_until(self.me, serving.feeds.map()),
+            copies,
+            tokens_until: self.access.tokens_until(self.me, &fleet.map),
         })
     }
 
@@ -257,7 +235,6 @@ impl Aggregator {
             ("aggregator_windows_out_of_range", counters.windows_out_of_range),
             ("aggregator_commands_logged", counters.commands_logged),
             ("aggregator_commands_out_of_range", counters.commands_out_of_range),
-            ("aggregator_chunks_dropped", counters.chunks_dropped),
         ];
         report.counters.extend(named.map(|(name, count)| (name.to_owned(), count)));
         self.cluster.on_report(now, self.me, report.clone());
@@ -265,18 +242,17 @@ impl Aggregator {
     }
 
     /// Says goodbye, and returns every chunk that history doesn't have yet.
-    pub fn stop(mut self, now: Mono, out: &mut Outbox) -> Vec<Chunk> {
+    pub fn stop(mut self, now: Mono, out: &mut Outbox) -> Vec<(RegionId, Chunk)> {
         self.member.leave(out);
-        if let (Some(time), Some(serving)) = (self.member.time(now), &self.serving) {
-            self.due.extend(self.recent.changed(time.window(), serving.touch(now, time.window())));
+        if let Some(time) = self.member.time(now) {
+            self.give_up(now, time.window(), &[]);
         }
-        self.due.extend(self.recent.take_logs());
         self.due
     }
 
     fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
-        if let (Some(serving), Some(theirs)) = (&self.serving, report.roster()) {
-            self.headcount.on_report(now, serving.census.roster.version, theirs);
+        if let (Some(fleet), Some(theirs)) = (&self.fleet, report.roster()) {
+            self.headcount.on_report(now, fleet.roster.version, theirs);
         }
         if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {
             self.access.on_report(now, time, from, &report, map);
@@ -284,39 +260,90 @@ impl Aggregator {
         self.cluster.on_report(now, from, report);
     }
 
+    /// What comes for a region before this aggregator has taken it shows as a gap, and is asked for again.
+    fn on_publish(&mut self, now: Mono, from: NodeId, Publish { boot, seq, regions, standing }: Publish) {
+        let (Some(time), Some(fleet)) = (self.follow(now), &self.fleet) else { return };
+        let (standing, mut has_gap) = (Arc::new(standing), false);
+        self.seen.insert(from, (boot, seq));
+        for part in regions {
+            let Some(region) = self.regions.get_mut(&part.region) else { continue };
+            let (feeders, mut all_kept) = (region.feeds.feeders().len(), true);
+            self.counters.feeder_windows += part.windows.len() as u64;
+            for new in &part.windows {
+                match fleet.layout.place(new.feeder).filter(|(of, _)| *of == part.region) {
+                    Some((_, place)) if region.recent.revise(new.window, (place, feeders), new.totals) => {}
+                    // A window that is too far ahead, or a feeder that is too new, must be asked for again.
+                    place => {
+                        self.counters.windows_out_of_range += 1;
+                        all_kept &= place.is_some() && new.window < time.window();
+                    }
+                }
+            }
+            region.recent.close_column();
+            let head = Head { boot, seq, refilled: part.refilled };
+            has_gap |= region.feeds.on_publish(now, time, from.index, head, standing.clone(), all_kept);
+            if let Some(catalogue) = self.cluster.catalogue() {
+                region.feeds.settle(from.index, catalogue, now, time.window());
+            }
+        }
+        self.counters.gaps += u64::from(has_gap);
+    }
+
     /// The time, with room made for its window and the map followed: after a pause, messages come before the next tick.
-    fn reach(&mut self, now: Mono) -> Option<ClusterTime> {
-        let time = self.member.time(now)?;
-        self.serving.as_mut()?.feeds.follow(self.member.map()?, time.window());
-        self.recent.reach(time.window(), time.window().plus(AHEAD_WINDOWS));
+    fn follow(&mut self, now: Mono) -> Option<ClusterTime> {
+        let (time, map, roster) = (self.member.time(now)?, self.member.map()?, self.member.roster()?);
+        let (window, mut is_new) = (time.window(), self.fleet.is_none());
+        let fleet = self.fleet.get_or_insert_with(|| Fleet {
+            map: map.clone(),
+            roster: roster.clone(),
+            layout: Arc::new(Layout::new(roster)),
+            started: window,
+            reached: window,
+            current: Window(0),
+        });
+        if fleet.roster.version != roster.version {
+            fleet.roster = roster.clone();
+            (fleet.layout, is_new) = (Arc::new(Layout::new(roster)), true);
+        }
+        if std::mem::replace(&mut fleet.reached, window) != window {
+            self.regions.values_mut().for_each(|region| region.make_room(window));
+        }
+        if is_new || fleet.map.version != map.version {
+            fleet.map = map.clone();
+            let owned = Vec::from_iter(map.regions_of(self.me.index));
+            for &id in &owned {
+                let feeders = fleet.layout.feeders(id);
+                let new = || OwnedRegion::new(id, self.boot, feeders.clone(), map.clone(), window);
+                let region = self.regions.entry(id).or_insert_with(new);
+                region.feeds.follow(feeders, map, window);
+                region.make_room(window);
+            }
+            self.give_up(now, window, &owned);
+        }
         Some(time)
     }
 
-    /// Returns false if a window was too far ahead to keep, and must be asked for again.
-    fn revise(&mut self, now: Window, windows: &[FeederWindow]) -> bool {
-        let feeders = self.serving.as_ref().map_or(0, |serving| serving.census.feeders());
-        self.counters.feeder_windows += windows.len() as u64;
-        let mut all_kept = true;
-        for new in windows {
-            if !self.recent.revise(new, feeders) {
-                self.counters.windows_out_of_range += 1;
-                all_kept &= new.window < now;
-            }
+    fn give_up(&mut self, now: Mono, window: Window, kept: &[RegionId]) {
+        for (id, region) in self.regions.extract_if(.., |id, _| !kept.contains(id)) {
+            self.due.extend(region.close(now, window).into_iter().map(|chunk| (id, chunk)));
         }
-        all_kept
     }
 }
 
-/// Whether a window has settled early: no feeder is partial, and 99% of the fleet is counted.
-fn is_in(recent: &Recent, census: &Census, window: Window) -> bool {
-    let Some(row) = recent.row(window) else { return false };
-    let (mut all_devices, mut all_enrolled) = (0, 0);
-    for feeder in 0..census.feeders() {
-        let (devices, enrolled) = (row.cell(feeder).devices.into(), census.enrolled(feeder, window).into());
-        if enrolled > 0 && is_partial(devices, enrolled) {
-            return false;
-        }
-        (all_devices, all_enrolled) = (all_devices + devices, all_enrolled + enrolled);
+/// To the controllers in line for each region.
+fn send_powers(powers: Vec<(Window, RegionPower)>, map: &ClusterMap, out: &mut Outbox) {
+    if powers.is_empty() {
+        return;
     }
-    all_devices * 100 >= all_enrolled * 99
+    let (homes, mut batches) = (Homes::of(map), BTreeMap::<_, Vec<_>>::new());
+    for (window, power) in powers {
+        for controller in homes.controllers(power.region) {
+            batches.entry((controller, window)).or_default().push(power);
+        }
+    }
+    for ((controller, window), powers) in batches {
+        for regions in powers.chunks(PowerMessage::MAX_REGIONS).map(<[_]>::to_vec) {
+            out.send(controller, Message::Power(PowerMessage::Regions { window, regions }));
+        }
+    }
 }

@@ -79,5 +79,5 @@ fn tend(
         let message = Message::Sealed(SealedMessage::ArchiveStock(stock));
         view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
     }
-    upkeep.record(view.time, catalogue, &view.census.roster, &view.map.settings, whole_roster)
+    upkeep.record(view.time, catalogue, &view.roster, &view.map.settings, whole_roster)
 }

@@ -1,14 +1,13 @@
-//! Makes each region's [`Balance`] from its feeders' headroom, its commands and its limits.
+//! Makes a region's [`Balance`] from its feeders' headroom, its commands and its limits.
 
 use std::collections::BTreeMap;
 
 use nordlicht_control::controller::limits::TARGET;
-use nordlicht_core::message::power::{FeederPower, Headroom, PowerMessage, RegionPower};
-use nordlicht_core::{ClusterMap, ClusterTime, Message, Outbox, Role};
-use nordlicht_wire::{FeederId, MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
+use nordlicht_core::message::power::{FeederPower, Headroom, RegionPower};
+use nordlicht_core::{ClusterTime, Roster, Settings};
+use nordlicht_wire::{MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
 
 use crate::balance::{Balance, Watts};
-use crate::census::Census;
 use crate::chunk::Logged;
 use crate::recent::Recent;
 use crate::reply::activation;
@@ -22,7 +21,7 @@ const WARMING_WINDOWS: u64 = 5;
 
 #[derive(Default)]
 struct Open {
-    /// Indexed by feeder.
+    /// Indexed by a feeder's place.
     feeders: Vec<Option<FeederPower>>,
     changed: bool,
 }
@@ -36,12 +35,12 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    pub fn on_feeders(&mut self, now: Window, feeders: &[FeederPower]) {
-        for new in feeders.iter().filter(|new| (now.minus(OPEN_WINDOWS)..=now).contains(&new.window)) {
-            let (open, feeder) = (self.open.entry(new.window).or_default(), usize::from(new.feeder));
-            open.feeders.resize(open.feeders.len().max(feeder + 1), None);
-            if open.feeders[feeder].is_none_or(|old| old.known_eighths < new.known_eighths) {
-                (open.feeders[feeder], open.changed) = (Some(*new), true);
+    pub fn on_feeder(&mut self, now: Window, place: usize, new: &FeederPower) {
+        if (now.minus(OPEN_WINDOWS)..=now).contains(&new.window) {
+            let open = self.open.entry(new.window).or_default();
+            open.feeders.resize(open.feeders.len().max(place + 1), None);
+            if open.feeders[place].is_none_or(|old| old.known_eighths < new.known_eighths) {
+                (open.feeders[place], open.changed) = (Some(*new), true);
             }
         }
     }
@@ -51,14 +50,14 @@ impl Balancer {
         window < self.next
     }
 
+    /// Returns what the controllers should hear of each new window.
     pub fn tick(
         &mut self,
-        time: ClusterTime,
-        map: &ClusterMap,
-        census: &Census,
+        (region, time): (RegionId, ClusterTime),
+        settings: &Settings,
+        roster: &Roster,
         recent: &mut Recent,
-        out: &mut Outbox,
-    ) {
+    ) -> Vec<(Window, RegionPower)> {
         let due = Window::of_ms(time.ms().saturating_sub(ARRIVED_MS));
         let first_new = std::mem::replace(&mut self.next, due);
         // A region of which nothing has come has no reserve. Of the time before a start or in a pause, nothing is known.
@@ -67,20 +66,19 @@ impl Balancer {
         }
         let first = *self.first.get_or_insert(time.window().plus(WARMING_WINDOWS));
         self.open.retain(|window, _| *window >= first.max(time.window().minus(OPEN_WINDOWS)));
+        let mut new = Vec::new();
         for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
             open.changed = false;
-            let (balances, regions): (Vec<_>, Vec<_>) =
-                regions(window, &open.feeders, map, census, recent).into_iter().unzip();
-            recent.revise_balances(window, &balances);
-            for regions in regions.chunks(PowerMessage::MAX_REGIONS).filter(|_| window >= first_new) {
-                for (controller, _) in map.with_role(Role::Controller) {
-                    out.send(
-                        controller,
-                        Message::Power(PowerMessage::Regions { window, regions: regions.to_vec() }),
-                    );
-                }
+            let mut sums = Sums::default();
+            for feeder in open.feeders.iter().flatten() {
+                let enrolled = roster.feeders()[usize::from(feeder.feeder)].enrolled(window);
+                sums.add(feeder, enrolled, settings.feeder_limit_w(feeder.feeder, enrolled));
             }
+            let (balance, power) = sums.close(region, &in_force(window, recent));
+            recent.revise_balance(window, balance);
+            new.extend((window >= first_new).then_some((window, power)));
         }
+        new
     }
 }
 
@@ -146,33 +144,18 @@ fn total<const N: usize>(parts: [Headroom; N]) -> Headroom {
     parts.into_iter().sum()
 }
 
-fn regions(
-    window: Window,
-    feeders: &[Option<FeederPower>],
-    map: &ClusterMap,
-    census: &Census,
-    recent: &Recent,
-) -> Vec<(Balance, RegionPower)> {
-    let mut sums = vec![Sums::default(); map.settings.regions.len()];
-    for ((id, roll), feeder) in (0..=FeederId::MAX).zip(census.roster.feeders()).zip(feeders) {
-        if let (Some(sums), Some(feeder)) = (sums.get_mut(usize::from(roll.region)), feeder) {
-            let enrolled = census.enrolled(id.into(), window);
-            sums.add(feeder, enrolled, map.settings.feeder_limit_w(id, enrolled));
-        }
-    }
-    // From the newest command back, each holds until the next.
-    let mut in_force = vec![(window.end_ms(), Vec::new()); sums.len()];
+/// The commands in force in a window, each with its share of it. From the newest back, each holds until the next.
+fn in_force(window: Window, recent: &Recent) -> Vec<(&Logged, f64)> {
+    let (mut next_ms, mut shares) = (window.end_ms(), Vec::new());
     let rows = (0..=u64::from(MAX_HOLD_MS) / WINDOW_MS).filter_map(|back| recent.row(window.minus(back)));
     for command in rows.flat_map(|row| row.commands.iter().rev()) {
-        let Some((next_ms, shares)) = in_force.get_mut(usize::from(command.region)) else { continue };
         let until_ms =
-            std::mem::replace(next_ms, command.time_ms).min(command.time_ms + u64::from(MAX_HOLD_MS));
+            std::mem::replace(&mut next_ms, command.time_ms).min(command.time_ms + u64::from(MAX_HOLD_MS));
         if let held_ms @ 1.. = until_ms.saturating_sub(command.time_ms.max(window.start_ms())) {
             shares.push((command, held_ms as f64 / WINDOW_MS as f64));
         }
     }
-    let all = (0..=RegionId::MAX).zip(sums).zip(in_force);
-    all.map(|((region, sums), (_, commands))| sums.close(region, &commands)).collect()
+    shares
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! A run of consecutive windows for all feeders: the unit that is kept in memory, stored and repaired.
+//! A run of consecutive windows of one region: the unit that is kept in memory, stored and repaired.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -104,17 +104,21 @@ impl Logged {
 /// One window, at any step.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Row {
-    /// Indexed by feeder. Feeders beyond its end have no readings.
+    /// Indexed by a feeder's place in the [`crate::Layout`]. Those beyond its end have no readings.
     pub cells: Vec<Totals>,
     /// Sorted. Only rows of 200 ms, and of [`Series::Commands`], have any.
     pub commands: Vec<Logged>,
-    /// Indexed by region. Like commands, they are known only to aggregators that were running.
-    pub balances: Vec<Balance>,
+    /// Like commands, it is known only to aggregators that were running.
+    pub balance: Option<Balance>,
 }
 
 impl Row {
     pub fn cell(&self, feeder: usize) -> Totals {
         self.cells.get(feeder).copied().unwrap_or_default()
+    }
+
+    pub fn without_cells(&self) -> Self {
+        Self { cells: Vec::new(), commands: self.commands.clone(), balance: self.balance }
     }
 
     pub fn widen(&mut self, feeders: usize) {
@@ -139,21 +143,15 @@ impl Row {
         }
     }
 
-    pub fn revise_balances(&mut self, balances: &[Balance]) {
-        self.balances.resize(self.balances.len().max(balances.len()), Balance::default());
-        self.balances.iter_mut().zip(balances).for_each(|(mine, theirs)| *mine = *theirs.max(mine));
-    }
-
     /// The window that these shorter ones make up.
     pub fn sum(parts: &[Arc<Self>]) -> Self {
         let feeders = parts.iter().map(|part| part.cells.len()).max().unwrap_or(0);
         let cells = (0..feeders).map(|feeder| Totals::sum(parts.iter().map(|part| part.cell(feeder))));
-        let mut balances = Vec::new();
-        for part in parts {
-            balances.resize(balances.len().max(part.balances.len()), Balance::default());
-            balances.iter_mut().zip(&part.balances).for_each(|(sum, part)| *sum += *part);
-        }
-        Self { cells: cells.collect(), commands: Vec::new(), balances }
+        let balance = parts.iter().filter_map(|part| part.balance).reduce(|mut sum, part| {
+            sum += part;
+            sum
+        });
+        Self { cells: cells.collect(), commands: Vec::new(), balance }
     }
 
     /// Takes whatever another copy of the same window knows better.
@@ -165,7 +163,7 @@ impl Row {
             }
         }
         other.commands.iter().for_each(|command| self.log(command.clone()));
-        self.revise_balances(&other.balances);
+        self.balance = self.balance.max(other.balance);
     }
 }
 
@@ -287,7 +285,7 @@ impl Chunk {
         self.logged |= other.logged;
         for ((grade, row), (their_grade, theirs)) in self.rows.iter_mut().zip(&other.rows) {
             *grade = (*grade).max(*their_grade);
-            if row != theirs {
+            if row != theirs && **theirs != Row::default() {
                 Arc::make_mut(row).merge(theirs);
             }
         }
@@ -303,7 +301,7 @@ impl Chunk {
         for (grade, row) in &self.rows {
             summary.readings += row.cells.iter().map(|cell| u64::from(cell.readings)).sum::<u64>();
             summary.commands += row.commands.len() as u64;
-            summary.commands += row.balances.iter().map(|balance| u64::from(balance.windows)).sum::<u64>();
+            summary.commands += row.balance.map_or(0, |balance| u64::from(balance.windows));
             summary.grades += *grade as u64;
         }
         summary

@@ -9,16 +9,17 @@ use nordlicht_core::catalogue::{Catalogue, Holdings, Replica, Update};
 use nordlicht_core::message::admin::{HeldLease, Overview};
 use nordlicht_core::message::member::{FeederReport, Report};
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_core::settings::Dispatch;
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
-use crate::chunk::Logged;
 use crate::copies::Copies;
-use crate::reply::{self, Aggregate, FeederPlacement, LoopTime, Placements, Region, Status};
+use crate::reply::{self, Aggregate, Dispatched, FeederPlacement, LoopTime, Placements, Region, Status};
+use crate::response::Response;
 use crate::view::View;
 
 /// What a node said longer ago than this is no longer believed.
-const FRESH: Duration = Duration::from_secs(2);
+pub const FRESH: Duration = Duration::from_secs(2);
 const FRESH_OVERVIEW: Duration = Duration::from_millis(700);
 /// For how long the copies of a gateway count after its last report.
 const FRESH_COPIES: Duration = Duration::from_secs(1);
@@ -28,8 +29,6 @@ const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(300);
 pub struct Cluster {
     reports: BTreeMap<NodeId, (Mono, Arc<Report>)>,
     overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
-    /// Each region's command with the highest fence.
-    commands: BTreeMap<RegionId, (Mono, Logged)>,
     catalogue: Replica,
     /// No page of it is asked for before this.
     next_fetch: Mono,
@@ -75,17 +74,11 @@ impl Cluster {
         Copies::new(map.clone(), self.catalogue.clone(), reports)
     }
 
-    pub fn on_command(&mut self, now: Mono, command: Logged) {
-        if self.commands.get(&command.region).is_none_or(|(_, newest)| command.fence > newest.fence) {
-            self.commands.insert(command.region, (now, command));
-        }
-    }
-
-    /// False only if a majority of coordinators has just named all holders, and `controller` is not among them.
-    pub fn may_hold_a_lease(&self, now: Mono, controller: NodeId, map: &ClusterMap) -> bool {
-        let mut leases = self.fresh_overviews(now).flat_map(|(_, overview)| &overview.leases);
-        self.fresh_overviews(now).count() * 2 <= map.with_role(Role::Coordinator).count()
-            || leases.any(|lease| lease.holder == controller)
+    /// Whoever may hold a region's lease, if a majority of coordinators has just named all holders.
+    pub fn lease_holders(&self, now: Mono, region: RegionId, map: &ClusterMap) -> Option<Vec<NodeId>> {
+        let leases = self.fresh_overviews(now).flat_map(|(_, overview)| &overview.leases);
+        (self.fresh_overviews(now).count() * 2 > map.with_role(Role::Coordinator).count())
+            .then(|| leases.filter(|lease| lease.region == region).map(|lease| lease.holder).collect())
     }
 
     fn fresh_overviews(&self, now: Mono) -> impl Iterator<Item = (NodeId, &Overview)> {
@@ -126,40 +119,76 @@ impl View {
         leases.filter(|lease| lease.region == region).max_by_key(|lease| lease.epoch)
     }
 
-    pub fn region(&self, window: Aggregate) -> Region {
-        let (lease, newest) = (self.lease(window.id), self.cluster.commands.get(&window.id));
-        let command = newest.filter(|(at, _)| self.now.since(*at) < FRESH).map(|(_, new)| new);
-        let limited_feeders = command.map(|command| self.limited_feeders(command)).unwrap_or_default();
-        let command = command.map(Logged::to_reply);
+    /// Without a `response`, no owner was in reach.
+    pub fn region(&self, window: Aggregate, response: Option<Response>) -> Region {
+        let (lease, unreachable) = (self.lease(window.id), response.is_none());
+        let Response { epoch, command, not_following, disagreeing_feeders, limited_feeders, .. } =
+            response.unwrap_or_default();
         let settings = &self.map.settings;
         let armed = settings.regions.get(usize::from(window.id)).is_some_and(|region| region.armed)
             && !settings.emergency_stop;
         Region {
             window,
-            epoch: lease.map(|lease| lease.epoch).max(newest.map(|(_, new)| new.fence.epoch)).unwrap_or(0),
+            epoch: lease.map_or(0, |lease| lease.epoch).max(epoch),
             controller: lease.map(|lease| lease.holder.index),
             activation: command.as_ref().map(|command| command.activation),
             command_frequency_hz: command.as_ref().map(|command| command.frequency_hz),
             basis: command.map(|command| command.basis),
             armed,
-            not_following: armed && self.is_not_following(window.id),
-            disagreeing_feeders: self.disagreeing_feeders(window.id),
+            not_following: armed && not_following,
+            disagreeing_feeders,
             limited_feeders,
             dispatch: self.dispatch(window.id),
+            aggregators: self.map.owners(window.id).serving.clone(),
+            unreachable,
         }
+    }
+
+    pub(crate) fn dispatch(&self, region: RegionId) -> Option<Dispatched> {
+        let dispatch = self.map.settings.regions.get(usize::from(region))?.dispatch?;
+        let Dispatch { power_w, from, until, ramp_s, .. } = dispatch;
+        dispatch.asked_w(self.time).map(|_| Dispatched {
+            power_w,
+            from: from.ms(),
+            until: until.ms(),
+            ramp_s,
+        })
     }
 
     pub fn nodes(&self) -> Vec<reply::Node> {
         let leader = self.leader();
         let leases: Vec<_> = (0..self.region_count()).filter_map(|region| self.lease(region)).collect();
+        let (mut owned, mut carried) = (Vec::new(), Vec::new());
+        let count = |counts: &mut Vec<u32>, index: u16| {
+            counts.resize(counts.len().max(usize::from(index) + 1), 0);
+            counts[usize::from(index)] += 1;
+        };
+        for &Placement { owner, relays: [first, second], .. } in &self.map.placements {
+            count(&mut owned, owner);
+            count(&mut carried, first);
+            if second != first {
+                count(&mut carried, second);
+            }
+        }
         let nodes = self.map.nodes.iter().map(|(&node, info)| {
-            let Report { counters, mut gauges, .. } = self.report(node).cloned().unwrap_or_default();
+            let (counters, mut gauges) =
+                self.report(node).map(|it| (it.counters.clone(), it.gauges.clone())).unwrap_or_default();
             let heard = self.cluster.reports.get(&node).map(|(at, _)| self.now.since(*at));
-            let served = self.map.placements.iter().filter(|placement| match node.role {
-                Role::Gateway => placement.owner == node.index,
-                Role::Relay => placement.relays.contains(&node.index),
-                _ => false,
-            });
+            let feeders = match node.role {
+                Role::Gateway => owned.get(usize::from(node.index)),
+                Role::Relay => carried.get(usize::from(node.index)),
+                _ => None,
+            };
+            let regions = match node.role {
+                Role::Aggregator => {
+                    let has_history = |region: &RegionId| {
+                        let owners = self.map.owners(*region);
+                        owners.receivers().any(|it| it == node.index) || owners.leaving.contains(&node.index)
+                    };
+                    (0..self.region_count()).filter(has_history).collect()
+                }
+                _ => leases.iter().filter(|lease| lease.holder == node).map(|lease| lease.region).collect(),
+            };
             reply::Node {
                 role: node.role,
                 id: node.index,
@@ -170,12 +199,8 @@ impl View {
                 public: info.public,
                 heard_ms_ago: heard.map(|age| age.as_millis() as u64),
                 leader: leader == Some(node),
-                regions: leases
-                    .iter()
-                    .filter(|lease| lease.holder == node)
-                    .map(|lease| lease.region)
-                    .collect(),
-                feeders: served.count() as u32,
+                regions,
+                feeders: feeders.copied().unwrap_or(0),
                 counters,
                 gauges,
             }
@@ -197,10 +222,10 @@ impl View {
                 }
             }
         }
-        let rolls = self.census.roster.feeders();
+        let rolls = self.roster.feeders();
         let feeders = (0..=FeederId::MAX).zip(&self.map.placements).zip(rolls.iter().zip(said));
         let feeders = feeders.map(|((feeder, placement), (roll, said))| {
-            let enrolled = self.census.enrolled(feeder.into(), self.current);
+            let enrolled = self.roster.feeders()[usize::from(feeder)].enrolled(self.current);
             FeederPlacement {
                 feeder,
                 region: roll.region,

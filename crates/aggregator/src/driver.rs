@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Message, Mono, NodeId, Outbox};
 use nordlicht_runtime::{Handle, Node, NodeConfig};
+use nordlicht_wire::RegionId;
 use tokio::sync::watch;
 
 use crate::Aggregator;
 use crate::chunk::Chunk;
-use crate::history::{Keeper, Retention, Shelf};
+use crate::history::{HistoryStore, HistoryWriter, Retention};
 use crate::http::{self, Api, Views};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -23,21 +24,21 @@ const VIEW_EVERY: Duration = Duration::from_millis(100);
 const CATCH_UP: Duration = Duration::from_secs(1);
 /// What a power cut of aggregators and controllers together can take from the command log.
 const SAVE_LOG_EVERY: Duration = Duration::from_millis(200);
-const KEEPER_TICK: Duration = Duration::from_millis(200);
+const HISTORY_TICK: Duration = Duration::from_millis(200);
 /// Jobs that wait for a slow disk. Beyond it they are dropped, and repaired from other aggregators.
 const MAX_JOBS: usize = 256;
 
 enum Job {
-    Save(Chunk),
-    SaveLog(Chunk),
+    Save(Vec<(RegionId, Chunk)>),
+    SaveLogs(Vec<(RegionId, Chunk)>),
     Message(NodeId, HistoryMessage),
 }
 
 pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let mut node = Node::start(config)?;
-    let shelf = Arc::new(Shelf::new(node.disk()));
+    let store = Arc::new(HistoryStore::new(node.disk()));
     let (views, watched) = watch::channel(None);
-    let api = Api::new(config, node.handle(), watched.clone(), shelf.clone())?;
+    let api = Api::new(config, node.handle(), watched.clone(), store.clone())?;
     http::start(config, api.clone())?;
     if let Some(archive) = api.archive.clone() {
         let upkeep =
@@ -49,10 +50,10 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let ages = [limits.windows_age_s, limits.seconds_age_s, limits.minutes_age_s, limits.commands_age_s];
     let retention =
         Retention { age: ages.map(|age| age.map(Duration::from_secs)), bytes: limits.history_bytes };
-    let (keeper, handle) = (Keeper::new(shelf.clone(), retention), node.handle());
+    let (writer, handle) = (HistoryWriter::new(store.clone(), retention, node.boot), node.handle());
     let (jobs, waiting) = mpsc::sync_channel(MAX_JOBS);
     let history = std::thread::Builder::new().name("history".into());
-    let history = history.spawn(move || keep(keeper, &waiting, &watched, &handle))?;
+    let history = history.spawn(move || write_history(writer, &waiting, watched, &handle))?;
 
     let mut aggregator = Aggregator::new(config.id, config.coordinator_ids(), node.boot);
     let mut out = Outbox::default();
@@ -72,7 +73,12 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         let until = node.now() + TICK;
         while let Some((from, message)) = node.try_recv() {
             match api.calls.take_reply(from, message) {
-                Some(Message::History(message)) => queue(&jobs, Job::Message(from, message), &shelf),
+                Some(Message::History(message)) => {
+                    api.peers
+                        .take(from, message)
+                        .into_iter()
+                        .for_each(|it| queue(&jobs, Job::Message(from, it), &store));
+                }
                 Some(message) => aggregator.on_message(node.now(), from, message, &mut out),
                 None => {}
             }
@@ -87,13 +93,13 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             }
             next_tick = now + TICK;
             aggregator.tick(now, &mut out);
-            aggregator.take_chunks().into_iter().for_each(|chunk| queue(&jobs, Job::Save(chunk), &shelf));
+            queue(&jobs, Job::Save(aggregator.take_chunks()), &store);
             if now >= next_log {
                 next_log = now + SAVE_LOG_EVERY;
-                aggregator.take_logs().into_iter().for_each(|log| queue(&jobs, Job::SaveLog(log), &shelf));
+                queue(&jobs, Job::SaveLogs(aggregator.take_logs()), &store);
             }
             if aggregator.member().report_due(now) {
-                aggregator.report(now, report(&node, &shelf, &api), &mut out);
+                aggregator.report(now, report(&node, &store, &api), &mut out);
             }
             let is_behind = now < caught_up_by && aggregator.doubts_roster(now);
             if !is_behind && (now >= next_view || aggregator.current() != shown) {
@@ -110,56 +116,54 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     node.gather_bulk(Duration::ZERO);
     let unsaved = aggregator.stop(node.now(), &mut out);
     node.flush(&mut out);
-    unsaved.into_iter().for_each(|chunk| queue(&jobs, Job::Save(chunk), &shelf));
+    _ = jobs.send(Job::Save(unsaved));
     drop(jobs);
     history.join().map_err(|_| anyhow::anyhow!("the history thread panicked"))
 }
 
-fn queue(jobs: &SyncSender<Job>, job: Job, shelf: &Shelf) {
+fn queue(jobs: &SyncSender<Job>, job: Job, store: &HistoryStore) {
+    let chunks = match &job {
+        Job::Save(chunks) | Job::SaveLogs(chunks) if chunks.is_empty() => return,
+        Job::Save(chunks) | Job::SaveLogs(chunks) => chunks.len() as u64,
+        Job::Message(..) => 0,
+    };
     if jobs.try_send(job).is_err() {
-        shelf.dropped.fetch_add(1, Relaxed);
+        store.counters.dropped.fetch_add(chunks, Relaxed);
     }
 }
 
-fn keep(mut keeper: Keeper, jobs: &Receiver<Job>, views: &Views, handle: &Handle) {
+fn write_history(mut writer: HistoryWriter, jobs: &Receiver<Job>, mut views: Views, handle: &Handle) {
     let (mut out, mut busy) = (Outbox::default(), false);
     loop {
-        let first = jobs.recv_timeout(if busy { Duration::ZERO } else { KEEPER_TICK });
+        let first = jobs.recv_timeout(if busy { Duration::ZERO } else { HISTORY_TICK });
         if matches!(first, Err(Disconnected)) {
-            return keeper.finish(handle.now());
+            return writer.finish(handle.now());
         }
+        // Before the jobs, which then include all that were made before it.
+        let view =
+            views.has_changed().is_ok_and(|it| it).then(|| views.borrow_and_update().clone()).flatten();
         // Jobs that waited for a slow disk merge into one write.
         for job in first.into_iter().chain(jobs.try_iter().take(MAX_JOBS)) {
             match job {
-                Job::Save(chunk) => keeper.save(chunk),
-                Job::SaveLog(chunk) => keeper.save_log(chunk),
-                Job::Message(from, message) => keeper.on_message(from, message, &mut out),
+                Job::Save(chunks) => chunks.into_iter().for_each(|(region, it)| writer.save(region, it)),
+                Job::SaveLogs(logs) => logs.into_iter().for_each(|(region, it)| writer.save_log(region, it)),
+                Job::Message(from, message) => writer.on_message(handle.now(), from, message, &mut out),
             }
         }
-        let view = views.borrow().clone();
         if let Some(view) = view {
-            let others = view.map.with_role(Role::Aggregator).map(|(node, _)| node);
-            let others: Vec<_> = others.filter(|node| *node != view.me).collect();
-            keeper.follow(view.copies.clone());
-            busy = keeper.tick(handle.now(), view.time.window(), &others, &mut out);
+            writer.follow(view.assignment());
         }
+        busy = writer.tick(handle.now(), &mut out);
         handle.flush(&mut out);
     }
 }
 
-fn report(node: &Node, shelf: &Shelf, api: &Api) -> Report {
+fn report(node: &Node, store: &HistoryStore, api: &Api) -> Report {
     let mut report = Report::default();
     node.add_counters(&mut report);
     api.archive_gauges.add_to(&mut report);
-    let counters = [
-        ("history_damaged_chunks", &shelf.damaged),
-        ("history_repaired_chunks", &shelf.repaired),
-        ("history_write_failures", &shelf.write_failures),
-        ("history_dropped_chunks", &shelf.dropped),
-        ("api_requests", &api.requests),
-    ];
-    report.counters.extend(counters.map(|(name, count)| (name.to_owned(), count.load(Relaxed))));
+    store.add_to(&mut report);
+    report.counters.insert("api_requests".to_owned(), api.requests.load(Relaxed));
     report.counters.insert("api_turned_away".to_owned(), api.admission.turned_away());
-    report.gauges.insert("history_bytes".to_owned(), shelf.bytes.load(Relaxed) as f64);
     report
 }

@@ -1,8 +1,9 @@
-//! One gateway's stream of windows: noticing what was lost, and asking for it again.
+//! One gateway's stream of a region's windows: noticing what was lost, and asking for it again.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::windows::{Standing, WindowsMessage};
+use nordlicht_core::message::windows::Standing;
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
 
@@ -39,7 +40,7 @@ pub struct Feed {
     newest: Option<(u64, u64)>,
     /// When the gateway sent it.
     heard: Mono,
-    standing: Option<Standing>,
+    standing: Option<Arc<Standing>>,
     /// The last time at which nothing was missing.
     whole_at: Window,
     whole_from: Window,
@@ -50,8 +51,8 @@ pub struct Feed {
 }
 
 impl Feed {
-    /// `boot` is the aggregator's, and keeps its refills apart from those of its earlier lives.
-    pub fn new(boot: u64) -> Self {
+    /// Its refills are numbered from `last_id` on.
+    pub fn new(last_id: u64) -> Self {
         Self {
             newest: None,
             heard: Mono(0),
@@ -60,7 +61,7 @@ impl Feed {
             whole_from: Window::NEVER,
             lost_until: Window(0),
             refill: None,
-            last_id: boot >> 1,
+            last_id,
         }
     }
 
@@ -90,7 +91,7 @@ impl Feed {
     }
 
     /// A message speaks for the time when it was sent, and not for owners that only a newer map names.
-    pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, standing: Standing) {
+    pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, standing: Arc<Standing>) {
         if standing.map_version <= map_version {
             let age_us = time.0.saturating_sub(standing.time.0);
             self.heard = self.heard.max(Mono(now.0.saturating_sub(age_us)));
@@ -134,14 +135,11 @@ impl Feed {
         self.refill = Some(Refill { id: self.last_id, from, whole, ask: Mono(0) });
     }
 
-    pub fn refill_due(&mut self, now: Mono) -> Option<WindowsMessage> {
+    /// The id and first window of the refill to ask for.
+    pub fn refill_due(&mut self, now: Mono) -> Option<(u64, Window)> {
         let refill = self.refill.as_mut().filter(|refill| now >= refill.ask)?;
         refill.ask = now + ASK_AGAIN_AFTER;
-        Some(WindowsMessage::Refill { id: refill.id, from: refill.from })
-    }
-
-    pub fn seen(&self) -> Option<WindowsMessage> {
-        self.newest.map(|(boot, seq)| WindowsMessage::Seen { boot, seq })
+        Some((refill.id, refill.from))
     }
 
     /// How long ago it spoke, unless that is long enough to count as silence.

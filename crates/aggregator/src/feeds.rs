@@ -1,4 +1,4 @@
-//! All gateways' streams, and what they prove of each feeder while gateways restart and feeders move.
+//! All gateways' streams of one region, and what they prove of each feeder while gateways restart and feeders move.
 //!
 //! An unbroken stream proves only that this aggregator has what one gateway has published since its start. What
 //! was published before that is owed, until the owner says in that same stream that the feeder equals its copy.
@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::Catalogue;
-use nordlicht_core::message::windows::{Copied, Standing};
+use nordlicht_core::message::windows::{Copied, Standing, WindowsMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Placement, Role};
-use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
 use crate::feed::{Feed, Head};
 use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
@@ -19,7 +19,7 @@ use crate::touch::{Touch, Touches};
 use crate::unheard::Unheard;
 
 /// Windows of one feeder, from before it changed hands, that this aggregator may lack.
-struct Debt {
+struct Gap {
     /// Where a stream broke off for good, or [`Window::NEVER`].
     from: Window,
     until: Window,
@@ -31,7 +31,7 @@ struct Debt {
     gathered: Option<ClusterTime>,
 }
 
-/// A feeder's former owners that may still publish it. Each leaves a debt when it stops.
+/// A feeder's former owners that may still publish it. Each leaves a gap when it stops.
 #[derive(Default)]
 struct Parting {
     formers: BTreeSet<u16>,
@@ -39,14 +39,17 @@ struct Parting {
 }
 
 pub struct Feeds {
-    boot: u64,
+    /// Keeps its refills apart from those of earlier times in which this aggregator had the region.
+    first_refill: u64,
+    /// In rising order.
+    feeders: Arc<[FeederId]>,
     map: Arc<ClusterMap>,
     streams: BTreeMap<u16, Feed>,
-    debts: BTreeMap<FeederId, Debt>,
+    gaps: BTreeMap<FeederId, Gap>,
     partings: BTreeMap<FeederId, Parting>,
     unheard: Unheard,
-    /// The end of each debt that was settled only when the gateways no longer had its first windows.
-    unpaid: BTreeMap<FeederId, Window>,
+    /// The end of each gap that was settled only when the gateways no longer had its first windows.
+    unfilled: BTreeMap<FeederId, Window>,
     /// The window from which each feeder's owner has published it again since this aggregator's start. Those that
     /// reach back to the horizon are in `restored_from` instead.
     restoring: BTreeMap<FeederId, Window>,
@@ -58,24 +61,25 @@ pub struct Feeds {
 }
 
 impl Feeds {
-    pub fn new(boot: u64, map: Arc<ClusterMap>, window: Window) -> Self {
-        let (streams, debts, partings, unheard, unpaid, restoring, restored_from) = Default::default();
+    pub fn new(boot: u64, feeders: Arc<[FeederId]>, map: Arc<ClusterMap>, window: Window) -> Self {
+        let (streams, gaps, partings, unheard, unfilled, restoring, restored_from) = Default::default();
         let mut feeds = Self {
-            boot,
-            map: map.clone(),
+            first_refill: (boot >> 2) + (window.0 << 16),
+            feeders: feeders.clone(),
+            map,
             streams,
-            debts,
+            gaps,
             partings,
             unheard,
-            unpaid,
+            unfilled,
             restoring,
             restored_from,
             stranded: Vec::new(),
             stranded_by: (0, 0),
         };
-        for feeder in (0..=FeederId::MAX).take(map.placements.len()) {
+        for &feeder in feeders.iter() {
             feeds.restoring.insert(feeder, Window::NEVER);
-            feeds.owe(feeder, window, []).from = window.minus(HORIZON_WINDOWS);
+            feeds.open_gap(feeder, window, []).from = window.minus(HORIZON_WINDOWS);
         }
         feeds
     }
@@ -84,7 +88,12 @@ impl Feeds {
         &self.map
     }
 
-    pub fn follow(&mut self, map: &Arc<ClusterMap>, window: Window) {
+    pub fn feeders(&self) -> &Arc<[FeederId]> {
+        &self.feeders
+    }
+
+    pub fn follow(&mut self, feeders: Arc<[FeederId]>, map: &Arc<ClusterMap>, window: Window) {
+        self.feeders = feeders.clone();
         if map.version == self.map.version {
             return;
         }
@@ -92,12 +101,12 @@ impl Feeds {
         let nodes = [&old, map].into_iter().flat_map(|map| map.with_role(Role::Gateway));
         let up: Vec<_> =
             nodes.filter(|(_, it)| it.state != NodeState::Down).map(|(it, _)| it.index).collect();
-        let pairs = (0..=FeederId::MAX).zip(old.placements.iter().zip(&map.placements));
+        let pairs = feeders.iter().filter_map(|it| Some((*it, old.placement(*it).zip(map.placement(*it))?)));
         for (feeder, (was, is)) in pairs.filter(|(_, (was, is))| was.epoch != is.epoch) {
             // An epoch is the version of the map that made it. In a map that was skipped, anyone may have held it.
             let unseen = up.iter().copied().filter(|_| is.epoch > old.version + 1);
             let (formers, pair) = (unseen.chain([was.owner]), [was.owner, was.copy]);
-            self.owe(feeder, window, [pair]).formers.extend(formers.clone());
+            self.open_gap(feeder, window, [pair]).formers.extend(formers.clone());
             let parting = self.partings.entry(feeder).or_default();
             parting.formers.extend(formers);
             parting.pairs.insert(pair);
@@ -116,8 +125,9 @@ impl Feeds {
         let is_down = |it: &u16| {
             self.map.nodes.get(&Role::Gateway.node(*it)).is_none_or(|it| it.state == NodeState::Down)
         };
-        let away = (0..=FeederId::MAX).zip(catalogue.tenures.iter()).flat_map(|(feeder, tenures)| {
-            tenures
+        let away = self.feeders.iter().flat_map(|&feeder| {
+            catalogue
+                .tenures(feeder)
                 .iter()
                 .filter(|it| it.holders.iter().all(is_down))
                 .map(move |it| (feeder, it.windows.clone()))
@@ -125,6 +135,7 @@ impl Feeds {
         let lost = catalogue.losses.iter().filter(|loss| !loss.sealed);
         self.stranded = away
             .chain(lost.flat_map(|loss| loss.feeders.iter().map(|it| (*it, loss.windows.clone()))))
+            .filter(|(feeder, _)| self.feeders.binary_search(feeder).is_ok())
             .collect();
     }
 
@@ -135,15 +146,18 @@ impl Feeds {
         time: ClusterTime,
         gateway: u16,
         head: Head,
-        standing: Standing,
+        standing: Arc<Standing>,
         all_kept: bool,
     ) -> bool {
         let window = time.window();
         let silent = self.unheard.silent(&self.streams, now, window).map(|(pair, _)| pair);
         let returning: Vec<_> = silent.filter(|pair| [pair.owner, pair.copy].contains(&gateway)).collect();
-        let is_stray = |it: &Copied| self.map.placement(it.feeder).is_some_and(|by| by.owner != it.sender);
+        let is_stray = |it: &Copied| {
+            self.map.placement(it.feeder).is_some_and(|by| by.owner != it.sender)
+                && self.feeders.binary_search(&it.feeder).is_ok()
+        };
         let strays: Vec<_> = standing.copied.iter().copied().filter(is_stray).collect();
-        let feed = self.streams.entry(gateway).or_insert_with(|| Feed::new(self.boot));
+        let feed = self.streams.entry(gateway).or_insert_with(|| Feed::new(self.first_refill));
         let (broken_off, was_heard) = (feed.broken_off_by(head, now, window), feed.pause(now).is_some());
         let gap = feed.on_publish(window, head);
         if !all_kept {
@@ -152,14 +166,13 @@ impl Feeds {
         feed.hear(now, time, self.map.version, standing);
         self.unheard.on_word(now, gateway, feed, was_heard, &strays);
         // A former owner that isn't heard may still be publishing. Only its copy can tell.
-        strays.iter().for_each(|it| self.owe_from(it.feeder, it.newest, it.sender, gateway));
-        returning.iter().for_each(|it| self.owe_from(it.feeder, window, it.owner, it.copy));
+        strays.iter().for_each(|it| self.open_gap_from(it.feeder, it.newest, it.sender, gateway));
+        returning.iter().for_each(|it| self.open_gap_from(it.feeder, window, it.owner, it.copy));
         if let Some(from) = broken_off {
             self.on_restart(gateway, from, window);
         }
-        self.end_partings(window, |feeder, placed, former, feed| {
-            placed.owner == gateway
-                && (former == gateway || feed.is_none_or(|it| !it.is_parting(feeder, placed.epoch, now)))
+        self.end_partings(window, Some(gateway), |feeder, placed, former, feed| {
+            former == gateway || feed.is_none_or(|it| !it.is_parting(feeder, placed.epoch, now))
         });
         gap
     }
@@ -174,11 +187,14 @@ impl Feeds {
         self.streams.values().filter_map(|feed| feed.pause(now)).max().unwrap_or_default()
     }
 
-    /// Asks for the refills that are due, and confirms what has arrived if `confirm`.
-    pub fn ask(&mut self, now: Mono, confirm: bool, out: &mut Outbox) {
+    /// Asks for the refills that are due.
+    pub fn ask(&mut self, now: Mono, region: RegionId, out: &mut Outbox) {
         for (gateway, feed) in &mut self.streams {
-            for message in feed.refill_due(now).into_iter().chain(feed.seen().filter(|_| confirm)) {
-                out.send(Role::Gateway.node(*gateway), Message::Windows(message));
+            if let Some((id, from)) = feed.refill_due(now) {
+                out.send(
+                    Role::Gateway.node(*gateway),
+                    Message::Windows(WindowsMessage::Refill { region, id, from }),
+                );
             }
         }
     }
@@ -193,21 +209,22 @@ impl Feeds {
                 .map_or(window.minus(HORIZON_WINDOWS), |feed| feed.lacks_from(now, window))
         };
         let mut feeders: BTreeMap<_, _> = self
-            .unpaid
+            .unfilled
             .iter()
             .map(|(feeder, until)| (*feeder, Touch { from: *until, ..Touch::ALL }))
             .collect();
-        let debts = self.debts.iter().map(|(feeder, it)| (feeder, &it.formers, it.from, it.until));
+        let gaps = self.gaps.iter().map(|(feeder, it)| (feeder, &it.formers, it.from, it.until));
         let partings =
             self.partings.iter().map(|(feeder, it)| (feeder, &it.formers, Window::NEVER, window.plus(1)));
-        for (feeder, formers, from, until) in debts.chain(partings) {
+        for (feeder, formers, from, until) in gaps.chain(partings) {
             let from = formers.iter().map(lacking).fold(from, Window::min);
             if from < until {
                 let touch = feeders.entry(*feeder).or_insert(Touch::ALL);
                 *touch = touch.and(Touch { hole: Some((from, until)), ..Touch::ALL });
             }
         }
-        for (feeder, windows) in self.stranded.iter().filter(|(_, it)| it.end > window.minus(KEPT_WINDOWS)) {
+        let stranded = self.stranded.iter().filter(|(_, it)| it.end > window.minus(KEPT_WINDOWS));
+        for (feeder, windows) in stranded.clone() {
             let touch = feeders.entry(*feeder).or_insert(Touch::ALL);
             *touch = touch.and(Touch { hole: Some((windows.start, windows.end)), ..Touch::ALL });
         }
@@ -215,49 +232,60 @@ impl Feeds {
             let touch = feeders.entry(pair.feeder).or_insert(Touch::ALL);
             *touch = touch.and(Touch { unheard_from, ..Touch::ALL });
         }
-        Touches { gateways: gateways.collect(), feeders }
+        Touches {
+            gateways: gateways.collect(),
+            feeders,
+            stranded: stranded.map(|(feeder, _)| *feeder).collect(),
+        }
     }
 
-    /// Forgets the debts for windows that have left memory.
+    /// Forgets the gaps for windows that have left memory.
     pub fn forget(&mut self, window: Window) {
-        self.debts.retain(|_, debt| debt.until.plus(KEPT_WINDOWS) > window);
-        self.unpaid.retain(|_, until| until.plus(KEPT_WINDOWS) > window);
+        self.gaps.retain(|_, missing| missing.until.plus(KEPT_WINDOWS) > window);
+        self.unfilled.retain(|_, until| until.plus(KEPT_WINDOWS) > window);
     }
 
-    fn owe(
+    fn open_gap(
         &mut self,
         feeder: FeederId,
         window: Window,
         pairs: impl IntoIterator<Item = [u16; 2]>,
-    ) -> &mut Debt {
+    ) -> &mut Gap {
         let (formers, none) = Default::default();
-        let debt = Debt { from: Window::NEVER, until: window, formers, pairs: none, gathered: None };
-        let debt = self.debts.entry(feeder).or_insert(debt);
-        (debt.until, debt.gathered) = (debt.until.max(window.plus(1)), None);
-        debt.pairs.extend(pairs);
-        debt
+        let missing = Gap { from: Window::NEVER, until: window, formers, pairs: none, gathered: None };
+        let missing = self.gaps.entry(feeder).or_insert(missing);
+        (missing.until, missing.gathered) = (missing.until.max(window.plus(1)), None);
+        missing.pairs.extend(pairs);
+        missing
     }
 
     /// A `former` owner may have saved windows up to `newest` with its `copy`, and published them.
-    fn owe_from(&mut self, feeder: FeederId, newest: Window, former: u16, copy: u16) {
+    fn open_gap_from(&mut self, feeder: FeederId, newest: Window, former: u16, copy: u16) {
         if self.map.placement(feeder).is_some() {
-            self.owe(feeder, newest, [[former, copy]]).formers.insert(former);
+            self.open_gap(feeder, newest, [[former, copy]]).formers.insert(former);
         }
     }
 
-    /// Turns into debts what may be lacking from the former owners that have `ended`.
+    /// Turns into gaps what may be lacking from the former owners that have `ended`, of one `owner`'s feeders or all.
     fn end_partings(
         &mut self,
         window: Window,
+        owner: Option<u16>,
         ended: impl Fn(FeederId, &Placement, u16, Option<&Feed>) -> bool,
     ) {
+        if self.partings.is_empty() {
+            return;
+        }
         let (map, mut partings) = (self.map.clone(), std::mem::take(&mut self.partings));
         partings.retain(|&feeder, Parting { formers, pairs }| {
             let Some(placed) = map.placement(feeder) else { return false };
+            if owner.is_some_and(|owner| owner != placed.owner) {
+                return true;
+            }
             let gone: Vec<_> =
                 formers.extract_if(.., |it| ended(feeder, placed, *it, self.streams.get(it))).collect();
             if !gone.is_empty() {
-                self.owe(feeder, window, pairs.iter().copied()).formers.extend(gone);
+                self.open_gap(feeder, window, pairs.iter().copied()).formers.extend(gone);
             }
             !formers.is_empty()
         });
@@ -266,20 +294,24 @@ impl Feeds {
 
     /// A gateway that has restarted doesn't remember what it had published.
     fn on_restart(&mut self, gateway: u16, lacks_from: Window, window: Window) {
-        self.end_partings(window, |_, _, former, _| former == gateway);
-        for debt in self.debts.values_mut().filter(|debt| debt.formers.contains(&gateway)) {
-            debt.from = debt.from.min(lacks_from);
+        self.end_partings(window, None, |_, _, former, _| former == gateway);
+        for missing in self.gaps.values_mut().filter(|missing| missing.formers.contains(&gateway)) {
+            missing.from = missing.from.min(lacks_from);
         }
-        let map = self.map.clone();
-        for (feeder, it) in (0..=FeederId::MAX).zip(&map.placements).filter(|(_, it)| it.owner == gateway) {
-            let debt = self.owe(feeder, window, [[it.owner, it.copy]]);
-            debt.from = debt.from.min(lacks_from);
+        let (map, feeders) = (self.map.clone(), self.feeders.clone());
+        let placed = feeders.iter().filter_map(|it| Some((*it, map.placement(*it)?)));
+        for (feeder, it) in placed.filter(|(_, it)| it.owner == gateway) {
+            let missing = self.open_gap(feeder, window, [[it.owner, it.copy]]);
+            missing.from = missing.from.min(lacks_from);
         }
     }
 
     /// Takes what the newest word of a gateway proves of the feeders that it owns.
     pub fn settle(&mut self, owner: u16, catalogue: &Catalogue, now: Mono, window: Window) {
-        let Self { map, streams, debts, unpaid, restoring, restored_from, .. } = self;
+        let Self { map, streams, gaps, unfilled, restoring, restored_from, .. } = self;
+        if gaps.is_empty() && restoring.is_empty() {
+            return;
+        }
         let cleared = |gateway: &u16, feeder| streams.get(gateway)?.has_cleared(feeder, now, map.version);
         let compared = |feeder| {
             map.placement(feeder).filter(|it| it.owner == owner).and_then(|_| cleared(&owner, feeder))
@@ -296,23 +328,24 @@ impl Feeds {
             }
             !is_refilled
         });
-        debts.retain(|feeder, debt| {
+        gaps.retain(|feeder, missing| {
             let Some(compared) = compared(*feeder) else { return true };
             // Owner and copy agree on too little if both gateways that have a reading are away.
-            if debt.gathered.is_none()
+            if missing.gathered.is_none()
                 && map.placement(*feeder).is_some_and(|it| it.epoch <= catalogue.version)
             {
                 let recent = window.minus(HORIZON_WINDOWS)..Window::NEVER;
                 let mut sets =
-                    catalogue.holders(*feeder, &recent).chain(debt.pairs.iter().map(|pair| &pair[..]));
+                    catalogue.holders(*feeder, &recent).chain(missing.pairs.iter().map(|pair| &pair[..]));
                 let first_cleared = |set: &[u16]| set.iter().filter_map(|it| cleared(it, *feeder)).min();
-                debt.gathered = sets.try_fold(ClusterTime(0), |all, set| Some(all.max(first_cleared(set)?)));
+                missing.gathered =
+                    sets.try_fold(ClusterTime(0), |all, set| Some(all.max(first_cleared(set)?)));
             }
-            let Some(_) = debt.gathered.filter(|gathered| *gathered <= compared) else { return true };
-            if is_refilled && debt.from < kept_from {
-                unpaid.insert(*feeder, debt.until.min(kept_from));
+            let Some(_) = missing.gathered.filter(|gathered| *gathered <= compared) else { return true };
+            if is_refilled && missing.from < kept_from {
+                unfilled.insert(*feeder, missing.until.min(kept_from));
             }
-            debt.until = debt.until.min(whole_from);
+            missing.until = missing.until.min(whole_from);
             !is_refilled
         });
     }
@@ -320,7 +353,6 @@ impl Feeds {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_core::message::windows::WindowsMessage;
     use nordlicht_core::settings::Droop;
     use nordlicht_core::{NodeInfo, Settings};
 
@@ -363,11 +395,11 @@ mod tests {
                     let (uncompared, parting, copied) = Default::default();
                     let standing = Standing { time, map_version, uncompared, parting, copied };
                     head.seq += 1;
-                    self.feeds.on_publish(self.now, time, gateway, *head, standing, true);
+                    self.feeds.on_publish(self.now, time, gateway, *head, standing.into(), true);
                     let catalogue = Catalogue { version: self.feeds.map.version, ..Catalogue::default() };
                     self.feeds.settle(gateway, &catalogue, self.now, time.window());
                     let asked = self.feeds.streams.get_mut(&gateway).and_then(|it| it.refill_due(self.now));
-                    if let Some(WindowsMessage::Refill { id, .. }) = asked {
+                    if let Some((id, _)) = asked {
                         head.refilled = id;
                     }
                 }
@@ -378,7 +410,7 @@ mod tests {
             !self
                 .feeds
                 .touches(self.now, self.window(), Touch::ALL)
-                .of_all(&self.feeds.map)
+                .of_all(&[0], &self.feeds.map)
                 .covers(window, window)
         }
     }
@@ -386,9 +418,10 @@ mod tests {
     #[test]
     fn a_former_owner_with_an_old_map_makes_windows_stale_only_when_it_falls_silent() {
         let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
-        let mut bench = Bench { feeds: Feeds::new(1, map(1, 0), START.window()), now: Mono(0), heads };
+        let mut bench =
+            Bench { feeds: Feeds::new(1, [0].into(), map(1, 0), START.window()), now: Mono(0), heads };
         bench.run_for_a_second(&[0, 1, 2]);
-        bench.feeds.follow(&map(2, 1), bench.window());
+        bench.feeds.follow([0].into(), &map(2, 1), bench.window());
         bench.heads[1].boot = 2;
         (0..3).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
         let last_heard = bench.window();
@@ -402,14 +435,15 @@ mod tests {
     fn two_unheard_holders_cast_doubt_only_on_partial_windows_and_only_if_they_went_together() {
         for (copy_heard_s, is_doubted) in [(0, true), (1, true), (4, false)] {
             let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
-            let mut bench = Bench { feeds: Feeds::new(1, map(1, 0), START.window()), now: Mono(0), heads };
+            let mut bench =
+                Bench { feeds: Feeds::new(1, [0].into(), map(1, 0), START.window()), now: Mono(0), heads };
             bench.run_for_a_second(&[0, 1, 2]);
             bench.run_for_a_second(&[1, 2]);
-            bench.feeds.follow(&map(2, 1), bench.window());
+            bench.feeds.follow([0].into(), &map(2, 1), bench.window());
             (0..copy_heard_s).for_each(|_| bench.run_for_a_second(&[1, 2]));
             (0..2).for_each(|_| bench.run_for_a_second(&[1]));
             let (now, window) = (bench.now, bench.window());
-            let touch = bench.feeds.touches(now, window, Touch::ALL).of(0, 1);
+            let touch = bench.feeds.touches(now, window, Touch::ALL).of(0, &bench.feeds.map);
             assert_eq!((touch.unheard_from < window, bench.is_stale(window.minus(2))), (is_doubted, false));
         }
     }

@@ -1,14 +1,14 @@
 //! The aggregator role, with its history, HTTP API and console.
 //!
-//! [`Aggregator`] merges what the gateways publish, and hands out immutable [`View`]s, from which the HTTP
-//! threads answer without ever holding it up. Its chunks go to a [`history::Keeper`], which owns the disk.
+//! [`Aggregator`] merges what the gateways publish of its regions, and hands out immutable [`View`]s, from which the HTTP
+//! threads answer without ever holding it up. Its chunks go to a [`history::HistoryWriter`], which owns the disk.
+//! For other regions, the HTTP threads ask their owners.
 
 mod access;
 mod aggregator;
 mod archive;
 pub mod balance;
 mod balancer;
-mod census;
 pub mod chunk;
 pub mod cli;
 pub mod client;
@@ -22,13 +22,19 @@ mod feeds;
 mod headcount;
 pub mod history;
 mod http;
+mod layout;
 pub mod moment;
+mod packed;
+pub mod query;
 mod reader;
 mod recall;
 mod recent;
+mod region;
+mod region_view;
 pub mod reply;
 pub mod request;
 mod response;
+mod sources;
 mod survival;
 mod touch;
 mod unheard;
@@ -36,5 +42,7 @@ mod view;
 
 pub use aggregator::Aggregator;
 pub use copies::Copies;
+pub use layout::Layout;
 pub use reader::{Reader, UNSETTLED_LOG_WINDOWS, Unknown};
+pub use region_view::RegionView;
 pub use view::{Selection, View};

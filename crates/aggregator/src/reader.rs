@@ -1,15 +1,15 @@
-//! Reading a range of time from memory and history together, at any step.
+//! Reading a region's range of time from memory and history together, at any step.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
+use nordlicht_wire::Window;
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
-use crate::history::{Shelf, ShelfError};
+use crate::history::{FileError, RegionFiles};
 use crate::recall::HOLDERS_KNOWN_WINDOWS;
+use crate::region_view::{Found, Group, RegionView};
 use crate::reply::{CommandPage, Step, WindowPage};
-use crate::view::{Found, Selection, View};
 
 /// A page covers at most this many windows.
 pub const MAX_PAGE_WINDOWS: usize = 1500;
@@ -21,52 +21,57 @@ const COMMANDS_REPAIRED_WINDOWS: u64 = 125;
 /// Why this aggregator can't answer, where another may.
 #[derive(Debug, thiserror::Error)]
 pub enum Unknown {
-    #[error("this aggregator has just started, and the gateways have not yet published these windows again")]
+    #[error(
+        "this aggregator has just started or taken the region, and the gateways have not yet published these windows again"
+    )]
     Refilling,
+    #[error("this aggregator has not caught up with the region")]
+    Behind,
     #[error("this aggregator is still fetching the history that it lacks from the others")]
     Repairing,
     #[error("this aggregator can't read its history: {0}")]
-    Unreadable(#[from] ShelfError),
+    Unreadable(#[from] FileError),
 }
 
 pub struct Reader<'a> {
-    shelf: &'a Shelf,
-    view: Option<&'a View>,
+    files: &'a RegionFiles,
+    view: Option<&'a RegionView>,
     /// For each series, the chunk that was looked for last.
     loaded: [Option<(ChunkKey, Option<Chunk>)>; 4],
+    unpacked: Option<Arc<Chunk>>,
     /// A row was neither in memory nor final on disk.
     missed: bool,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(shelf: &'a Shelf, view: &'a View) -> Self {
-        Self { view: Some(view), ..Self::of_shelf(shelf) }
+    pub fn new(files: &'a RegionFiles, view: &'a RegionView) -> Self {
+        Self { view: Some(view), ..Self::of_files(files) }
     }
 
-    pub(crate) fn of_shelf(shelf: &'a Shelf) -> Self {
-        Self { shelf, view: None, loaded: Default::default(), missed: false }
+    pub(crate) fn of_files(files: &'a RegionFiles) -> Self {
+        Self { files, view: None, loaded: Default::default(), unpacked: None, missed: false }
     }
 
-    /// The windows that overlap `range` and have ended, until the page has about `limit` aggregates.
+    /// The windows that overlap `range` and have ended by `now`, up to `most_rows` of them.
     /// Times that no aggregator recorded, or that retention has removed, are left out.
     pub fn windows(
         &mut self,
-        selection: &Selection,
+        groups: &[Group],
         step: Step,
-        range: Range<Window>,
-        limit: usize,
+        (range, now): (Range<Window>, Window),
+        most_rows: usize,
     ) -> Result<WindowPage, Unknown> {
         let view = self.view.expect("made by `new`");
-        let unknown = view.time.window().minus(HORIZON_WINDOWS).max(view.started.minus(HORIZON_WINDOWS));
-        if unknown.max(range.start) < view.known_from.min(range.end) {
+        let unknown = view.refilling();
+        if unknown.start.max(range.start) < unknown.end.min(range.end) {
             return Err(Unknown::Refilling);
         }
         let (mut page, mut from) = (WindowPage::default(), range.start);
-        let mut rows = (limit / selection.count().max(1)).clamp(1, MAX_PAGE_WINDOWS);
+        let mut rows = most_rows.clamp(1, MAX_PAGE_WINDOWS);
         loop {
             let start = self.next_recorded(view, step, from);
             let end = start.plus(step.windows());
-            if start >= range.end || end > view.time.window() {
+            if start >= range.end || end > now {
                 break;
             } else if rows == 0 {
                 page.next = Some(start.start_ms());
@@ -75,27 +80,26 @@ impl<'a> Reader<'a> {
             if let Some(found) = self.row(step, start)? {
                 // Late readings may have been shown that had not reached this disk.
                 self.missed |= found.stored != Grade::Final;
-                page.windows.extend(view.aggregates(selection, start..end, &found));
+                page.windows.extend(view.aggregates(groups, start..end, &found));
             }
             (from, rows) = (end, rows - 1);
         }
-        if self.missed && !self.shelf.is_whole() { Err(Unknown::Repairing) } else { Ok(page) }
+        if self.missed && !self.files.is_whole() { Err(Unknown::Repairing) } else { Ok(page) }
     }
 
-    /// The commands of `range`, in milliseconds, until the page has about `limit`.
+    /// The commands of `range`, in milliseconds, up to the end of `now`, until the page has about `limit`.
     pub fn commands(
         &mut self,
-        region: Option<RegionId>,
-        range: Range<u64>,
+        (range, now): (Range<u64>, Window),
         limit: usize,
     ) -> Result<CommandPage, Unknown> {
         let view = self.view.expect("made by `new`");
         let (mut page, mut from) = (CommandPage::default(), Window::of_ms(range.start));
-        let end = range.end.min(view.time.window().end_ms());
+        let end = range.end.min(now.end_ms());
         for rows in 0.. {
             let recorded = self.next_recorded(view, Step::Window, from);
             let window =
-                self.shelf.first_stored(Series::Commands, from).map_or(recorded, |it| it.min(recorded));
+                self.files.first_stored(Series::Commands, from).map_or(recorded, |it| it.min(recorded));
             add_gap(&mut page.gaps, from.start_ms().max(range.start), window.start_ms().min(end));
             if window.start_ms() >= end {
                 break;
@@ -105,11 +109,7 @@ impl<'a> Reader<'a> {
             }
             if window < recorded {
                 from = recorded.min(window.plus(Step::Minute.windows() - window.0 % Step::Minute.windows()));
-                self.old_commands(
-                    region,
-                    window.start_ms().max(range.start)..from.start_ms().min(end),
-                    &mut page,
-                )?;
+                self.old_commands(window.start_ms().max(range.start)..from.start_ms().min(end), &mut page)?;
                 continue;
             }
             let mut all = Row::default();
@@ -120,7 +120,7 @@ impl<'a> Reader<'a> {
                 let chunk = self.chunk(Step::Window, window)?;
                 stored = chunk.map(|chunk| chunk.rows[chunk.key.row_of(window)].1.clone());
                 let is_whole = view.is_logged(window) || chunk.is_some_and(|chunk| chunk.is_logged(window));
-                if !is_whole && window.plus(UNSETTLED_LOG_WINDOWS) <= view.time.window() {
+                if !is_whole && window.plus(UNSETTLED_LOG_WINDOWS) <= now.min(view.time.window()) {
                     add_gap(&mut page.gaps, window.start_ms().max(range.start), window.end_ms().min(end));
                 }
             }
@@ -128,12 +128,12 @@ impl<'a> Reader<'a> {
                 .chain(&stored)
                 .flat_map(|row| &row.commands)
                 .for_each(|command| all.log(command.clone()));
-            all.commands.retain(|c| range.contains(&c.time_ms) && region.is_none_or(|only| only == c.region));
+            all.commands.retain(|c| range.contains(&c.time_ms));
             page.commands.extend(all.commands.iter().map(|command| command.to_reply()));
             from = window.plus(1);
         }
         let repairing =
-            !self.shelf.is_whole() || view.time.window() < view.started.plus(COMMANDS_REPAIRED_WINDOWS);
+            !self.files.is_whole() || view.time.window() < view.started.plus(COMMANDS_REPAIRED_WINDOWS);
         page.repairing =
             repairing && page.gaps.first().is_some_and(|[start, _]| *start < view.started.end_ms());
         page.stale = !page.gaps.is_empty();
@@ -141,26 +141,20 @@ impl<'a> Reader<'a> {
     }
 
     /// Adds the commands of `range`, which lies within a minute whose 200 ms windows are gone.
-    fn old_commands(
-        &mut self,
-        region: Option<RegionId>,
-        range: Range<u64>,
-        page: &mut CommandPage,
-    ) -> Result<(), ShelfError> {
+    fn old_commands(&mut self, range: Range<u64>, page: &mut CommandPage) -> Result<(), FileError> {
         let window = Window::of_ms(range.start);
         let chunk = self.load(Series::Commands.key(window))?;
         if !chunk.is_some_and(|chunk| chunk.is_logged(window)) {
             add_gap(&mut page.gaps, range.start, range.end);
         }
         let all = chunk.iter().flat_map(|chunk| &chunk.rows[chunk.key.row_of(window)].1.commands);
-        let wanted =
-            all.filter(|it| range.contains(&it.time_ms) && region.is_none_or(|only| only == it.region));
+        let wanted = all.filter(|it| range.contains(&it.time_ms));
         page.commands.extend(wanted.map(|command| command.to_reply()));
         Ok(())
     }
 
     /// A coarse chunk, added up from the next finer step.
-    pub(crate) fn sum_chunk(&mut self, key: ChunkKey) -> Result<Chunk, ShelfError> {
+    pub(crate) fn sum_chunk(&mut self, key: ChunkKey) -> Result<Chunk, FileError> {
         let mut chunk = Chunk::empty(key);
         for (start, row) in key.row_starts().zip(&mut chunk.rows) {
             if let Some(found) = self.sum(key.step, start)? {
@@ -171,26 +165,29 @@ impl<'a> Reader<'a> {
     }
 
     /// The start of the first row of `step`, from the one that holds `from`, of which anything is kept.
-    fn next_recorded(&mut self, view: &View, step: Step, from: Window) -> Window {
+    fn next_recorded(&mut self, view: &RegionView, step: Step, from: Window) -> Window {
         let in_memory = view.memory_from().max(from);
         let steps = Step::ALL.into_iter().filter(|finer| *finer <= step && in_memory > from);
         let first = steps
-            .filter_map(|step| self.shelf.first_stored(Series::Windows(step), from))
+            .filter_map(|step| self.files.first_stored(Series::Windows(step), from))
             .fold(in_memory, Window::min);
         self.missed |= first > from;
         first.minus(first.0 % step.windows())
     }
 
-    fn row(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
-        let found = match self.view.and_then(|view| view.found(start)).filter(|_| step == Step::Window) {
+    fn row(&mut self, step: Step, start: Window) -> Result<Option<Found>, FileError> {
+        let found = match self
+            .view
+            .filter(|_| step == Step::Window)
+            .and_then(|view| view.found(start, &mut self.unpacked))
+        {
             // The gateways publish totals again after a restart, but balances from before it are only on disk.
             Some(mut in_memory)
-                if in_memory.row.balances.is_empty()
-                    && self.view.is_some_and(|view| start < view.current) =>
+                if in_memory.row.balance.is_none() && self.view.is_some_and(|view| start < view.current) =>
             {
                 if let Ok(Some(chunk)) = self.chunk(step, start) {
                     let (_, stored) = &chunk.rows[chunk.key.row_of(start)];
-                    Arc::make_mut(&mut in_memory.row).revise_balances(&stored.balances);
+                    Arc::make_mut(&mut in_memory.row).balance = stored.balance;
                 }
                 Some(in_memory)
             }
@@ -200,25 +197,25 @@ impl<'a> Reader<'a> {
         if found.is_some() { Ok(found) } else { self.sum(step, start) }
     }
 
-    fn chunk(&mut self, step: Step, window: Window) -> Result<Option<&Chunk>, ShelfError> {
+    fn chunk(&mut self, step: Step, window: Window) -> Result<Option<&Chunk>, FileError> {
         self.load(ChunkKey::containing(step, window))
     }
 
-    fn load(&mut self, key: ChunkKey) -> Result<Option<&Chunk>, ShelfError> {
+    fn load(&mut self, key: ChunkKey) -> Result<Option<&Chunk>, FileError> {
         let loaded = &mut self.loaded[key.series().index()];
         if loaded.as_ref().is_none_or(|(known, _)| *known != key) {
-            *loaded = Some((key, self.shelf.load(key)?));
+            *loaded = Some((key, self.files.load(key)?));
         }
         Ok(loaded.as_ref().and_then(|(_, chunk)| chunk.as_ref()))
     }
 
-    fn stored(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
+    fn stored(&mut self, step: Step, start: Window) -> Result<Option<Found>, FileError> {
         let row = self.chunk(step, start)?.map(|chunk| &chunk.rows[chunk.key.row_of(start)]);
         let known = row.filter(|(grade, _)| *grade != Grade::Missing);
         Ok(known.map(|(grade, row)| Found { row: row.clone(), stored: *grade, live: None }))
     }
 
-    fn sum(&mut self, step: Step, start: Window) -> Result<Option<Found>, ShelfError> {
+    fn sum(&mut self, step: Step, start: Window) -> Result<Option<Found>, FileError> {
         let Some(finer) = (step as usize).checked_sub(1).map(|finer| Step::ALL[finer]) else {
             self.missed = true;
             return Ok(None);

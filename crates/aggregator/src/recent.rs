@@ -1,15 +1,16 @@
-//! The windows that can still change, in memory, and when each chunk of them goes to history.
+//! One region's windows that can still change, in memory, and when each chunk of them goes to history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::Mono;
-use nordlicht_core::message::windows::FeederWindow;
+use nordlicht_core::{Mono, Totals};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
+use crate::packed::{Column, HeldChunk};
+use crate::region_view::LIVE_WINDOWS;
 use crate::reply::Step;
 use crate::touch::Touch;
 
@@ -21,6 +22,9 @@ pub const KEPT_WINDOWS: u64 = FINAL_WINDOWS + 150;
 const WRITE_AFTER_WINDOWS: u64 = 10;
 /// Late readings have it written again at most this often.
 const REWRITE_EVERY: Duration = Duration::from_secs(30);
+
+/// A chunk is packed this long after its end, when no live stream looks at it any more.
+const PACK_AFTER_WINDOWS: u64 = LIVE_WINDOWS + 10;
 
 const OVERDUE_EVERY: Duration = Duration::from_secs(5);
 /// More than one horizon's worth. What finds no room is counted, and left to the other aggregators.
@@ -38,8 +42,7 @@ pub fn grade(touch: Touch, (first, last): (Window, Window), now: Window) -> Grad
 }
 
 struct Held {
-    /// Its grades are set only on the way to history.
-    chunk: Arc<Chunk>,
+    stored: HeldChunk,
     changed: bool,
     rewrite: Mono,
 }
@@ -51,8 +54,10 @@ pub struct Recent {
     /// Windows that are older than those, on their way to history. Gateways publish them after a long outage.
     overdue: BTreeMap<ChunkKey, Chunk>,
     next_overdue: Mono,
-    /// Held chunks with commands that history lacks.
-    grown_logs: BTreeSet<u64>,
+    /// The column that late readings are revising, with its chunk's number and its place.
+    open: Option<(u64, usize, Box<Column>)>,
+    /// For each held chunk, a bit for each row with commands or a balance that history lacks.
+    grown_logs: BTreeMap<u64, u64>,
 }
 
 impl Recent {
@@ -62,38 +67,63 @@ impl Recent {
         let next =
             self.held.last_key_value().map_or(number(now.minus(HORIZON_WINDOWS)), |(last, _)| last + 1);
         for number in next.max(number(now.minus(KEPT_WINDOWS)))..=number(last) {
-            let chunk = Arc::new(Chunk::empty(ChunkKey::new(Step::Window, number)));
-            self.held.insert(number, Held { chunk, changed: true, rewrite: Mono(0) });
+            let mut stored = HeldChunk::empty(ChunkKey::new(Step::Window, number));
+            if stored.chunk.key.windows().end.plus(PACK_AFTER_WINDOWS) <= now {
+                stored.pack();
+            }
+            // Empty chunks from before a start are written only as they close.
+            let changed = stored.chunk.key.windows().end > now;
+            self.held.insert(number, Held { stored, changed, rewrite: Mono(0) });
         }
     }
 
+    /// It has cells only while live views need them.
     pub fn row(&self, window: Window) -> Option<&Row> {
         let key = ChunkKey::containing(Step::Window, window);
-        Some(&self.held.get(&key.number)?.chunk.rows[key.row_of(window)].1)
+        Some(&self.held.get(&key.number)?.stored.chunk.rows[key.row_of(window)].1)
     }
 
     /// Keeps the revision with more readings. Returns false if there is no room for the window.
-    pub fn revise(&mut self, new: &FeederWindow, feeders: usize) -> bool {
-        let (key, feeder) = (ChunkKey::containing(Step::Window, new.window), usize::from(new.feeder));
-        let Some(held) = self.held.get_mut(&key.number) else { return self.revise_overdue(new) };
-        let place = key.row_of(new.window);
-        if new.totals.readings > held.chunk.rows[place].1.cell(feeder).readings {
-            let row = Arc::make_mut(&mut Arc::make_mut(&mut held.chunk).rows[place].1);
-            row.widen(feeders.max(feeder + 1));
-            (row.cells[feeder], held.changed) = (new.totals, true);
+    /// Call [`Self::close_column`] after the last of a message.
+    pub fn revise(&mut self, window: Window, (place, feeders): (usize, usize), totals: Totals) -> bool {
+        let key = ChunkKey::containing(Step::Window, window);
+        let Some(held) = self.held.get_mut(&key.number) else {
+            return self.revise_overdue(window, place, totals);
+        };
+        if held.stored.is_packed() {
+            if self.open.as_ref().is_none_or(|open| (open.0, open.1) != (key.number, place)) {
+                let column = Box::new(held.stored.column(place));
+                self.close_column();
+                self.open = Some((key.number, place, column));
+            }
+            let cell = &mut self.open.as_mut().expect("just opened").2[key.row_of(window)];
+            *cell = if totals.readings > cell.readings { totals } else { *cell };
+        } else if totals.readings > held.stored.chunk.rows[key.row_of(window)].1.cell(place).readings {
+            let row = Arc::make_mut(&mut Arc::make_mut(&mut held.stored.chunk).rows[key.row_of(window)].1);
+            row.widen(feeders);
+            (row.cells[place], held.changed) = (totals, true);
         }
         true
     }
 
-    fn revise_overdue(&mut self, new: &FeederWindow) -> bool {
-        let (key, feeder) = (ChunkKey::containing(Step::Window, new.window), usize::from(new.feeder));
+    pub fn close_column(&mut self) {
+        if let Some((number, place, column)) = self.open.take()
+            && let Some(held) = self.held.get_mut(&number).filter(|held| held.stored.column(place) != *column)
+        {
+            held.stored.set_column(place, &column);
+            held.changed = true;
+        }
+    }
+
+    fn revise_overdue(&mut self, window: Window, place: usize, totals: Totals) -> bool {
+        let key = ChunkKey::containing(Step::Window, window);
         let is_old = self.held.first_key_value().is_some_and(|(first, _)| key.number < *first);
         if !is_old || (self.overdue.len() == MAX_OVERDUE && !self.overdue.contains_key(&key)) {
             return false;
         }
         let chunk = self.overdue.entry(key).or_insert_with(|| Chunk::empty(key));
-        let (grade, row) = &mut chunk.rows[key.row_of(new.window)];
-        if Arc::make_mut(row).revise(feeder, new.totals) {
+        let (grade, row) = &mut chunk.rows[key.row_of(window)];
+        if Arc::make_mut(row).revise(place, totals) {
             // Nothing says that the row's other feeders are whole, unless history knows it already.
             *grade = Grade::Stale;
         }
@@ -112,14 +142,15 @@ impl Recent {
         true
     }
 
-    pub fn revise_balances(&mut self, window: Window, balances: &[Balance]) {
+    pub fn revise_balance(&mut self, window: Window, balance: Balance) {
         if let Some(chunk) = self.log_mut(window) {
-            Arc::make_mut(&mut chunk.rows[chunk.key.row_of(window)].1).revise_balances(balances);
+            let row = Arc::make_mut(&mut chunk.rows[chunk.key.row_of(window)].1);
+            row.balance = row.balance.max(Some(balance));
         }
     }
 
     /// These windows have all their commands.
-    pub fn mark_logged(&mut self, windows: Vec<Window>) {
+    pub fn mark_logged(&mut self, windows: impl Iterator<Item = Window>) {
         for window in windows {
             if let Some(chunk) = self.log_mut(window) {
                 chunk.logged |= 1 << chunk.key.row_of(window);
@@ -128,25 +159,27 @@ impl Recent {
     }
 
     fn log_mut(&mut self, window: Window) -> Option<&mut Chunk> {
-        let number = ChunkKey::containing(Step::Window, window).number;
-        let held = self.held.get_mut(&number)?;
-        self.grown_logs.insert(number);
-        Some(Arc::make_mut(&mut held.chunk))
+        let key = ChunkKey::containing(Step::Window, window);
+        let held = self.held.get_mut(&key.number)?;
+        *self.grown_logs.entry(key.number).or_default() |= 1 << key.row_of(window);
+        Some(Arc::make_mut(&mut held.stored.chunk))
     }
 
-    /// Without their totals, so that they are cheap to write often.
+    /// The rows that have grown, without their totals, so that they are cheap to write often.
     pub fn take_logs(&mut self) -> Vec<Chunk> {
-        let grown =
-            std::mem::take(&mut self.grown_logs).into_iter().filter_map(|number| self.held.get(&number));
-        let bare = |(_, row): &(Grade, Arc<Row>)| {
-            let (commands, balances) = (row.commands.clone(), row.balances.clone());
-            (Grade::Missing, Arc::new(Row { cells: Vec::new(), commands, balances }))
+        let bare = |(number, grown): (u64, u64)| {
+            let held = &self.held.get(&number)?.stored.chunk;
+            let mut log = Chunk { logged: held.logged & grown, ..Chunk::empty(held.key) };
+            for place in (0..log.rows.len()).filter(|place| grown >> place & 1 == 1) {
+                log.rows[place].1 = Arc::new(held.rows[place].1.without_cells());
+            }
+            Some(log)
         };
-        grown.map(|held| Chunk { rows: held.chunk.rows.iter().map(bare).collect(), ..*held.chunk }).collect()
+        std::mem::take(&mut self.grown_logs).into_iter().filter_map(bare).collect()
     }
 
-    pub fn snapshot(&self) -> BTreeMap<u64, Arc<Chunk>> {
-        self.held.iter().map(|(number, held)| (*number, held.chunk.clone())).collect()
+    pub fn snapshot(&self) -> BTreeMap<u64, HeldChunk> {
+        self.held.iter().map(|(number, held)| (*number, held.stored.clone())).collect()
     }
 
     /// Adds to `due` the chunks that history should have now, and forgets those that it has had for good.
@@ -156,7 +189,7 @@ impl Recent {
             due.extend(std::mem::take(&mut self.overdue).into_values());
         }
         self.held.retain(|_, held| {
-            let windows = held.chunk.key.windows();
+            let windows = held.stored.chunk.key.windows();
             let last_chance = windows.end.plus(KEPT_WINDOWS) <= window.plus(WRITE_AFTER_WINDOWS);
             let is_final = grade(touch, (windows.end, windows.end), window) == Grade::Final;
             let settled = windows.end.plus(WRITE_AFTER_WINDOWS) <= window;
@@ -165,9 +198,12 @@ impl Recent {
             let closing = (is_final || last_chance) && held.rewrite != Mono(u64::MAX);
             let refilled = touch.from <= windows.end || windows.end.plus(FINAL_WINDOWS) <= window;
             if closing || (held.changed && (gone || (settled && refilled && now >= held.rewrite))) {
-                due.push(graded(&held.chunk, touch, window));
+                due.push(graded(&held.stored.unpacked(), touch, window));
                 held.changed = false;
                 held.rewrite = if is_final || last_chance { Mono(u64::MAX) } else { now + REWRITE_EVERY };
+            }
+            if !held.stored.is_packed() && windows.end.plus(PACK_AFTER_WINDOWS) <= window {
+                held.stored.pack();
             }
             !gone
         });
@@ -177,8 +213,11 @@ impl Recent {
     pub fn changed(&self, window: Window, touch: Touch) -> Vec<Chunk> {
         let touch = touch.and(Touch { until: window, ..Touch::ALL });
         let begun =
-            self.held.values().filter(|held| held.changed && held.chunk.key.windows().start <= window);
-        begun.map(|held| graded(&held.chunk, touch, window)).chain(self.overdue.values().cloned()).collect()
+            self.held.values().filter(|held| held.changed && held.stored.chunk.key.windows().start <= window);
+        begun
+            .map(|held| graded(&held.stored.unpacked(), touch, window))
+            .chain(self.overdue.values().cloned())
+            .collect()
     }
 }
 

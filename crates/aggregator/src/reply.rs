@@ -31,7 +31,7 @@ pub struct Aggregate {
     pub coverage: f64,
     /// Coverage is below 90%.
     pub partial: bool,
-    /// The aggregator was out of touch with a gateway, so more may have been saved than is counted here.
+    /// The aggregator was out of touch with a gateway, or with the region's owners, so more may have been saved than is counted here.
     pub stale: bool,
     /// No later revision will follow.
     #[serde(rename = "final")]
@@ -185,6 +185,10 @@ pub struct Region {
     /// What the newest command tells the feeders that it holds within their load limits.
     pub limited_feeders: Vec<FeederOrder>,
     pub dispatch: Option<Dispatched>,
+    /// Its owners.
+    pub aggregators: Vec<u16>,
+    /// None of them answered. The window is then `stale` and empty, and nothing is known of commands.
+    pub unreachable: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -232,7 +236,7 @@ pub struct Node {
     pub heard_ms_ago: Option<u64>,
     /// Whether it is the coordinators' Raft leader.
     pub leader: bool,
-    /// The regions whose lease it holds.
+    /// The regions whose lease it holds, or whose history it keeps.
     pub regions: Vec<u16>,
     /// How many feeders it owns, or carries commands for.
     pub feeders: u32,
@@ -326,6 +330,8 @@ pub struct SiteLoss {
     pub leases_survive: bool,
     /// One of each feeder's relays runs elsewhere.
     pub relays_survive: bool,
+    /// Each region's windows and command log are with an aggregator that runs elsewhere.
+    pub history_survives: bool,
 }
 
 /// At `at`, the last copy of some acked readings of these feeders was found to be gone.

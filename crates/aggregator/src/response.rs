@@ -2,24 +2,54 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_core::Totals;
 use nordlicht_core::frequency::{AGREE_MHZ, Spread};
-use nordlicht_core::settings::Dispatch;
-use nordlicht_wire::{FeederId, RegionId, Window};
+use nordlicht_wire::Window;
+use serde::{Deserialize, Serialize};
 
 use crate::chunk::{Logged, Row};
-use crate::reply::{Dispatched, FeederFrequency, FeederOrder, activation};
-use crate::view::View;
+use crate::cluster::FRESH;
+use crate::region_view::{RegionView, is_partial};
+use crate::reply::{Command, FeederFrequency, FeederOrder, activation};
 
 /// A state must last this many windows, or a second, to be shown. A step or an arming reaches devices unevenly.
 const LASTING: u64 = 5;
 
-impl View {
+/// What only a region's owners know of its state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Response {
+    /// That of the newest command.
+    pub epoch: u64,
+    /// The newest, unless there has been none for a while.
+    pub command: Option<Command>,
+    pub not_following: bool,
+    pub disagreeing_feeders: Vec<FeederFrequency>,
+    pub limited_feeders: Vec<FeederOrder>,
+    /// Feeders with devices whose coverage is below 90%.
+    pub partial_feeders: usize,
+}
+
+impl RegionView {
+    pub fn response(&self, window: Window) -> Response {
+        let command = self.newest.as_ref().filter(|(age, _)| *age < FRESH).map(|(_, command)| command);
+        let is_partial = |(place, feeder): &(usize, &u16)| {
+            let devices = self.held(window).map_or(0, |row| row.cell(*place).devices);
+            let enrolled = self.roster.feeders()[usize::from(**feeder)].enrolled(window);
+            enrolled > 0 && is_partial(devices.into(), enrolled.into())
+        };
+        Response {
+            epoch: self.newest.as_ref().map_or(0, |(_, command)| command.fence.epoch),
+            command: command.map(Logged::to_reply),
+            not_following: self.is_not_following(),
+            disagreeing_feeders: self.disagreeing_feeders(),
+            limited_feeders: command.map(|command| self.limited_feeders(command)).unwrap_or_default(),
+            partial_feeders: self.feeders.iter().enumerate().filter(is_partial).count(),
+        }
+    }
+
     /// Whether under half of the devices heard have followed, in each of the last windows, though none was told not to.
-    pub(crate) fn is_not_following(&self, region: RegionId) -> bool {
-        let feeders = self.feeders_of(region);
+    fn is_not_following(&self) -> bool {
         let falls_short = |row: &Row| {
-            let cells = feeders.iter().map(|&feeder| row.cell(feeder.into())).filter(Totals::has_breakdown);
+            let cells = row.cells.iter().filter(|cell| cell.has_breakdown());
             let (following, heard) = cells.fold((0, 0), |(following, heard), cell| {
                 (following + u64::from(cell.breakdown.mode_eighths[0]), heard + 8 * u64::from(cell.devices))
             });
@@ -27,18 +57,20 @@ impl View {
         };
         let since =
             (self.current.minus(LASTING).0..=self.time.window().0).filter_map(|at| self.held(Window(at)));
-        let was_disarmed =
-            since.flat_map(|row| &row.commands).any(|it| it.region == region && it.classes == 0);
+        let was_disarmed = since.flat_map(|row| &row.commands).any(|it| it.classes == 0);
         !was_disarmed && self.last_rows().all(|row| row.is_some_and(falls_short))
     }
 
     /// The feeders whose median has been far from their region's in each of the last windows.
-    pub(crate) fn disagreeing_feeders(&self, region: RegionId) -> Vec<FeederFrequency> {
-        let feeders = self.feeders_of(region);
-        let spread = |row: &Row, feeder: FeederId| row.cell(feeder.into()).breakdown.spread;
-        let mut apart = feeders.clone();
+    fn disagreeing_feeders(&self) -> Vec<FeederFrequency> {
+        let spread = |row: &Row, place: usize| row.cell(place).breakdown.spread;
+        let mut apart = Vec::from_iter(0..self.feeders.len());
         for row in self.last_rows() {
-            let median_of = |row| Spread::merged(feeders.iter().map(|&it| spread(row, it))).median_mhz();
+            if apart.is_empty() {
+                break;
+            }
+            let median_of =
+                |row: &Row| Spread::merged(row.cells.iter().map(|it| it.breakdown.spread)).median_mhz();
             let Some((row, median)) = row.and_then(|row| Some((row, median_of(row)?))) else {
                 return Vec::new();
             };
@@ -46,38 +78,22 @@ impl View {
                 spread(row, it).median_mhz().is_some_and(|own| own.abs_diff(median) > AGREE_MHZ)
             });
         }
-        let named = |feeder| {
-            let mhz = spread(self.held(self.current)?, feeder).median_mhz()?;
-            Some(FeederFrequency { feeder, median_hz: f64::from(mhz) / 1000.0 })
+        let named = |place| {
+            let mhz = spread(self.held(self.current)?, place).median_mhz()?;
+            Some(FeederFrequency { feeder: self.feeders[place], median_hz: f64::from(mhz) / 1000.0 })
         };
         apart.into_iter().filter_map(named).collect()
     }
 
     /// Many limits take several commands, which are signed at one time.
-    pub(crate) fn limited_feeders(&self, newest: &Logged) -> Vec<FeederOrder> {
+    fn limited_feeders(&self, newest: &Logged) -> Vec<FeederOrder> {
         let logged = self.held(Window::of_ms(newest.time_ms)).into_iter().flat_map(|row| &row.commands);
-        let together = logged.filter(|it| (it.region, it.time_ms) == (newest.region, newest.time_ms));
+        let together = logged.filter(|it| it.time_ms == newest.time_ms);
         let told: BTreeMap<_, _> = together.flat_map(|command| command.limits.iter().copied()).collect();
         told.into_iter().map(|(feeder, told)| FeederOrder { feeder, activation: activation(told) }).collect()
     }
 
-    pub(crate) fn dispatch(&self, region: RegionId) -> Option<Dispatched> {
-        let dispatch = self.map.settings.regions.get(usize::from(region))?.dispatch?;
-        let Dispatch { power_w, from, until, ramp_s, .. } = dispatch;
-        dispatch.asked_w(self.time).map(|_| Dispatched {
-            power_w,
-            from: from.ms(),
-            until: until.ms(),
-            ramp_s,
-        })
-    }
-
     fn last_rows(&self) -> impl Iterator<Item = Option<&Row>> {
         (0..LASTING).map(|back| self.held(self.current.minus(back)).map(|row| &**row))
-    }
-
-    fn feeders_of(&self, region: RegionId) -> Vec<FeederId> {
-        let rolls = (0..=FeederId::MAX).zip(self.census.roster.feeders());
-        rolls.filter(|(_, roll)| roll.region == region).map(|(feeder, _)| feeder).collect()
     }
 }

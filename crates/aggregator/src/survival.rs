@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use nordlicht_core::catalogue::has_archive;
-use nordlicht_core::{NodeId, NodeState, Role};
+use nordlicht_core::{NodeId, NodeState, Owners, Role};
+use nordlicht_wire::RegionId;
 
 use crate::reply::SiteLoss;
 use crate::{Copies, View};
@@ -24,6 +25,16 @@ impl View {
         let staying = |role| self.map.with_role(role).filter(|(_, info)| info.state != NodeState::Draining);
         let left = |role| staying(role).filter(|(node, _)| is_left(*node)).count();
         let has_relay = |relays: [u16; 2]| relays.into_iter().any(|relay| is_left(Role::Relay.node(relay)));
+        let has_history = |(region, owners): (RegionId, &Owners)| {
+            let is_there = |it: &&u16| {
+                self.map.nodes.get(&Role::Aggregator.node(**it)).is_some_and(|it| it.site == site)
+            };
+            let lost = Vec::from_iter(owners.serving.iter().chain(&owners.leaving).filter(is_there));
+            owners.serving.iter().map(|it| Role::Aggregator.node(*it)).filter(|it| is_left(*it)).any(|node| {
+                let report = self.report(node).and_then(|it| it.aggregator.as_ref()?.regions.get(&region));
+                report.is_some_and(|it| it.ready && lost.iter().all(|lost| it.fetched_from.contains(lost)))
+            })
+        };
         SiteLoss {
             site: site.to_owned(),
             readings_survive: copies
@@ -32,6 +43,7 @@ impl View {
             leases_survive: 2 * left(Role::Coordinator) > staying(Role::Coordinator).count()
                 && left(Role::Controller) > 0,
             relays_survive: self.map.placements.iter().all(|placement| has_relay(placement.relays)),
+            history_survives: (0..=RegionId::MAX).zip(&self.map.owners).all(has_history),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! For which windows an aggregator holds all that the gateways have published.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_core::ClusterMap;
 use nordlicht_wire::{FeederId, Window};
@@ -40,22 +40,24 @@ impl Touch {
     }
 }
 
-/// The touch of every feeder, at one moment.
+/// The touch of every feeder of a region, at one moment.
 #[derive(PartialEq, Eq)]
 pub struct Touches {
     pub gateways: BTreeMap<u16, Touch>,
     /// Only those that have changed hands.
     pub feeders: BTreeMap<FeederId, Touch>,
+    /// Those of them with readings that no running gateway has.
+    pub stranded: BTreeSet<FeederId>,
 }
 
 impl Touches {
-    pub fn of(&self, feeder: FeederId, owner: u16) -> Touch {
-        let touch = *self.gateways.get(&owner).unwrap_or(&Touch::NONE);
+    pub fn of(&self, feeder: FeederId, map: &ClusterMap) -> Touch {
+        let touch =
+            *map.placement(feeder).and_then(|it| self.gateways.get(&it.owner)).unwrap_or(&Touch::NONE);
         self.feeders.get(&feeder).map_or(touch, |own| touch.and(*own))
     }
 
-    pub fn of_all(&self, map: &ClusterMap) -> Touch {
-        let each = (0..=FeederId::MAX).zip(&map.placements).map(|(feeder, it)| self.of(feeder, it.owner));
-        each.fold(Touch::ALL, Touch::and)
+    pub fn of_all(&self, feeders: &[FeederId], map: &ClusterMap) -> Touch {
+        feeders.iter().map(|feeder| self.of(*feeder, map)).fold(Touch::ALL, Touch::and)
     }
 }

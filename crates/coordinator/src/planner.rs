@@ -1,4 +1,4 @@
-//! Hears the gateways' reports, and on the leader turns them into changes of placement and of the catalogue.
+//! Hears the gateways' and aggregators' reports, and on the leader turns them into changes of placement and of the catalogue.
 
 use std::sync::Arc;
 
@@ -38,12 +38,9 @@ pub struct Planner {
 
 impl Planner {
     pub fn new(thresholds: Thresholds) -> Self {
-        Self {
-            state: Arc::default(),
-            watch: Watch::default(),
-            history: History::new(thresholds),
-            pace: Pace::default(),
-        }
+        let mut watch = Watch::default();
+        watch.aggregators.replace_after = thresholds.repair_after;
+        Self { state: Arc::default(), watch, history: History::new(thresholds), pace: Pace::default() }
     }
 
     pub fn take(&mut self, now: Mono, input: Input, out: &mut Outbox, proposals: &mut Vec<Command>) {
@@ -60,6 +57,8 @@ impl Planner {
                 if let (Role::Gateway, Some(report)) = (from.role, report.gateway) {
                     self.history.on_report(now, from.index, &report, cluster);
                     self.watch.on_report(now, from, report, cluster);
+                } else if let (Role::Aggregator, Some(report)) = (from.role, report.aggregator) {
+                    self.watch.aggregators.on_report(now, from.index, report);
                 }
             }
             Input::Sealed(from, message) => self.history.on_message(from, *message, cluster, out),

@@ -28,6 +28,8 @@ const LONG_ONE_IN: u64 = 500;
 /// One seed in this many has a past.
 const PAST_ONE_IN: u64 = 3;
 const LONE_ONE_IN: u64 = 8;
+/// One seed in this many has more than two aggregators, and replaces some as owners.
+const REPLACES_ONE_IN: u64 = 4;
 /// One seed in this many cuts the power of servers and devices together.
 const ALL_DARK_ONE_IN: u64 = 16;
 
@@ -130,6 +132,9 @@ impl Plan {
                 plan.nodes.iter().filter(|node| node.role != Role::Coordinator).copied().map(Fault::Drain);
             let fault = drains.chain(plan.bundled.iter().copied().map(Fault::ConcentratorOff)).choose(rng);
             plan.faults.extend(fault.map(|fault| (during, fault)));
+        }
+        if seed % REPLACES_ONE_IN == 2 {
+            plan.add_replacements(&mut SmallRng::seed_from_u64(seed ^ 0xa663));
         }
         if seed % ALL_DARK_ONE_IN == 9 {
             plan.add_all_dark(rng);
@@ -293,6 +298,25 @@ impl Plan {
             };
             damaged.role == Role::Gateway && damage != Damage::Intact && self.faults.iter().any(meets)
         })
+    }
+
+    /// One or two aggregators more, and drains and long absences of the first ones.
+    fn add_replacements(&mut self, rng: &mut SmallRng) {
+        let count = rng.random_range(3..=4);
+        self.nodes.extend((2..count).map(|index| Role::Aggregator.node(index)));
+        for node in (0..rng.random_range(1..count)).map(|index| Role::Aggregator.node(index)) {
+            let from = self.healed - FAULTY_FOR + rng.random_range(0..3 * SECOND);
+            let faults = [
+                Fault::Drain(node),
+                Fault::PowerCut(node, Damage::Intact),
+                Fault::PowerCut(node, Damage::Empty),
+                Fault::Pause(node),
+            ];
+            self.faults.push((
+                from..rng.random_range(from + 4 * SECOND..=self.healed),
+                faults[rng.random_range(0..4)],
+            ));
+        }
     }
 
     fn overlapping(seed: u64) -> Self {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use nordlicht_aggregator::Aggregator;
+use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention};
 use nordlicht_control::controller::Controller;
 use nordlicht_control::relay::{Dispatch, Hearsay, Reception, Relay};
 use nordlicht_coordinator::state::Founding;
@@ -12,7 +13,7 @@ use nordlicht_coordinator::timekeeper::{MARK_EVERY, Mark};
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_gateway::sealed::{Task, Worker, upload};
 use nordlicht_gateway::storage::{Done, Stored, Write, Writer};
 use nordlicht_gateway::{Gateway, Ledgers, Replies};
@@ -54,6 +55,8 @@ pub struct GatewayProcess {
 pub struct Server {
     pub id: NodeId,
     pub machine: Option<Machine>,
+    /// A running aggregator's, and when it next follows a view.
+    pub history: Option<(Arc<HistoryStore>, HistoryWriter, Micros)>,
     pub disk: MemoryDisk,
     pub old_disk: Snapshot,
     pub tail: Tail,
@@ -91,6 +94,7 @@ impl Server {
         Self {
             id,
             machine,
+            history: None,
             disk,
             old_disk,
             tail: Tail::default(),
@@ -150,7 +154,12 @@ impl Server {
                     disk_free,
                 }))
             }
-            Role::Aggregator => Machine::Aggregator(Box::new(Aggregator::new(me, coordinators, boot))),
+            Role::Aggregator => {
+                let store = Arc::new(HistoryStore::new(Arc::new(self.disk.clone())));
+                self.history =
+                    Some((store.clone(), HistoryWriter::new(store, Retention::default(), boot), 0));
+                Machine::Aggregator(Box::new(Aggregator::new(me, coordinators, boot)))
+            }
             Role::Controller => {
                 let key = SigningKey::from_bytes(&COMMAND_SEED);
                 Machine::Controller(Box::new(Controller::new(me, coordinators, boot, key)))
@@ -193,7 +202,12 @@ impl Server {
         match (packet.from, packet.payload, machine) {
             (End::Node(from), Payload::Message(message), machine) => match machine {
                 Machine::Gateway(process) => process.gateway.on_message(now, from, *message, out),
-                Machine::Aggregator(aggregator) => aggregator.on_message(now, from, *message, out),
+                Machine::Aggregator(aggregator) => match (*message, &mut self.history) {
+                    (Message::History(message), Some((_, writer, _))) => {
+                        writer.on_message(now, from, message, out)
+                    }
+                    (message, _) => aggregator.on_message(now, from, message, out),
+                },
                 Machine::Controller(controller) => controller.on_message(now, from, *message, out),
                 Machine::Coordinator(coordinator) => coordinator.on_message(now, from, *message, out),
                 Machine::Relay(parts) => {
@@ -233,7 +247,19 @@ impl Server {
             Some(Machine::Gateway(process)) => process.tick(self.id, now, network, out),
             Some(Machine::Aggregator(aggregator)) => {
                 aggregator.tick(now, out);
-                aggregator.take_chunks();
+                let Some((store, writer, next_view)) = &mut self.history else { return };
+                aggregator.take_chunks().into_iter().for_each(|(region, chunk)| writer.save(region, chunk));
+                if network.now >= *next_view {
+                    *next_view = network.now + 200 * MS;
+                    aggregator.take_logs().into_iter().for_each(|(region, log)| writer.save_log(region, log));
+                    aggregator.view(now).into_iter().for_each(|view| writer.follow(view.assignment()));
+                }
+                writer.tick(now, out);
+                if aggregator.member().report_due(now) {
+                    let mut report = Report::default();
+                    store.add_to(&mut report);
+                    aggregator.report(now, report, out);
+                }
             }
             Some(Machine::Controller(controller)) => controller.tick(now, out, |_| {}),
             Some(Machine::Relay(parts)) => {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::reply::Aggregate;
 use nordlicht_coordinator::state::Founding;
 use nordlicht_core::message::control::ControlMessage;
@@ -12,7 +11,7 @@ use nordlicht_core::settings::Droop;
 use nordlicht_core::{Message, NodeId, NodeInfo, NodeState, Role, Roster, Settings};
 use nordlicht_scenario::Meter;
 use nordlicht_store::Block;
-use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, SigningKey, VerifyingKey, Window};
+use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -25,7 +24,7 @@ use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
 use crate::server::{COMMAND_SEED, Machine, Server, WALL_AT_START_US};
 use crate::substation::Substation;
 use crate::timeliness::Owed;
-use crate::totals::Told;
+use crate::totals::{Told, shown};
 use crate::{MS, Micros, SECOND, STEP};
 
 /// From the last fault's end until every device must obey. Sampling stops then.
@@ -121,7 +120,7 @@ impl World {
                 self.demand_true_claims();
                 self.shown(|current| current.minus(4))
                     .iter()
-                    .flatten()
+                    .flat_map(|(_, all)| all)
                     .for_each(|it| self.oracle.on_shown(now, it));
             }
             self.demand_caught_up();
@@ -134,6 +133,7 @@ impl World {
             self.oracle.failure.take().map_or(Ok(()), Err)?;
         }
         self.demand_recovery();
+        self.demand_command_logs();
         self.demand_two_copies();
         self.oracle.failure.map_or(Ok(self.oracle.tally), Err)
     }
@@ -250,20 +250,13 @@ impl World {
         }
     }
 
-    /// For each running aggregator, what it knows of every feeder from some window to the current one.
-    fn shown(&self, first: impl Fn(Window) -> Window) -> Vec<Vec<Aggregate>> {
+    /// What [`shown`] gives for each running aggregator.
+    fn shown(&self, first: impl Fn(Window) -> Window) -> Vec<(RegionId, Vec<Aggregate>)> {
         let views = self.servers.iter().filter(|server| server.is_running()).filter_map(|server| {
             let Some(Machine::Aggregator(aggregator)) = &server.machine else { return None };
-            let (view, current) = (aggregator.view(server.now(self.network.now))?, aggregator.current()?);
-            let all = view.select(Scope::Feeders, &[]).ok()?;
-            Some(
-                (first(current).0..=current.0)
-                    .flat_map(|it| view.window(&all, Window(it)))
-                    .flatten()
-                    .collect(),
-            )
+            aggregator.view(server.now(self.network.now))
         });
-        views.collect()
+        views.flat_map(|view| shown(&view, &first)).collect()
     }
 
     /// A tentative time may be behind. Otherwise the error is that of the devices' links, and drift.
@@ -303,11 +296,17 @@ impl World {
         // The archive counts as two.
         logs.extend(vec![Vec::from_iter(self.archived_blocks().into_iter().filter(|it| !is_past(it))); 2]);
         let stored = self.oracle.on_stored(now, &logs);
-        let whole = shown.len() == 2 && shown.iter().all(|all| all.len() == 201 * FEEDER_SIZES.len());
+        let is_whole = |all: &[Aggregate]| all.len() == 201 * FEEDER_SIZES.len() / usize::from(REGIONS);
+        let owners = |region| shown.iter().filter(|(of, _)| *of == region).count();
+        let whole =
+            (0..REGIONS).all(|region| owners(region) >= 2) && shown.iter().all(|(_, all)| is_whole(all));
         self.oracle.require(whole, now, || {
-            format!("aggregators show only {:?} windows", shown.iter().map(Vec::len).collect::<Vec<_>>())
+            format!(
+                "owners show only {:?} windows",
+                Vec::from_iter(shown.iter().map(|(region, all)| (region, all.len())))
+            )
         });
-        for shown in shown.iter().flatten() {
+        for shown in shown.iter().flat_map(|(_, all)| all) {
             let it = stored.get(&(shown.id, shown.window())).copied().unwrap_or_default();
             let exact = (shown.revision, shown.devices, shown.watt_eighths, shown.frequency_sum_mhz)
                 == (it.readings.into(), it.devices.into(), it.watt_eighths, it.frequency_sum_mhz);

@@ -94,6 +94,7 @@ fn sites(losses: &[SiteLoss]) -> Vec<String> {
             ("readings", loss.readings_survive),
             ("leases", loss.leases_survive),
             ("relays", loss.relays_survive),
+            ("history", loss.history_survives),
         ];
         let lost: Vec<_> =
             parts.into_iter().filter(|(_, survives)| !survives).map(|(name, _)| name).collect();
@@ -103,7 +104,7 @@ fn sites(losses: &[SiteLoss]) -> Vec<String> {
     match losses.len() {
         0 | 1 => vec!["All nodes are in one site, whose loss nothing would survive.".to_owned()],
         _ if lines.is_empty() => {
-            vec!["Readings, leases and relays would survive the loss of any one site.".to_owned()]
+            vec!["Readings, leases, relays and history would survive the loss of any one site.".to_owned()]
         }
         _ => lines,
     }
@@ -123,6 +124,7 @@ fn region(region: &Region) -> String {
     let marks = [
         (region.not_following, "  NOT FOLLOWING"),
         (!region.limited_feeders.is_empty(), "  LIMITED"),
+        (region.unreachable, "  NO AGGREGATOR"),
         (window.partial, "  PARTIAL"),
         (window.stale, "  STALE"),
     ];

@@ -2,7 +2,7 @@
 //!
 //! A fixed header (magic, version, key, summary, the body's CRC-32C, its own CRC-32C), then the rows in
 //! postcard, then the `logged` bits. Each cell is stored as its difference from the row before, which makes
-//! its varints short. Version 1 has no breakdowns, no balances, and a shorter form of commands.
+//! its varints short. Version 1 has all regions in one file, no breakdowns, no balances, and a shorter form of commands.
 
 use std::sync::Arc;
 
@@ -33,7 +33,7 @@ pub enum FormatError {
 type Difference = (i32, i32, i64, i64);
 /// The differences of a breakdown's [`words`]. The last seven seldom change, and are left out if none has.
 type BreakdownDifference = ([i64; 5], Option<[i64; 7]>);
-type StoredRow = (Grade, Vec<(Difference, BreakdownDifference)>, Vec<Logged>, Vec<Balance>);
+type StoredRow = (Grade, Vec<(Difference, BreakdownDifference)>, Vec<Logged>, Option<Balance>);
 
 type RowV1 = (Grade, Vec<Difference>, Vec<LoggedV1>);
 type LoggedV1 = (u64, RegionId, Fence, u16, i16, i16, u8, Basis, u16, (FeederId, FeederId), u32);
@@ -142,20 +142,41 @@ fn restore(before: Totals, (more, devices, power, frequency): Difference) -> Tot
     }
 }
 
+/// One feeder's cells of consecutive windows, as memory holds them.
+pub fn encode_column(cells: impl Iterator<Item = Totals>) -> Vec<u8> {
+    let (mut bytes, mut before) = (Vec::with_capacity(1024), Totals::default());
+    for cell in cells {
+        let stored = (difference(before, cell), breakdown_difference(before, cell));
+        (bytes, before) = (postcard::to_extend(&stored, bytes).expect("a cell always encodes"), cell);
+    }
+    bytes
+}
+
+pub fn decode_column(mut bytes: &[u8]) -> impl Iterator<Item = Totals> {
+    let mut before = Totals::default();
+    std::iter::from_fn(move || {
+        let (stored, rest) = postcard::take_from_bytes(bytes).ok()?;
+        (before, bytes) = (restore_cell(before, stored), rest);
+        Some(before)
+    })
+}
+
+fn restore_cell(before: Totals, (sums, breakdown): (Difference, BreakdownDifference)) -> Totals {
+    let cell = restore(before, sums);
+    Totals { breakdown: restore_breakdown(before, cell.readings, breakdown), ..cell }
+}
+
 /// A row, and the bytes after it.
 fn take_row<'a>(version: u8, before: &Row, bytes: &'a [u8]) -> postcard::Result<(Grade, Row, &'a [u8])> {
     if version == 1 {
         let ((grade, cells, commands), rest): (RowV1, _) = postcard::take_from_bytes(bytes)?;
         let cells = cells.into_iter().enumerate().map(|(feeder, cell)| restore(before.cell(feeder), cell));
         let commands = commands.into_iter().map(upgrade).collect();
-        return Ok((grade, Row { cells: cells.collect(), commands, balances: Vec::new() }, rest));
+        return Ok((grade, Row { cells: cells.collect(), commands, balance: None }, rest));
     }
-    let ((grade, cells, commands, balances), rest): (StoredRow, _) = postcard::take_from_bytes(bytes)?;
-    let cells = cells.into_iter().enumerate().map(|(feeder, (sums, breakdown))| {
-        let (before, cell) = (before.cell(feeder), restore(before.cell(feeder), sums));
-        Totals { breakdown: restore_breakdown(before, cell.readings, breakdown), ..cell }
-    });
-    Ok((grade, Row { cells: cells.collect(), commands, balances }, rest))
+    let ((grade, cells, commands, balance), rest): (StoredRow, _) = postcard::take_from_bytes(bytes)?;
+    let cells = cells.into_iter().enumerate().map(|(place, cell)| restore_cell(before.cell(place), cell));
+    Ok((grade, Row { cells: cells.collect(), commands, balance }, rest))
 }
 
 pub fn encode(chunk: &Chunk) -> Vec<u8> {
@@ -165,7 +186,7 @@ pub fn encode(chunk: &Chunk) -> Vec<u8> {
         let cells = row.cells.iter().enumerate().map(|(feeder, cell)| {
             (difference(before.cell(feeder), *cell), breakdown_difference(before.cell(feeder), *cell))
         });
-        let stored: StoredRow = (*grade, cells.collect(), row.commands.clone(), row.balances.clone());
+        let stored: StoredRow = (*grade, cells.collect(), row.commands.clone(), row.balance);
         bytes = postcard::to_extend(&stored, bytes).expect("a row always encodes");
         before = row;
     }
@@ -236,8 +257,8 @@ mod tests {
                 breakdown,
             });
         let row = vec(cell, 0..4).prop_map(|cells| {
-            let balances = vec![Balance { windows: 1, eighths: 9, ..Balance::default() }; cells.len()];
-            (Grade::Open, Arc::new(Row { cells, commands: Vec::new(), balances }))
+            let balance = cells.first().map(|_| Balance { windows: 1, eighths: 9, ..Balance::default() });
+            (Grade::Open, Arc::new(Row { cells, commands: Vec::new(), balance }))
         });
         (any::<u64>(), vec(row, 50)).prop_map(|(number, rows)| Chunk {
             key: ChunkKey::new(Step::Window, number),

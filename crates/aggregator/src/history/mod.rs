@@ -1,314 +1,269 @@
-//! History: chunks on disk, their coarser sums, retention, and repair from other aggregators and the gateways.
+//! History: each region's chunks on disk, and the one writer of them all.
 
-mod format;
+mod files;
+pub(crate) mod format;
+mod handover;
+mod journal;
 mod recount;
+mod region;
 mod repair;
 mod retention;
-mod shelf;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use nordlicht_core::message::history::{CATALOG_PAGE, ChunkSummary, HistoryMessage};
-use nordlicht_core::time::Ageing;
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, lock};
-use nordlicht_wire::Window;
-use recount::Recount;
-use repair::Repair;
+pub use files::{FileError, HistoryStore, RegionFiles, file_name, parse_file_name};
+use format::FormatError;
+use nordlicht_core::message::history::HistoryMessage;
+use nordlicht_core::message::history::{AggregatorReport, RegionReport};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, lock};
+use nordlicht_wire::{RegionId, Window};
+use region::RegionHistory;
 pub use retention::Retention;
-pub use shelf::{Shelf, ShelfError};
 
-use crate::chunk::{Chunk, ChunkKey, Series};
-use crate::copies::Copies;
-use crate::reader::Reader;
-use crate::recent::KEPT_WINDOWS;
-use crate::reply::Step;
+use crate::chunk::{Chunk, ChunkKey};
+use crate::{Copies, Layout, View};
 
-/// Chunks held in memory while the disk refuses them. Beyond it the oldest is dropped, and repaired later.
-const MAX_UNSAVED: usize = 128;
-const HEADERS_PER_TICK: usize = 500;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One chunk is checked this often, so that damage is found before someone asks for it.
-const SCRUB_EVERY: Duration = Duration::from_secs(5);
+const SCRUB_EVERY: Duration = Duration::from_secs(1);
 
-/// The only writer of a [`Shelf`]. It waits for the disk, so its driver gives it a thread of its own.
-pub struct Keeper {
-    shelf: Arc<Shelf>,
+/// What the writer needs to know of the aggregator.
+#[derive(Clone)]
+pub struct Assignment {
+    pub me: u16,
+    pub window: Window,
+    pub map: Arc<ClusterMap>,
+    pub layout: Arc<Layout>,
+    pub copies: Arc<Copies>,
+    /// The regions that it owns or is joining, each with whether memory has its last ten minutes.
+    pub regions: BTreeMap<RegionId, bool>,
+}
+
+impl View {
+    pub fn assignment(&self) -> Assignment {
+        Assignment {
+            me: self.me.index,
+            window: self.time.window(),
+            map: self.map.clone(),
+            layout: self.layout.clone(),
+            copies: Arc::new(self.copies.clone()),
+            regions: self.regions.iter().map(|(id, region)| (*id, region.refilling().is_empty())).collect(),
+        }
+    }
+}
+
+/// It waits for the disk, so its driver gives it a thread of its own.
+pub struct HistoryWriter {
+    store: Arc<HistoryStore>,
     retention: Retention,
-    /// Chunks whose header has not been read yet; `None` until the folder has been listed.
-    unindexed: Option<Vec<ChunkKey>>,
-    unsaved: BTreeMap<ChunkKey, Chunk>,
-    /// The same for the command log, which grows so often that on a slow disk nothing else would get its turn.
-    unsaved_logs: BTreeMap<ChunkKey, Chunk>,
+    assignment: Option<Assignment>,
+    regions: BTreeMap<RegionId, RegionHistory>,
+    /// The files of format 1, which have all regions, oldest first. `None` until the folder has been listed.
+    unsplit: Option<Vec<ChunkKey>>,
+    /// Some of those could not be split, and are left alone.
+    has_leftovers: bool,
+    journal_is_behind: bool,
     retry: Mono,
-    /// Coarser chunks that lack something that a finer one has.
-    unsummed: BTreeSet<ChunkKey>,
-    /// For each series, retention has removed everything that ends by this window.
-    removed_until: [Window; 4],
-    ageing: Ageing,
-    next_ageing: Mono,
-    window: Window,
-    repair: Repair,
-    recount: Recount,
-    scrubbed: Option<ChunkKey>,
+    /// The region that worked last. They take turns.
+    worked: RegionId,
+    last_id: u64,
+    scrubs: usize,
     next_scrub: Mono,
 }
 
-impl Keeper {
-    pub fn new(shelf: Arc<Shelf>, retention: Retention) -> Self {
+impl HistoryWriter {
+    pub fn new(store: Arc<HistoryStore>, retention: Retention, boot: u64) -> Self {
+        let (assignment, regions, unsplit, has_leftovers, journal_is_behind) = Default::default();
+        let (retry, worked, scrubs, next_scrub) = Default::default();
+        let last_id = boot >> 1;
         Self {
-            shelf,
+            store,
             retention,
-            unindexed: None,
-            unsaved: BTreeMap::new(),
-            unsaved_logs: BTreeMap::new(),
-            retry: Mono(0),
-            unsummed: BTreeSet::new(),
-            removed_until: [Window(0); 4],
-            ageing: Ageing::default(),
-            next_ageing: Mono(0),
-            window: Window(0),
-            repair: Repair::default(),
-            recount: Recount::default(),
-            scrubbed: None,
-            next_scrub: Mono(0),
+            assignment,
+            regions,
+            unsplit,
+            has_leftovers,
+            journal_is_behind,
+            retry,
+            worked,
+            last_id,
+            scrubs,
+            next_scrub,
         }
     }
 
     /// Merges a chunk into what is stored, at a later tick.
-    pub fn save(&mut self, chunk: Chunk) {
-        hold(&mut self.unsaved, chunk, &self.shelf);
+    pub fn save(&mut self, region: RegionId, chunk: Chunk) {
+        self.region(region).save(chunk);
     }
 
     /// The same for a part of the command log, which is written first.
-    pub fn save_log(&mut self, chunk: Chunk) {
-        hold(&mut self.unsaved_logs, chunk, &self.shelf);
+    pub fn save_log(&mut self, region: RegionId, chunk: Chunk) {
+        self.region(region).save_log(chunk);
+        self.journal_is_behind = true;
     }
 
-    /// Learns which gateways can count windows again.
-    pub fn follow(&mut self, copies: Copies) {
-        self.recount.follow(copies);
-    }
-
-    pub fn on_message(&mut self, from: NodeId, message: HistoryMessage, out: &mut Outbox) {
-        let is_recount = matches!(message, HistoryMessage::Recounted(_));
-        if from.role != if is_recount { Role::Gateway } else { Role::Aggregator } || !self.is_indexed() {
-            return;
+    /// It must have been given every chunk that was made before this assignment.
+    pub fn follow(&mut self, assignment: Assignment) {
+        assignment.regions.keys().for_each(|region| _ = self.region(*region));
+        let weight = |region: &RegionId| 1 + assignment.layout.feeders(*region).len() as u64;
+        let all: u64 = assignment.regions.keys().map(weight).sum();
+        for (id, region) in &mut self.regions {
+            let bytes = self.retention.bytes.map(|bytes| (bytes / all.max(1)).saturating_mul(weight(id)));
+            region.retention = Retention { bytes, ..self.retention };
+            region.follow(&assignment);
         }
-        match message {
-            HistoryMessage::List => out.send(from, self.catalog(Bound::Unbounded)),
-            HistoryMessage::ListAfter(name) => {
-                if let Some(key) = ChunkKey::from_file_name(&name) {
-                    out.send(from, self.catalog(Bound::Excluded(key)));
+        self.assignment = Some(assignment);
+    }
+
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: HistoryMessage, out: &mut Outbox) {
+        let Some(assignment) = self.assignment.as_ref().filter(|_| self.is_split()) else { return };
+        match (from.role, message) {
+            (Role::Aggregator, HistoryMessage::Files(id, message)) => {
+                if let Some(answer) =
+                    self.regions.get_mut(&id).and_then(|it| it.on_message(now, from.index, message))
+                {
+                    out.send(from, Message::History(HistoryMessage::Files(id, answer)));
                 }
             }
-            HistoryMessage::Catalog(catalog) => {
-                let keys = catalog.iter().filter_map(|(name, theirs)| {
-                    ChunkKey::from_file_name(name).filter(|key| self.wants(*key, *theirs))
-                });
-                let better: Vec<_> = keys.collect();
-                let last = catalog.last().filter(|_| catalog.len() >= CATALOG_PAGE);
-                self.repair.on_catalog(
-                    from,
-                    better,
-                    last.and_then(|(name, _)| ChunkKey::from_file_name(name)),
-                );
-            }
-            HistoryMessage::Fetch(name) => {
-                if let Some(chunk) = ChunkKey::from_file_name(&name).and_then(|key| self.check(key)) {
-                    out.send(from, Message::History(HistoryMessage::File(format::encode(&chunk).into())));
+            (Role::Gateway, HistoryMessage::Recounted(answer)) => {
+                let place = answer.feeders.first().and_then(|feeder| assignment.layout.place(*feeder));
+                if let Some(region) = place.and_then(|(region, _)| self.regions.get_mut(&region)) {
+                    region.recount.on_recounted(from, &answer);
                 }
             }
-            HistoryMessage::File(bytes) => {
-                if let Ok(chunk) = format::decode(&bytes) {
-                    self.repair.on_file(chunk.key);
-                    self.shelf.repaired.fetch_add(1, Relaxed);
-                    self.save(chunk);
-                }
-            }
-            HistoryMessage::Recounted(answer) => self.recount.on_recounted(from, &answer),
+            _ => {}
         }
     }
 
-    /// Does a bounded piece of work, and returns whether more is waiting. `peers` are the other aggregators.
-    pub fn tick(&mut self, now: Mono, window: Window, peers: &[NodeId], out: &mut Outbox) -> bool {
-        self.window = window;
-        if !self.is_indexed() {
-            return self.index();
+    /// Does a bounded piece of work, and returns whether more is waiting.
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) -> bool {
+        if self.unsplit.is_none() {
+            return self.list().inspect_err(|error| tracing::warn!("can't list history: {error}")).is_ok();
         }
-        let suspect = lock(&self.shelf.suspect).take();
-        if let Some(key) = suspect {
-            self.check(key);
-        }
-        let removes = self.retain(now);
-        let logged = now >= self.retry && self.write_log(now);
-        let worked = now >= self.retry && (self.write_one(now) || self.sum_one());
-        // While the disk is full, fetching more would only push older chunks out of memory.
-        if now >= self.retry {
-            self.repair.tick(now, peers, out);
-        }
-        if now >= self.next_scrub {
-            self.next_scrub = now + SCRUB_EVERY;
-            self.scrub();
-        }
-        // Another aggregator's chunk costs less than the gateways' logs.
-        let recounts = self.repair.is_done() && self.unsaved.is_empty() && self.recount(now, out);
-        if self.repair.is_done() && self.unsaved.is_empty() && !self.recount.is_awaited(now) {
-            self.shelf.whole.store(true, Relaxed);
-        }
-        removes || logged || worked || recounts
-    }
-
-    /// Returns whether more work is waiting.
-    fn recount(&mut self, now: Mono, out: &mut Outbox) -> bool {
-        let stored = |key| self.shelf.entries().get(&key).and_then(|entry| entry.summary);
-        let kept = (self.removed_until[Step::Window as usize], self.window);
-        let Some(chunk) = self.recount.tick(now, kept, stored, out) else {
-            return self.recount.is_busy(now);
+        self.write_journal(now);
+        let Some(assignment) = self.assignment.as_ref().filter(|_| self.is_split()) else {
+            return self.regions.values_mut().any(|region| region.catch_up(now)) || self.split_one(now);
         };
-        self.save(chunk);
-        true
+        if now >= self.next_scrub {
+            (self.next_scrub, self.scrubs) = (now + SCRUB_EVERY, self.scrubs + 1);
+            let turn = self.scrubs % self.regions.len().max(1);
+            self.regions.values_mut().nth(turn).map(RegionHistory::scrub);
+        }
+        let mut ids = Vec::from_iter(self.regions.keys().copied());
+        let turn = ids.partition_point(|id| *id <= self.worked);
+        ids.rotate_left(turn);
+        self.last_id += 1;
+        let works = |id: &RegionId| {
+            self.regions.get_mut(id).is_some_and(|it| it.tick(now, self.last_id, assignment, out))
+        };
+        let worked = ids.into_iter().find(works);
+        self.worked = worked.unwrap_or(self.worked);
+        *lock(&self.store.report) = Some(self.report(assignment));
+        worked.is_some()
     }
 
     /// Writes all that it can before an orderly stop.
     pub fn finish(&mut self, now: Mono) {
-        while self.unindexed.is_some() && (self.write_log(now) || self.write_one(now)) {}
-    }
-
-    fn catalog(&self, start: Bound<ChunkKey>) -> Message {
-        let entries = self.shelf.entries();
-        let known = entries
-            .range((start, Bound::Unbounded))
-            .filter_map(|(key, entry)| Some((key.file_name(), entry.summary?)));
-        Message::History(HistoryMessage::Catalog(known.take(CATALOG_PAGE).collect()))
-    }
-
-    fn is_indexed(&self) -> bool {
-        self.unindexed.as_ref().is_some_and(Vec::is_empty)
-    }
-
-    fn index(&mut self) -> bool {
-        if self.unindexed.is_none() {
-            let listed = self.shelf.list();
-            self.unindexed = listed.inspect_err(|error| tracing::warn!("can't list history: {error}")).ok();
-        }
-        for _ in 0..HEADERS_PER_TICK {
-            let Some(key) = self.unindexed.as_mut().and_then(Vec::pop) else { break };
-            if let Err(error) = self.shelf.index(key) {
-                self.on_error(&error);
-            }
-            // Coarser chunks sort later, so they are indexed first.
-            self.unsummed.extend(key.parent().filter(|parent| !self.shelf.entries().contains_key(parent)));
-        }
-        self.unindexed.is_some()
-    }
-
-    fn wants(&self, key: ChunkKey, theirs: ChunkSummary) -> bool {
-        let ours = self.shelf.entries().get(&key).and_then(|entry| entry.summary).unwrap_or_default();
-        let end = key.windows().end;
-        if end <= self.removed_until[key.series().index()] {
-            false
-        } else if !self.is_closed(key) && end.plus(nordlicht_wire::HORIZON_WINDOWS) > self.window {
-            // The gateways still publish these windows, but a controller that has restarted repeats no command.
-            theirs.commands > ours.commands
-        } else {
-            if ours.grades == 0 && theirs.grades > 0 {
-                self.shelf.whole.store(false, Relaxed);
-            }
-            theirs.readings > ours.readings || theirs.commands > ours.commands || theirs.grades > ours.grades
+        if self.unsplit.is_some() || self.list().is_ok() {
+            self.regions.values_mut().for_each(|region| region.finish(now));
         }
     }
 
-    /// The chunk's windows have all left memory.
-    fn is_closed(&self, key: ChunkKey) -> bool {
-        key.windows().end.plus(KEPT_WINDOWS) < self.window
+    fn is_split(&self) -> bool {
+        self.unsplit.as_ref().is_some_and(Vec::is_empty)
     }
 
-    /// The stored chunk, if it is sound.
-    fn check(&mut self, key: ChunkKey) -> Option<Chunk> {
-        self.shelf.load(key).inspect_err(|error| _ = self.on_error(error)).ok()?
+    fn region(&mut self, id: RegionId) -> &mut RegionHistory {
+        self.regions.entry(id).or_insert_with(|| RegionHistory::new(self.store.region(id)))
     }
 
-    /// Returns whether the chunk was given up, to be made again from finer ones and other aggregators.
-    fn on_error(&mut self, error: &ShelfError) -> bool {
-        let Some(key) = error.lost() else {
-            tracing::warn!("history: {error}");
-            return false;
-        };
-        tracing::error!("history: {error}; asking the other aggregators for it");
-        self.shelf.whole.store(false, Relaxed);
-        self.shelf.damaged.fetch_add(1, Relaxed);
-        self.shelf.remove(key);
-        self.unsummed
-            .extend(Some(key).filter(|key| key.step != Step::Window && key.series() != Series::Commands));
-        self.repair.start_round();
-        self.recount.start_over();
-        true
-    }
-
-    fn write_log(&mut self, now: Mono) -> bool {
-        let Some((_, chunk)) = self.unsaved_logs.pop_last() else { return false };
-        self.write(now, chunk).map_err(|chunk| self.save_log(chunk)).is_ok()
-    }
-
-    fn write_one(&mut self, now: Mono) -> bool {
-        let Some((_, chunk)) = self.unsaved.pop_last() else { return false };
-        self.write(now, chunk).map_err(|chunk| self.save(chunk)).is_ok()
-    }
-
-    /// Gives the chunk back if the disk refuses it.
-    fn write(&mut self, now: Mono, mut chunk: Chunk) -> Result<(), Chunk> {
-        let key = chunk.key;
-        let stored =
-            self.shelf.load(key).or_else(|error| if self.on_error(&error) { Ok(None) } else { Err(error) });
-        let written = stored.and_then(|stored| {
-            stored.iter().for_each(|stored| chunk.merge(stored));
-            if stored.as_ref() == Some(&chunk) { Ok(()) } else { self.shelf.store(&chunk) }
+    fn report(&self, assignment: &Assignment) -> AggregatorReport {
+        let each = self.regions.iter().filter_map(|(id, region)| {
+            let report = region.report().or(self.has_leftovers.then(RegionReport::default))?;
+            Some((
+                *id,
+                RegionReport { ready: report.ready && assignment.regions.get(id) == Some(&true), ..report },
+            ))
         });
-        if let Err(error) = &written {
-            tracing::warn!("can't write history: {error}");
-            self.shelf.write_failures.fetch_add(1, Relaxed);
-            self.retry = now + RETRY_AFTER;
-            return Err(chunk);
+        AggregatorReport { map_version: assignment.map.version, regions: each.collect() }
+    }
+
+    fn list(&mut self) -> io::Result<()> {
+        let (names, mut stored) = (self.store.disk.list()?, BTreeMap::<_, Vec<_>>::new());
+        for (region, key) in names.iter().filter_map(|name| parse_file_name(name)) {
+            stored.entry(region).or_default().push(key);
         }
-        self.unsummed.extend(key.parent());
+        stored.into_iter().for_each(|(region, keys)| self.region(region).find(keys));
+        if names.iter().any(|name| name == journal::NAME) {
+            let logs = journal::read(&*self.store.disk);
+            self.store.counters.damaged.fetch_add(logs.is_none().into(), Relaxed);
+            for (region, log) in logs.into_iter().flatten() {
+                // Readers look only in the chunks' own files.
+                self.region(region).save(Chunk::empty(log.key));
+                self.region(region).save_log(log);
+            }
+        }
+        let mut unsplit = Vec::from_iter(names.iter().filter_map(|name| ChunkKey::from_file_name(name)));
+        unsplit.sort_by_key(|key| key.windows().end);
+        self.unsplit = Some(unsplit);
         Ok(())
     }
 
-    fn sum_one(&mut self) -> bool {
-        let Some(key) = self.unsummed.iter().copied().find(|key| self.is_closed(*key)) else { return false };
-        self.unsummed.remove(&key);
-        match Reader::of_shelf(&self.shelf).sum_chunk(key) {
-            Ok(chunk) if chunk.summary() != ChunkSummary::default() => self.save(chunk),
-            Ok(_) => {}
+    fn write_journal(&mut self, now: Mono) {
+        if !self.journal_is_behind || now < self.retry {
+            return;
+        }
+        let logs = self.regions.iter().flat_map(|(id, region)| region.logs.values().map(|log| (*id, log)));
+        match journal::write(&*self.store.disk, logs) {
+            Ok(()) => self.journal_is_behind = false,
             Err(error) => {
-                if self.on_error(&error) {
-                    self.unsummed.insert(key);
-                }
+                tracing::warn!("can't write history: {}: {error}", journal::NAME);
+                self.store.counters.write_failures.fetch_add(1, Relaxed);
+                self.retry = now + RETRY_AFTER;
             }
         }
-        true
     }
 
-    /// Goes from the newest chunk to the oldest, since a power cut harms the newest.
-    fn scrub(&mut self) {
-        let entries = self.shelf.entries();
-        let older = self.scrubbed.and_then(|last| entries.range(..last).next_back());
-        self.scrubbed = older.or(entries.last_key_value()).map(|(key, _)| *key);
-        drop(entries);
-        if let Some(key) = self.scrubbed {
-            self.check(key);
+    /// Replaces the newest file of format 1 with one for each region. Returns whether it got on.
+    fn split_one(&mut self, now: Mono) -> bool {
+        let key = self.unsplit.as_ref().and_then(|keys| keys.last().copied()).filter(|_| now >= self.retry);
+        let (Some(key), Some(Assignment { map, layout, .. })) = (key, self.assignment.clone()) else {
+            return false;
+        };
+        let (name, disk) = (key.file_name(), self.store.disk.clone());
+        let read = files::read_file(&*disk, &name).map_err(|error| FileError::Disk(key, error));
+        let named = |chunk: Chunk| if chunk.key == key { Ok(chunk) } else { Err(FormatError::Damaged) };
+        let chunk =
+            read.and_then(|it| format::decode(&it).and_then(named).map_err(|it| FileError::Format(key, it)));
+        let is_done = match chunk {
+            Ok(chunk) => {
+                let regions = 0..map.settings.regions.len() as RegionId;
+                let parts = Vec::from_iter(regions.map(|region| (region, layout.part(&chunk, region))));
+                // Coordinators that were restored from a backup may not know all feeders.
+                let readings: u64 = parts.iter().map(|(_, part)| part.summary().readings).sum();
+                if !parts.into_iter().all(|(region, part)| self.region(region).write(now, part).is_ok()) {
+                    self.retry = now + RETRY_AFTER;
+                    return false;
+                }
+                readings == chunk.summary().readings
+            }
+            Err(error) => {
+                tracing::error!("history: {error}");
+                self.store.counters.damaged.fetch_add(error.lost().is_some().into(), Relaxed);
+                error.lost().is_some()
+            }
+        };
+        if !is_done || disk.remove(&name).is_err() {
+            tracing::warn!(
+                "history: {name} could not be split into regions, and is left until the next start"
+            );
+            self.has_leftovers = true;
         }
-    }
-}
-
-fn hold(unsaved: &mut BTreeMap<ChunkKey, Chunk>, chunk: Chunk, shelf: &Shelf) {
-    unsaved.entry(chunk.key).and_modify(|held| held.merge(&chunk)).or_insert(chunk);
-    if unsaved.len() > MAX_UNSAVED {
-        unsaved.pop_first();
-        shelf.dropped.fetch_add(1, Relaxed);
+        self.unsplit.as_mut().and_then(Vec::pop).is_some()
     }
 }

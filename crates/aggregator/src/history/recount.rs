@@ -1,7 +1,6 @@
 //! Settles each chunk that left memory without being final, as happens in an outage of over ten minutes.
 //!
-//! If history has as many readings of a period as the catalogue, nothing is missing. Otherwise the holders that the
-//! catalogue names count the chunk again. A chunk's number is also that of the gateways' span.
+//! The holders that the catalogue names count the region's feeders again. A chunk's number is also that of the gateways' span.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -40,15 +39,15 @@ struct Count {
 
 #[derive(Default)]
 pub struct Recount {
-    copies: Option<Copies>,
+    /// The region's, in rising order.
+    feeders: Arc<[FeederId]>,
+    copies: Option<Arc<Copies>>,
     /// The chunks that this round has yet to look at, from the end.
     round: Range<u64>,
     /// The next round takes the chunks from this one on.
     next_from: u64,
     /// The end of the newest round, and so of all.
     until: u64,
-    /// A period, and whether history has all its readings.
-    compared: Option<(Window, bool)>,
     /// The oldest chunk that could not be made final for want of a gateway, and the oldest that stayed stale.
     missed: Option<u64>,
     left_stale: Option<u64>,
@@ -74,7 +73,8 @@ fn is_supplemented(old: &Catalogue, new: &Catalogue) -> bool {
 
 impl Recount {
     /// What could not be settled may be once a gateway returns, or a period is sealed or supplemented.
-    pub fn follow(&mut self, copies: Copies) {
+    pub fn follow(&mut self, feeders: Arc<[FeederId]>, copies: Arc<Copies>) {
+        self.feeders = feeders;
         let sealed = |copies: &Copies| copies.catalogue().map_or(0, |it| number(it.sealed_until));
         if let Some(old) = &self.copies {
             if let Some(from) = self.missed
@@ -97,12 +97,17 @@ impl Recount {
     }
 
     pub fn start_over(&mut self) {
-        (self.next_from, self.compared) = (0, None);
+        self.next_from = 0;
     }
 
     /// Whether an earlier life of this aggregator may have shown more than history has so far.
     pub fn is_awaited(&self, now: Mono) -> bool {
         self.awaited_until.is_none_or(|until| now < until)
+    }
+
+    /// Whether a round is under way.
+    pub fn is_counting(&self) -> bool {
+        !self.round.is_empty()
     }
 
     /// Whether the next tick has work that waits for nobody.
@@ -119,8 +124,9 @@ impl Recount {
         }
         let key = count.chunk.key;
         for new in answer.windows.iter().filter(|new| key.windows().contains(&new.window)) {
-            Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1)
-                .revise(new.feeder.into(), new.totals);
+            if let Ok(place) = self.feeders.binary_search(&new.feeder) {
+                Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1).revise(place, new.totals);
+            }
         }
         count.awaited.remove(&from.index);
     }
@@ -143,7 +149,6 @@ impl Recount {
             self.missed.take_if(|from| *from >= self.round.start);
             self.left_stale.take_if(|from| *from >= self.round.start);
             self.awaited_until.get_or_insert(now + AWAITED_FOR);
-            self.compared = None;
         }
         self.round.start = self.round.start.max(number(kept_from.max(catalogue.kept_from)));
         for _ in 0..CHUNKS_PER_TICK {
@@ -164,10 +169,12 @@ impl Recount {
             }
         }
         let Count { mut chunk, grade, .. } = counted?;
-        chunk.rows.iter_mut().for_each(|row| row.0 = grade);
-        // Without readings, the cluster may have been off.
-        let readings = chunk.summary().readings + stored(chunk.key).map_or(0, |it| it.readings);
-        (readings > 0).then_some(chunk)
+        if chunk.summary().readings + stored(chunk.key).map_or(0, |it| it.readings) > 0 {
+            chunk.rows.iter_mut().for_each(|row| row.0 = grade);
+            return Some(chunk);
+        }
+        // Without readings, the cluster may have been off. A chunk that says nothing keeps this from being asked again.
+        (grade == Grade::Final && stored(chunk.key).is_none()).then_some(chunk)
     }
 
     /// Passes over the last chunk of the round, or begins its count.
@@ -179,13 +186,14 @@ impl Recount {
     ) {
         let key = key(self.round.end - 1);
         let (windows, summary) = (key.windows(), stored(key));
-        if summary.is_some_and(|it| it.grades == ChunkKey::rows_of(Step::Window) * Grade::Final as u64) {
+        let all_final = ChunkKey::rows_of(Step::Window) * Grade::Final as u64;
+        if summary.is_some_and(|it| it.grades == all_final || it == ChunkSummary::default()) {
             self.round.end -= 1;
         } else if windows.start >= catalogue.sealed_until {
             let is_begun = catalogue.tenures.iter().flatten().any(|it| it.windows.start < windows.end);
             // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
             if is_begun && catalogue.seal_due <= catalogue.sealed_until {
-                return self.begin(Count::new(key, copies, catalogue));
+                return self.begin(Count::new(key, &self.feeders, copies, catalogue));
             }
             self.round.end = number(catalogue.sealed_until);
             if is_begun {
@@ -197,22 +205,15 @@ impl Recount {
             if catalogue.awaits(&(self::key(self.round.end).windows().start..windows.end)) {
                 self.miss(self.round.end, Grade::Open);
             }
-        } else if !self.has_whole_period(&windows, catalogue, stored) {
+        } else {
             // Only gateways count.
             match catalogue.files_in(&windows).all(|file| file.holders == [ARCHIVE]) {
                 true => {
                     self.round.end =
                         catalogue.files_in(&windows).map(|file| number(file.id.from)).min().unwrap_or(0)
                 }
-                false => self.begin(Count::new(key, copies, catalogue)),
+                false => self.begin(Count::new(key, &self.feeders, copies, catalogue)),
             }
-        } else if summary.is_some() {
-            self.begin(Count::nothing(key, catalogue));
-        } else {
-            if catalogue.awaits(&windows) {
-                self.miss(key.number, Grade::Open);
-            }
-            self.round.end -= 1;
         }
     }
 
@@ -230,39 +231,15 @@ impl Recount {
             self.left_stale = oldest(self.left_stale);
         }
     }
-
-    fn has_whole_period(
-        &mut self,
-        windows: &Range<Window>,
-        catalogue: &Catalogue,
-        stored: impl Fn(ChunkKey) -> Option<ChunkSummary>,
-    ) -> bool {
-        let Some(period) = catalogue.files_in(windows).next().map(|file| file.id) else { return false };
-        if self.compared.is_none_or(|(from, _)| from != period.from) {
-            let chunks = (number(period.from)..number(period.until)).filter_map(|number| stored(key(number)));
-            let sealed: u64 = catalogue.files_in(windows).map(|file| file.seal.readings).sum();
-            let is_lost = catalogue
-                .losses
-                .iter()
-                .any(|it| it.windows.start < period.until && period.from < it.windows.end);
-            self.compared =
-                Some((period.from, !is_lost && chunks.map(|it| it.readings).sum::<u64>() == sealed));
-        }
-        self.compared == Some((period.from, true))
-    }
 }
 
 impl Count {
-    /// It makes final what history has, unless a gateway may yet add to it.
-    fn nothing(key: ChunkKey, catalogue: &Catalogue) -> Self {
-        let grade = if catalogue.awaits(&key.windows()) { Grade::Open } else { Grade::Final };
-        let (awaited, asked, patience) = Default::default();
-        Self { chunk: Chunk::empty(key), grade, awaited, asked, patience }
-    }
-
-    fn new(key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Self {
-        let (mut count, windows) = (Self::nothing(key, catalogue), key.windows());
-        for feeder in (0..=FeederId::MAX).take(catalogue.tenures.len()) {
+    fn new(key: ChunkKey, feeders: &[FeederId], copies: &Copies, catalogue: &Catalogue) -> Self {
+        let (windows, (awaited, asked, patience)) = (key.windows(), Default::default());
+        // A gateway that was away when the time was sealed may yet add to it.
+        let grade = if catalogue.awaits(&windows) { Grade::Open } else { Grade::Final };
+        let mut count = Self { chunk: Chunk::empty(key), grade, awaited, asked, patience };
+        for &feeder in feeders {
             let sets = BTreeSet::from_iter(catalogue.holders(feeder, &windows));
             let gateways = copies.cover(feeder, sets.iter().copied());
             // The totals of two gateways can't be added up, since they may share readings.

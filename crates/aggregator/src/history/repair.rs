@@ -1,10 +1,10 @@
-//! Fetching the chunks that other aggregators know better.
+//! Fetching the chunks of a region that its other owners know better, from one of them after another.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use nordlicht_core::message::history::HistoryMessage;
-use nordlicht_core::{Message, Mono, NodeId, Outbox};
+use nordlicht_core::Mono;
+use nordlicht_core::message::history::FilesMessage;
 
 use crate::chunk::ChunkKey;
 
@@ -14,75 +14,95 @@ const SECOND_ROUND_AFTER: Duration = Duration::from_secs(15);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A peer that leaves this many requests in a row unanswered is left until the next round.
 const TRIES: u32 = 5;
+/// So that a repair never fills a queue.
+pub const FILES_AT_ONCE: usize = 8;
 
 #[derive(Default)]
 pub struct Repair {
     next_round: Mono,
     rounds: u64,
-    /// Peers that owe this round's catalog, each with the last chunk that it has named.
-    unheard: BTreeMap<NodeId, Option<ChunkKey>>,
-    wanted: BTreeMap<ChunkKey, NodeId>,
+    /// The peers that this round has yet to finish with. It works on the last.
+    waiting: Vec<u16>,
+    /// The last chunk that this one has named, and whether that ended its catalog.
+    listed: (Option<String>, bool),
+    wanted: BTreeSet<ChunkKey>,
     retry: Mono,
     tries: u32,
+    /// The peers with which a round has been finished.
+    pub fetched_from: BTreeSet<u16>,
 }
 
 impl Repair {
-    pub fn start_round(&mut self) {
-        self.next_round = Mono(0);
+    /// Forgets what has been fetched, since some of it is gone.
+    pub fn start_over(&mut self) {
+        *self = Self { rounds: self.rounds, ..Self::default() };
     }
 
     /// Every peer has been asked, and has nothing more to give.
     pub fn is_done(&self) -> bool {
-        self.next_round != Mono(0) && self.unheard.is_empty() && self.wanted.is_empty()
+        self.next_round != Mono(0) && self.waiting.is_empty()
+    }
+
+    /// Whether this is the page of the catalog that it waits for.
+    pub fn awaits(&self, from: u16, after: &Option<String>) -> bool {
+        self.waiting.last() == Some(&from) && self.listed == (after.clone(), false)
     }
 
     /// `last` ends a page that has a successor.
-    pub fn on_catalog(&mut self, from: NodeId, better: Vec<ChunkKey>, last: Option<ChunkKey>) {
-        self.wanted.extend(better.into_iter().map(|key| (key, from)));
-        let is_progress = match self.unheard.get_mut(&from) {
-            // A page that was asked for twice must not start a second run through the catalog.
-            Some(heard) if last.is_some() => std::mem::replace(heard, last.max(*heard)) < last,
-            _ => self.unheard.remove(&from).is_some() && self.unheard.is_empty(),
-        };
-        if is_progress {
-            (self.retry, self.tries) = (Mono(0), 0);
-        }
+    pub fn on_catalog(&mut self, better: Vec<ChunkKey>, last: Option<String>) {
+        self.wanted.extend(better);
+        self.listed = (last.clone(), last.is_none());
+        self.on_progress();
     }
 
-    pub fn on_file(&mut self, key: ChunkKey) {
-        if self.wanted.remove(&key).is_some() {
-            (self.retry, self.tries) = (Mono(0), 0);
-        }
-    }
-
-    /// Asks for one chunk at a time, so a repair never fills a queue.
-    pub fn tick(&mut self, now: Mono, peers: &[NodeId], out: &mut Outbox) {
-        if now >= self.next_round {
-            self.next_round = now + if self.rounds == 0 { SECOND_ROUND_AFTER } else { ROUND_EVERY };
-            self.rounds += 1;
-            // A long catalog may take more than a round.
-            self.unheard =
-                peers.iter().map(|peer| (*peer, self.unheard.get(peer).copied().flatten())).collect();
-            (self.retry, self.tries) = (now, 0);
-        }
-        if now < self.retry || self.is_done() {
-            return;
-        }
-        if self.tries == TRIES {
-            self.tries = 0;
-            if !self.unheard.is_empty() {
-                self.unheard.clear();
-            } else if let Some((_, silent)) = self.wanted.pop_last() {
-                self.wanted.retain(|_, peer| *peer != silent);
+    pub fn on_fetched(&mut self, from: u16, asked: &[String]) {
+        let before = self.wanted.len();
+        for key in asked.iter().filter_map(|name| ChunkKey::from_file_name(name)) {
+            if self.waiting.last() == Some(&from) {
+                self.wanted.remove(&key);
             }
         }
+        if self.wanted.len() < before {
+            self.on_progress();
+        }
+    }
+
+    /// `peers` are the other owners, each with whether the map has it running. Returns what to ask of one.
+    pub fn tick(&mut self, now: Mono, peers: &[(u16, bool)]) -> Option<(u16, FilesMessage)> {
+        if self.waiting.is_empty() && now >= self.next_round {
+            self.next_round = now + if self.rounds == 0 { SECOND_ROUND_AFTER } else { ROUND_EVERY };
+            self.rounds += 1;
+            self.waiting = peers.iter().map(|(peer, _)| *peer).collect();
+            self.waiting.sort_by_key(|peer| peers.contains(&(*peer, true)));
+        } else if self.waiting.is_empty() {
+            // One that has come up since needn't wait for the next round.
+            let new = peers.iter().filter(|(peer, runs)| *runs && !self.fetched_from.contains(peer));
+            self.waiting = new.map(|(peer, _)| *peer).collect();
+        }
+        if now < self.retry {
+            return None;
+        } else if self.tries == TRIES {
+            self.next_peer();
+        }
+        let peer = *self.waiting.last()?;
         (self.retry, self.tries) = (now + RETRY_AFTER, self.tries + 1);
-        for (peer, heard) in &self.unheard {
-            let list = heard.map_or(HistoryMessage::List, |key| HistoryMessage::ListAfter(key.file_name()));
-            out.send(*peer, Message::History(list));
+        let newest = self.wanted.iter().rev().take(FILES_AT_ONCE).map(|key| key.file_name());
+        match &self.listed {
+            (after, false) => Some((peer, FilesMessage::List { after: after.clone() })),
+            (_, true) => Some((peer, FilesMessage::Fetch(newest.collect()))),
         }
-        if let Some((key, peer)) = self.wanted.last_key_value().filter(|_| self.unheard.is_empty()) {
-            out.send(*peer, Message::History(HistoryMessage::Fetch(key.file_name())));
+    }
+
+    fn on_progress(&mut self) {
+        (self.retry, self.tries) = (Mono(0), 0);
+        if self.listed.1 && self.wanted.is_empty() {
+            self.fetched_from.extend(self.waiting.last());
+            self.next_peer();
         }
+    }
+
+    fn next_peer(&mut self) {
+        self.waiting.pop();
+        (self.listed, self.wanted, self.tries) = Default::default();
     }
 }

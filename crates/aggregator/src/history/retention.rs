@@ -8,7 +8,7 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::history::ChunkSummary;
 use nordlicht_wire::Window;
 
-use super::Keeper;
+use super::region::RegionHistory;
 use crate::chunk::{Chunk, ChunkKey, Grade, Series};
 use crate::reply::Step;
 
@@ -20,11 +20,11 @@ const FINEST: Series = Series::Windows(Step::Window);
 pub struct Retention {
     /// In the order of [`Series::ALL`].
     pub age: [Option<Duration>; 4],
-    /// Over this, the oldest chunks go, of the first series that has any.
+    /// Regions share it by their feeders. Over its share, the oldest chunks go, of the first series that has any.
     pub bytes: Option<u64>,
 }
 
-impl Keeper {
+impl RegionHistory {
     /// Returns whether more is waiting to be removed.
     pub(super) fn retain(&mut self, now: Mono) -> bool {
         self.ageing.follow(now, self.window);
@@ -33,12 +33,12 @@ impl Keeper {
             Series::ALL.into_iter().for_each(|series| self.age(series));
         }
         for series in Series::ALL {
-            while let Some(first) = self.shelf.first_stored(series, Window(0)) {
+            while let Some(first) = self.files.first_stored(series, Window(0)) {
                 let key = series.key(first);
                 let minute = first.minus(first.0 % Step::Minute.windows());
                 let end =
                     if series == FINEST { minute.plus(Step::Minute.windows()) } else { key.windows().end };
-                let too_big = self.retention.bytes.is_some_and(|most| self.shelf.bytes.load(Relaxed) > most);
+                let too_big = self.retention.bytes.is_some_and(|most| self.files.bytes.load(Relaxed) > most);
                 // Age never removes what a coarser step has yet to add up; only a lack of room does.
                 let summed = key.parent().is_none_or(|parent| !self.unsummed.contains(&parent));
                 let until = &mut self.removed_until[series.index()];
@@ -50,7 +50,7 @@ impl Keeper {
                     self.keep_only_commands(now, minute);
                     return true;
                 }
-                self.shelf.remove(key);
+                self.files.remove(key);
             }
         }
         false
@@ -58,7 +58,7 @@ impl Keeper {
 
     fn age(&mut self, series: Series) {
         let Some(age) = self.retention.age[series.index()] else { return };
-        let entries = self.shelf.entries();
+        let entries = self.files.entries();
         // A start leaves empty chunks for the ten minutes before it.
         let is_recorded = |summary: ChunkSummary| summary.readings > 0 || summary.commands > 0;
         let recorded = |series: Series| {
@@ -86,8 +86,8 @@ impl Keeper {
         if log.summary().commands > 0 && log.key.windows().end > self.removed_until[Series::Commands.index()]
         {
             // On a full disk it waits in memory for the room that this makes.
-            self.write(now, log).unwrap_or_else(|log| self.save_log(log));
+            self.write(now, log).unwrap_or_else(|log| self.save(log));
         }
-        keys.into_iter().for_each(|key| self.shelf.remove(key));
+        keys.into_iter().for_each(|key| self.files.remove(key));
     }
 }

@@ -68,7 +68,7 @@ async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>
     api.admission.enter(QUERIES)?;
     let newest = api.seats_of(&view, id).await?.into_iter().max_by_key(|(_, term)| (term.until, term.from));
     let (seat @ Seat { feeder, .. }, term) = newest.expect("it has had a seat");
-    let placed = view.map.placements.get(usize::from(feeder)).zip(view.census.roster.roll(feeder));
+    let placed = view.map.placements.get(usize::from(feeder)).zip(view.roster.roll(feeder));
     let (placement, roll) =
         placed.ok_or_else(|| Failure::unavailable(format!("feeder {feeder} has no gateway yet")))?;
     let Contact { since_ms, heard_ms, refused } = ask(&api, placement.owner, seat).await?;

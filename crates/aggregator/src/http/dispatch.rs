@@ -4,15 +4,15 @@ use axum::extract::Path;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use nordlicht_core::message::admin::Order;
-use nordlicht_wire::RegionId;
 use utoipa_axum::routes;
 
 use super::auth::Operator;
 use super::orders::{Outcome, give, json, region};
-use super::windows::current_regions;
+use super::present::Present;
 use super::{Failure, Routes};
 use crate::View;
-use crate::reply::Done;
+use crate::client::Scope;
+use crate::reply::{Done, Region};
 use crate::request::Dispatch;
 
 pub fn routes() -> Routes {
@@ -26,7 +26,8 @@ async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outc
     let Dispatch { mw, for_s, ramp_s } = json(&body)?;
     let region =
         region(&id)?.ok_or_else(|| Failure::invalid("a dispatch is for one region; give its number"))?;
-    let reserve_w = reserve_w(&caller.view, region, mw)?;
+    let present = Present::of(&caller.api, &caller.view, Scope::Regions, &[region]).await?.known()?;
+    let reserve_w = reserve_w(&caller.view, &present.regions(&caller.view)[0], mw)?;
     let order = Order::Dispatch { region, power_w: (mw * 1e6).round() as i64, for_s, ramp_s, reserve_w };
     give(caller, order).await
 }
@@ -38,9 +39,9 @@ async fn clear_dispatch(caller: Operator, Path(id): Path<String>) -> Outcome {
 }
 
 /// The region's reserve in the direction of `mw`, if it covers that.
-fn reserve_w(view: &View, id: RegionId, mw: f64) -> Result<u64, Failure> {
+fn reserve_w(view: &View, region: &Region, mw: f64) -> Result<u64, Failure> {
     let refuse = |cause: String| Err(Failure::new(StatusCode::CONFLICT, cause));
-    let region = current_regions(view, &[id])?.remove(0);
+    let id = region.window.id;
     if !region.armed {
         return refuse(format!(
             "region {id} is disarmed or stopped, so it has no reserve; arm it or resume first"

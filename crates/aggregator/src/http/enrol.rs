@@ -39,11 +39,11 @@ async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
     let (hash, enrolment) = aside(move || (blake3::hash(&file), enrolment::parse(&file))).await;
     let (upload, enrolment) = (caller.id_for(hash.as_bytes()), enrolment?);
 
-    let known = caller.api.view()?.census.roster.version;
+    let known = caller.api.view()?.roster.version;
     match send(&caller, upload, &enrolment.rows).await? {
         Ok(Reply::Enrolled { from, enrolled, moved, revoked, unchanged }) => {
             if enrolled + moved + revoked > 0 {
-                caller.see(|view| view.census.roster.version > known).await;
+                caller.see(|view| view.roster.version > known).await;
             }
             Ok(Json(Enrolled { from: from.start_ms(), enrolled, moved, revoked, unchanged }))
         }

@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 
 use super::Routes;
 use super::auth::Viewer;
-use super::windows::{current, current_regions};
+use super::present::Present;
 use crate::client::Scope;
 use crate::reply::{Basis, ByClass, SiteLoss};
 use crate::{Copies, View};
@@ -25,8 +25,10 @@ pub fn routes() -> Routes {
 async fn metrics(caller: Viewer) -> impl IntoResponse {
     let mut families = Families::default();
     of_nodes(&caller.view, &mut families);
-    of_copies(&caller.view, &caller.api.calls.confirm(&caller.view).await, &mut families);
-    of_windows(&caller.view, &mut families);
+    let present = Present::of(&caller.api, &caller.view, Scope::Regions, &[]);
+    let (present, copies) = tokio::join!(present, caller.api.calls.confirm(&caller.view));
+    of_copies(&caller.view, &copies, &mut families);
+    present.into_iter().for_each(|present| of_windows(&caller.view, present, &mut families));
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], families.0.into_values().collect::<String>())
 }
 
@@ -104,6 +106,7 @@ fn of_copies(view: &View, copies: &Copies, out: &mut Families) {
         ("readings", count(|it| it.readings_survive)),
         ("leases", count(|it| it.leases_survive)),
         ("relays", count(|it| it.relays_survive)),
+        ("history", count(|it| it.history_survives)),
     ];
     for (part, sites) in vital {
         out.add(
@@ -116,9 +119,30 @@ fn of_copies(view: &View, copies: &Copies, out: &mut Families) {
 }
 
 /// Left out while the aggregator has no current window.
-fn of_windows(view: &View, out: &mut Families) {
-    for region in current_regions(view, &[]).unwrap_or_default() {
+fn of_windows(view: &View, present: Present, out: &mut Families) {
+    let partial: usize = present.responses.values().map(|response| response.partial_feeders).sum();
+    out.add("feeders_partial", "Feeders with devices whose coverage is below 90%.", "", partial);
+    for region in present.regions(view) {
         let (window, at) = (region.window, &format!("{{region=\"{}\"}}", region.window.id));
+        out.add("region_epoch", "The epoch of the newest lease.", at, region.epoch);
+        out.flag("region_leased", "A controller holds the lease.", at, region.controller.is_some());
+        out.flag("region_armed", "Devices are told to follow commands.", at, region.armed);
+        let is_up = |it: &&u16| view.report(Role::Aggregator.node(**it)).is_some();
+        out.add(
+            "region_owners",
+            "Its aggregators that are heard.",
+            at,
+            region.aggregators.iter().filter(is_up).count(),
+        );
+        out.flag(
+            "region_unreachable",
+            "None of them answered, so its window is left out.",
+            at,
+            region.unreachable,
+        );
+        if region.unreachable {
+            continue;
+        }
         let [start, end] = [window.window_start, window.window_end].map(|ms| ms as f64 / 1000.0);
         out.add("region_window_start_seconds", "The start of the window that these describe.", at, start);
         out.add("region_window_end_seconds", "The end of the window that these describe.", at, end);
@@ -186,12 +210,5 @@ fn of_windows(view: &View, out: &mut Families) {
             at,
             region.disagreeing_feeders.len(),
         );
-        out.add("region_epoch", "The epoch of the newest lease.", at, region.epoch);
-        out.flag("region_leased", "A controller holds the lease.", at, region.controller.is_some());
-        out.flag("region_armed", "Devices are told to follow commands.", at, region.armed);
-    }
-    if let Ok(feeders) = current(view, Scope::Feeders, &[]) {
-        let partial = feeders.iter().filter(|feeder| feeder.partial && feeder.enrolled > 0).count();
-        out.add("feeders_partial", "Feeders with devices whose coverage is below 90%.", "", partial);
     }
 }

@@ -13,15 +13,19 @@ mod failure;
 mod metrics;
 mod nodes;
 mod orders;
+mod owners;
 mod params;
+mod peers;
 mod plausible;
+mod present;
 mod readings;
 mod roster;
 mod server;
 mod windows;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
@@ -32,7 +36,7 @@ use axum::routing::get;
 use bytes::Bytes;
 use failure::Failure;
 use nordlicht_runtime::{Handle, NodeConfig};
-use nordlicht_wire::VerifyingKey;
+use nordlicht_wire::{RegionId, VerifyingKey};
 use serde::Serialize;
 pub use server::start;
 use tokio::sync::{Semaphore, watch};
@@ -42,8 +46,9 @@ use utoipa::openapi::{Info, OpenApi, Paths};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::View;
-use crate::history::Shelf;
+use crate::history::HistoryStore;
 use crate::reply::POSTCARD;
+use crate::sources::Sources;
 
 const MAX_ORDER_BYTES: usize = 64 << 10;
 
@@ -55,7 +60,9 @@ pub struct Api {
     node: Handle,
     token_key: VerifyingKey,
     views: Views,
-    shelf: Arc<Shelf>,
+    store: Arc<HistoryStore>,
+    sources: Mutex<BTreeMap<RegionId, Sources>>,
+    pub peers: peers::Peers,
     pub archive: Option<nordlicht_store::Archive>,
     pub archive_gauges: crate::archive::Gauges,
     pub calls: calls::Calls,
@@ -68,7 +75,7 @@ impl Api {
         config: &NodeConfig,
         node: Handle,
         views: Views,
-        shelf: Arc<Shelf>,
+        store: Arc<HistoryStore>,
     ) -> anyhow::Result<Arc<Self>> {
         let listen = config.public_listen()?;
         let scheme = if listen.ip().is_loopback() { "http" } else { "https" };
@@ -76,7 +83,9 @@ impl Api {
             url: format!("{scheme}://{}", config.public.unwrap_or(listen)),
             token_key: config.secrets.token_public_key()?,
             views,
-            shelf,
+            store,
+            sources: Mutex::default(),
+            peers: Default::default(),
             archive: nordlicht_archive::of_node(config)?,
             archive_gauges: Default::default(),
             calls: calls::Calls::new(node.clone()),

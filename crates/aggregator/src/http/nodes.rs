@@ -9,8 +9,9 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::auth::Viewer;
-use super::windows::current_regions;
+use super::present::Present;
 use super::{Failure, Routes, aside, params};
+use crate::client::Scope;
 use crate::reply::{Caller, Nodes, Placements, RegionSettings, Settings, Status};
 use crate::request::Droop;
 
@@ -27,7 +28,9 @@ pub fn routes() -> Routes {
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(caller: Viewer) -> Result<Json<Status>, Failure> {
     let Viewer { api, view, .. } = caller;
-    let (regions, copies) = (current_regions(&view, &[])?, api.calls.confirm(&view).await);
+    let (present, copies) =
+        tokio::join!(Present::of(&api, &view, Scope::Regions, &[]), api.calls.confirm(&view));
+    let regions = present?.regions(&view);
     Ok(Json(aside(move || view.status(&copies, api.url.clone(), regions)).await))
 }
 

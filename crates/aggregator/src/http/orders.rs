@@ -46,7 +46,7 @@ pub fn routes() -> Routes {
 
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
     if !caller.force {
-        plausible::check(&caller.view, &order)?;
+        plausible::check(&caller, &order).await?;
     }
     match caller.ask_coordinators(Request::Order(order), PATIENCE).await?? {
         Reply::Done { map_version } => {

@@ -2,7 +2,8 @@
 
 use nordlicht_core::message::admin::{Order, Refusal};
 
-use crate::View;
+use super::auth::Caller;
+use super::present::Present;
 use crate::client::Scope;
 
 /// A limit is far below a load that is this many times as high.
@@ -15,17 +16,17 @@ const LEAST_SPAN_MHZ: u16 = 10;
 /// No grid runs this far from 50 Hz.
 const MOST_MHZ: u16 = 5000;
 
-pub fn check(view: &View, order: &Order) -> Result<(), Refusal> {
+pub async fn check<const ROLE: usize>(caller: &Caller<ROLE>, order: &Order) -> Result<(), Refusal> {
     let doubt = match *order {
         Order::FeederLimit { feeder, limit_w: Some(watts @ 1..) } => {
-            too_low(view, |other| other == feeder, |_| watts)
+            too_low(caller, |other| other == feeder, |_| watts).await
         }
         Order::DefaultLimit { w_per_device: MOST_W_PER_DEVICE.. } => {
             Some("no home draws a megawatt, so this would be no limit at all".to_owned())
         }
         Order::DefaultLimit { w_per_device: watts @ 1.. } => {
-            let has_default = |feeder| !view.map.settings.feeder_limits_w.contains_key(&feeder);
-            too_low(view, has_default, |devices| devices * u64::from(watts))
+            let has_default = |feeder| !caller.view.map.settings.feeder_limits_w.contains_key(&feeder);
+            too_low(caller, has_default, |devices| devices * u64::from(watts)).await
         }
         Order::Droop { droop, .. } if droop.full_mhz > droop.deadband_mhz => {
             let span = droop.full_mhz - droop.deadband_mhz;
@@ -41,11 +42,18 @@ pub fn check(view: &View, order: &Order) -> Result<(), Refusal> {
 }
 
 /// `limit_w` gives the limit of the feeders together, from their devices.
-fn too_low(view: &View, concerns: impl Fn(u16) -> bool, limit_w: impl Fn(u64) -> u64) -> Option<String> {
-    let rolls = (0..=u16::MAX).zip(view.census.roster.feeders()).filter(|(feeder, _)| concerns(*feeder));
+async fn too_low<const ROLE: usize>(
+    caller: &Caller<ROLE>,
+    concerns: impl Fn(u16) -> bool,
+    limit_w: impl Fn(u64) -> u64,
+) -> Option<String> {
+    let view = &caller.view;
+    let ids =
+        Vec::from_iter((0..=u16::MAX).take(view.layout.feeder_count()).filter(|feeder| concerns(*feeder)));
+    let present = Present::of(&caller.api, view, Scope::Feeders, &ids).await;
+    let rolls = (0..=u16::MAX).zip(view.roster.feeders()).filter(|(feeder, _)| concerns(*feeder));
     let devices: u64 = rolls.map(|(_, roll)| u64::from(roll.open())).sum();
-    let windows = view.select(Scope::Feeders, &[]).ok().and_then(|all| view.window(&all, view.current).ok());
-    let loads = windows.iter().flatten().filter(|window| concerns(window.id));
+    let loads = present.iter().flat_map(|it| &it.windows).filter(|window| concerns(window.id));
     let (load_w, limit_w) = (loads.map(|window| window.power_w.abs()).sum::<f64>(), limit_w(devices));
     (limit_w as f64 * FAR < load_w || limit_w < devices * LEAST_W_PER_DEVICE).then(|| {
         format!(

@@ -68,7 +68,7 @@ async fn readings(
     api.admission.enter(QUERIES)?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let seats = api.seats_of(&view, device).await?;
-    let sizes = seats.iter().filter_map(|(seat, _)| Some(view.census.roster.roll(seat.feeder)?.seats()));
+    let sizes = seats.iter().filter_map(|(seat, _)| Some(view.roster.roll(seat.feeder)?.seats()));
     let largest = sizes.max().unwrap_or(1);
     let (asked, copies) = (params::windows_of(&range), api.calls.confirm(&view).await);
     let (mut sources, mut stale) = (Vec::new(), false);

@@ -26,9 +26,7 @@ impl Api {
         else {
             return Err(unanswered());
         };
-        seats.retain(|(seat, _)| {
-            view.census.roster.roll(seat.feeder).is_some_and(|it| seat.index < it.seats())
-        });
+        seats.retain(|(seat, _)| view.roster.roll(seat.feeder).is_some_and(|it| seat.index < it.seats()));
         if seats.is_empty() {
             Err(Failure::not_found(format!("device {device} was never enrolled")))
         } else {
@@ -41,7 +39,7 @@ impl Api {
         let (mut whole, mut turn, deadline) = (Roster::default(), 0, Instant::now() + WHOLE_PATIENCE);
         while Instant::now() < deadline {
             let view = self.view()?;
-            let counts = &view.census.roster;
+            let counts = &view.roster;
             if whole.version != counts.version {
                 let rolls = (0..=FeederId::MAX).zip(counts.feeders());
                 let rolls = rolls.map(|(feeder, roll)| roll.clone().with_table(whole.table(feeder).cloned()));
@@ -77,7 +75,7 @@ impl Api {
         turn: &mut usize,
     ) -> Result<RosterAnswer, Failure> {
         let (id, version, coordinators) =
-            (rand::random::<u64>() | 1, view.census.roster.version, view.coordinators());
+            (rand::random::<u64>() | 1, view.roster.version, view.coordinators());
         let (mut call, message) =
             (self.calls.open(id), Message::Member(MemberMessage::AskRoster { id, version, question }));
         for _ in 0..2 * coordinators.len() {

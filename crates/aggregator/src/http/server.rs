@@ -47,6 +47,7 @@ pub fn start(config: &NodeConfig, api: Arc<Api>) -> anyhow::Result<()> {
         .thread_name("http-query")
         .on_thread_start(yield_to_the_loop)
         .build()?;
+    runtime.spawn(super::peers::serve(api.clone()));
     let listener = runtime.block_on(async { listen(address) });
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
     std::thread::Builder::new()

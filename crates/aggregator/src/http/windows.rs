@@ -1,6 +1,6 @@
 //! Regions and feeders: now, live and by time range. And the command log.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::{Path, Query};
@@ -13,15 +13,16 @@ use utoipa_axum::routes;
 
 use super::admission::{QUERIES, STREAMS};
 use super::auth::Viewer;
+use super::owners::{self, Answer};
+use super::present::{Present, Stream};
 use super::{Failure, Routes, aside, params};
+use crate::Selection;
 use crate::client::Scope;
+use crate::query::{Part, Question, join_commands, join_windows};
 use crate::reply::{Aggregate, CommandPage, Feeders, LiveEvent, Region, Regions, Step, WindowPage};
-use crate::{Reader, Selection, View};
 
 const DEFAULT_PAGE: usize = 10_000;
 const MAX_PAGE: usize = 100_000;
-/// A live stream that is more windows behind, and not catching up, skips to the present.
-const MOST_BEHIND: u64 = 10;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -73,37 +74,51 @@ struct CommandQuery {
     limit: Option<usize>,
 }
 
-pub fn current(view: &View, scope: Scope, ids: &[u16]) -> Result<Vec<Aggregate>, Failure> {
-    Ok(view.window(&params::select(view, scope, ids)?, view.current)?)
+async fn present(caller: &Viewer, scope: Scope, ids: &[u16]) -> Result<Present, Failure> {
+    Present::of(&caller.api, &caller.view, scope, ids).await?.known()
 }
 
-pub fn current_regions(view: &View, ids: &[u16]) -> Result<Vec<Region>, Failure> {
-    Ok(current(view, Scope::Regions, ids)?.into_iter().map(|window| view.region(window)).collect())
+/// Every region's part of a page, or else why one is missing.
+async fn parts(caller: &Viewer, selection: &Selection, question: Question) -> Result<Vec<Part>, Failure> {
+    caller.api.admission.enter(QUERIES)?;
+    let answers = owners::ask(&caller.api, &caller.view, selection, question, &BTreeMap::new()).await;
+    let checked = |(region, Answer { part, doubted_until })| {
+        let part = part?;
+        match part.windows.windows.iter().any(|it| !it.is_final && Some(it.window()) <= doubted_until) {
+            true => Err(Failure::unavailable(format!(
+                "the owner of region {region} that is in reach has not caught up with the gateways, and may know \
+                 less of these windows than this aggregator has given before"
+            ))),
+            false => Ok(part),
+        }
+    };
+    answers.into_iter().map(checked).collect()
 }
 
 /// Every region's current window, epoch and controller.
 #[utoipa::path(get, path = "/v1/regions", params(Ids), responses((status = OK, body = Regions)))]
 async fn regions(caller: Viewer, Query(query): Query<Ids>) -> Result<Json<Regions>, Failure> {
-    Ok(Json(Regions { regions: current_regions(&caller.view, &params::ids(query.ids.as_deref())?)? }))
+    let present = present(&caller, Scope::Regions, &params::ids(query.ids.as_deref())?).await?;
+    Ok(Json(Regions { regions: present.regions(&caller.view) }))
 }
 
 /// One region's current window, epoch and controller.
 #[utoipa::path(get, path = "/v1/regions/{id}", responses((status = OK, body = Region)))]
 async fn region(caller: Viewer, Path(id): Path<u16>) -> Result<Json<Region>, Failure> {
-    Ok(Json(current_regions(&caller.view, &[id])?.remove(0)))
+    Ok(Json(present(&caller, Scope::Regions, &[id]).await?.regions(&caller.view).remove(0)))
 }
 
 /// Every feeder's current window.
 #[utoipa::path(get, path = "/v1/feeders", params(Ids), responses((status = OK, body = Feeders)))]
 async fn feeders(caller: Viewer, headers: HeaderMap, Query(query): Query<Ids>) -> Result<Response, Failure> {
-    let feeders = current(&caller.view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?;
+    let feeders = present(&caller, Scope::Feeders, &params::ids(query.ids.as_deref())?).await?.windows;
     Ok(super::encode(super::accepts_postcard(&headers), &Feeders { feeders }))
 }
 
 /// One feeder's current window.
 #[utoipa::path(get, path = "/v1/feeders/{id}", responses((status = OK, body = Aggregate)))]
 async fn feeder(caller: Viewer, Path(id): Path<u16>) -> Result<Json<Aggregate>, Failure> {
-    Ok(Json(current(&caller.view, Scope::Feeders, &[id])?[0]))
+    Ok(Json(present(&caller, Scope::Feeders, &[id]).await?.windows[0]))
 }
 
 /// The regions' windows that overlap a time range and have ended.
@@ -134,14 +149,14 @@ async fn windows(
     scope: Scope,
     query: WindowQuery,
 ) -> Result<Response, Failure> {
-    let (view, shelf) = (caller.view, caller.api.shelf.clone());
-    let selection = params::select(&view, scope, &params::ids(query.ids.as_deref())?)?;
+    let view = &caller.view;
+    let selection = params::select(view, scope, &params::ids(query.ids.as_deref())?)?;
     let range = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let (step, limit) = (query.step.unwrap_or_default(), params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?);
-    caller.api.admission.enter(QUERIES)?;
-    let compact = super::accepts_postcard(headers);
-    super::query(compact, move || Ok(Reader::new(&shelf, &view).windows(&selection, step, range, limit)?))
-        .await
+    let (now, rows) = (view.time.window(), limit / selection.count().max(1));
+    let parts = parts(&caller, &selection, Question::Windows { step, range, now, rows }).await?;
+    let join = move || Ok(join_windows(parts.into_iter().map(|part| part.windows).collect()));
+    super::query(super::accepts_postcard(headers), join).await
 }
 
 /// The commands that controllers signed in a time range.
@@ -151,50 +166,42 @@ async fn commands(
     headers: HeaderMap,
     query: Query<CommandQuery>,
 ) -> Result<Response, Failure> {
-    let (view, shelf, region) = (caller.view, caller.api.shelf.clone(), query.region);
-    params::select(&view, Scope::Regions, region.as_slice())?;
+    let view = &caller.view;
+    let selection = params::select(view, Scope::Regions, query.region.as_slice())?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let limit = params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?;
-    caller.api.admission.enter(QUERIES)?;
-    let compact = super::accepts_postcard(&headers);
-    super::query(compact, move || Ok(Reader::new(&shelf, &view).commands(region, range, limit)?)).await
+    let (now, limit) = (view.time.window(), limit.div_ceil(selection.count().max(1)));
+    let parts = parts(&caller, &selection, Question::Commands { range, now, limit }).await?;
+    let join = move || Ok(join_commands(parts.into_iter().map(|part| part.commands).collect()));
+    super::query(super::accepts_postcard(&headers), join).await
 }
 
 /// Server-sent events: each region window as it becomes current, and revisions of the last 10 seconds.
 #[utoipa::path(get, path = "/v1/regions/live", params(Ids),
     responses((status = OK, body = LiveEvent, content_type = "text/event-stream")))]
 async fn live_regions(caller: Viewer, Query(query): Query<Ids>) -> Result<Response, Failure> {
-    live(caller, Scope::Regions, params::ids(query.ids.as_deref())?)
+    live(caller, Scope::Regions, params::ids(query.ids.as_deref())?).await
 }
 
 /// Server-sent events: each feeder window as it becomes current, and revisions of the last 10 seconds.
 #[utoipa::path(get, path = "/v1/feeders/live", params(Ids),
     responses((status = OK, body = LiveEvent, content_type = "text/event-stream")))]
 async fn live_feeders(caller: Viewer, Query(query): Query<Ids>) -> Result<Response, Failure> {
-    live(caller, Scope::Feeders, params::ids(query.ids.as_deref())?)
+    live(caller, Scope::Feeders, params::ids(query.ids.as_deref())?).await
 }
 
 /// An event is made only when the client has taken the last, from the newest view, so nothing queues up.
-fn live(caller: Viewer, scope: Scope, ids: Vec<u16>) -> Result<Response, Failure> {
-    current(&caller.view, scope, &ids)?;
+async fn live(caller: Viewer, scope: Scope, ids: Vec<u16>) -> Result<Response, Failure> {
+    present(&caller, scope, &ids).await?;
     caller.api.admission.enter(STREAMS)?;
-    let start = (caller.api, caller.token, ids, None::<(Arc<View>, Selection)>, 0);
-    let events = futures_util::stream::unfold(start, move |(api, token, ids, told, was_behind)| async move {
-        let mut views = api.views.clone();
-        let told_of = told.as_ref().map(|(view, _)| view.current);
-        let view =
-            views.wait_for(|view| view.as_ref().map(|view| view.current) > told_of).await.ok()?.clone()?;
+    let start = (caller.api, caller.token, Stream::new(scope, ids));
+    let events = futures_util::stream::unfold(start, |(api, token, mut stream)| async move {
+        let view = stream.next_view(&api).await?;
         api.honours(&view, &token).ok()?;
-        let behind = told_of.map_or(0, |told_of| view.current.0 - told_of.0);
-        let told = told.filter(|_| was_behind <= MOST_BEHIND || behind < was_behind);
-        let selection = view.select(scope, &ids).ok()?;
-        let small = selection.count() <= 100;
-        let make = move || {
-            let news = view.news(&selection, told.as_ref().map(|(view, selection)| (&**view, selection)));
-            (Event::default().json_data(news), (view, selection))
-        };
-        let (event, told) = if small { make() } else { aside(make).await };
-        Some((event, (api, token, ids, Some(told), behind)))
+        let news = stream.event(&api, &view).await?;
+        let small = news.windows.len() <= 200;
+        let encode = move || Event::default().json_data(news);
+        Some((if small { encode() } else { aside(encode).await }, (api, token, stream)))
     });
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use nordlicht_aggregator::Reader;
 use nordlicht_aggregator::history::Retention;
 use nordlicht_aggregator::reply::Step;
 use nordlicht_core::disk::Snapshot;
 
 use crate::world::{Controller, World};
 
-fn commanded_for(seconds: f64) -> World {
+pub fn commanded_for(seconds: f64) -> World {
     let mut world = World::after(2.0);
     world.holder = Some(0);
     world.run_s(seconds - 2.0);
@@ -18,11 +17,11 @@ fn commanded_for(seconds: f64) -> World {
 
 /// The gaps of an aggregator's log from the second 5 on, in milliseconds of the test. Outside them it must have each
 /// command once.
-fn gaps(world: &World, index: usize) -> Vec<[u64; 2]> {
-    let (view, shelf) = (world.view(index), &world.replicas[index].as_ref().unwrap().shelf);
+pub fn gaps(world: &World, index: usize) -> Vec<[u64; 2]> {
+    let view = world.view(index);
     let zero = World::span(0, 0).start.start_ms();
     let range = zero + 5000..view.time.ms() - 1200;
-    let page = Reader::new(shelf, &view).commands(None, range.clone(), usize::MAX).unwrap();
+    let page = world.commands(index, range.clone(), usize::MAX);
     assert_eq!((page.next, page.stale), (None, !page.gaps.is_empty()));
     let vouched = |(time, _): &(u64, u64)| page.gaps.iter().all(|[start, end]| !(start..end).contains(&time));
     let logged = page.commands.iter().map(|command| (command.time, command.seq)).filter(vouched);
@@ -93,11 +92,10 @@ fn what_a_controller_has_forgotten_comes_from_the_other_aggregator() {
 
 /// From the second 60 to the second 1,000.
 fn old_commands(world: &World, index: usize) -> Vec<(u64, u64)> {
-    let (view, shelf) = (world.view(index), &world.replicas[index].as_ref().unwrap().shelf);
     let (span, mut found) = (World::span(60, 1000), Vec::new());
     let mut next = Some(span.start.start_ms());
     while let Some(from) = next {
-        let page = Reader::new(shelf, &view).commands(None, from..span.end.start_ms(), 100).unwrap();
+        let page = world.commands(index, from..span.end.start_ms(), 100);
         assert_eq!(page.stale, page.commands.is_empty(), "{:?}", page.gaps);
         found.extend(page.commands.iter().map(|command| (command.time, command.seq)));
         next = page.next;

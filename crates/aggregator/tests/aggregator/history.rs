@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::chunk::{Chunk, ChunkKey, Grade};
-use nordlicht_aggregator::history::{Keeper, Retention, Shelf};
+use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention, file_name};
 use nordlicht_aggregator::reply::Step;
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::message::history::CATALOG_PAGE;
@@ -16,10 +16,10 @@ use nordlicht_wire::Window;
 use crate::world::World;
 
 fn file(step: Step, at_s: u64) -> String {
-    ChunkKey::containing(step, World::span(at_s, at_s).start).file_name()
+    file_name(1, ChunkKey::containing(step, World::span(at_s, at_s).start))
 }
 
-fn assert_final(world: &World, index: usize, step: Step, from_s: u64, to_s: u64) {
+pub fn assert_final(world: &World, index: usize, step: Step, from_s: u64, to_s: u64) {
     let read = world.assert_exact(index, step, World::span(from_s, to_s));
     assert_eq!(read.iter().find(|window| !window.is_final || window.stale), None);
 }
@@ -45,7 +45,7 @@ fn any_disk_is_made_whole_from_the_other_aggregator_and_never_answers_wrongly_me
         |world, empty, _| world.disks[0].restore(empty),
         |world, _, old| world.disks[0].restore(old),
         |world, _, _| world.disks[0].tear(&file(Step::Window, 100), 100),
-        |world, _, _| world.disks[0].flip_bit(&file(Step::Window, 100), 5000),
+        |world, _, _| world.disks[0].flip_bit(&file(Step::Window, 100), 3000),
     ];
     let empty = nordlicht_core::disk::MemoryDisk::new().snapshot();
     for damage in damages {
@@ -64,7 +64,7 @@ fn any_disk_is_made_whole_from_the_other_aggregator_and_never_answers_wrongly_me
         }
         assert_final(&world, 0, Step::Window, 1, 240);
         world.assert_exact(0, Step::Window, World::span(240, 915));
-        assert!(world.replica(0).shelf.repaired.load(Relaxed) > 0);
+        assert!(world.replica(0).store.counters.repaired.load(Relaxed) > 0);
     }
 }
 
@@ -74,7 +74,7 @@ fn a_history_of_more_files_than_one_message_names_is_fetched_whole() {
     for hour in 0..CATALOG_PAGE as u64 + 50 {
         let mut chunk = Chunk::empty(ChunkKey::new(Step::Minute, hour));
         chunk.rows[0].0 = Grade::Final;
-        world.replica(1).keeper.save(chunk);
+        world.replica(1).writer.save(1, chunk);
         world.run_s(if hour % 100 == 0 { 0.1 } else { 0.0 });
     }
     world.run_s(200.0);
@@ -88,13 +88,13 @@ fn damage_that_nobody_can_repair_is_left_out() {
     let mut world = World::after(800.0);
     world.kill(1);
     (world.catalogue.kept_from, world.catalogue.version) = (world.window(), 99);
-    world.disks[0].flip_bit(&file(Step::Window, 50), 5000);
+    world.disks[0].flip_bit(&file(Step::Window, 50), 3000);
     assert!(matches!(world.read(0, Step::Window, World::span(40, 70)), Err(Unknown::Unreadable(_))));
     world.run_s(10.0);
     let read = world.read(0, Step::Window, World::span(40, 70)).unwrap();
-    assert_eq!(read.len(), 4 * 100);
-    assert!(read.iter().all(|window| !World::span(50, 60).contains(&window.window())));
-    assert_eq!(world.replica(0).shelf.damaged.load(Relaxed), 1);
+    assert_eq!(read.len(), 4 * 150 - 2 * 50);
+    assert!(read.iter().all(|window| window.id % 2 == 0 || !World::span(50, 60).contains(&window.window())));
+    assert_eq!(world.replica(0).store.counters.damaged.load(Relaxed), 1);
 }
 
 #[test]
@@ -112,7 +112,7 @@ fn a_full_disk_holds_up_no_window_and_is_filled_in_afterwards() {
     world.disks[0].set_full(true);
     world.run_s(2400.0);
     world.assert_exact(0, Step::Window, World::span(2400, 2429));
-    assert!(world.replica(0).shelf.dropped.load(Relaxed) > 0);
+    assert!(world.replica(0).store.counters.dropped.load(Relaxed) > 0);
     world.disks[0].set_full(false);
     world.run_s(130.0);
     assert_final(&world, 0, Step::Window, 1, 1800);
@@ -172,15 +172,14 @@ fn one_holder_of_a_sealed_file_makes_its_windows_final_and_without_any_they_are_
 }
 
 #[test]
-fn history_that_has_all_of_a_periods_readings_becomes_final_without_asking_a_gateway() {
-    let mut world = World::after(45.0);
-    world.reporting = [0; 4];
+fn a_time_without_readings_is_counted_only_once() {
+    let mut world = after_a_day_off();
     world.run_s(60.0);
-    (0..2).for_each(|index| world.kill(index));
-    world.now = world.now + Duration::from_secs(86_400);
-    (0..2).for_each(|index| world.start(index));
-    world.run_s(10.0);
     assert_final(&world, 0, Step::Window, 1, 44);
+    assert!(std::mem::take(&mut world.recounts) > 0);
+    world.kill(0);
+    world.start(0);
+    world.run_s(60.0);
     assert_eq!(world.recounts, 0);
 }
 
@@ -204,7 +203,7 @@ fn coarse_windows_outlive_fine_ones() {
     assert!(world.read(0, Step::Second, World::span(0, 3600)).unwrap().is_empty());
     assert_final(&world, 0, Step::Second, 3900, 4300);
     assert_final(&world, 0, Step::Minute, 60, 4200);
-    assert!(world.disks[0].files().len() < 100);
+    assert!(world.disks[0].files().len() < 2 * 100);
 }
 
 #[test]
@@ -216,7 +215,7 @@ fn a_size_limit_removes_the_oldest_fine_windows_first() {
     assert!(bytes(&world) <= limit);
     assert!(world.read(0, Step::Window, Window(0)..World::span(0, 300).end).unwrap().is_empty());
     assert_final(&world, 0, Step::Second, 60, 1100);
-    assert_eq!(world.replica(0).shelf.repaired.load(Relaxed), 0);
+    assert_eq!(world.replica(0).store.counters.repaired.load(Relaxed), 0);
 }
 
 #[test]
@@ -224,16 +223,15 @@ fn a_leap_of_the_clocks_in_a_blackout_deletes_nothing() {
     let mut world = World::new(Retention { age: [Some(Duration::from_secs(1500)); 4], bytes: None });
     world.run_s(1200.0);
     let names = |world: &World| Vec::from_iter(world.disks[0].files().into_iter().map(|file| file.0));
+    let mut assignment = world.view(0).assignment();
     world.kill(0);
     let before = names(&world);
-    let mut keeper = Keeper::new(Arc::new(Shelf::new(world.disks[0].clone())), world.retention);
+    let mut writer =
+        HistoryWriter::new(Arc::new(HistoryStore::new(world.disks[0].clone())), world.retention, 1);
     for tick in 0..500 {
-        keeper.tick(
-            Mono(tick * 200_000),
-            world.window().plus(365 * 432_000 + tick),
-            &[],
-            &mut Outbox::default(),
-        );
+        assignment.window = world.window().plus(365 * 432_000 + tick);
+        writer.follow(assignment.clone());
+        writer.tick(Mono(tick * 200_000), &mut Outbox::default());
     }
     assert!(before.len() > 100 && before.iter().all(|name| names(&world).contains(name)));
 }

@@ -2,6 +2,7 @@
 
 mod commands;
 mod history;
+mod owners;
 mod power;
 mod tokens;
 mod windows;

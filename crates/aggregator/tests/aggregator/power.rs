@@ -1,6 +1,5 @@
 //! A region's megawatts: at every step, across a restart, and from the other aggregator.
 
-use nordlicht_aggregator::Reader;
 use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::reply::{Aggregate, Step};
 use nordlicht_core::message::power::{ClassPower, FeederPower, Headroom, PowerMessage};
@@ -32,12 +31,7 @@ fn run_s(world: &mut World, seconds: u64) {
 }
 
 fn read(world: &World, index: usize, step: Step, (from_s, to_s): (u64, u64)) -> Vec<Aggregate> {
-    let (view, shelf) = (world.view(index), &world.replicas[index].as_ref().unwrap().shelf);
-    let region = view.select(Scope::Regions, &[1]).unwrap();
-    let windows = Reader::new(shelf, &view)
-        .windows(&region, step, World::span(from_s, to_s), usize::MAX)
-        .unwrap()
-        .windows;
+    let windows = world.read_of(index, (Scope::Regions, &[1]), step, World::span(from_s, to_s)).unwrap();
     assert_eq!(windows.len() as u64, (to_s - from_s) * 5 / step.windows());
     windows
 }

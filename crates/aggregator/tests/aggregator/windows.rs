@@ -5,9 +5,10 @@ use std::sync::Arc;
 use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::history::Retention;
+use nordlicht_aggregator::query::Question;
 use nordlicht_aggregator::reply::Step;
 use nordlicht_core::catalogue::Tenure;
-use nordlicht_core::message::windows::{FeederWindow, Standing, WindowsMessage};
+use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Standing, WindowsMessage};
 use nordlicht_core::{ClusterTime, Message, Role, Totals};
 
 use crate::world::World;
@@ -70,13 +71,18 @@ fn the_revision_with_more_readings_stands_and_live_streams_repeat_it() {
     world.reporting[0] = 4;
     world.run_s(3.0);
     let (before, window) = (world.view(0), world.window().minus(8));
+    let news = |world: &World, told_at| {
+        let (first, last) = (before.current, world.view(0).current);
+        let question = Question::News { stream: 1, first, told: first, last };
+        world.ask(0, (Scope::Feeders, &[0]), &question, told_at).unwrap().remove(0).windows.windows
+    };
+    assert_eq!(news(&world, None).len(), 1);
     world.publish(0, window, 9);
     world.publish(0, window, 7);
     world.run_s(0.2);
     assert_eq!(world.assert_exact(0, Step::Window, window..window.plus(1))[0].revision, 9);
 
-    let (after, feeder) = (world.view(0), before.select(Scope::Feeders, &[0]).unwrap());
-    let news = after.news(&feeder, Some((&before, &feeder))).windows;
+    let (after, news) = (world.view(0), news(&world, Some(before.time)));
     let news: Vec<_> = news.iter().map(|told| (told.window(), told.revision)).collect();
     assert_eq!(news, [(window, 9), (after.current, 4)]);
 }
@@ -90,7 +96,8 @@ fn only_gateways_publish() {
     let (uncompared, parting, copied) = Default::default();
     let time = ClusterTime(world.window().start_ms() * 1_000);
     let standing = Standing { time, map_version: 1, uncompared, parting, copied };
-    let publish = WindowsMessage::Publish { boot: 1, seq: 1, refilled: 0, windows, standing };
+    let regions = vec![RegionWindows { region: 0, refilled: 0, windows }];
+    let publish = WindowsMessage::Publish(Publish { boot: 1, seq: 1, regions, standing });
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
     world.assert_exact(0, Step::Window, window..window.plus(1));
 }

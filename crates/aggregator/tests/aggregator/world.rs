@@ -1,4 +1,4 @@
-//! Aggregators with their keepers, among a scripted coordinator, gateways and controllers.
+//! Aggregators with their histories, among a scripted coordinator, gateways and controllers.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use nordlicht_aggregator::chunk::ChunkKey;
 use nordlicht_aggregator::client::Scope;
-use nordlicht_aggregator::history::{Keeper, Retention, Shelf};
-use nordlicht_aggregator::reply::{Aggregate, Step};
-use nordlicht_aggregator::{Aggregator, Reader, Unknown, View};
+use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention};
+use nordlicht_aggregator::query::{Part, Question, Subscriptions, Wanted, join_commands, join_windows};
+use nordlicht_aggregator::reply::{Aggregate, CommandPage, Step};
+use nordlicht_aggregator::{Aggregator, Unknown, View};
 use nordlicht_control::controller::Logbook;
 use nordlicht_core::catalogue::{Catalogue, CheckedDisk, File, FileId, Seal, settled_before};
 use nordlicht_core::disk::MemoryDisk;
@@ -21,7 +22,7 @@ use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::message::member::{Echo, GatewayReport, MemberMessage, Report};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::message::windows::{FeederWindow, Standing, WindowsMessage};
+use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Standing, WindowsMessage};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::*;
 use nordlicht_wire::{Fence, HORIZON_WINDOWS, Window};
@@ -34,8 +35,9 @@ const EPOCH_US: u64 = 1_800_000_000_000_000;
 
 pub struct Replica {
     pub aggregator: Aggregator,
-    pub shelf: Arc<Shelf>,
-    pub keeper: Keeper,
+    pub store: Arc<HistoryStore>,
+    pub writer: HistoryWriter,
+    subscriptions: Subscriptions,
 }
 
 #[derive(Default)]
@@ -48,7 +50,7 @@ pub struct Controller {
 #[derive(Default)]
 struct Stream {
     seq: u64,
-    refilled: u64,
+    refilled: [u64; 2],
     pending: Vec<FeederWindow>,
 }
 
@@ -96,7 +98,7 @@ impl World {
             version: 1,
             nodes: nodes.chain([Role::Coordinator.node(0)]).map(|node| (node, info.clone())).collect(),
             placements: (0..4).map(placement).collect(),
-            owners: Vec::new(),
+            owners: vec![Owners { epoch: 1, serving: vec![0, 1], ..Owners::default() }; 2],
             roster_version: 1,
             settings: Settings::new(2, Droop::default()),
         };
@@ -151,11 +153,12 @@ impl World {
 
     pub fn start(&mut self, index: usize) {
         self.boots += 1_000_000;
-        let shelf = Arc::new(Shelf::new(self.disks[index].clone()));
+        let store = Arc::new(HistoryStore::new(self.disks[index].clone()));
         let me = Role::Aggregator.node(index as u16);
         let aggregator = Aggregator::new(me, vec![Role::Coordinator.node(0)], self.boots);
+        let writer = HistoryWriter::new(store.clone(), self.retention, self.boots);
         self.replicas[index] =
-            Some(Replica { aggregator, keeper: Keeper::new(shelf.clone(), self.retention), shelf });
+            Some(Replica { aggregator, store, writer, subscriptions: Subscriptions::default() });
     }
 
     pub fn replica(&mut self, index: usize) -> &mut Replica {
@@ -166,22 +169,67 @@ impl World {
         self.replicas[index].as_ref().unwrap().aggregator.view(self.now).unwrap()
     }
 
-    pub fn current(&self, index: usize, scope: Scope) -> Result<Vec<Aggregate>, Unknown> {
-        let view = self.view(index);
-        view.window(&view.select(scope, &[]).unwrap(), view.current)
+    /// An aggregator's answers for the regions that it serves.
+    pub fn ask(
+        &self,
+        index: usize,
+        (scope, ids): (Scope, &[u16]),
+        question: &Question,
+        told_at: Option<ClusterTime>,
+    ) -> Result<Vec<Part>, Unknown> {
+        let (view, replica) = (self.view(index), self.replicas[index].as_ref().unwrap());
+        let served = view.select(scope, ids).unwrap().regions.into_iter().filter_map(|(region, ids)| {
+            Some((view.served(region)?, Wanted { region, ids, not_before: ClusterTime(0), told_at }))
+        });
+        served
+            .map(|(view, wanted)| {
+                question.answer(view, (scope, &wanted), &replica.store, &replica.subscriptions)
+            })
+            .collect()
     }
 
-    /// Every feeder's windows, read in small pages.
+    pub fn current(&self, index: usize, scope: Scope) -> Result<Vec<Aggregate>, Unknown> {
+        let parts = self.ask(index, (scope, &[]), &Question::Window(self.view(index).current), None)?;
+        Ok(join_windows(parts.into_iter().map(|part| part.windows).collect()).windows)
+    }
+
+    /// Every feeder's windows.
     pub fn read(&self, index: usize, step: Step, range: Range<Window>) -> Result<Vec<Aggregate>, Unknown> {
-        let (view, shelf) = (self.view(index), &self.replicas[index].as_ref().unwrap().shelf);
-        let selection = view.select(Scope::Feeders, &[]).unwrap();
+        self.read_of(index, (Scope::Feeders, &[]), step, range)
+    }
+
+    /// In small pages.
+    pub fn read_of(
+        &self,
+        index: usize,
+        of: (Scope, &[u16]),
+        step: Step,
+        range: Range<Window>,
+    ) -> Result<Vec<Aggregate>, Unknown> {
         let (mut all, mut next) = (Vec::new(), Some(range.start));
         while let Some(from) = next {
-            let page = Reader::new(shelf, &view).windows(&selection, step, from..range.end, 100)?;
+            let question = Question::Windows { step, range: from..range.end, now: self.window(), rows: 25 };
+            let page = join_windows(
+                self.ask(index, of, &question, None)?.into_iter().map(|it| it.windows).collect(),
+            );
             all.extend(page.windows);
             next = page.next.map(Window::of_ms);
         }
         Ok(all)
+    }
+
+    /// Of region 1, which alone is commanded.
+    pub fn commands(&self, index: usize, range: Range<u64>, limit: usize) -> CommandPage {
+        let question = Question::Commands { range, now: self.window(), limit };
+        let parts = self.ask(index, (Scope::Regions, &[1]), &question, None).unwrap();
+        join_commands(parts.into_iter().map(|part| part.commands).collect())
+    }
+
+    pub fn set_owners(&mut self, region: usize, serving: &[u16], joining: Option<u16>) {
+        let map = Arc::make_mut(&mut self.map);
+        map.version += 1;
+        map.owners[region] =
+            Owners { epoch: map.version, serving: serving.to_vec(), joining, leaving: Vec::new() };
     }
 
     /// Asserts that an aggregator has every window of `range`, with exactly the totals that were saved.
@@ -303,6 +351,12 @@ impl World {
         stream.seq += 1;
         let (seq, refilled, windows) = (stream.seq, stream.refilled, std::mem::take(&mut stream.pending));
         let uncompared = if self.compared { Vec::new() } else { vec![gateway * 2, gateway * 2 + 1] };
+        let regions = self.map.regions_of(index as u16).map(|region| RegionWindows {
+            region,
+            refilled: refilled[usize::from(region)],
+            windows: windows.iter().copied().filter(|it| it.feeder % 2 == region).collect(),
+        });
+        let regions = regions.collect();
         let standing = Standing {
             time: ClusterTime(EPOCH_US + self.now.0),
             map_version: self.map.version,
@@ -314,27 +368,27 @@ impl World {
         report.set_roster(1, self.window());
         let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
-            let publish = WindowsMessage::Publish { boot: 1, seq, refilled, windows, standing };
+            let publish = WindowsMessage::Publish(Publish { boot: 1, seq, regions, standing });
             self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));
             self.deliver(Role::Gateway.node(gateway), index, Message::Member(report));
         }
     }
 
     fn tick(&mut self, index: usize) {
-        let (now, window, mut out) = (self.now, self.window(), Outbox::default());
-        let Some(Replica { aggregator, keeper, .. }) = &mut self.replicas[index] else { return };
+        let (now, mut out) = (self.now, Outbox::default());
+        let Some(Replica { aggregator, writer, .. }) = &mut self.replicas[index] else { return };
         aggregator.tick(now, &mut out);
-        aggregator.take_chunks().into_iter().for_each(|chunk| keeper.save(chunk));
-        aggregator.take_logs().into_iter().for_each(|chunk| keeper.save_log(chunk));
-        aggregator.view(now).into_iter().for_each(|view| keeper.follow(view.copies));
-        while keeper.tick(now, window, &[Role::Aggregator.node(1 - index as u16)], &mut out) {}
+        aggregator.take_chunks().into_iter().for_each(|(region, chunk)| writer.save(region, chunk));
+        aggregator.take_logs().into_iter().for_each(|(region, chunk)| writer.save_log(region, chunk));
+        aggregator.view(now).into_iter().for_each(|view| writer.follow(view.assignment()));
+        while writer.tick(now, &mut out) {}
         self.route(index, out);
     }
 
     pub fn deliver(&mut self, from: NodeId, index: usize, message: Message) {
         let (Some(replica), mut out) = (&mut self.replicas[index], Outbox::default()) else { return };
         match message {
-            Message::History(message) => replica.keeper.on_message(from, message, &mut out),
+            Message::History(message) => replica.writer.on_message(self.now, from, message, &mut out),
             message => replica.aggregator.on_message(self.now, from, message, &mut out),
         }
         self.route(index, out);
@@ -359,17 +413,19 @@ impl World {
                         Edition { id, map: self.map.clone(), roster: Arc::new(self.roster.clone()) };
                     MemberMessage::Map(Box::new(MapUpdate::between(None, &edition, true)))
                 }
-                Message::Windows(WindowsMessage::Refill { id, from })
+                Message::Windows(WindowsMessage::Refill { region, id, from })
                     if !self.cuts.contains(&(to.index, index)) =>
                 {
-                    self.refill(to.index, index, id, from);
+                    self.refill(to.index, index, (region, id), from);
                     continue;
                 }
-                Message::Control(ControlMessage::Recall { from }) => {
+                Message::Control(ControlMessage::Recall { region, from }) => {
                     let reached = self.controllers[usize::from(to.index)]
                         .as_ref()
                         .filter(|it| !it.cuts.contains(&index));
-                    if let Some(answer) = reached.and_then(|it| it.logbook.recall(from, self.window())) {
+                    if let Some(answer) =
+                        reached.and_then(|it| it.logbook.recall(region, from, self.window()))
+                    {
                         self.deliver(to, index, Message::Control(answer));
                     }
                     continue;
@@ -406,16 +462,18 @@ impl World {
         Recounted { span, feeders, windows, damaged: 0 }
     }
 
-    fn refill(&mut self, gateway: u16, index: usize, id: u64, from: Window) {
+    fn refill(&mut self, gateway: u16, index: usize, (region, id): (u16, u64), from: Window) {
         let from = from.max(self.window().minus(HORIZON_WINDOWS + 50));
         let stream = self.streams.entry((gateway, index)).or_default();
-        let saved =
-            self.saved.range((from, 0)..).filter(|((_, feeder), _)| feeder / 2 == gateway && self.compared);
+        let saved = self
+            .saved
+            .range((from, 0)..)
+            .filter(|((_, feeder), _)| *feeder == 2 * gateway + region && self.compared);
         stream.pending.extend(saved.map(|(&(window, feeder), &totals)| FeederWindow {
             feeder,
             window,
             totals,
         }));
-        stream.refilled = id;
+        stream.refilled[usize::from(region)] = id;
     }
 }

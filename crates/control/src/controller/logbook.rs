@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use nordlicht_core::message::control::{ControlMessage, Issued};
 use nordlicht_core::{ClusterMap, Message, Outbox, Role};
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
 /// Beyond it the oldest windows go early, and an aggregator that needed them reports a gap.
 const MAX_BYTES: usize = 16 << 20;
@@ -28,10 +28,13 @@ fn bytes_of(issued: &Issued) -> usize {
 }
 
 impl Logbook {
-    /// Notes a command, and tells the aggregators.
+    /// Notes a command, and tells its region's aggregators.
     pub fn enter(&mut self, issued: Issued, map: &ClusterMap, out: &mut Outbox) {
-        for (aggregator, _) in map.with_role(Role::Aggregator) {
-            out.send(aggregator, Message::Control(ControlMessage::Issued(issued.clone())));
+        for aggregator in map.owners(issued.region).receivers() {
+            out.send(
+                Role::Aggregator.node(aggregator),
+                Message::Control(ControlMessage::Issued(issued.clone())),
+            );
         }
         self.keep(issued);
     }
@@ -52,10 +55,10 @@ impl Logbook {
     }
 
     /// The answer to [`ControlMessage::Recall`].
-    pub fn recall(&self, from: Window, now: Window) -> Option<ControlMessage> {
+    pub fn recall(&self, region: RegionId, from: Window, now: Window) -> Option<ControlMessage> {
         let first = self.issued.partition_point(|issued| issued.time.window() < from);
         let (mut issued, mut end, mut bytes) = (Vec::new(), now, 0);
-        for one in self.issued.range(first..) {
+        for one in self.issued.range(first..).filter(|one| one.region == region) {
             if one.time.window() >= end {
                 break;
             }
@@ -65,7 +68,7 @@ impl Logbook {
             }
             issued.push(one.clone());
         }
-        Some(ControlMessage::Recalled { windows: from.max(self.whole_from?).min(end)..end, issued })
+        Some(ControlMessage::Recalled { region, windows: from.max(self.whole_from?).min(end)..end, issued })
     }
 
     fn keep(&mut self, issued: Issued) {
@@ -108,7 +111,8 @@ mod tests {
             let (now, mut from, mut starts) = (Window(4000), Window(0), Vec::new());
             logbook.advance(now);
             while from < now {
-                let Some(ControlMessage::Recalled { windows, issued }) = logbook.recall(from, now) else {
+                let Some(ControlMessage::Recalled { windows, issued, .. }) = logbook.recall(0, from, now)
+                else {
                     panic!()
                 };
                 let inside = issued.iter().filter(|one| windows.contains(&one.time.window()));

@@ -120,9 +120,9 @@ impl Controller {
                     }
                 }
             }
-            (Role::Aggregator, Message::Control(ControlMessage::Recall { from: first })) => {
+            (Role::Aggregator, Message::Control(ControlMessage::Recall { region, from: first })) => {
                 if let Some(answer) =
-                    self.member.time(now).and_then(|time| self.logbook.recall(first, time.window()))
+                    self.member.time(now).and_then(|time| self.logbook.recall(region, first, time.window()))
                 {
                     out.send(from, Message::Control(answer));
                 }

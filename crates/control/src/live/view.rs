@@ -5,7 +5,9 @@ use std::time::Duration;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, Headroom, PowerMessage};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{Class, FeederId, ReadingHead, Values, WINDOW_MS};
+use nordlicht_wire::{Class, FeederId, ReadingHead, RegionId, Values, WINDOW_MS};
+
+use super::{Receivers, of_regions};
 
 /// Half a window. Each load covers two of these, and so every device once.
 const LOAD_INTERVAL: Duration = Duration::from_millis(WINDOW_MS / 2);
@@ -45,7 +47,8 @@ pub struct LiveView {
     /// Each feeder's sums of the half window before this one.
     earlier: Vec<Sums>,
     headroom_kw: Vec<u32>,
-    aggregators: Vec<NodeId>,
+    regions: Vec<RegionId>,
+    aggregators: Receivers,
     loads_due: Mono,
 }
 
@@ -55,23 +58,20 @@ impl LiveView {
             feeders: Vec::new(),
             earlier: Vec::new(),
             headroom_kw: Vec::new(),
-            aggregators: Vec::new(),
+            regions: Vec::new(),
+            aggregators: Receivers::new(),
             loads_due: Mono(0),
         }
     }
 
     /// Call it whenever the map or the roster changes.
     pub fn configure(&mut self, map: &ClusterMap, roster: &Roster) {
-        self.aggregators = map.with_role(Role::Aggregator).map(|(id, _)| id).collect();
+        self.aggregators =
+            map.with_role(Role::Aggregator).map(|(id, _)| (id, map.regions_of(id.index).collect())).collect();
+        self.regions.extend(roster.feeders().iter().skip(self.regions.len()).map(|roll| roll.region));
         self.feeders.resize(roster.feeders().len(), Sums::default());
         self.earlier.resize(roster.feeders().len(), Sums::default());
         self.headroom_kw.resize(roster.feeders().len(), 0);
-    }
-
-    /// An empty tally for some of a feeder's readings, which any thread may fill.
-    #[inline]
-    pub fn tally(&self, feeder: FeederId) -> Tally {
-        Tally::new(feeder)
     }
 
     #[inline]
@@ -82,7 +82,7 @@ impl LiveView {
         sums.battery_eighths += tally.sums.battery_eighths;
     }
 
-    /// Passes windows on to the aggregators, and notes their headroom for the loads.
+    /// Passes windows on to their regions' aggregators, and notes their headroom for the loads.
     pub fn send_power(&mut self, feeders: Vec<FeederPower>, out: &mut Outbox) {
         for feeder in &feeders {
             let Headroom { up_w, down_w } = feeder.classes.iter().map(|class| class.following).sum();
@@ -90,8 +90,13 @@ impl LiveView {
                 *known = u32::try_from(up_w.max(down_w) / 1000).unwrap_or(u32::MAX);
             }
         }
-        for &aggregator in self.aggregators.iter().filter(|_| !feeders.is_empty()) {
-            out.send(aggregator, Message::Power(PowerMessage::Feeders(feeders.clone())));
+        let placed = |power: FeederPower| Some((*self.regions.get(usize::from(power.feeder))?, power));
+        let feeders = Vec::from_iter(feeders.into_iter().filter_map(placed));
+        for (aggregator, regions) in &self.aggregators {
+            let theirs = of_regions(&feeders, regions);
+            if !theirs.is_empty() {
+                out.send(*aggregator, Message::Power(PowerMessage::Feeders(theirs)));
+            }
         }
     }
 
@@ -112,9 +117,12 @@ impl LiveView {
                 let batteries = (latest.battery_eighths + earlier.battery_eighths + 4) / 8;
                 let power_w = (latest.watt_eighths + earlier.watt_eighths) / 8;
                 let headroom_kw = self.headroom_kw[usize::from(feeder)];
-                loads.push(Load { feeder, devices, batteries, power_w, headroom_kw });
+                loads.push((
+                    self.regions[usize::from(feeder)],
+                    Load { feeder, devices, batteries, power_w, headroom_kw },
+                ));
             }
         }
-        super::send_loads(&loads, self.aggregators.iter().copied(), out);
+        super::send_loads(&loads, &self.aggregators, out);
     }
 }

@@ -47,6 +47,10 @@ pub fn obey(
             remove_node(&mut cluster, node, votes.collect()).and(keeps_copies)?;
             if node.role == Role::Gateway {
                 Arc::make_mut(&mut cluster.catalogue).remove(version, at, node.index);
+            } else if node.role == Role::Aggregator {
+                let is_down = state.cluster.iter().any(|it| it.map.nodes[&node].state == NodeState::Down);
+                let may_lose = force && (is_down || !state.upgraded);
+                redundancy::disown(Arc::make_mut(&mut cluster.map), node, is_down, may_lose)?;
             }
         }
         _ => change_settings(Arc::make_mut(&mut cluster.map), at, order)?,

@@ -2,7 +2,7 @@
 
 use nordlicht_core::catalogue::{Holdings, has_archive};
 use nordlicht_core::message::admin::Refusal;
-use nordlicht_core::{NodeId, NodeState, Role};
+use nordlicht_core::{ClusterMap, NodeId, NodeState, Role};
 use nordlicht_wire::Window;
 
 use super::Cluster;
@@ -60,4 +60,36 @@ pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> 
     } else {
         Ok(())
     }
+}
+
+/// An aggregator may go once others have taken its regions, and all its history of them.
+pub fn disown(
+    map: &mut ClusterMap,
+    aggregator: NodeId,
+    is_down: bool,
+    may_lose: bool,
+) -> Result<(), Refusal> {
+    let owned = map.regions_of(aggregator.index).count();
+    let kept = map.owners.iter().filter(|owners| owners.leaving.contains(&aggregator.index)).count();
+    if !may_lose && owned > 0 {
+        return Err(Refusal::Conflict(format!(
+            "{aggregator} still owns {owned} regions; try again once it has drained"
+        )));
+    } else if !may_lose && kept > 0 {
+        return Err(match is_down {
+            true => Refusal::NeedsForce(format!(
+                "no running aggregator is known to have all that {aggregator} has of {kept} regions, so removing it \
+                 may lose part of their command log for good; bring it back"
+            )),
+            false => Refusal::Conflict(format!(
+                "{aggregator} is still handing over {kept} regions; try again in a moment"
+            )),
+        });
+    }
+    for owners in &mut map.owners {
+        owners.serving.retain(|it| *it != aggregator.index);
+        owners.leaving.retain(|it| *it != aggregator.index);
+        owners.joining.take_if(|it| *it == aggregator.index);
+    }
+    Ok(())
 }

@@ -2,6 +2,7 @@
 //!
 //! Every coordinator watches, so a new leader knows at once what the old one knew.
 
+mod aggregators;
 mod feeders;
 mod liveness;
 mod symptoms;
@@ -9,6 +10,7 @@ mod symptoms;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use aggregators::Aggregators;
 use feeders::Feeders;
 pub use liveness::{Liveness, Opinion};
 use nordlicht_core::message::member::GatewayReport;
@@ -30,6 +32,7 @@ const CHOICE_ROUND: Duration = Duration::from_millis(1000);
 pub struct Watch {
     symptoms: Symptoms,
     feeders: Feeders,
+    pub aggregators: Aggregators,
     /// Gateways that have said that their logs have readings.
     stocked: BTreeSet<u16>,
     /// Whether the map has each node running, and when that changed, if this coordinator saw it.
@@ -51,6 +54,7 @@ impl Watch {
             }
         }
         self.feeders.on_map(now, &cluster.map);
+        self.aggregators.on_cluster(now, cluster);
         self.stocked.retain(|gateway| cluster.map.nodes.contains_key(&Role::Gateway.node(*gateway)));
     }
 
@@ -84,7 +88,11 @@ impl Watch {
             map_version: cluster.map.version,
             running,
             placements: placement::replan(&cluster.map, &cluster.roster, &conditions, by_choice),
-            owners: Vec::new(),
+            owners: placement::aggregators::replan(
+                &cluster.map,
+                &cluster.roster,
+                &self.aggregators.conditions(now, cluster),
+            ),
             stocked: self.stocked.difference(&cluster.stocked).copied().collect(),
             at: time,
             loss: None,

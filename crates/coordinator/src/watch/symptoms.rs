@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::member::{FeederReport, GatewayReport};
-use nordlicht_core::{ClusterMap, Mono, NodeState, Placement, Role};
+use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Owners, Placement, Role};
 
 use super::feeders::{Feeders, REPORT_LIFE};
 use crate::placement::{COOL, Conditions, Fitness};
@@ -107,9 +107,13 @@ impl Symptoms {
         gateway.saturated.observe(now, report.busy >= SATURATED, 900);
 
         let cut_off = |report: &GatewayReport| {
-            let mut running =
-                map.with_role(Role::Aggregator).filter(|(_, info)| info.state != NodeState::Down);
-            running.all(|(aggregator, _)| report.unreachable.contains(&aggregator))
+            let runs = |node: &NodeId| map.nodes.get(node).is_some_and(|info| info.state != NodeState::Down);
+            let reaches_none = |owners: &Owners| {
+                let mut running =
+                    owners.serving.iter().map(|it| Role::Aggregator.node(*it)).filter(runs).peekable();
+                running.peek().is_some() && running.all(|aggregator| report.unreachable.contains(&aggregator))
+            };
+            !report.unreachable.is_empty() && map.owners.iter().any(reaches_none)
         };
         gateway.no_aggregator.observe(
             now,

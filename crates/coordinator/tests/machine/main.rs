@@ -3,6 +3,7 @@
 mod disk;
 mod enrolment;
 mod history;
+mod owners;
 mod placement;
 mod retention;
 mod symptoms;

@@ -27,12 +27,12 @@ pub enum ControlMessage {
     Command { signed: Bytes, purpose: Purpose },
     /// Controller to the others in its regions' lines.
     Reach(Reach),
-    /// Controller to aggregators.
+    /// Controller to the region's aggregators.
     Issued(Issued),
-    /// Aggregator to controller: "what have you signed from this window on?"
-    Recall { from: Window },
-    /// The answer. `issued` has every command that the controller signed in `windows`.
-    Recalled { windows: Range<Window>, issued: Vec<Issued> },
+    /// Aggregator to controller: "what have you signed for this region from this window on?"
+    Recall { region: RegionId, from: Window },
+    /// The answer. `issued` has every command that the controller signed for it in `windows`.
+    Recalled { region: RegionId, windows: Range<Window>, issued: Vec<Issued> },
     /// A relay that has started or gained feeders, to their other relays.
     AskListeners(Vec<FeederId>),
     /// A part of the answer.

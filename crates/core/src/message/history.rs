@@ -1,4 +1,4 @@
-//! Repairing an aggregator's history that is older than what the gateways can publish again.
+//! Aggregators' history: fetching it from each other and from the gateways, handing it over, and asking for it.
 
 use std::collections::BTreeMap;
 
@@ -10,16 +10,46 @@ use super::windows::FeederWindow;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HistoryMessage {
-    List,
-    /// The answer to `List`: the first [`CATALOG_PAGE`] chunks that the sender has, by the names of their files.
-    Catalog(Vec<(String, ChunkSummary)>),
-    Fetch(String),
-    /// The answer to `Fetch`: the file, which names and checks itself.
-    File(Bytes),
-    /// Asks for the page of the catalog that follows this file.
-    ListAfter(String),
+    Files(RegionId, FilesMessage),
     /// A gateway's answer to [`super::query::QueryMessage::Recount`].
     Recounted(Recounted),
+    /// A part of a client's query, for regions that the receiver owns.
+    Ask {
+        id: u64,
+        query: Bytes,
+    },
+    Answer {
+        id: u64,
+        parts: Bytes,
+    },
+}
+
+/// Among the aggregators that have one region's chunks. A file names and checks itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FilesMessage {
+    List {
+        after: Option<String>,
+    },
+    /// The answer: the next [`CATALOG_PAGE`] chunks that the sender has, by their names.
+    Catalog {
+        after: Option<String>,
+        chunks: Vec<(String, ChunkSummary)>,
+    },
+    Fetch(Vec<String>),
+    /// The answer. It lacks those that are gone or damaged.
+    Fetched {
+        asked: Vec<String>,
+        files: Vec<Bytes>,
+    },
+    /// From an aggregator that doesn't own the region, to each that does.
+    HandOver {
+        id: u64,
+        files: Vec<Bytes>,
+    },
+    /// The answer, once all that is in them is on the disk.
+    Saved {
+        id: u64,
+    },
 }
 
 /// The totals of all that one gateway holds of some feeders in a span.

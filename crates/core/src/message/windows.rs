@@ -1,21 +1,37 @@
 //! Gateways and aggregators: the totals of feeder windows.
 
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterTime, Totals};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum WindowsMessage {
-    /// Gateway to every aggregator, at least five times a second even when it has nothing to say.
-    /// A gap in `seq`, or a new `boot`, means that some were lost.
-    /// `refilled` is the id of the last refill that is complete with this message, or 0.
-    Publish { boot: u64, seq: u64, refilled: u64, windows: Vec<FeederWindow>, standing: Standing },
-    /// Aggregator to gateway: publish everything since `from` again, as far back as the horizon.
-    /// Repeating an id changes nothing, and a new id replaces the refill in progress.
-    Refill { id: u64, from: Window },
-    /// Aggregator to gateway, a few times a second: the newest `Publish` that it has.
+    /// Gateway to every aggregator that has regions, at least five times a second even when it has nothing to say.
+    Publish(Publish),
+    /// Aggregator to gateway: publish everything of a region since `from` again, as far back as the horizon.
+    /// Repeating an id changes nothing, and a new id replaces the region's refill in progress.
+    Refill { region: RegionId, id: u64, from: Window },
+    /// Aggregator to gateway, twice a second: the newest `Publish` that it has.
     Seen { boot: u64, seq: u64 },
+}
+
+/// A gap in `seq`, or a new `boot`, means that some were lost.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Publish {
+    pub boot: u64,
+    pub seq: u64,
+    /// One for each region that the gateway's map gives the receiver. Of others it proves nothing.
+    pub regions: Vec<RegionWindows>,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegionWindows {
+    pub region: RegionId,
+    /// The id of the last refill that is complete with this message, or 0.
+    pub refilled: u64,
+    pub windows: Vec<FeederWindow>,
 }
 
 /// How far a gateway's stream is complete, with the message that carries this.

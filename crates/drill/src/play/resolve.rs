@@ -108,7 +108,7 @@ impl Resolver<'_> {
             Selector::Node(node) => Some(node),
             Selector::GatewayOf(feeder) => Some(Role::Gateway.node(placement(feeder)?.owner)),
             Selector::RelayOf(feeder) => Some(Role::Relay.node(placement(feeder)?.relays[0])),
-            Selector::AggregatorOf(region) => Some(Role::Aggregator.node(region % cluster.aggregators)),
+            Selector::AggregatorOf(region) => Some(Role::Aggregator.node(self.view.aggregator(region)?)),
             Selector::ControllerOf(region) => Some(Role::Controller.node(self.view.controller(region)?)),
             Selector::BusiestGateway => cluster.with_role(Role::Gateway).max_by_key(|gateway| {
                 let owned = placements.iter().filter(|feeder| feeder.owner == gateway.index);
@@ -128,14 +128,14 @@ impl Resolver<'_> {
     }
 
     fn attached(&self, group: &Group) -> DeviceSet {
-        let Scenario { cluster, fleet, .. } = self.scenario;
+        let fleet = &self.scenario.fleet;
         let serves = |node: &NodeId, feeder: FeederId| {
             let (placement, region) = (self.view.placements.get(usize::from(feeder)), fleet.region(feeder));
             match node.role {
                 Role::Gateway => placement.is_some_and(|placement| placement.owner == node.index),
                 Role::Relay => placement.is_some_and(|placement| placement.relays.contains(&node.index)),
                 Role::Controller => self.view.controller(region) == Some(node.index),
-                Role::Aggregator => region % cluster.aggregators == node.index,
+                Role::Aggregator => self.view.aggregator(region) == Some(node.index),
                 Role::Coordinator => true,
             }
         };

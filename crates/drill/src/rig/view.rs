@@ -14,6 +14,8 @@ pub struct View {
     pub placements: Vec<FeederPlacement>,
     /// Each region's newest epoch, and its holder.
     leases: BTreeMap<RegionId, (u64, u16)>,
+    /// Each region's aggregators.
+    owners: BTreeMap<RegionId, Vec<u16>>,
     /// The Raft leader, and when it was last known to lead.
     leader: Option<(Micros, NodeId)>,
     /// Each aggregator's last word on what keeps the cluster from being whole.
@@ -25,6 +27,7 @@ pub struct View {
 impl View {
     pub fn on_status(&mut self, now: Micros, aggregator: u16, status: &Status) {
         for region in &status.regions {
+            self.owners.insert(region.window.id, region.aggregators.clone());
             if let Some(controller) = region.controller {
                 self.on_lease(region.window.id, region.epoch, controller);
             }
@@ -57,6 +60,11 @@ impl View {
 
     pub fn controller(&self, region: RegionId) -> Option<u16> {
         self.leases.get(&region).map(|lease| lease.1)
+    }
+
+    /// The first of its owners.
+    pub fn aggregator(&self, region: RegionId) -> Option<u16> {
+        self.owners.get(&region)?.first().copied()
     }
 
     pub fn leader(&self) -> Option<NodeId> {

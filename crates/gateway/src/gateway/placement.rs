@@ -83,7 +83,7 @@ impl Gateway {
             self.age_ledgers(time);
         }
         self.live.configure(&map, &roster);
-        self.publisher.configure(now, &map);
+        self.publisher.configure(now, &map, &roster);
         self.owned.resize_with(self.owned.len().max(map.placements.len()), || None);
         self.offers.retain(|peer| map.nodes.contains_key(&Role::Gateway.node(peer)));
         for (feeder, placement) in (0..=FeederId::MAX).zip(&map.placements) {

@@ -7,4 +7,5 @@ mod common;
 mod defaults;
 mod folders;
 mod linearizable;
+mod owners;
 mod stop;

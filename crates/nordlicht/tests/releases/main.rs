@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use nordlicht_aggregator::chunk::ChunkKey;
-use nordlicht_aggregator::history::{self, Keeper, Shelf};
+use nordlicht_aggregator::history::{Assignment, HistoryStore, HistoryWriter, Retention, parse_file_name};
 use nordlicht_aggregator::reply::Step;
+use nordlicht_aggregator::{Copies, Layout};
 use nordlicht_coordinator::raft::{Options, Replica};
 use nordlicht_coordinator::timekeeper::Mark;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::{Disk, MemoryDisk};
-use nordlicht_core::{Mono, Outbox};
+use nordlicht_core::{ClusterMap, Mono, Outbox, Roster, Settings};
 use nordlicht_store::{Block, Check, Sealed, Store};
 use nordlicht_wire::Window;
 
@@ -136,22 +136,40 @@ fn sealing_an_old_log_keeps_every_reading_wherever_the_power_fails() {
     }
 }
 
+/// Runs an aggregator's history until it has nothing left to do.
+fn split(disk: &Arc<MemoryDisk>, window: Window) -> Arc<HistoryStore> {
+    let (roster, settings) = (Roster::numbered(&[1; 12], 4), Settings::new(4, Default::default()));
+    let (nodes, placements, owners) = Default::default();
+    let map = Arc::new(ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings });
+    let copies = Arc::new(Copies::new(map.clone(), Default::default(), std::iter::empty()));
+    let store = Arc::new(HistoryStore::new(disk.clone()));
+    let mut writer = HistoryWriter::new(store.clone(), Retention::default(), 1);
+    let layout = Arc::new(Layout::new(&roster));
+    writer.follow(Assignment { me: 0, window, map, layout, copies, regions: BTreeMap::new() });
+    while writer.tick(Mono(0), &mut Outbox::default()) {}
+    store
+}
+
 #[test]
 fn aggregators_hold_the_sums_of_those_readings_and_the_commands() {
     for release in releases() {
         let mut most_commands = 0;
         for disk in release.disks("aggregator") {
-            let shelf = Arc::new(Shelf::new(disk.clone()));
-            let mut keeper = Keeper::new(shelf.clone(), history::Retention::default());
-            keeper.tick(Mono(0), release.until(), &[], &mut Outbox::default());
+            // The power fails once, in the middle of splitting the files by region.
+            disk.stop_after(Some(25));
+            split(&disk, release.until());
+            disk.power_cut();
+            let store = split(&disk, release.until());
             let (mut sums, mut commands) = ([0; 3], 0);
             for name in disk.list().unwrap() {
-                let key = ChunkKey::from_file_name(&name).unwrap_or_else(|| panic!("{name} is no chunk"));
-                let chunk = shelf.load(key).unwrap().unwrap();
+                let (region, key) =
+                    parse_file_name(&name).unwrap_or_else(|| panic!("{name} is no region's chunk"));
+                let chunk = store.region(region).load(key).unwrap().unwrap();
                 let rows = key.row_starts().zip(&chunk.rows);
                 for (_, (_, row)) in
                     rows.filter(|(start, _)| key.step == Step::Window && *start < release.until())
                 {
+                    assert!(row.commands.iter().all(|command| command.region == region));
                     commands += row.commands.len() as i64;
                     for cell in &row.cells {
                         assert_eq!(cell.has_breakdown(), cell.readings == 0, "format 1 has none");

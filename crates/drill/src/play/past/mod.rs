@@ -52,10 +52,11 @@ struct Past<'a> {
 /// Before this host's nodes first start.
 pub fn write(setup: &Setup, history: History) -> Result<()> {
     let past = Past { setup, history, readings: Readings::new(&setup.script.scenario.fleet) };
-    let placements = placements(setup);
+    let roster = Roster::numbered(&setup.script.scenario.fleet.sizes(), setup.script.scenario.fleet.regions);
+    let ClusterMap { placements, owners, .. } = first_map(setup, &roster);
     let files = past::plan(&placements, Window(history.from_window)..Window(history.until_window));
     past.write_gateways(&placements, &files)?;
-    past.write_aggregators()?;
+    past.write_aggregators(&roster, &owners)?;
     if setup.crew.is_first() {
         past.write_record(&files)?;
     }
@@ -63,9 +64,9 @@ pub fn write(setup: &Setup, history: History) -> Result<()> {
     Ok(())
 }
 
-/// Where a new cluster puts its feeders.
-fn placements(setup: &Setup) -> Vec<Placement> {
-    let (spec, fleet) = (&setup.cluster.spec, &setup.script.scenario.fleet);
+/// Where a new cluster puts its feeders and regions.
+fn first_map(setup: &Setup, roster: &Roster) -> ClusterMap {
+    let spec = &setup.cluster.spec;
     let mut map = ClusterMap {
         version: 1,
         nodes: spec.nodes.iter().map(|node| (node.id, node.info())).collect(),
@@ -74,8 +75,8 @@ fn placements(setup: &Setup) -> Vec<Placement> {
         roster_version: 1,
         settings: spec.fleet.settings(spec.droop),
     };
-    place_new_feeders(&mut map, &Roster::numbered(&fleet.sizes(), fleet.regions));
-    map.placements
+    place_new_feeders(&mut map, roster);
+    map
 }
 
 impl Past<'_> {

@@ -4,22 +4,30 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use nordlicht_aggregator::Layout;
 use nordlicht_aggregator::chunk::{Chunk, ChunkKey, Grade, Row};
-use nordlicht_aggregator::history::Shelf;
+use nordlicht_aggregator::history::HistoryStore;
 use nordlicht_aggregator::reply::Step;
-use nordlicht_core::Role;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::totals::Counter;
-use nordlicht_wire::Window;
+use nordlicht_core::{Owners, Role, Roster};
+use nordlicht_wire::{RegionId, Window};
 use rayon::prelude::*;
 
 use super::Past;
 
+/// For each region, the data folders of its owners on this host.
+type Folders = (Layout, Vec<Vec<PathBuf>>);
+
 impl Past<'_> {
-    pub(super) fn write_aggregators(&self) -> Result<()> {
-        let nodes = self.setup.parts[self.setup.me].nodes.iter().filter(|node| node.role == Role::Aggregator);
-        let folders: Vec<_> = nodes.map(|&node| self.setup.cluster.data_path(node)).collect();
-        if folders.is_empty() {
+    pub(super) fn write_aggregators(&self, roster: &Roster, owners: &[Owners]) -> Result<()> {
+        let here = |owners: &Owners| {
+            let nodes = owners.serving.iter().map(|owner| Role::Aggregator.node(*owner));
+            let nodes = nodes.filter(|node| self.setup.parts[self.setup.me].nodes.contains(node));
+            nodes.map(|node| self.setup.cluster.data_path(node)).collect()
+        };
+        let folders: Folders = (Layout::new(roster), owners.iter().map(here).collect());
+        if folders.1.iter().all(Vec::is_empty) {
             return Ok(());
         }
         let [first, last] = [self.history.from_window, self.history.until_window - 1]
@@ -30,7 +38,7 @@ impl Past<'_> {
     }
 
     /// Writes a chunk and the finer ones in it, unless it has no readings. Returns its rows.
-    fn write_chunk(&self, key: ChunkKey, folders: &[PathBuf]) -> Result<Vec<Arc<Row>>> {
+    fn write_chunk(&self, key: ChunkKey, folders: &Folders) -> Result<Vec<Arc<Row>>> {
         let mut chunk = Chunk::empty(key);
         let rows: Vec<Arc<Row>> = match key.step {
             _ if self.windows(key.windows()).next().is_none() => {
@@ -55,14 +63,19 @@ impl Past<'_> {
                 *place = (Grade::Final, row.clone());
             }
         }
-        // In memory first, since two fsyncs for each of so many files would take minutes.
-        let memory = MemoryDisk::new();
-        Shelf::new(Arc::new(memory.clone())).store(&chunk)?;
-        for (name, bytes) in memory.snapshot().0 {
-            let first = folders[0].join(&name);
-            std::fs::write(&first, &bytes).with_context(|| format!("cannot write {}", first.display()))?;
-            // A chunk is only ever replaced whole, so the aggregators of one host can share its first form.
-            folders[1..].iter().try_for_each(|folder| std::fs::hard_link(&first, folder.join(&name)))?;
+        for (region, paths) in (0..=RegionId::MAX).zip(&folders.1).filter(|(_, paths)| !paths.is_empty()) {
+            // In memory first, since two fsyncs for each of so many files would take minutes.
+            let memory = MemoryDisk::new();
+            HistoryStore::new(Arc::new(memory.clone()))
+                .region(region)
+                .store(&folders.0.part(&chunk, region))?;
+            for (name, bytes) in memory.snapshot().0 {
+                let first = paths[0].join(&name);
+                std::fs::write(&first, &bytes)
+                    .with_context(|| format!("cannot write {}", first.display()))?;
+                // A chunk is only ever replaced whole, so the aggregators of one host can share its first form.
+                paths[1..].iter().try_for_each(|folder| std::fs::hard_link(&first, folder.join(&name)))?;
+            }
         }
         Ok(rows)
     }

@@ -1,0 +1,378 @@
+//! One region's history: chunks on disk, their coarser sums, and repair from its other owners and the gateways.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use nordlicht_core::message::history::RegionReport;
+use nordlicht_core::message::history::{CATALOG_PAGE, ChunkSummary, FilesMessage, HistoryMessage};
+use nordlicht_core::time::Ageing;
+use nordlicht_core::{Message, Mono, NodeState, Outbox, Role, lock};
+use nordlicht_wire::Window;
+
+use super::files::{Entry, FileError, RegionFiles};
+use super::handover::Handover;
+use super::recount::Recount;
+use super::repair::{FILES_AT_ONCE, Repair};
+use super::{Assignment, Retention, format};
+use crate::chunk::{Chunk, ChunkKey, Series};
+use crate::reader::Reader;
+use crate::recent::KEPT_WINDOWS;
+use crate::reply::Step;
+
+/// Chunks held in memory while the disk refuses them. Beyond it the oldest is dropped, and repaired later.
+const MAX_UNSAVED: usize = 128;
+const HEADERS_PER_TICK: usize = 500;
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A chunk's commands leave the journal for its own file this long after its end, unless its totals take them along.
+const JOURNAL_WINDOWS: u64 = 15;
+
+pub struct RegionHistory {
+    pub(super) files: Arc<RegionFiles>,
+    /// With this region's share of the bytes.
+    pub(super) retention: Retention,
+    /// Chunks whose header has not been read yet.
+    unindexed: Vec<ChunkKey>,
+    pub(super) unsaved: BTreeMap<ChunkKey, Chunk>,
+    /// Parts of the command log that only the journal has.
+    pub(super) logs: BTreeMap<ChunkKey, Chunk>,
+    retry: Mono,
+    /// The last write failed.
+    failing: bool,
+    /// Coarser chunks that lack something that a finer one has.
+    pub(super) unsummed: BTreeSet<ChunkKey>,
+    /// For each series, retention has removed everything that ends by this window.
+    pub(super) removed_until: [Window; 4],
+    pub(super) ageing: Ageing,
+    pub(super) next_ageing: Mono,
+    pub(super) window: Window,
+    is_owned: bool,
+    /// It had nothing of the region when it took it.
+    is_new: bool,
+    repair: Repair,
+    /// The peers of which all that was fetched is on the disk.
+    fetched_from: Vec<u16>,
+    pub(super) recount: Recount,
+    pub(super) handover: Option<Handover>,
+    scrubbed: Option<ChunkKey>,
+}
+
+impl RegionHistory {
+    pub fn new(files: Arc<RegionFiles>) -> Self {
+        Self {
+            files,
+            retention: Retention::default(),
+            unindexed: Vec::new(),
+            unsaved: BTreeMap::new(),
+            logs: BTreeMap::new(),
+            retry: Mono(0),
+            failing: false,
+            unsummed: BTreeSet::new(),
+            removed_until: [Window(0); 4],
+            ageing: Ageing::default(),
+            next_ageing: Mono(0),
+            window: Window(0),
+            is_owned: false,
+            is_new: false,
+            repair: Repair::default(),
+            fetched_from: Vec::new(),
+            recount: Recount::default(),
+            handover: None,
+            scrubbed: None,
+        }
+    }
+
+    /// Learns which chunks the folder has.
+    pub fn find(&mut self, mut stored: Vec<ChunkKey>) {
+        stored.sort_unstable();
+        stored.iter().for_each(|key| self.files.enter(*key, Some(Entry::default())));
+        (self.unindexed, self.is_new) = (stored, false);
+    }
+
+    /// Merges a chunk into what is stored, at a later tick.
+    pub fn save(&mut self, chunk: Chunk) {
+        hold(&mut self.unsaved, chunk, &self.files);
+    }
+
+    pub fn save_log(&mut self, chunk: Chunk) {
+        hold(&mut self.logs, chunk, &self.files);
+    }
+
+    /// Call it before anything else with each new assignment.
+    pub fn follow(&mut self, assignment: &Assignment) {
+        let (is_owned, region) = (assignment.regions.contains_key(&self.files.region), self.files.region);
+        if std::mem::replace(&mut self.is_owned, is_owned) != is_owned {
+            (self.repair, self.fetched_from, self.recount, self.handover) = Default::default();
+            self.is_new = self.files.entries().is_empty();
+            self.files.whole.store(false, Relaxed);
+        }
+        self.window = assignment.window;
+        self.recount.follow(assignment.layout.feeders(region), assignment.copies.clone());
+    }
+
+    /// `None` if it has nothing to do with the region.
+    pub fn report(&self) -> Option<RegionReport> {
+        let is_empty = self.files.entries().is_empty() && self.unsaved.is_empty() && self.logs.is_empty();
+        let (ready, fetched_from) = (self.files.is_whole() && !self.failing, self.fetched_from.clone());
+        (self.is_owned || !is_empty).then_some(RegionReport { ready, fetched_from })
+    }
+
+    /// Returns the answer, if there is one.
+    pub fn on_message(&mut self, now: Mono, from: u16, message: FilesMessage) -> Option<FilesMessage> {
+        match message {
+            _ if !self.unindexed.is_empty() => {}
+            FilesMessage::Saved { id } => self.on_saved(from, id),
+            // One that is handing its files over could pass for having had none.
+            _ if !self.is_owned => {}
+            FilesMessage::List { after } => {
+                let start = after
+                    .as_deref()
+                    .and_then(ChunkKey::from_file_name)
+                    .map_or(Bound::Unbounded, Bound::Excluded);
+                let entries = self.files.entries();
+                let known = entries.range((start, Bound::Unbounded));
+                let known = known.filter_map(|(key, entry)| Some((key.file_name(), entry.summary?)));
+                return Some(FilesMessage::Catalog { after, chunks: known.take(CATALOG_PAGE).collect() });
+            }
+            FilesMessage::Catalog { after, chunks } => {
+                if self.repair.awaits(from, &after) {
+                    let better = chunks.iter().filter_map(|(name, theirs)| {
+                        ChunkKey::from_file_name(name).filter(|key| self.wants(*key, *theirs))
+                    });
+                    let last = chunks.last().filter(|_| chunks.len() >= CATALOG_PAGE);
+                    self.repair.on_catalog(better.collect(), last.map(|(name, _)| name.clone()));
+                }
+            }
+            FilesMessage::Fetch(asked) => {
+                let keys = asked.iter().take(FILES_AT_ONCE).filter_map(|name| ChunkKey::from_file_name(name));
+                let files = keys.filter_map(|key| Some(format::encode(&self.check(key)?).into())).collect();
+                return Some(FilesMessage::Fetched { asked, files });
+            }
+            FilesMessage::Fetched { asked, files } => {
+                for chunk in files.iter().filter_map(|bytes| format::decode(bytes).ok()) {
+                    self.files.counters.repaired.fetch_add(1, Relaxed);
+                    self.save(chunk);
+                }
+                self.repair.on_fetched(from, &asked);
+            }
+            FilesMessage::HandOver { id, files } => {
+                let mut chunks = files.iter().map(|bytes| format::decode(bytes));
+                let is_saved = chunks.all(|chunk| chunk.is_ok_and(|chunk| self.write(now, chunk).is_ok()));
+                return is_saved.then_some(FilesMessage::Saved { id });
+            }
+        }
+        None
+    }
+
+    /// Reads some headers or writes one chunk, and returns whether it did.
+    pub fn catch_up(&mut self, now: Mono) -> bool {
+        if !self.unindexed.is_empty() {
+            self.index();
+            return true;
+        }
+        let is_due =
+            |key: &&ChunkKey| !self.is_owned || key.windows().end.plus(JOURNAL_WINDOWS) <= self.window;
+        if self.unsaved.is_empty()
+            && let Some(&key) = self.logs.keys().find(is_due)
+        {
+            self.save(Chunk::empty(key));
+        }
+        now >= self.retry && self.write_one(now)
+    }
+
+    /// Does a bounded piece of work, and returns whether more is waiting. `id` is a number that has never been used.
+    pub fn tick(&mut self, now: Mono, id: u64, assignment: &Assignment, out: &mut Outbox) -> bool {
+        let (region, wrote) = (self.files.region, self.catch_up(now));
+        if !self.unindexed.is_empty() {
+            return true;
+        }
+        let owners = assignment.map.owners(region);
+        let mut send = |to: u16, message| {
+            out.send(Role::Aggregator.node(to), Message::History(HistoryMessage::Files(region, message)));
+        };
+        if !self.is_owned {
+            if !wrote && let Some((owners, message)) = self.hand_over(now, id, &owners.serving) {
+                owners.into_iter().for_each(|owner| send(owner, message.clone()));
+            }
+            return wrote;
+        }
+        let suspect = lock(&self.files.suspect).take();
+        if let Some(key) = suspect {
+            self.check(key);
+        }
+        let worked = self.retain(now) || wrote || now >= self.retry && self.sum_one();
+        // While the disk is full or slow, fetching more would only push older chunks out of memory.
+        if self.unsaved.len() < FILES_AT_ONCE && now >= self.retry {
+            let runs = |it| {
+                assignment
+                    .map
+                    .nodes
+                    .get(&Role::Aggregator.node(it))
+                    .is_some_and(|it| it.state != NodeState::Down)
+            };
+            let peers = owners.serving.iter().filter(|it| **it != assignment.me).map(|it| (*it, runs(*it)));
+            if let Some((peer, message)) = self.repair.tick(now, &Vec::from_iter(peers)) {
+                send(peer, message);
+            }
+        }
+        if !self.unsaved.is_empty() {
+            return worked;
+        }
+        self.fetched_from = self.repair.fetched_from.iter().copied().collect();
+        // Another aggregator's chunk costs less than the gateways' logs.
+        let recounts = self.repair.is_done() && self.recount(now, out);
+        // With nobody to fetch from, all that a new owner can have comes from the gateways, however long that takes.
+        let is_awaited = self.recount.is_awaited(now)
+            || self.is_new && self.fetched_from.is_empty() && self.recount.is_counting();
+        if self.repair.is_done() && self.unsaved.is_empty() && !is_awaited {
+            self.files.whole.store(true, Relaxed);
+        }
+        worked || recounts
+    }
+
+    /// Returns whether more work is waiting.
+    fn recount(&mut self, now: Mono, out: &mut Outbox) -> bool {
+        let stored = |key| self.files.entries().get(&key).and_then(|entry| entry.summary);
+        let kept = (self.removed_until[Step::Window as usize], self.window);
+        let Some(chunk) = self.recount.tick(now, kept, stored, out) else {
+            return self.recount.is_busy(now);
+        };
+        match chunk.summary() == ChunkSummary::default() {
+            true => _ = self.files.store(&chunk),
+            false => self.save(chunk),
+        }
+        true
+    }
+
+    /// Writes all that it can before an orderly stop.
+    pub fn finish(&mut self, now: Mono) {
+        for key in Vec::from_iter(self.logs.keys().copied()) {
+            self.save(Chunk::empty(key));
+        }
+        while self.write_one(now) {}
+    }
+
+    fn index(&mut self) {
+        for _ in 0..HEADERS_PER_TICK {
+            let Some(key) = self.unindexed.pop() else { break };
+            if let Err(error) = self.files.index(key) {
+                self.on_error(&error);
+            }
+            // Coarser chunks sort later, so they are indexed first.
+            self.unsummed.extend(key.parent().filter(|parent| !self.files.entries().contains_key(parent)));
+        }
+    }
+
+    fn wants(&self, key: ChunkKey, theirs: ChunkSummary) -> bool {
+        let ours = self.files.entries().get(&key).and_then(|entry| entry.summary).unwrap_or_default();
+        let end = key.windows().end;
+        if end <= self.removed_until[key.series().index()] {
+            false
+        } else if !self.is_closed(key) && end.plus(nordlicht_wire::HORIZON_WINDOWS) > self.window {
+            // The gateways still publish these windows, but a controller that has restarted repeats no command.
+            theirs.commands > ours.commands
+        } else {
+            if ours.grades == 0 && theirs.grades > 0 {
+                self.files.whole.store(false, Relaxed);
+            }
+            theirs.readings > ours.readings || theirs.commands > ours.commands || theirs.grades > ours.grades
+        }
+    }
+
+    /// The chunk's windows have all left memory.
+    fn is_closed(&self, key: ChunkKey) -> bool {
+        key.windows().end.plus(KEPT_WINDOWS) < self.window
+    }
+
+    /// The stored chunk, if it is sound.
+    pub(super) fn check(&mut self, key: ChunkKey) -> Option<Chunk> {
+        self.files.load(key).inspect_err(|error| _ = self.on_error(error)).ok()?
+    }
+
+    /// Returns whether the chunk was given up, to be made again from finer ones and other aggregators.
+    fn on_error(&mut self, error: &FileError) -> bool {
+        let Some(key) = error.lost() else {
+            tracing::warn!("history of region {}: {error}", self.files.region);
+            return false;
+        };
+        tracing::error!("history of region {}: {error}; asking its other owner for it", self.files.region);
+        self.files.whole.store(false, Relaxed);
+        self.files.counters.damaged.fetch_add(1, Relaxed);
+        self.files.remove(key);
+        self.unsummed
+            .extend(Some(key).filter(|key| key.step != Step::Window && key.series() != Series::Commands));
+        self.repair.start_over();
+        self.fetched_from.clear();
+        self.recount.start_over();
+        true
+    }
+
+    fn write_one(&mut self, now: Mono) -> bool {
+        let Some((_, chunk)) = self.unsaved.pop_last() else { return false };
+        self.write(now, chunk).map_err(|chunk| self.save(chunk)).is_ok()
+    }
+
+    /// Gives the chunk back if the disk refuses it.
+    pub(super) fn write(&mut self, now: Mono, mut chunk: Chunk) -> Result<(), Chunk> {
+        let key = chunk.key;
+        self.handover = None;
+        self.logs.get(&key).inspect(|log| chunk.merge(log));
+        let stored =
+            self.files.load(key).or_else(|error| if self.on_error(&error) { Ok(None) } else { Err(error) });
+        let written = stored.and_then(|stored| {
+            stored.iter().for_each(|stored| chunk.merge(stored));
+            // A stored chunk that says nothing means that the gateways have counted no reading of its time.
+            if stored.as_ref() == Some(&chunk) || chunk.summary() == ChunkSummary::default() {
+                Ok(())
+            } else {
+                self.files.store(&chunk)
+            }
+        });
+        self.failing = written.is_err();
+        if let Err(error) = &written {
+            tracing::warn!("can't write history: {error}");
+            self.files.counters.write_failures.fetch_add(1, Relaxed);
+            self.retry = now + RETRY_AFTER;
+            return Err(chunk);
+        }
+        self.logs.remove(&key);
+        self.unsummed.extend(key.parent());
+        Ok(())
+    }
+
+    fn sum_one(&mut self) -> bool {
+        let Some(key) = self.unsummed.iter().copied().find(|key| self.is_closed(*key)) else { return false };
+        self.unsummed.remove(&key);
+        match Reader::of_files(&self.files).sum_chunk(key) {
+            Ok(chunk) if chunk.summary() != ChunkSummary::default() => self.save(chunk),
+            Ok(_) => {}
+            Err(error) => {
+                if self.on_error(&error) {
+                    self.unsummed.insert(key);
+                }
+            }
+        }
+        true
+    }
+
+    /// Goes from the newest chunk to the oldest, since a power cut harms the newest.
+    pub fn scrub(&mut self) {
+        let entries = self.files.entries();
+        let older = self.scrubbed.and_then(|last| entries.range(..last).next_back());
+        self.scrubbed = older.or(entries.last_key_value()).map(|(key, _)| *key);
+        drop(entries);
+        if let Some(key) = self.scrubbed {
+            self.check(key);
+        }
+    }
+}
+
+fn hold(unsaved: &mut BTreeMap<ChunkKey, Chunk>, chunk: Chunk, files: &RegionFiles) {
+    unsaved.entry(chunk.key).and_modify(|held| held.merge(&chunk)).or_insert(chunk);
+    if unsaved.len() > MAX_UNSAVED {
+        unsaved.pop_first();
+        files.counters.dropped.fetch_add(1, Relaxed);
+    }
+}

@@ -1,0 +1,139 @@
+//! Queries between aggregators: sending them, and answering for the regions that this one owns.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use nordlicht_core::message::history::HistoryMessage;
+use nordlicht_core::{Message, NodeId, Role, lock};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::timeout;
+
+use super::{Api, aside};
+use crate::query::{Part, Query, Subscriptions, Wanted};
+use crate::{Unknown, View};
+
+/// Beyond these a query is dropped, and its sender turns to the other owner.
+const MAX_QUERIES: usize = 1024;
+const MAX_HISTORY_QUERIES: usize = 128;
+/// For a window to settle here that has settled with the asker.
+const VIEW_PATIENCE: Duration = Duration::from_secs(1);
+/// An answer about more feeders is made on the low-priority threads.
+const FEW: usize = 100;
+
+/// In the order of the query's regions.
+pub type Parts = Vec<Result<Part, String>>;
+type Asked = (NodeId, u64, Bytes);
+
+pub struct Peers {
+    /// Connections bound it.
+    waiting: Mutex<HashMap<u64, oneshot::Sender<Bytes>>>,
+    asked: mpsc::Sender<Asked>,
+    inbox: tokio::sync::Mutex<mpsc::Receiver<Asked>>,
+    subscriptions: Subscriptions,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        let (asked, inbox) = mpsc::channel(MAX_QUERIES);
+        Self {
+            waiting: Mutex::default(),
+            asked,
+            inbox: inbox.into(),
+            subscriptions: Subscriptions::default(),
+        }
+    }
+}
+
+impl Peers {
+    /// Takes a query or an answer, and returns any other message.
+    pub fn take(&self, from: NodeId, message: HistoryMessage) -> Option<HistoryMessage> {
+        match (from.role, message) {
+            (Role::Aggregator, HistoryMessage::Ask { id, query }) => {
+                _ = self.asked.try_send((from, id, query))
+            }
+            (Role::Aggregator, HistoryMessage::Answer { id, parts }) => {
+                _ = lock(&self.waiting).remove(&id)?.send(parts)
+            }
+            (_, message) => return Some(message),
+        }
+        None
+    }
+}
+
+struct Waiting<'a>(&'a Peers, u64);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.waiting).remove(&self.1);
+    }
+}
+
+/// Asks an owner, which may be this aggregator. It waits for as long as it is left to.
+pub async fn ask(api: &Arc<Api>, me: NodeId, owner: u16, query: Query) -> Parts {
+    if owner == me.index {
+        return answer(api.clone(), query, |parts| parts).await;
+    }
+    let (id, (sender, reply), is_large) = (rand::random(), oneshot::channel(), is_large(&query));
+    let _waiting = Waiting(&api.peers, id);
+    lock(&api.peers.waiting).insert(id, sender);
+    let query = postcard::to_stdvec(&query).expect("queries encode").into();
+    api.node.send(Role::Aggregator.node(owner), &Message::History(HistoryMessage::Ask { id, query }));
+    let bytes = reply.await.unwrap_or_default();
+    let decode = move || postcard::from_bytes(&bytes).unwrap_or_default();
+    if is_large { aside(decode).await } else { decode() }
+}
+
+/// Answers the other aggregators until the process ends.
+pub async fn serve(api: Arc<Api>) {
+    static ROOM: [Semaphore; 2] =
+        [Semaphore::const_new(MAX_QUERIES), Semaphore::const_new(MAX_HISTORY_QUERIES)];
+    let (mut inbox, mut chores) =
+        (api.peers.inbox.lock().await, tokio::time::interval(Duration::from_secs(1)));
+    loop {
+        let (from, id, query) = tokio::select! {
+            Some(asked) = inbox.recv() => asked,
+            _ = chores.tick() => {
+                api.view().iter().for_each(|view| api.peers.subscriptions.expire(view.current));
+                continue;
+            }
+        };
+        let Ok(query) = postcard::from_bytes::<Query>(&query) else { continue };
+        let Ok(place) = ROOM[usize::from(query.question.reads_history())].try_acquire() else { continue };
+        let node = api.node.clone();
+        tokio::spawn(answer(api.clone(), query, move |parts| {
+            let parts = postcard::to_stdvec(&parts).expect("answers encode").into();
+            node.send(from, &Message::History(HistoryMessage::Answer { id, parts }));
+            drop(place);
+        }));
+    }
+}
+
+fn is_large(query: &Query) -> bool {
+    query.question.reads_history() || query.regions.iter().map(|it| it.ids.len()).sum::<usize>() > FEW
+}
+
+async fn answer<T: Send + 'static>(
+    api: Arc<Api>,
+    query: Query,
+    then: impl FnOnce(Parts) -> T + Send + 'static,
+) -> T {
+    let (mut views, is_large) = (api.views.clone(), is_large(&query));
+    let is_due = |view: &View| {
+        query
+            .regions
+            .iter()
+            .all(|it| view.served(it.region).is_none_or(|view| query.question.is_due(view, it)))
+    };
+    _ = timeout(VIEW_PATIENCE, views.wait_for(|view| view.as_deref().is_some_and(is_due))).await;
+    let view = views.borrow().clone();
+    let make = move || {
+        let one = |wanted: &Wanted| {
+            let region = view.as_ref().and_then(|view| view.served(wanted.region)).ok_or(Unknown::Behind)?;
+            query.question.answer(region, (query.scope, wanted), &api.store, &api.peers.subscriptions)
+        };
+        then(query.regions.iter().map(|wanted| one(wanted).map_err(|it| it.to_string())).collect())
+    };
+    if is_large { aside(make).await } else { make() }
+}

@@ -1,0 +1,135 @@
+//! The current window of any regions or feeders, once or as a live stream.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_wire::{RegionId, Window};
+use tokio::time::timeout;
+
+use super::owners::{self, Answer};
+use super::{Api, Failure, params};
+use crate::View;
+use crate::client::Scope;
+use crate::query::{Question, sort};
+use crate::region_view::LIVE_WINDOWS;
+use crate::reply::{Aggregate, LiveEvent, Region};
+use crate::response::Response;
+
+/// For a window of which nothing has been given yet.
+const NEXT_WINDOW_PATIENCE: Duration = Duration::from_secs(2);
+/// A live stream that is more windows behind, and not catching up, skips to the present.
+const MOST_BEHIND: u64 = 10;
+
+pub struct Present {
+    /// In the order of ids. Those of a region without an owner in reach are empty and stale.
+    pub windows: Vec<Aggregate>,
+    pub responses: BTreeMap<RegionId, Response>,
+    /// Set if no region had an owner in reach.
+    failure: Option<Failure>,
+}
+
+impl Present {
+    pub async fn of(api: &Arc<Api>, view: &Arc<View>, scope: Scope, ids: &[u16]) -> Result<Self, Failure> {
+        let mut view = view.clone();
+        loop {
+            let (selection, window) = (params::select(&view, scope, ids)?, view.current);
+            let answers =
+                owners::ask(api, &view, &selection, Question::Window(window), &BTreeMap::new()).await;
+            let doubted_until = answers.values().filter_map(|answer| answer.doubted_until).max();
+            let (mut windows, mut responses, mut failure, mut any) =
+                (Vec::new(), BTreeMap::new(), None, false);
+            for (region, Answer { part, .. }) in answers {
+                match part {
+                    Ok(part) => {
+                        windows.extend(part.windows.windows);
+                        responses.extend(part.response.map(|response| (region, response)));
+                        any = true;
+                    }
+                    Err(own) if view.served(region).is_some() => return Err(own),
+                    Err(cause) => {
+                        windows.extend(
+                            selection.regions[&region].iter().map(|id| view.unknown(scope, *id, window)),
+                        );
+                        failure = Some(cause);
+                    }
+                }
+            }
+            if doubted_until < Some(window) {
+                sort(&mut windows);
+                return Ok(Self { windows, responses, failure: failure.filter(|_| !any) });
+            }
+            let mut views = api.views.clone();
+            let next = views.wait_for(|view| view.as_ref().map(|view| view.current) > doubted_until);
+            let next = timeout(NEXT_WINDOW_PATIENCE, next).await.ok().and_then(|view| view.ok()?.clone());
+            view =
+                next.ok_or_else(|| Failure::unavailable("this aggregator's current window stands still"))?;
+        }
+    }
+
+    /// An error if it would be of nothing but regions without an owner in reach.
+    pub fn known(mut self) -> Result<Self, Failure> {
+        self.failure.take().map_or(Ok(self), Err)
+    }
+
+    pub fn regions(mut self, view: &View) -> Vec<Region> {
+        self.windows
+            .into_iter()
+            .map(|window| view.region(window, self.responses.remove(&window.id)))
+            .collect()
+    }
+}
+
+/// One client's live stream.
+pub struct Stream {
+    id: u64,
+    scope: Scope,
+    ids: Vec<u16>,
+    /// The first window that it has carried since it began or skipped, and the last.
+    carried: Option<(Window, Window)>,
+    told_at: BTreeMap<RegionId, ClusterTime>,
+    behind: u64,
+}
+
+impl Stream {
+    pub fn new(scope: Scope, ids: Vec<u16>) -> Self {
+        Self { id: rand::random(), scope, ids, carried: None, told_at: BTreeMap::new(), behind: 0 }
+    }
+
+    /// The newest view, once that has a window which the stream has not carried.
+    pub async fn next_view(&self, api: &Api) -> Option<Arc<View>> {
+        let (mut views, told) = (api.views.clone(), self.carried.map(|(_, last)| last));
+        views.wait_for(|view| view.as_ref().map(|view| view.current) > told).await.ok()?.clone()
+    }
+
+    pub async fn event(&mut self, api: &Arc<Api>, view: &View) -> Option<LiveEvent> {
+        let (selection, last) = (view.select(self.scope, &self.ids).ok()?, view.current);
+        let was_behind =
+            std::mem::replace(&mut self.behind, self.carried.map_or(0, |(_, told)| last.0 - told.0));
+        if was_behind > MOST_BEHIND && self.behind >= was_behind {
+            (self.carried, self.told_at) = Default::default();
+        }
+        let (first, told) = self.carried.unwrap_or((last, last.minus(1)));
+        let question = Question::News { stream: self.id, first, told, last };
+        let answers = owners::ask(api, view, &selection, question, &std::mem::take(&mut self.told_at)).await;
+        let (mut windows, oldest) = (Vec::new(), last.minus(LIVE_WINDOWS));
+        for (region, Answer { part, doubted_until }) in answers {
+            let is_safe = |window: Window| doubted_until < Some(window);
+            if let Ok(part) = part {
+                // What is held back is asked for again with the next event.
+                self.told_at.extend(is_safe(oldest.max(first)).then_some((region, part.time)));
+                windows.extend(part.windows.windows.into_iter().filter(|it| is_safe(it.window())));
+            } else {
+                for window in (told.plus(1).max(oldest).0..=last.0).map(Window).filter(|it| is_safe(*it)) {
+                    windows.extend(
+                        selection.regions[&region].iter().map(|id| view.unknown(self.scope, *id, window)),
+                    );
+                }
+            }
+        }
+        self.carried = Some((first, last));
+        sort(&mut windows);
+        Some(LiveEvent { window_end: last.end_ms(), windows })
+    }
+}

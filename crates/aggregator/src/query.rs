@@ -1,0 +1,179 @@
+//! Queries about regions: what an owner is asked, what it answers, and how the answers for several regions are joined.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use nordlicht_core::{ClusterTime, lock};
+use nordlicht_wire::{RegionId, WINDOW_MS, Window};
+use serde::{Deserialize, Serialize};
+
+use crate::client::Scope;
+use crate::history::HistoryStore;
+use crate::reader::{Reader, Unknown};
+use crate::region_view::{Group, LIVE_WINDOWS, RegionView};
+use crate::reply::{Aggregate, CommandPage, Step, WindowPage};
+use crate::response::Response;
+
+/// Over all streams and regions. One that finds no room is told the last 10 s again with each event.
+const MAX_SUBSCRIPTIONS: usize = 65_536;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// One window that has settled.
+    Window(Window),
+    /// What a live stream, which began with `first` and has been told of the windows up to `told`, lacks up to `last`.
+    News {
+        stream: u64,
+        first: Window,
+        told: Window,
+        last: Window,
+    },
+    /// `now` is the asker's, so that the pages of all regions end alike.
+    Windows {
+        step: Step,
+        range: Range<Window>,
+        now: Window,
+        rows: usize,
+    },
+    Commands {
+        range: Range<u64>,
+        now: Window,
+        limit: usize,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query {
+    pub scope: Scope,
+    pub question: Question,
+    pub regions: Vec<Wanted>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wanted {
+    pub region: RegionId,
+    pub ids: Vec<u16>,
+    /// An older view must not answer.
+    pub not_before: ClusterTime,
+    /// The `time` of the last part that a live stream has passed on whole.
+    pub told_at: Option<ClusterTime>,
+}
+
+/// One region's share of an answer.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Part {
+    /// That of the view.
+    pub time: ClusterTime,
+    /// The other owner can't know more.
+    pub is_best: bool,
+    pub windows: WindowPage,
+    pub commands: CommandPage,
+    pub response: Option<Response>,
+}
+
+/// The view from which each live stream was last told of each region, and up to which window.
+#[derive(Default)]
+pub struct Subscriptions(Mutex<HashMap<(u64, RegionId), Subscription>>);
+
+struct Subscription(Arc<RegionView>, Vec<Group>, Window);
+
+impl Subscriptions {
+    /// Forgets those that would skip to the present anyway.
+    pub fn expire(&self, current: Window) {
+        lock(&self.0).retain(|_, Subscription(.., told)| told.plus(LIVE_WINDOWS) >= current);
+    }
+}
+
+impl Question {
+    pub fn reads_history(&self) -> bool {
+        matches!(self, Self::Windows { .. } | Self::Commands { .. })
+    }
+
+    /// Whether this view is new enough to answer.
+    pub fn is_due(&self, view: &RegionView, wanted: &Wanted) -> bool {
+        let has_settled = match *self {
+            Self::Window(last) | Self::News { last, .. } => last <= view.current,
+            _ => true,
+        };
+        has_settled && view.time >= wanted.not_before
+    }
+
+    pub fn answer(
+        &self,
+        view: &Arc<RegionView>,
+        (scope, wanted): (Scope, &Wanted),
+        store: &HistoryStore,
+        subscriptions: &Subscriptions,
+    ) -> Result<Part, Unknown> {
+        let groups = view.groups(scope, &wanted.ids);
+        if !self.is_due(view, wanted) || groups.len() != wanted.ids.len() {
+            return Err(Unknown::Behind);
+        }
+        let mut part = Part { time: view.time, is_best: view.is_in_touch(), ..Part::default() };
+        match self.clone() {
+            Self::Window(window) => {
+                part.windows.windows = view.window(&groups, window)?;
+                part.response = (scope == Scope::Regions).then(|| view.response(window));
+            }
+            Self::News { stream, first, told, last } => {
+                view.found(last, &mut None).ok_or(Unknown::Refilling)?;
+                let before = lock(&subscriptions.0).remove(&(stream, view.id));
+                let before = before.as_ref().map(|it| (&*it.0, &it.1[..], it.2));
+                let before =
+                    before.filter(|(old, _, until)| (Some(old.time), *until) == (wanted.told_at, told));
+                let from = last.minus(LIVE_WINDOWS).max(if before.is_some() { Window(0) } else { first });
+                part.windows.windows = view.news(&groups, from..last.plus(1), before);
+                let mut all = lock(&subscriptions.0);
+                if all.len() < MAX_SUBSCRIPTIONS {
+                    all.insert((stream, view.id), Subscription(view.clone(), groups, last));
+                }
+            }
+            Self::Windows { step, range, now, rows } => {
+                part.windows =
+                    Reader::new(&store.region(view.id), view).windows(&groups, step, (range, now), rows)?;
+            }
+            Self::Commands { range, now, limit } => {
+                part.commands = Reader::new(&store.region(view.id), view).commands((range, now), limit)?;
+                part.is_best = !part.commands.stale;
+            }
+        }
+        Ok(part)
+    }
+}
+
+/// In the order of time, then of id.
+pub fn sort(windows: &mut [Aggregate]) {
+    windows.sort_by_cached_key(|window| (window.window_start / WINDOW_MS, window.id));
+}
+
+/// The page ends where the first of its parts does.
+pub fn join_windows(pages: Vec<WindowPage>) -> WindowPage {
+    let next = pages.iter().filter_map(|page| page.next).min();
+    let all = pages.into_iter().flat_map(|page| page.windows);
+    let mut windows = Vec::from_iter(all.filter(|window| next.is_none_or(|next| window.window_start < next)));
+    sort(&mut windows);
+    WindowPage { windows, next }
+}
+
+/// Likewise. A gap in any region is a gap of the page.
+pub fn join_commands(pages: Vec<CommandPage>) -> CommandPage {
+    let next = pages.iter().filter_map(|page| page.next).min();
+    let (mut joined, end) = (CommandPage { next, ..CommandPage::default() }, next.unwrap_or(u64::MAX));
+    for page in pages {
+        let gaps =
+            page.gaps.into_iter().filter(|[start, _]| *start < end).map(|gap| gap.map(|ms| ms.min(end)));
+        joined.repairing |= page.repairing && gaps.clone().next().is_some();
+        joined.gaps.extend(gaps);
+        joined.commands.extend(page.commands.into_iter().filter(|command| command.time < end));
+    }
+    joined.commands.sort_by_key(|command| (command.time, command.region));
+    joined.gaps.sort_unstable();
+    joined.gaps.dedup_by(|[start, end], [_, reached]| {
+        let touches = *start <= *reached;
+        *reached = if touches { *end.max(reached) } else { *reached };
+        touches
+    });
+    joined.stale = !joined.gaps.is_empty();
+    joined
+}

@@ -1,0 +1,152 @@
+//! What an aggregator keeps in memory of a region that it owns. Taking a region is like starting, for that region alone.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_core::message::control::Issued;
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
+
+use crate::balancer::Balancer;
+use crate::chunk::{Chunk, Logged};
+use crate::copies::Copies;
+use crate::feed::LAST_PIECE_MS;
+use crate::feeds::Feeds;
+use crate::recall::Recall;
+use crate::recent::Recent;
+use crate::region_view::{RegionView, is_partial};
+use crate::touch::Touch;
+
+/// A window becomes the current one this long after its end, however little has arrived.
+pub const SETTLE_MS: u64 = 700;
+/// How far a gateway's or controller's cluster time may be ahead of this node's.
+const AHEAD_WINDOWS: u64 = 25;
+
+/// The newest window that ended this long ago.
+pub fn ended_before(time: ClusterTime, ago_ms: u64) -> Window {
+    Window::of_ms(time.ms().saturating_sub(ago_ms + WINDOW_MS))
+}
+
+pub struct OwnedRegion {
+    id: RegionId,
+    pub feeds: Feeds,
+    pub recent: Recent,
+    pub recall: Recall,
+    pub balancer: Balancer,
+    /// The first window that this aggregator can't have published before it took the region.
+    started: Window,
+    /// From here on, memory holds all that it can have published.
+    known_from: Window,
+    pub current: Window,
+    /// The command with the highest fence, and when it came.
+    newest: Option<(Mono, Logged)>,
+}
+
+impl OwnedRegion {
+    pub fn new(
+        id: RegionId,
+        boot: u64,
+        feeders: Arc<[FeederId]>,
+        map: Arc<ClusterMap>,
+        window: Window,
+    ) -> Self {
+        let (recent, recall, balancer, current, newest) = Default::default();
+        let feeds = Feeds::new(boot, feeders, map, window);
+        Self { id, feeds, recent, recall, balancer, started: window, known_from: window, current, newest }
+    }
+
+    pub fn make_room(&mut self, window: Window) {
+        self.recent.reach(window, window.plus(AHEAD_WINDOWS));
+    }
+
+    /// Returns false if the command's window is not in memory.
+    pub fn on_issued(&mut self, now: Mono, from: NodeId, issued: &Issued) -> bool {
+        let command = Logged::new(from, issued);
+        if self.newest.as_ref().is_none_or(|(_, newest)| command.fence > newest.fence) {
+            self.newest = Some((now, command.clone()));
+        }
+        self.recent.log(command)
+    }
+
+    pub fn on_recalled(&mut self, from: NodeId, windows: Range<Window>, issued: &[Issued]) {
+        issued.iter().for_each(|issued| _ = self.recent.log(Logged::new(from, issued)));
+        self.recent.mark_logged(self.recall.on_recalled(from, windows));
+    }
+
+    /// Moves the current window on, and the first that is known back.
+    pub fn advance(&mut self, now: Mono, time: ClusterTime, roster: &Roster) {
+        if self.known_from > self.started.minus(HORIZON_WINDOWS) {
+            let restored_from = self.feeds.restored_from().max(self.started.minus(HORIZON_WINDOWS));
+            self.known_from = self.known_from.min(restored_from);
+        }
+        // A gateway that has not spoken since a window's last piece was due holds that window back, until
+        // it speaks or counts as silent. Otherwise a lost piece would pass for silent devices.
+        if self.current < ended_before(time, SETTLE_MS) {
+            let settle_ms = SETTLE_MS.max(LAST_PIECE_MS + self.feeds.pause(now).as_millis() as u64);
+            self.current = self.current.max(ended_before(time, settle_ms));
+        }
+        while self.balancer.has_passed(self.current.plus(1)) && self.is_in(self.current.plus(1), roster) {
+            self.current = self.current.plus(1);
+        }
+    }
+
+    /// The chunks that history should have now.
+    pub fn pass_on(&mut self, now: Mono, window: Window) -> Vec<Chunk> {
+        self.feeds.forget(window);
+        let mut due = Vec::new();
+        self.recent.pass_on(now, window, self.touch(now, window), &mut due);
+        due
+    }
+
+    /// Every chunk that history doesn't have yet.
+    pub fn close(mut self, now: Mono, window: Window) -> Vec<Chunk> {
+        let mut due = self.recent.changed(window, self.touch(now, window));
+        due.extend(self.recent.take_logs());
+        due
+    }
+
+    /// No feeder's touch reaches beyond `limit`.
+    pub fn view(
+        &self,
+        (now, time): (Mono, ClusterTime),
+        limit: Touch,
+        roster: Arc<Roster>,
+        copies: Arc<Copies>,
+    ) -> RegionView {
+        RegionView {
+            id: self.id,
+            time,
+            current: self.current,
+            feeders: self.feeds.feeders().clone(),
+            map: self.feeds.map().clone(),
+            roster,
+            copies,
+            chunks: self.recent.snapshot(),
+            touches: self.feeds.touches(now, time.window(), limit),
+            started: self.started,
+            known_from: self.known_from,
+            newest: self.newest.as_ref().map(|(at, command)| (now.since(*at), command.clone())),
+        }
+    }
+
+    /// What history may be told of all feeders together.
+    fn touch(&self, now: Mono, window: Window) -> Touch {
+        let known = Touch { from: self.known_from, ..Touch::ALL };
+        self.feeds.touches(now, window, known).of_all(self.feeds.feeders(), self.feeds.map()).and(known)
+    }
+
+    /// Whether a window has settled early: no feeder is partial, and 99% of the region is counted.
+    fn is_in(&self, window: Window, roster: &Roster) -> bool {
+        let Some(row) = self.recent.row(window) else { return false };
+        let (mut all_devices, mut all_enrolled) = (0, 0);
+        for (place, &feeder) in self.feeds.feeders().iter().enumerate() {
+            let devices = row.cells.get(place).map_or(0, |cell| cell.devices.into());
+            let enrolled = roster.feeders()[usize::from(feeder)].enrolled(window).into();
+            if enrolled > 0 && is_partial(devices, enrolled) {
+                return false;
+            }
+            (all_devices, all_enrolled) = (all_devices + devices, all_enrolled + enrolled);
+        }
+        all_devices * 100 >= all_enrolled * 99
+    }
+}

@@ -1,0 +1,241 @@
+//! A snapshot of one region, and the one place where totals become an [`Aggregate`].
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::frequency::Spread;
+use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
+
+use crate::balance::Balance;
+use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
+use crate::client::Scope;
+use crate::copies::Copies;
+use crate::packed::HeldChunk;
+use crate::reader::Unknown;
+use crate::recent::grade;
+use crate::reply::{Aggregate, Step};
+use crate::touch::{Touch, Touches};
+
+/// A live stream repeats the revisions of this many windows: 10 seconds.
+pub const LIVE_WINDOWS: u64 = 50;
+
+pub fn is_partial(devices: u64, enrolled: u64) -> bool {
+    enrolled == 0 || devices * 10 < enrolled * 9
+}
+
+pub struct RegionView {
+    pub id: RegionId,
+    pub time: ClusterTime,
+    /// The newest window that has settled.
+    pub current: Window,
+    pub(crate) feeders: Arc<[FeederId]>,
+    pub(crate) map: Arc<ClusterMap>,
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) copies: Arc<Copies>,
+    pub(crate) chunks: BTreeMap<u64, HeldChunk>,
+    pub(crate) touches: Touches,
+    pub(crate) started: Window,
+    pub(crate) known_from: Window,
+    /// The command with the highest fence, and how long ago it came.
+    pub(crate) newest: Option<(Duration, Logged)>,
+}
+
+/// The feeders that make up one aggregate of each window: one, or all.
+pub struct Group {
+    id: u16,
+    scope: Scope,
+    places: Range<usize>,
+    touch: Touch,
+}
+
+/// One row, from memory, from disk, or added up from both.
+#[derive(Clone)]
+pub(crate) struct Found {
+    pub row: Arc<Row>,
+    /// The grade of the part from disk.
+    pub stored: Grade,
+    /// The first and last window of the part from memory, whose grade differs from feeder to feeder.
+    pub live: Option<(Window, Window)>,
+}
+
+impl RegionView {
+    /// The region as a whole, or those of `ids` that are its feeders.
+    pub fn groups(&self, scope: Scope, ids: &[u16]) -> Vec<Group> {
+        let recent = self.memory_from()..self.started;
+        let touch_of = |&feeder: &FeederId| {
+            let is_doubted = self.copies.may_have_forgotten(feeder, &recent, self.started);
+            let from = if is_doubted { self.started } else { Window(0) };
+            self.touches.of(feeder, &self.map).and(Touch { from, ..Touch::ALL })
+        };
+        let group = |id, places: Range<usize>| {
+            let touch = self.feeders[places.clone()].iter().map(touch_of).fold(Touch::ALL, Touch::and);
+            Group { id, scope, places, touch }
+        };
+        let one = |id: &u16| self.feeders.binary_search(id).ok().map(|place| group(*id, place..place + 1));
+        match scope {
+            Scope::Regions => vec![group(self.id, 0..self.feeders.len())],
+            Scope::Feeders => ids.iter().filter_map(one).collect(),
+        }
+    }
+
+    /// Whether it has been sent all that the running gateways have published, so that no other owner can know more.
+    pub fn is_in_touch(&self) -> bool {
+        let mut heard = self.feeders.iter().filter(|feeder| !self.touches.stranded.contains(feeder));
+        heard.all(|feeder| {
+            let touch = self.touches.of(*feeder, &self.map);
+            touch.is_unbroken() && touch.from <= self.time.window().minus(HORIZON_WINDOWS)
+        })
+    }
+
+    /// The windows from before it took the region that the gateways have yet to publish again.
+    pub(crate) fn refilling(&self) -> Range<Window> {
+        self.time.window().max(self.started).minus(HORIZON_WINDOWS)..self.known_from
+    }
+
+    /// Whatever memory holds of a window, known to be whole or not. It has cells only while live views need them.
+    pub(crate) fn held(&self, window: Window) -> Option<&Arc<Row>> {
+        let key = ChunkKey::containing(Step::Window, window);
+        Some(&self.chunks.get(&key.number)?.chunk.rows[key.row_of(window)].1)
+    }
+
+    /// Whether memory has every command of a window.
+    pub(crate) fn is_logged(&self, window: Window) -> bool {
+        let chunk = self.chunks.get(&ChunkKey::containing(Step::Window, window).number);
+        chunk.is_some_and(|held| held.chunk.is_logged(window))
+    }
+
+    /// `unpacked` keeps the chunk that was needed last.
+    pub(crate) fn found(&self, window: Window, unpacked: &mut Option<Arc<Chunk>>) -> Option<Found> {
+        let key = ChunkKey::containing(Step::Window, window);
+        let held = self.chunks.get(&key.number).filter(|_| window >= self.known_from)?;
+        unpacked.take_if(|chunk| chunk.key != key);
+        let row = unpacked.get_or_insert_with(|| held.unpacked()).rows[key.row_of(window)].1.clone();
+        Some(Found { row, stored: Grade::Final, live: Some((window, window)) })
+    }
+
+    /// The first window that is answered from memory.
+    pub(crate) fn memory_from(&self) -> Window {
+        let first = self.chunks.values().next().map_or(Window::NEVER, |held| held.chunk.key.windows().start);
+        first.max(self.known_from)
+    }
+
+    /// The aggregates of one window in memory.
+    pub fn window(&self, groups: &[Group], window: Window) -> Result<Vec<Aggregate>, Unknown> {
+        let found = self.found(window, &mut None).ok_or(Unknown::Refilling)?;
+        Ok(self.aggregates(groups, window..window.plus(1), &found).collect())
+    }
+
+    /// What a subscriber doesn't know of `windows`, if an earlier view has told it of those up to some window.
+    pub fn news(
+        &self,
+        groups: &[Group],
+        windows: Range<Window>,
+        before: Option<(&Self, &[Group], Window)>,
+    ) -> Vec<Aggregate> {
+        let same_touch = before.is_some_and(|(old, ..)| old.touches == self.touches);
+        let mut news = Vec::new();
+        for window in (windows.start.0..windows.end.0).map(Window) {
+            let old = before.filter(|(.., told)| window <= *told);
+            let same = |old: &Self| {
+                same_touch && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
+            };
+            if old.is_some_and(|(old, ..)| same(old) || window < old.known_from) {
+                continue;
+            }
+            let told = old.and_then(|(old, groups, _)| old.window(groups, window).ok()).unwrap_or_default();
+            let now = self.window(groups, window).unwrap_or_default().into_iter().enumerate();
+            news.extend(now.filter(|(place, new)| told.get(*place) != Some(new)).map(|(_, new)| new));
+        }
+        news
+    }
+
+    pub(crate) fn aggregates<'a>(
+        &'a self,
+        groups: &'a [Group],
+        windows: Range<Window>,
+        found: &'a Found,
+    ) -> impl Iterator<Item = Aggregate> + 'a {
+        groups.iter().map(move |group| {
+            let (mut readings, mut devices, mut enrolled) = (0, 0, 0);
+            let (mut watt_eighths, mut frequency_sum_mhz) = (0, 0);
+            let all = &found.row.cells;
+            let cells = &all[group.places.start.min(all.len())..group.places.end.min(all.len())];
+            for cell in cells {
+                readings += u64::from(cell.readings);
+                devices += u64::from(cell.devices);
+                watt_eighths += cell.watt_eighths;
+                frequency_sum_mhz += cell.frequency_sum_mhz;
+            }
+            for &feeder in &self.feeders[group.places.clone()] {
+                enrolled += self.roster.feeders()[usize::from(feeder)].device_windows(windows.clone());
+            }
+            let partial = is_partial(devices, enrolled);
+            let live = found.live.map(|live| match partial && live.1 >= group.touch.unheard_from {
+                true => Grade::Stale,
+                false => grade(group.touch, live, self.time.window()),
+            });
+            let grade = live.into_iter().fold(found.stored, Grade::and);
+            // More devices than are enrolled means that the gateway has a newer roster than this node.
+            let mut aggregate = Aggregate {
+                id: group.id,
+                window_start: windows.start.start_ms(),
+                window_end: windows.end.start_ms(),
+                coverage: share(devices, enrolled),
+                partial,
+                stale: grade <= Grade::Stale || devices > enrolled,
+                is_final: grade == Grade::Final,
+                revision: readings,
+                frequency_hz: (readings > 0).then(|| frequency_sum_mhz as f64 / (readings * 1000) as f64),
+                power_w: watt_eighths as f64 / (8 * (windows.end.0 - windows.start.0)) as f64,
+                devices,
+                enrolled,
+                watt_eighths,
+                frequency_sum_mhz,
+                ..Aggregate::default()
+            };
+            aggregate.break_down(cells.iter());
+            if let (Scope::Regions, Some(balance)) = (group.scope, &found.row.balance) {
+                aggregate.add_balance(balance);
+            }
+            aggregate
+        })
+    }
+}
+
+impl Aggregate {
+    fn break_down<'a>(&mut self, cells: impl Iterator<Item = &'a Totals> + Clone) {
+        let (mut watt_eighths, mut mode_eighths) = ([0; 4], [0; 3]);
+        for cell in cells.clone() {
+            if !cell.has_breakdown() {
+                return;
+            }
+            watt_eighths.iter_mut().zip(cell.class_watt_eighths()).for_each(|(sum, part)| *sum += part);
+            let parts = cell.breakdown.mode_eighths.map(u64::from);
+            mode_eighths.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part);
+        }
+        let median_mhz = Spread::merged(cells.map(|cell| cell.breakdown.spread)).median_mhz();
+        self.median_hz = median_mhz.map(|mhz| f64::from(mhz) / 1000.0);
+        self.following = Some(share(mode_eighths[0], 8 * self.enrolled));
+        [self.following_devices, self.faulty_devices, self.overruling_devices] =
+            mode_eighths.map(|eighths| Some(eighths as f64 / 8.0));
+        let eighths = 8 * (self.window_end - self.window_start) / WINDOW_MS;
+        self.class_power_w = Some(watt_eighths.map(|sum| sum as f64 / eighths as f64).into());
+    }
+
+    fn add_balance(&mut self, balance: &Balance) {
+        let Some(all) = balance.mean(balance.total()) else { return };
+        self.headroom_coverage = Some(share(balance.eighths, 8 * self.enrolled));
+        (self.reserve_up_w, self.reserve_down_w) = (Some(all.reserve_up_w), Some(all.reserve_down_w));
+        (self.asked_w, self.delivered_w) = (all.asked_w, Some(all.delivered_w));
+        self.class_balance =
+            Some(balance.classes.map(|class| balance.mean(class).unwrap_or_default()).into());
+    }
+}
+
+/// Rounded down to millionths. 0 of nothing.
+fn share(part: u64, whole: u64) -> f64 {
+    (part.min(whole) * 1_000_000).checked_div(whole).unwrap_or(0) as f64 / 1e6
+}
