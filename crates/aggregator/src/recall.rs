@@ -10,6 +10,9 @@ use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 /// By this many windows later, the coordinators have named the holders of a window's leases, or count as silent.
 pub const HOLDERS_KNOWN_WINDOWS: u64 = 4;
 
+/// Their answers make a window whole sooner than the leases do.
+const FEW: usize = 3;
+
 /// What one controller has yet to answer for.
 #[derive(Default)]
 struct Unanswered {
@@ -79,12 +82,13 @@ impl Recall {
         self.whole(cleared)
     }
 
-    /// A controller is not asked for windows in which it held no lease.
+    /// Among many controllers, one is not asked for windows in which it held no lease.
     pub fn ask(&self, region: RegionId, out: &mut Outbox) {
         for (controller, it) in &self.controllers {
             let first = it.windows.iter().find(|windows| windows.end > it.answered_until);
-            if let Some(from) =
-                first.map(|first| first.start.max(it.answered_until)).filter(|from| *from < it.idle_from)
+            if let Some(from) = first
+                .map(|first| first.start.max(it.answered_until))
+                .filter(|from| *from < it.idle_from || self.controllers.len() <= FEW)
             {
                 out.send(*controller, Message::Control(ControlMessage::Recall { region, from }));
             }

@@ -127,6 +127,9 @@ impl RegionHistory {
             // One that is handing its files over could pass for having had none.
             _ if !self.is_owned => {}
             FilesMessage::List { after } => {
+                for key in Vec::from_iter(self.logs.keys().copied()) {
+                    _ = self.write(now, Chunk::empty(key));
+                }
                 let start = after
                     .as_deref()
                     .and_then(ChunkKey::from_file_name)

@@ -23,6 +23,8 @@ pub struct Repair {
     rounds: u64,
     /// The peers that this round has yet to finish with. It works on the last.
     waiting: Vec<u16>,
+    /// They are only those that an earlier round has not reached.
+    is_extra: bool,
     /// The last chunk that this one has named, and whether that ended its catalog.
     listed: (Option<String>, bool),
     wanted: BTreeSet<ChunkKey>,
@@ -40,7 +42,8 @@ impl Repair {
 
     /// Every peer has been asked, and has nothing more to give.
     pub fn is_done(&self) -> bool {
-        self.next_round != Mono(0) && self.waiting.is_empty()
+        self.next_round != Mono(0)
+            && (self.waiting.is_empty() || self.is_extra && self.listed == (None, false))
     }
 
     /// Whether this is the page of the catalog that it waits for.
@@ -71,13 +74,13 @@ impl Repair {
     pub fn tick(&mut self, now: Mono, peers: &[(u16, bool)]) -> Option<(u16, FilesMessage)> {
         if self.waiting.is_empty() && now >= self.next_round {
             self.next_round = now + if self.rounds == 0 { SECOND_ROUND_AFTER } else { ROUND_EVERY };
-            self.rounds += 1;
+            (self.rounds, self.is_extra) = (self.rounds + 1, false);
             self.waiting = peers.iter().map(|(peer, _)| *peer).collect();
             self.waiting.sort_by_key(|peer| peers.contains(&(*peer, true)));
         } else if self.waiting.is_empty() {
             // One that has come up since needn't wait for the next round.
             let new = peers.iter().filter(|(peer, runs)| *runs && !self.fetched_from.contains(peer));
-            self.waiting = new.map(|(peer, _)| *peer).collect();
+            (self.waiting, self.is_extra) = (new.map(|(peer, _)| *peer).collect(), true);
         }
         if now < self.retry {
             return None;

@@ -68,7 +68,7 @@ pub struct World {
     /// Everything that gateways have saved.
     pub saved: BTreeMap<(Window, u16), Totals>,
     pub catalogue: Catalogue,
-    /// How often a gateway has counted a sealed span again.
+    /// How often a gateway has counted a span of the first ten minutes again.
     pub recounts: usize,
     pub controllers: [Option<Controller>; 2],
     /// The controller that signs a command with each tick, while it runs.
@@ -458,7 +458,7 @@ impl World {
             self.saved.range((start, 0)..(end, 0)).filter(|((_, feeder), _)| feeders.contains(feeder));
         let windows =
             saved.map(|(&(window, feeder), &totals)| FeederWindow { feeder, window, totals }).collect();
-        self.recounts += usize::from(end <= self.catalogue.sealed_until);
+        self.recounts += usize::from(Self::span(0, 600).contains(&start));
         Recounted { span, feeders, windows, damaged: 0 }
     }
 
