@@ -53,6 +53,7 @@ pub struct Recount {
     left_stale: Option<u64>,
     count: Option<Count>,
     rest_until: Mono,
+    has_begun: bool,
     awaited_until: Option<Mono>,
 }
 
@@ -101,8 +102,8 @@ impl Recount {
     }
 
     /// Whether an earlier life of this aggregator may have shown more than history has so far.
-    pub fn is_awaited(&self, now: Mono) -> bool {
-        self.awaited_until.is_none_or(|until| now < until)
+    pub fn is_awaited(&mut self, now: Mono) -> bool {
+        now < *self.awaited_until.get_or_insert(now + AWAITED_FOR)
     }
 
     /// Whether a round is under way.
@@ -143,12 +144,12 @@ impl Recount {
         let catalogue = copies.catalogue()?;
         if self.round.is_empty() {
             // What is in memory gets its chance to become final there, and at a start nothing that old is.
-            let age = if self.awaited_until.is_none() { FINAL_WINDOWS } else { KEPT_WINDOWS + 50 };
+            let age =
+                if std::mem::replace(&mut self.has_begun, true) { KEPT_WINDOWS + 50 } else { FINAL_WINDOWS };
             self.until = self.until.max(number(window.minus(age)));
             self.round = std::mem::replace(&mut self.next_from, self.until)..self.until;
             self.missed.take_if(|from| *from >= self.round.start);
             self.left_stale.take_if(|from| *from >= self.round.start);
-            self.awaited_until.get_or_insert(now + AWAITED_FOR);
         }
         self.round.start = self.round.start.max(number(kept_from.max(catalogue.kept_from)));
         for _ in 0..CHUNKS_PER_TICK {

@@ -127,9 +127,7 @@ impl RegionHistory {
             // One that is handing its files over could pass for having had none.
             _ if !self.is_owned => {}
             FilesMessage::List { after } => {
-                for key in Vec::from_iter(self.logs.keys().copied()) {
-                    _ = self.write(now, Chunk::empty(key));
-                }
+                self.write_logs(now);
                 let start = after
                     .as_deref()
                     .and_then(ChunkKey::from_file_name)
@@ -141,6 +139,7 @@ impl RegionHistory {
             }
             FilesMessage::Catalog { after, chunks } => {
                 if self.repair.awaits(from, &after) {
+                    self.write_logs(now);
                     let better = chunks.iter().filter_map(|(name, theirs)| {
                         ChunkKey::from_file_name(name).filter(|key| self.wants(*key, *theirs))
                     });
@@ -251,10 +250,15 @@ impl RegionHistory {
 
     /// Writes all that it can before an orderly stop.
     pub fn finish(&mut self, now: Mono) {
-        for key in Vec::from_iter(self.logs.keys().copied()) {
-            self.save(Chunk::empty(key));
-        }
         while self.write_one(now) {}
+        self.write_logs(now);
+    }
+
+    /// Into the chunks' own files, which alone are compared with the other owner's.
+    fn write_logs(&mut self, now: Mono) {
+        for key in Vec::from_iter(self.logs.keys().copied()) {
+            _ = self.write(now, Chunk::empty(key));
+        }
     }
 
     fn index(&mut self) {
