@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Outbox, Role};
-use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random};
+use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time};
 use nordlicht_store::Sealed;
 use nordlicht_store::{Archive, Store};
 use nordlicht_wire::{Ack, Reading};
@@ -98,7 +98,10 @@ fn serve(gateway: &mut Gateway, node: &mut Node, socket: &DeviceSocket, disk: &D
     let (mut received, mut replies) = (RecvBatch::new(RECEIVE_SLOTS), SendBatch::default());
     let (mut out, mut map_version, mut leave_by, mut dropped_reads) = (Outbox::default(), 0, None, 0);
     let (mut arrived, mut nap, mut emptied) = (0, SHORTEST_NAP, node.now());
+    let mut ran = thread_time();
     while !gateway.has_lost_its_log() {
+        let before = std::mem::replace(&mut ran, thread_time());
+        gateway.ran(ran - before);
         let start = node.now();
         let mut now = start;
         while socket.recv(&mut received) > 0 {

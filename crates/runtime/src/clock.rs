@@ -1,7 +1,7 @@
 //! The machine's clocks.
 
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use nix::sys::time::TimeValLike;
 use nix::time::{ClockId, clock_gettime};
@@ -27,6 +27,11 @@ fn steady_ns(suspended: &AtomicI64, mut read: impl FnMut(ClockId) -> i64) -> i64
         suspended.fetch_max(seen, Relaxed);
     }
     suspended.load(Relaxed) + read(ClockId::CLOCK_MONOTONIC_RAW)
+}
+
+/// The processor time that the calling thread has had.
+pub fn thread_time() -> Duration {
+    Duration::from_nanos(read_ns(ClockId::CLOCK_THREAD_CPUTIME_ID) as u64)
 }
 
 pub fn wall_us() -> u64 {

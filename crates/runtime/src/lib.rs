@@ -22,7 +22,7 @@ mod wake;
 
 /// Unlike the standard ones, they don't panic when the reader of a pipe has gone.
 pub use anstream::{eprintln, println};
-pub use clock::{steady_us, true_monotonic_us};
+pub use clock::{steady_us, thread_time, true_monotonic_us};
 pub use config::{
     ApiTls, ArchiveConfig, ArchiveKey, ClusterSpec, ConcentratorConfig, Counts, DrillConfig, Fleet, Initial,
     NodeConfig, NodeSpec, Retention, Secrets, free_port,

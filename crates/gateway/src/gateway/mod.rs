@@ -40,8 +40,9 @@ use crate::unshared::Unshared;
 const TICK: Duration = Duration::from_millis(50);
 /// Each feeder commits once in this many ticks, so that one ack covers two readings of a device.
 const TURNS: u64 = 8;
-/// A gateway that works less than this share of the time wakes no other thread.
-const SHARE_FROM_BUSY: f32 = 0.5;
+/// A gateway that works less than this share of the time wakes no other thread. Waiting for a core counts half, since
+/// more threads on a crowded machine mostly add their cost.
+const SHARE_FROM: f32 = 0.5;
 const TICKS_A_SECOND: u64 = 20;
 
 pub struct Gateway {
@@ -83,7 +84,10 @@ pub struct Gateway {
     ticked: Mono,
     reported: Mono,
     idle: Duration,
+    ran: Duration,
+    /// The shares of the time in which its thread had work, and had a core.
     busy: f32,
+    running: f32,
     hurried: bool,
 }
 
@@ -131,7 +135,9 @@ impl Gateway {
             ticked: Mono(0),
             reported: Mono(0),
             idle: Duration::ZERO,
+            ran: Duration::ZERO,
             busy: 0.0,
+            running: 0.0,
             hurried: false,
         }
     }
@@ -206,7 +212,7 @@ impl Gateway {
         // Acks go out whatever else waits, or an overload would breed retries.
         let acked = self.postbox.send_some(replies);
         if let Some(feeder) = self.to_enrol.pop_front() {
-            self.enrol(feeder, time);
+            self.enrol(feeder);
         } else if !self.to_commit.is_empty() {
             let count = self.to_commit.len().min(2 * self.hands_for(MOST_HANDS));
             let mut feeders: Vec<FeederId> = self.to_commit.drain(..count).collect();
@@ -223,6 +229,11 @@ impl Gateway {
     /// The driver had nothing to do for this long.
     pub fn rested(&mut self, idle: Duration) {
         self.idle += idle;
+    }
+
+    /// The driver's thread has had this much more processor time.
+    pub fn ran(&mut self, time: Duration) {
+        self.ran += time;
     }
 
     /// Whether datagrams have been queueing for a while. Until they no longer do, it answers few duplicates and
@@ -262,8 +273,9 @@ impl Gateway {
         self.queue_commits();
         self.departure_due = true;
 
-        let busy = 1.0 - (std::mem::take(&mut self.idle).as_secs_f32() / elapsed.as_secs_f32()).min(1.0);
-        self.busy += (busy - self.busy) / 6.0;
+        let share = |time: &mut Duration| std::mem::take(time).div_duration_f32(elapsed).min(1.0);
+        self.busy += (1.0 - share(&mut self.idle) - self.busy) / 6.0;
+        self.running += (share(&mut self.ran) - self.running) / 6.0;
         self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.desk.seats()).sum(), self.busy);
         self.strays.tick();
         self.send_power(time, out);
@@ -307,7 +319,7 @@ impl Gateway {
 
     /// How many threads to use for work that could keep `wanted` busy.
     fn hands_for(&self, wanted: usize) -> usize {
-        if self.busy < SHARE_FROM_BUSY { 1 } else { wanted.clamp(1, self.hands.len()) }
+        if self.busy.midpoint(self.running) < SHARE_FROM { 1 } else { wanted.clamp(1, self.hands.len()) }
     }
 
     /// Not a feeder that is being handed over.

@@ -126,13 +126,13 @@ impl Gateway {
         }
     }
 
-    pub(super) fn enrol(&mut self, feeder: FeederId, time: ClusterTime) {
+    pub(super) fn enrol(&mut self, feeder: FeederId) {
         let (Some((_, roster)), Some(Some(owned))) = (&self.view, self.owned.get_mut(usize::from(feeder)))
         else {
             return;
         };
         if let Some(table) = roster.table(feeder) {
-            owned.desk.enrol(table, &self.master, time.window());
+            owned.desk.enrol(table, &self.master);
             owned.table_revision = Some(table.revision());
         }
     }

@@ -120,7 +120,7 @@ impl Desk {
     }
 
     /// Adds the table's new seats, and notes when enrolments start and end.
-    pub fn enrol(&mut self, table: &SeatTable, master: &MasterKey, _now: Window) {
+    pub fn enrol(&mut self, table: &SeatTable, master: &MasterKey) {
         self.chairs.reserve_exact((table.seats() as usize).saturating_sub(self.chairs.len()));
         for (seats, term) in table.terms() {
             let ends = !term.is_open();

@@ -47,7 +47,7 @@ fn bench() -> Bench {
         run(11, 1, NOW.minus(10), true),
     ];
     let (mut desk, table) = (Desk::new(0, NOW), runs.into_iter().collect::<SeatTable>());
-    desk.enrol(&table, &MASTER, NOW);
+    desk.enrol(&table, &MASTER);
     let (ledger, hand, hurried, steady_since, unsettled) = Default::default();
     Bench { desk, table, ledger, hand, hurried, now_ms: NOW_MS, steady_since, unsettled }
 }
