@@ -13,7 +13,7 @@ use crate::{Entry, Micros, Tally};
 /// How many windows the table has room for.
 const RECENT: usize = 64;
 /// Most acks are for one of so many windows before the newest.
-const ACKED_WITHIN: u64 = 3;
+const ACKED_WITHIN: u64 = 4;
 
 /// A window in the high bits, and a feeder in the low 16.
 type Key = u64;

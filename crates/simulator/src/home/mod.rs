@@ -233,12 +233,19 @@ pub struct Footprint {
     pub bytes: Range<usize>,
     /// Whether it looks at the line and the backlog.
     pub readings: bool,
+    /// Whether the recorder is likely to be told of a new order.
+    pub orders: bool,
 }
 
-pub const FOR_READINGS: Footprint =
-    Footprint { bytes: in_home(Firmware::SAMPLE_BYTES).start..size_of::<Home>(), readings: true };
-pub const FOR_COMMAND: Footprint = Footprint { bytes: in_home(Firmware::COMMAND_BYTES), readings: false };
-pub const FOR_ALL: Footprint = Footprint { bytes: size_of::<Household>()..size_of::<Home>(), readings: true };
+pub const FOR_READINGS: Footprint = Footprint {
+    bytes: in_home(Firmware::SAMPLE_BYTES).start..size_of::<Home>(),
+    readings: true,
+    orders: false,
+};
+pub const FOR_COMMAND: Footprint =
+    Footprint { bytes: in_home(Firmware::COMMAND_BYTES), readings: false, orders: true };
+pub const FOR_ALL: Footprint =
+    Footprint { bytes: size_of::<Household>()..size_of::<Home>(), readings: true, orders: false };
 
 const fn in_home(device: Range<usize>) -> Range<usize> {
     offset_of!(Home, device) + device.start..offset_of!(Home, device) + device.end

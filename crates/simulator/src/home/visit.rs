@@ -179,7 +179,7 @@ pub struct Obeyed {
     /// The activation after boost and feeder limits.
     order: i16,
     /// What the law asked in the command that it was following until then.
-    asked_before: Option<i16>,
+    pub asked_before: Option<i16>,
 }
 
 impl World {

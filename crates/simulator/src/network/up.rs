@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use nordlicht_device::Path;
+use nordlicht_runtime::prefetch;
 use nordlicht_wire::{Key, Kind, Reading, frames};
 
 use super::bundling::{Bench, leaves_us};
@@ -153,7 +154,10 @@ impl Network {
 
     /// Starts loading what sending a reading touches of each concentrator.
     pub fn prefetch_inflows(&self) {
-        self.exchange.concentrators.iter().for_each(|concentrator| concentrator.inflow.prefetch());
+        self.exchange.concentrators.iter().for_each(|concentrator| {
+            concentrator.inflow.prefetch();
+            prefetch(&concentrator.directory);
+        });
     }
 
     /// Puts the readings that are on their way to a concentrator on the wheel, where each meets its own fate.

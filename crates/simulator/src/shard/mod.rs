@@ -46,6 +46,8 @@ pub struct Shard {
     boots: Wheel<(u32, bool)>,
     faults: Faults,
     rests_until_us: u64,
+    /// When a command last changed what the law asks of a device.
+    changed_us: u64,
     /// Room for the alarms that are due.
     waking: Vec<(u32, u32)>,
     /// Touched memory that goes back to the allocator once all shards are built, for whatever grows later.

@@ -155,6 +155,7 @@ impl Shard {
             boots,
             faults,
             rests_until_us: 0,
+            changed_us: 0,
             waking,
             reserve,
         })

@@ -28,6 +28,8 @@ const MAX_UNSEATED: u32 = 2000;
 /// catch up. None boots for as long again.
 const MAX_WARM_UP_LAG_US: u64 = 25_000;
 const REST_US: u64 = 100_000;
+/// For so long after one device has changed its order, others are expected to. Most commands only renew one.
+const CHANGE_US: u64 = 50_000;
 
 /// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next
 /// visit, so the `footprint` of each is fetched while earlier ones are at work.
@@ -48,7 +50,7 @@ pub fn visit<T>(
         }
         if let Some(recorder) = &world.recorder {
             prefetch(&recorder.states()[index]);
-            if !footprint.readings {
+            if footprint.orders {
                 prefetch(&recorder.orders()[index]);
             }
         }
@@ -183,15 +185,16 @@ impl Shard {
     }
 
     fn deliver_commands(&mut self, now_us: u64, most: usize) -> Option<usize> {
-        let Self { homes, world, down: Downlinks { known, commands, .. }, faults, .. } = self;
+        let Self { homes, world, down: Downlinks { known, commands, .. }, faults, changed_us, .. } = self;
         let (late_us, due) = commands.take(now_us, most)?;
+        let orders = now_us < *changed_us + CHANGE_US;
         let mut run = Run { homes: [0; BATCH], len: 0, of: Default::default() };
         let mut parsed = (due[0].1, known.get(due[0].1));
         visit(
             homes,
             world,
             due,
-            (|entry| entry.0, home::FOR_COMMAND),
+            (|entry| entry.0, Footprint { orders, ..home::FOR_COMMAND }),
             #[inline(always)]
             |home, world, &entry, now_us| {
                 if parsed.0 != entry.1 {
@@ -203,6 +206,9 @@ impl Shard {
                 if run.of != (now_us, obeyed) || run.len == BATCH {
                     run.end(world, Some(command));
                     run.of = (now_us, obeyed);
+                    if obeyed.asked_before != Some(command.command.head.response) {
+                        *changed_us = now_us;
+                    }
                 }
                 (run.homes[run.len], run.len) = (entry.0, run.len + 1);
             },
