@@ -51,7 +51,7 @@ It has about 850 lines and 29 constants, where I had aimed at 600.
 | The quick share | 40% and 45% were no faster than half | Half |
 | Quick links get low ranks at the relay | Not built. It would halve the datagrams, but the census would then hear only quick links, and a device states its own round trip | The controller measures |
 | Dating a vote | By its stamp, clocks off by 30 ms cost the old one 31 ms | By when it is due at the relay: 16 ms |
-| Where to move | The median of the span, on paper: with 49% of liars it is theirs at every other small move | The furthest value that the rule proves. It never overshoots |
+| Where to move | The median of the span, on paper: with 49% of liars it is theirs at every other small move | The furthest value that the rule proves. That was [changed later](#the-model-did-not-time-what-the-judge-times) |
 | Coarse meters | A plain sign test, on paper: it sticks to multiples of 10 mHz, which at 50 mHz/s is 100 ms of lag | Votes within 5 mHz count in part |
 | Odds in small regions | 2 log₂ n + 1 unanimous votes: 49.9% of liars moved 50 meters at 10 onsets of 500. With + 3, at 2, for 7 ms more | + 3 |
 
@@ -91,10 +91,65 @@ The p99 of lag at the devices, in ms, from the model's estimates for 40,000 mete
 
 The aim was 75, with room for the servers' own time. A swing now costs about twice the deliveries.
 
-## What is left, as of 0.3.0
+## The model did not time what the judge times
 
-- **The small step of `coarse` got slower.** Its edge at 7.07 s took 55 to 57 ms at cec8fff, and 66 to 68 from 278acd8 on. We blamed the sorting of rows, and were wrong: without it the edge took 67.
-  That leaves c9d12e8, 62af4e6 and 17847f2. The first is likeliest, since it calls a coarse meter frozen later, and this step comes a second after a tenth of them stick.
-  It fixed a false activation, so it stays.
-- **The audit's `half-heard` is late**, at 115 to 131 ms on one edge of nine. 39% of its meters stick while one controller is restarting and half of the feeders are unheard.
-  Probably they then have no past to be held against. The old estimator took any meter that repeats for frozen, which is why it passed this and failed on coarse meters.
+The step of 60 mHz in `coarse` went from 56 to 67 ms, and we listed three commits as suspects. The model had shown nothing, because it stopped its clock when the *estimate* made half of a step. With the
+law and the real pace of commands in it, the step took 8 ms at the median and 28 at worst. The furthest proven value is the lowest of 25 votes less the blur, about 39 mHz, and half
+of the activation needs 40. Whenever the first command fell just short, the second was the smaller change and waited 20 ms. `waves` was late in the same way. We never bisected the three commits.
+
+The same choice had a worse side, which no test had, since liars always stood on the far side of the deadband. With a true 50.010 Hz and 49% of liars at 50.300, the median of all votes lies in the honest meters' tail, beyond 50.020.
+On coarse meters that was a false activation in **48 runs of 48**, at every size.
+
+| Where to move | Result |
+|---|---|
+| The furthest proven value | Short of small steps, and drawn into the tail by liars |
+| Sending a second stage sooner | Not built. It adds a third to the commands of a swing, and restarts the fan-out |
+| On to the span's median, by a bounded amount | Quick, but the tail is still reached. Liars then also made honest meters look left behind: 6 runs of 80 |
+| **The median of the votes within 20 mHz of the proven value** | 0 of 48 in the tail. The step of 60 mHz takes 8 / 11 ms in 300 runs |
+| How far beyond the proof: 0, 1 or 2 mHz, plus a quarter or a third | A step of 5 mHz among 2,500 takes 65, 42 or 23 ms. With 2, liars at 50.030 moved 300 coarse meters in 8 runs of 48, against 1 |
+| **2 mHz and a quarter, but nothing inside the deadband** | 0 of 48, and still 23 ms |
+
+## Frozen meters, again
+
+| Seen | Cause | Change |
+|---|---|---|
+| `half-heard`: 122 / 163 ms in the model at 300 meters | Meters frozen before the controller started have no past. They dissented in each event, and were forgiven when it ended | One that misses over 100 mHz stays frozen until its value changes: 39 / 52. No honest meter has a coarser step |
+| `ramps-and-liars`: a lag of 258 ms | A third at 50.000 held the median back, and became dissenters only 20 mHz later | One that the estimate has left behind by 10 mHz looks frozen: 47. With 5 it was 44 |
+| A quiet make that had flickered between two steps was all taken for frozen, 6 s after the grid came to rest, and 45% of liars moved the region | `0, 0, 10` counted as noise. The test passed only because it lied after 2 s | Noise takes three different values, twice. Once was too little after a swing |
+| 45% of coarse meters frozen for 1 s: 121 / 213 ms | Only changes that looked like noise counted against a repeat | Once a meter is known to be noisy, all do: 14 / 18. The chance is now 1 in 16. At 1 in 32 it took 17 / 35 |
+
+Making the 10 mHz rule last as the 100 mHz one does would have saved a constant. But honest meters with coarse steps would then have no say in calm, which is when liars matter.
+
+## A stall of all meters
+
+`two-feeders` once had six false activations while the simulator stood still. In the model, 49% of liars on ideal links moved the region in 16 runs of 16 after a stall of 120 ms. Their votes come first, and the
+honest feeder had been silent for long enough not to be waited for. Waiting for all for 42 ms after a silence left 3 of 24. Those were spans of 1.2 ms, in which a missing vote is not late yet, so
+spans now have 2 ms. That left 1 of 160, and counting a missing vote at once after a silence none of 640.
+
+## Liars that send early
+
+They are 40% of the meters and 55% of the quick half. No rule that is quicker than hearing half of all meters excludes that, and a higher bar only moves the share that it takes.
+
+| Bar | Runs of 200 with a false activation | Healthy step, ms | Five makes | 30% stay behind |
+|---|---|---|---|---|
+| **5 √n** | 8 to 11 | 8 | 10 | 19 |
+| Plus n / 8 | 0 | 9 | 12 | not run |
+| Plus (n − 25) / 8 | 1 | 8 | 11 | 29 |
+
+We kept the bar. Every edge would pay for it, the same attack would work with a few more liars, and each device's check ends it within a sample.
+
+## CPU
+
+Nanoseconds for a vote, with its share of polls, in 12 regions of 5,000 members fed as a controller feeds them. The machine was loaded and its caches were cold, so runs varied by a third.
+
+| | Calm | Swing |
+|---|---|---|
+| Polls on every digest, and 30 censuses a second | 310 | 350 |
+| Polls only while a running sum of the votes leads by 8 | 235 | 350 |
+| By 15, and a census in calm only counts who is heard | 160 | 390 |
+| **And rows fetched a batch at a time** | 100 | 300 |
+
+We had blamed the census. Half of the cost was two cache misses for each vote, in the table of seats and in the row. One small table for each phase gained nothing. Noise reaches a lead of 8 every thousand votes, so that
+threshold let nothing rest. No step is later with 15. The members stay at 5,000, since the loop's time counts before the CPU.
+
+The estimator now has about 970 lines and 32 constants. Deleting the check for thin stretches was tried, and let the stalled feeders through in 15 runs of 40, against 5.
