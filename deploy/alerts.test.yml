@@ -128,6 +128,17 @@ tests:
 
   - interval: 5s
     input_series:
+      - { series: 'nordlicht_region_unreachable{region="3",instance="a"}', values: 1x240 }
+      - { series: 'nordlicht_region_unreachable{region="3",instance="b"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="RegionUnreachable"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="RegionUnreachable"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="RegionUnreachable",alertstate="firing",region="3",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
       - { series: 'nordlicht_region_stale{region="3",instance="a"}', values: 0x119 1x120 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="AggregatorStale"}', eval_time: 9m, exp_samples: [] }

@@ -133,6 +133,14 @@ groups:
           summary: "Under 90% of region {{ $labels.region }} is reporting"
           runbook: docs/runbook.md#regionpartial
 
+      - alert: RegionUnreachable
+        expr: min by (region) (nordlicht_region_unreachable) == 1
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No owner of region {{ $labels.region }} answers"
+          runbook: docs/runbook.md#regionunreachable
+
       - alert: AggregatorStale
         expr: max by (instance) (nordlicht_region_stale) == 1
         for: 30s

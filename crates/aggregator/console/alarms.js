@@ -72,7 +72,7 @@ export class Alarms {
       status,
       "grave",
       "NO COMMANDS",
-      (it) => it.controller !== null && it.enrolled > 0 && !it.basis,
+      (it) => it.controller !== null && it.enrolled > 0 && !it.basis && !it.unreachable,
     );
     this.#regions(status, "grave", "NOT FOLLOWING", (it) => it.not_following, 0);
     if (this.#lasts("loop", (status.loop_time?.total_ms ?? 0) > PROMISED_MS, 5 * BRIEF_MS))
@@ -84,7 +84,8 @@ export class Alarms {
 
   /** @param {Status} status */
   #data(status) {
-    this.#regions(status, "grave", "STALE DATA", (it) => it.stale);
+    this.#regions(status, "grave", "NO AGGREGATOR", (it) => it.unreachable);
+    this.#regions(status, "grave", "STALE DATA", (it) => it.stale && !it.unreachable);
     this.#regions(status, "warning", "UNDER 90% HEARD", (it) => it.partial && !it.stale && it.enrolled > 0);
     const away = status.no_copy.filter((feeder) => this.#lasts(`away ${feeder}`, true));
     if (away.length) this.#raise("grave", `NO COPY IN REACH: ${some("feeder", away)}.`);

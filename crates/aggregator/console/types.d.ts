@@ -28,6 +28,7 @@ interface Region extends Aggregate {
   armed: boolean;
   command_frequency_hz: number | null;
   not_following: boolean;
+  unreachable: boolean;
   disagreeing_feeders: { feeder: number; median_hz: number }[];
   limited_feeders: { feeder: number }[];
 }
