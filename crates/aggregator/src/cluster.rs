@@ -179,15 +179,10 @@ impl View {
                 Role::Relay => carried.get(usize::from(node.index)),
                 _ => None,
             };
-            let regions = match node.role {
-                Role::Aggregator => {
-                    let has_history = |region: &RegionId| {
-                        let owners = self.map.owners(*region);
-                        owners.receivers().any(|it| it == node.index) || owners.leaving.contains(&node.index)
-                    };
-                    (0..self.region_count()).filter(has_history).collect()
-                }
-                _ => leases.iter().filter(|lease| lease.holder == node).map(|lease| lease.region).collect(),
+            let has_history = |region: &RegionId| {
+                let owners = self.map.owners(*region);
+                let mut all = owners.receivers().chain(owners.leaving.iter().copied());
+                all.any(|it| Role::Aggregator.node(it) == node)
             };
             reply::Node {
                 role: node.role,
@@ -199,7 +194,12 @@ impl View {
                 public: info.public,
                 heard_ms_ago: heard.map(|age| age.as_millis() as u64),
                 leader: leader == Some(node),
-                regions,
+                regions: leases
+                    .iter()
+                    .filter(|lease| lease.holder == node)
+                    .map(|lease| lease.region)
+                    .collect(),
+                history_of: (0..self.region_count()).filter(has_history).collect(),
                 feeders: feeders.copied().unwrap_or(0),
                 counters,
                 gauges,

@@ -236,8 +236,10 @@ pub struct Node {
     pub heard_ms_ago: Option<u64>,
     /// Whether it is the coordinators' Raft leader.
     pub leader: bool,
-    /// The regions whose lease it holds, or whose history it keeps.
+    /// The regions whose lease it holds.
     pub regions: Vec<u16>,
+    /// The regions whose history it keeps, is fetching, or has yet to hand over.
+    pub history_of: Vec<u16>,
     /// How many feeders it owns, or carries commands for.
     pub feeders: u32,
     /// From its last report: totals since it started.

@@ -201,6 +201,7 @@ fn node(node: &Node) -> String {
     };
     let work = match node.role {
         Role::Gateway | Role::Relay => format!("{} feeders", node.feeders),
+        Role::Aggregator if !node.history_of.is_empty() => format!("regions {}", list(&node.history_of)),
         Role::Controller if node.regions.is_empty() => "standby".to_owned(),
         Role::Controller => format!("regions {}", list(&node.regions)),
         Role::Coordinator if node.leader => "leader".to_owned(),

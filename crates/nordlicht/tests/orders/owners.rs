@@ -21,7 +21,11 @@ fn start() -> Cluster {
 /// Those of region 0, once no move is under way.
 fn owners(cluster: &Cluster) -> Vec<NodeId> {
     let status = cluster.await_status("one region for each aggregator", |status| {
-        status.nodes.iter().filter(|node| node.role == Role::Aggregator).all(|node| node.regions.len() == 1)
+        status
+            .nodes
+            .iter()
+            .filter(|node| node.role == Role::Aggregator)
+            .all(|node| node.history_of.len() == 1)
     });
     status.regions[0].aggregators.iter().map(|owner| Role::Aggregator.node(*owner)).collect()
 }
