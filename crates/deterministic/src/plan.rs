@@ -290,9 +290,14 @@ impl Plan {
         };
         self.faults.iter().any(|(down, fault)| {
             let Fault::PowerCut(damaged, damage) = *fault else { return false };
+            // It can compare only once it has power, and can write.
+            let is_held_up = |fault| [Fault::Blackout, Fault::FullDisk(damaged.index)].contains(&fault);
+            let hold_ups =
+                self.faults.iter().filter(|(during, it)| during.contains(&down.end) && is_held_up(*it));
+            let back = hold_ups.map(|(during, _)| during.end).fold(down.end, Micros::max);
             let meets = |(absence, other): &(Range<Micros>, Fault)| {
                 away(*other).is_some_and(|other| other != damaged)
-                    && absence.start < down.end + REPAIR
+                    && absence.start < back + REPAIR
                     && down.end < absence.end
                     && (down.end.max(absence.start)..absence.end + REPAIR).contains(&at)
             };
