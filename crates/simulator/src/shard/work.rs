@@ -31,6 +31,21 @@ const REST_US: u64 = 100_000;
 /// For so long after one device has changed its order, others are expected to. Most commands only renew one.
 const CHANGE_US: u64 = 50_000;
 
+#[inline(always)]
+fn fetch(homes: &[Home], world: &World, index: usize, footprint: &Footprint) {
+    prefetch(&homes[index].household);
+    prefetch_bytes(&homes[index], footprint.bytes.clone());
+    if footprint.readings {
+        prefetch(&world.network.lines[index]);
+    }
+    if let Some(recorder) = &world.recorder {
+        prefetch(&recorder.states()[index]);
+        if footprint.orders {
+            prefetch(&recorder.orders()[index]);
+        }
+    }
+}
+
 /// Visits the homes that `entries` name, with the real time. A home is far out of the cache by its next
 /// visit, so the `footprint` of each is fetched while earlier ones are at work.
 #[inline(always)]
@@ -41,28 +56,16 @@ pub fn visit<T>(
     (index, footprint): (impl Fn(&T) -> u32, Footprint),
     mut work: impl FnMut(&mut Home, &mut World, &T, u64),
 ) {
-    let fetch = |homes: &[Home], world: &World, entry: &T| {
-        let index = index(entry) as usize;
-        prefetch(&homes[index].household);
-        prefetch_bytes(&homes[index], footprint.bytes.clone());
-        if footprint.readings {
-            prefetch(&world.network.lines[index]);
-        }
-        if let Some(recorder) = &world.recorder {
-            prefetch(&recorder.states()[index]);
-            if footprint.orders {
-                prefetch(&recorder.orders()[index]);
-            }
-        }
-    };
-    entries.iter().take(AHEAD).for_each(|entry| fetch(homes, world, entry));
+    for entry in entries.iter().take(AHEAD) {
+        fetch(homes, world, index(entry) as usize, &footprint);
+    }
     let mut now_us = 0;
     for (place, entry) in entries.iter().enumerate() {
         if place % BATCH == 0 {
             now_us = true_monotonic_us();
         }
         if let Some(next) = entries.get(place + AHEAD) {
-            fetch(homes, world, next);
+            fetch(homes, world, index(next) as usize, &footprint);
         }
         if let Some(next) = entries.get(place + AHEAD / 2).filter(|_| footprint.readings) {
             homes[index(next) as usize].prefetch_backlog(&world.network.lines[index(next) as usize]);
