@@ -6,6 +6,7 @@ use std::sync::Arc;
 use nordlicht_core::map_update::MapId;
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::RosterQuestion;
+use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Roster};
 
 use crate::history::Thresholds;
@@ -43,6 +44,16 @@ impl Job {
             Self::KeepMap(_) | Self::SendMap { .. } => 1,
             Self::Answer { .. } => 2,
             Self::DraftEnrolment(_) | Self::Discard(_) => 3,
+        }
+    }
+
+    /// It may wait for others, so that one wake-up serves them all.
+    pub fn is_routine(&self) -> bool {
+        match self {
+            Self::Plan(planner::Input::Lead(round)) => round.changes.is_empty(),
+            Self::Plan(planner::Input::Report(..)) => true,
+            Self::Plan(planner::Input::Sealed(_, message)) => matches!(**message, SealedMessage::Progress(_)),
+            _ => false,
         }
     }
 

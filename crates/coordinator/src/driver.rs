@@ -19,6 +19,8 @@ use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
 
 /// At most this many messages are taken between two looks at the clock and the log.
 const BATCH: usize = 64;
+/// A tick may come this much early, so that most need no wake-up of their own.
+const TICK_SLACK: Duration = Duration::from_millis(10);
 
 /// A line of a drill's record.
 #[derive(Serialize)]
@@ -108,8 +110,8 @@ impl Driver {
                 self.on_message(from, message);
             }
             let (news, now) = (self.follow_log(), self.node.now());
-            if news || now >= next_tick {
-                next_tick = now + TICK;
+            if news || now + TICK_SLACK >= next_tick {
+                next_tick = now + TICK + TICK_SLACK / 2;
                 self.coordinator.on_wall_clock(now, self.node.wall());
                 self.coordinator.tick(now, &mut self.out);
                 self.replica.set_seen_version(self.coordinator.seen_version());

@@ -1,7 +1,8 @@
 //! A thread for each kind of [`Job`].
 
 use std::io;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::time::Duration;
 
 use nordlicht_core::{Mono, Outbox};
 use nordlicht_runtime::Handle;
@@ -10,14 +11,17 @@ use crate::Thresholds;
 use crate::background::{Background, Job, Worker};
 use crate::state::Command;
 
-/// Further jobs of a kind are dropped. Whoever asked asks again.
+/// Further batches of a kind are dropped. Whoever asked asks again.
 const QUEUE: usize = 4096;
+/// Routine jobs gather for this long, or until one comes that is not.
+const GATHER: Duration = Duration::from_millis(50);
+
+type Batch = Vec<(Mono, Job)>;
 
 /// They end when this is dropped.
 pub struct Threads {
-    queues: Vec<SyncSender<(Mono, Job)>>,
-    /// For each kind, the last job with a new state that found its queue full. Nobody would repeat that.
-    held: Vec<Option<Job>>,
+    /// For each kind, its queue and what has gathered.
+    queues: Vec<(SyncSender<Batch>, Batch)>,
     pub dropped: u64,
 }
 
@@ -30,29 +34,29 @@ impl Threads {
         let start = |name: &str| {
             let ((queue, jobs), node, propose) = (mpsc::sync_channel(QUEUE), node.clone(), propose.clone());
             let work = move || work(Worker::new(thresholds), &jobs, &node, propose);
-            std::thread::Builder::new().name(name.into()).spawn(work).map(|_| queue)
+            std::thread::Builder::new().name(name.into()).spawn(work).map(|_| (queue, Batch::new()))
         };
         let queues = Job::KINDS.into_iter().map(start).collect::<io::Result<_>>()?;
-        Ok(Self { queues, held: Job::KINDS.iter().map(|_| None).collect(), dropped: 0 })
+        Ok(Self { queues, dropped: 0 })
     }
 }
 
 impl Background for Threads {
     fn run(&mut self, now: Mono, job: Job, _: &mut Outbox, _: &mut Vec<Command>) {
-        let kind = job.kind();
-        for job in self.held[kind].take().into_iter().chain([job]) {
-            match self.queues[kind].try_send((now, job)) {
-                Ok(()) => {}
-                Err(mpsc::TrySendError::Full((_, job))) if job.has_new_state() => self.held[kind] = Some(job),
-                Err(_) => self.dropped += 1,
-            }
+        let (queue, gathered) = &mut self.queues[job.kind()];
+        let waits = job.is_routine() && gathered.first().is_none_or(|(first, _)| now.since(*first) < GATHER);
+        gathered.push((now, job));
+        if !waits && let Err(TrySendError::Full(batch)) = queue.try_send(std::mem::take(gathered)) {
+            self.dropped += batch.len() as u64;
+            // Nobody would repeat that one.
+            gathered.extend(batch.into_iter().rfind(|(_, job)| job.has_new_state()));
         }
     }
 }
 
-fn work(mut worker: Worker, jobs: &Receiver<(Mono, Job)>, node: &Handle, propose: impl Fn(Command)) {
+fn work(mut worker: Worker, jobs: &Receiver<Batch>, node: &Handle, propose: impl Fn(Command)) {
     let (mut out, mut proposals) = (Outbox::default(), Vec::new());
-    for (now, job) in jobs {
+    for (now, job) in jobs.iter().flatten() {
         worker.run(now, job, &mut out, &mut proposals);
         proposals.drain(..).for_each(&propose);
         node.flush(&mut out);

@@ -3,12 +3,12 @@
 //! Every move is made of two steps. A *swap* makes the copy the owner, and moves no data. A *new copy* must
 //! fetch the feeder's readings, so few are started by choice at a time.
 
-use nordlicht_core::{ClusterMap, Placement, Role};
+use std::net::IpAddr;
+
+use nordlicht_core::{ClusterMap, NodeId, NodeInfo, Placement, Role};
 use rustc_hash::FxHashMap;
 
-use super::{
-    Conditions, Fitness, GatewayCondition, has_several_sites, moves_at_once, same_site, worth_moving,
-};
+use super::{Conditions, Fitness, GatewayCondition, has_several_sites, moves_at_once, worth_moving};
 
 /// A gateway less busy than this has time to spare.
 pub const COOL: f32 = 0.6;
@@ -30,6 +30,8 @@ pub struct Holders<'a> {
     map: &'a ClusterMap,
     conditions: &'a Conditions,
     several_machines: bool,
+    /// The machine of each gateway, and a number for its site. A site's loss asks for these a million times.
+    places: FxHashMap<u16, (IpAddr, usize)>,
     loads: FxHashMap<u16, Load>,
     /// What the second would inherit if the first died.
     heirs: FxHashMap<[u16; 2], u64>,
@@ -39,10 +41,15 @@ impl<'a> Holders<'a> {
     pub fn new(map: &'a ClusterMap, conditions: &'a Conditions) -> Self {
         let mut addresses = map.with_role(Role::Gateway).map(|(_, info)| info.peer.ip());
         let several_machines = addresses.next().is_some_and(|first| addresses.any(|other| other != first));
+        let sites: Vec<_> = map.with_role(Role::Gateway).map(|(_, info)| &info.site).collect();
+        let place = |(node, info): (NodeId, &NodeInfo)| {
+            (node.index, (info.peer.ip(), sites.iter().take_while(|site| ***site != info.site).count()))
+        };
         let mut holders = Self {
             map,
             conditions,
             several_machines,
+            places: map.with_role(Role::Gateway).map(place).collect(),
             loads: FxHashMap::default(),
             heirs: FxHashMap::default(),
         };
@@ -121,7 +128,7 @@ impl<'a> Holders<'a> {
             let misplaced = self.condition(copy).fitness == Fitness::Draining
                 || relief.contains_key(&copy)
                 || worth_moving(self.load(copy).held, lightest, feeders[feeder].weight)
-                || several_sites && same_site(self.map, Role::Gateway, [owner, copy]);
+                || several_sites && self.share_a_site(owner, copy);
             // Relief has a budget of its own.
             if (swaps > 0 || relief.contains_key(&owner))
                 && self.should_swap(feeder, [owner, copy], &mut relief)
@@ -183,7 +190,7 @@ impl<'a> Holders<'a> {
         let held = self.load(copy).held;
         let lighter = |other| worth_moving(held, self.load(other).held, feeder.weight);
         let relieves = relief.get(&copy).is_some_and(|&left| left > 0);
-        let together = |other| same_site(self.map, Role::Gateway, [owner, other]);
+        let together = |other| self.share_a_site(owner, other);
         let better = |other| match (together(copy), together(other)) {
             (true, false) => true,
             (false, true) => false,
@@ -217,7 +224,7 @@ impl<'a> Holders<'a> {
             let inherits = self.heirs.get(&[owner, gateway]).copied().unwrap_or(0);
             (
                 (self.are_apart(owner, gateway), condition.fitness),
-                same_site(self.map, Role::Gateway, [owner, gateway]),
+                self.share_a_site(owner, gateway),
                 (inherits == 0 && has_enough_heirs, self.load(gateway).held + 2 * inherits),
                 gateway,
             )
@@ -227,8 +234,13 @@ impl<'a> Holders<'a> {
 
     /// Two copies on one machine are one copy, unless the whole cluster is a rehearsal on that machine.
     fn share_a_machine(&self, owner: u16, copy: u16) -> bool {
-        let address = |gateway| self.map.nodes.get(&Role::Gateway.node(gateway)).map(|info| info.peer.ip());
+        let address = |gateway| self.places.get(&gateway).map(|place| place.0);
         self.several_machines && address(owner) == address(copy)
+    }
+
+    fn share_a_site(&self, owner: u16, copy: u16) -> bool {
+        let site = |gateway| self.places.get(&gateway).map(|place| place.1);
+        site(owner) == site(copy)
     }
 
     fn are_apart(&self, owner: u16, copy: u16) -> bool {

@@ -66,19 +66,28 @@ impl<'a> Relays<'a> {
         let mut moves = moves_at_once(order.len());
         let lightest = self.conditions.relays.keys().map(|&relay| self.load(relay)).min().unwrap_or(0);
         let several_sites = has_several_sites(self.map, Role::Relay);
-        for &feeder in order.iter().filter(|&&feeder| !self.conditions.feeders[feeder].new_relay) {
-            let pair = placements[feeder].relays;
+        let rested = || order.iter().copied().filter(|&feeder| !self.conditions.feeders[feeder].new_relay);
+        let change = |relays: &Self, feeder: usize, pair: [u16; 2]| {
             let burdens = |&relay: &u16| {
-                self.fitness(relay) == Fitness::Draining
-                    || worth_moving(self.load(relay), lightest, self.seats(feeder))
+                relays.fitness(relay) == Fitness::Draining
+                    || worth_moving(relays.load(relay), lightest, relays.seats(feeder))
             };
-            let [one, other] = pair.map(|relay| self.site_rank(feeder, relay));
-            if !(pair.iter().any(burdens) || several_sites && one + other != 1) {
-                continue;
-            }
-            let better =
-                (0..2).find_map(|side| Some((side, self.better(feeder, pair[side], pair[1 - side])?)));
-            if let Some((side, new)) = better {
+            let [one, other] = pair.map(|relay| relays.site_rank(feeder, relay));
+            (pair.iter().any(burdens) || several_sites && one + other != 1).then_some(())?;
+            (0..2).find_map(|side| Some((side, relays.better(feeder, pair[side], pair[1 - side])?)))
+        };
+        // If the lightest of a region's feeders on one pair has no better place, none has. That spares a cluster at
+        // rest the search through every relay for every feeder.
+        let roster = self.roster;
+        let group = |feeder: usize, pair| (roster.feeders()[feeder].region, pair);
+        let mut movable: FxHashMap<_, _> =
+            rested().map(|feeder| (group(feeder, placements[feeder].relays), feeder)).collect();
+        movable.retain(|(_, pair), lightest| change(self, *lightest, *pair).is_some());
+        for feeder in rested().collect::<Vec<_>>() {
+            let pair = placements[feeder].relays;
+            if movable.contains_key(&group(feeder, pair))
+                && let Some((side, new)) = change(self, feeder, pair)
+            {
                 self.assign(feeder, &mut placements[feeder].relays[side], new);
                 moves -= 1;
                 if moves == 0 {

@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use std::time::Instant;
+
+use nordlicht_coordinator::placement::{Conditions, place_new_feeders, replan};
 use nordlicht_core::message::admin::{Order, Refusal};
 use nordlicht_core::roster::Roll;
-use nordlicht_core::{Homes, NodeId, NodeState, Placement, Role, Roster};
+use nordlicht_core::{ClusterMap, Homes, NodeId, NodeState, Placement, Role, Roster};
 
 use crate::world::{World, founding, info};
 
@@ -275,4 +278,38 @@ fn placement_comes_to_rest_around_a_feeder_that_outweighs_all_others() {
     world.run(60_000);
     assert_eq!(owned(&world)[&world.map().placements[0].owner], 100_000, "its owner owns nothing else");
     assert_at_rest(&mut world);
+}
+
+/// `cargo test --release -p nordlicht-coordinator --test machine a_site_of -- --ignored --nocapture`
+#[test]
+#[ignore = "a measurement"]
+fn a_site_of_a_large_cluster_is_lost() {
+    let start = Instant::now();
+    let mut world = World::start(founding(75, 45, 12_000, 60));
+    println!("founded, and run for 3 s, in {:.2?}", start.elapsed());
+    let (mut map, roster) = (world.map().clone(), world.roster().clone());
+    let start = Instant::now();
+    place_new_feeders(&mut ClusterMap { placements: Vec::new(), ..map.clone() }, &roster);
+    println!("placing all feeders: {:.2?}", start.elapsed());
+    let plan = |map: &ClusterMap, what: &str| {
+        let start = Instant::now();
+        let mut conditions = Conditions::nominal(map, &roster);
+        conditions.feeders.iter_mut().for_each(|feeder| feeder.two_copies = true);
+        let changes = replan(map, &roster, &conditions, true).len();
+        println!("a plan {what}: {changes} changes in {:.2?}", start.elapsed());
+    };
+    plan(&map, "in calm");
+    let lost: Vec<_> = map.nodes.keys().copied().filter(|node| node.index % 3 == 1).collect();
+    for role in [Role::Gateway, Role::Relay] {
+        let mut map = map.clone();
+        map.nodes
+            .iter_mut()
+            .filter(|(node, _)| node.role == role && lost.contains(node))
+            .for_each(|(_, it)| it.state = NodeState::Down);
+        plan(&map, &format!("without a third of the {}s", role.name()));
+    }
+    lost.iter().for_each(|node| world.kill(*node));
+    world.run(10_000);
+    map.clone_from(world.map());
+    plan(&map, "10 s later");
 }

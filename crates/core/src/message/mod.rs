@@ -60,6 +60,16 @@ impl Message {
             | Self::Sealed(_) => Lane::Bulk,
         }
     }
+
+    /// A coordinator takes such a message when it next wakes anyway. Waking costs it more than all its work.
+    pub fn can_wait(&self) -> bool {
+        match self {
+            Self::Member(member::MemberMessage::Heartbeat(beat)) => !beat.wants_echo,
+            Self::Member(member::MemberMessage::Report(_)) => true,
+            Self::Sealed(sealed::SealedMessage::Progress(_)) => true,
+            _ => false,
+        }
+    }
 }
 
 /// The messages that a state machine wants sent. Its driver drains it after every call.

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::NodeId;
+use nordlicht_core::{NodeId, Role};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -81,8 +81,11 @@ async fn read(links: Arc<Links>, peer: NodeId, mut stream: Incoming, room: Arc<S
         }
         stream.read_exact(&mut buffer[..len]).await?;
         if let Some(message) = links.admit(peer, &buffer[..len]) {
+            let wakes = links.me.role != Role::Coordinator || !message.can_wait();
             links.inbox.push(peer, message, place.ok());
-            links.waker.wake();
+            if wakes {
+                links.waker.wake();
+            }
         }
         links.counters.bulk_received.add(1);
         if buffer.len() > KEEP_BUFFER_BYTES {

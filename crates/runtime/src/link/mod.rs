@@ -101,11 +101,15 @@ impl Links {
             .build()?;
         let cannot_listen = || format!("{me} cannot listen on {address}");
         let listed = config.coordinators.iter().map(|node| (node.id, node.peer)).chain([(me, address)]);
+        let mut socket = DeviceSocket::bind(address).with_context(cannot_listen)?;
+        if me.role == Role::Coordinator {
+            socket = socket.sorted(&[urgent::WAKES]).with_context(cannot_listen)?;
+        }
         let links = Arc::new(Self {
             me,
             address,
             tls: Tls::new(me, &config.secrets.link)?,
-            socket: DeviceSocket::bind(address).with_context(cannot_listen)?.impatient(),
+            socket: socket.impatient(),
             sealer: Mutex::new(Sealer::new(me, config.secrets.link.clone())),
             peers: Mutex::new(
                 listed.map(|(id, address)| (id, Peer { address, listed: true, queue: None })).collect(),
@@ -160,19 +164,17 @@ impl Links {
     }
 
     pub fn send<'a>(self: &Arc<Self>, messages: impl IntoIterator<Item = (NodeId, &'a Message)>) {
-        let (mut datagrams, mut bulk, mut delayed) = (SendBatch::default(), Vec::new(), Vec::new());
+        let (mut urgent, mut bulk, mut delayed) = (Vec::new(), Vec::new(), Vec::new());
         for (to, message) in messages {
             match (self.fate(to, Direction::Out), message.lane()) {
                 (Fate::Lose, _) => {}
                 (Fate::Pass, Lane::Bulk) => bulk.push((to, message)),
-                (Fate::Pass, Lane::Urgent) => self.seal(to, &encode(message), &mut datagrams),
+                (Fate::Pass, Lane::Urgent) => urgent.push((to, encode(message), message.can_wait())),
                 (Fate::Delay(delay), _) => delayed.push((delay, to, message)),
             }
         }
         // Urgent messages don't wait while large ones are encoded.
-        if !datagrams.is_empty() {
-            self.socket.send(&mut datagrams);
-        }
+        self.send_datagrams(urgent);
         self.send_later(Lane::Urgent, &delayed);
         // Encoding comes first, so that the link thread wakes once for all of them.
         let encoded: Vec<_> = bulk.into_iter().map(|(to, message)| (to, encode(message))).collect();
@@ -186,30 +188,38 @@ impl Links {
     fn send_later(self: &Arc<Self>, lane: Lane, delayed: &[(Duration, NodeId, &Message)]) {
         let mut batches: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for &(delay, to, message) in delayed.iter().filter(|(_, _, message)| message.lane() == lane) {
-            batches.entry(delay).or_default().push((to, encode(message)));
+            batches.entry(delay).or_default().push((to, encode(message), message.can_wait()));
         }
         for (delay, batch) in batches {
             self.later(
                 delay,
-                batch.iter().map(|(_, encoded)| encoded.len()).sum(),
+                batch.iter().map(|(_, encoded, _)| encoded.len()).sum(),
                 move |links| match lane {
-                    Lane::Bulk => batch.into_iter().for_each(|(to, encoded)| links.enqueue(to, encoded)),
-                    Lane::Urgent => {
-                        let mut datagrams = SendBatch::default();
-                        batch.iter().for_each(|(to, encoded)| links.seal(*to, encoded, &mut datagrams));
-                        links.socket.send(&mut datagrams);
-                    }
+                    Lane::Bulk => batch.into_iter().for_each(|(to, encoded, _)| links.enqueue(to, encoded)),
+                    Lane::Urgent => links.send_datagrams(batch),
                 },
             );
         }
     }
 
-    fn seal(&self, to: NodeId, encoded: &[u8], datagrams: &mut SendBatch) {
+    /// Those that can wait go last. Datagrams may arrive joined, and then the first decides for all.
+    fn send_datagrams(&self, mut messages: Vec<(NodeId, Vec<u8>, bool)>) {
+        messages.sort_by_key(|(.., can_wait)| *can_wait);
+        let mut datagrams = SendBatch::default();
+        messages
+            .iter()
+            .for_each(|(to, encoded, can_wait)| self.seal(*to, encoded, *can_wait, &mut datagrams));
+        if !datagrams.is_empty() {
+            self.socket.send(&mut datagrams);
+        }
+    }
+
+    fn seal(&self, to: NodeId, encoded: &[u8], can_wait: bool, datagrams: &mut SendBatch) {
         if !self.fits(to, encoded, Lane::URGENT_BYTES) {
             return;
         }
         match self.address_of(to) {
-            Some(address) => datagrams.push(address, lock(&self.sealer).seal(to, encoded)),
+            Some(address) => datagrams.push(address, lock(&self.sealer).seal(to, encoded, can_wait)),
             None => self.counters.dropped_no_address.add(1),
         }
     }

@@ -27,7 +27,7 @@ fn only_the_two_ends_have_a_pairs_key() {
     let secrets = cluster();
     let ids = || secrets.keys().copied();
     for (from, to) in ids().flat_map(|from| ids().map(move |to| (from, to))) {
-        let datagram = Sealer::new(from, secrets[&from].clone()).seal(to, b"order").to_vec();
+        let datagram = Sealer::new(from, secrets[&from].clone()).seal(to, b"order", false).to_vec();
         for reader in ids() {
             let wanted = if reader == to { Ok((from, &b"order"[..])) } else { Err(Refused::Forged) };
             assert_eq!(Sealer::new(reader, secrets[&reader].clone()).opener().open(&datagram), wanted);
@@ -35,7 +35,7 @@ fn only_the_two_ends_have_a_pairs_key() {
         let shared = secrets[&from].accepts[0].pair_key(to).0;
         for third in ids().filter(|third| ![from, to].contains(third)) {
             assert!(ids().all(|peer| secrets[&third].accepts[0].pair_key(peer).0 != shared));
-            let mislabelled = Sealer::new(from, secrets[&third].clone()).seal(to, b"order").to_vec();
+            let mislabelled = Sealer::new(from, secrets[&third].clone()).seal(to, b"order", false).to_vec();
             assert_eq!(
                 Sealer::new(to, secrets[&to].clone()).opener().open(&mislabelled),
                 Err(Refused::Forged)
@@ -49,7 +49,7 @@ fn a_datagram_counts_once_whatever_the_order_and_across_the_senders_restarts() {
     let secrets = cluster();
     let mut opener = Sealer::new(CONTROLLER, secrets[&CONTROLLER].clone()).opener();
     let mut boots = [(); 2].map(|()| Sealer::new(GATEWAY, secrets[&GATEWAY].clone()));
-    let sealed: Vec<_> = (0..400).map(|n| boots[n % 2].seal(CONTROLLER, b"same").to_vec()).collect();
+    let sealed: Vec<_> = (0..400).map(|n| boots[n % 2].seal(CONTROLLER, b"same", false).to_vec()).collect();
     assert_ne!(sealed[0][22..], sealed[1][22..]);
     for (n, datagram) in sealed.iter().enumerate().rev() {
         assert_eq!(opener.open(datagram).is_ok(), n >= 400 - 2 * 128, "{n}");
@@ -61,7 +61,8 @@ fn a_datagram_counts_once_whatever_the_order_and_across_the_senders_restarts() {
 fn garbage_and_any_changed_bit_are_refused_and_change_nothing() {
     let secrets = cluster();
     let opener = std::cell::RefCell::new(Sealer::new(CONTROLLER, secrets[&CONTROLLER].clone()).opener());
-    let datagram = Sealer::new(GATEWAY, secrets[&GATEWAY].clone()).seal(CONTROLLER, b"digest").to_vec();
+    let datagram =
+        Sealer::new(GATEWAY, secrets[&GATEWAY].clone()).seal(CONTROLLER, b"digest", false).to_vec();
     for bit in 0..datagram.len() * 8 {
         let mut changed = datagram.clone();
         changed[bit / 8] ^= 1 << (bit % 8);

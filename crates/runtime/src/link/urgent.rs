@@ -1,7 +1,7 @@
 //! Sealing and opening the urgent lane's datagrams.
 //!
 //! ```text
-//! version:1  generation:2  sender:3  session:8  counter:8  ciphertext  tag:16
+//! kind:1  generation:2  sender:3  session:8  counter:8  ciphertext  tag:16
 //! ```
 //!
 //! The cipher is AEGIS-128L, under a key for each ordered pair of nodes. The nonce is the session, drawn at
@@ -15,7 +15,9 @@ use super::{id_bytes, id_from_bytes};
 use crate::config::LinkSecrets;
 use crate::random;
 
-const VERSION: u8 = 1;
+/// The two kinds. A coordinator has a socket for each, and is woken only by the first.
+pub const WAKES: u8 = 1;
+const WAITS: u8 = 2;
 const HEADER: usize = 22;
 const NONCE_AT: usize = 6;
 const TAG: usize = 16;
@@ -54,7 +56,8 @@ impl Sealer {
         (self.secrets.speaks, self.secrets.accepts.len())
     }
 
-    pub fn seal(&mut self, to: NodeId, plain: &[u8]) -> &[u8] {
+    pub fn seal(&mut self, to: NodeId, plain: &[u8], can_wait: bool) -> &[u8] {
+        let kind = if can_wait { WAITS } else { WAKES };
         let Self { me, secrets, session, peers, datagram } = self;
         let (key, counter) = peers.entry(to).or_insert_with(|| {
             (key(secrets, secrets.speaks, to, *me).expect("a node accepts what it speaks"), 0)
@@ -62,7 +65,7 @@ impl Sealer {
         *counter += 1;
         datagram.clear();
         let (generation, counter) = (secrets.speaks.to_le_bytes(), counter.to_le_bytes());
-        for part in [&[VERSION][..], &generation, &id_bytes(*me), session, &counter, plain] {
+        for part in [&[kind][..], &generation, &id_bytes(*me), session, &counter, plain] {
             datagram.extend_from_slice(part);
         }
         let (header, body) = datagram.split_at_mut(HEADER);
@@ -102,7 +105,7 @@ impl Opener {
     pub fn open(&mut self, datagram: &[u8]) -> Result<(NodeId, &[u8]), Refused> {
         let (header, rest) = datagram.split_first_chunk::<HEADER>().ok_or(Refused::Forged)?;
         let (body, tag) = rest.split_last_chunk::<TAG>().ok_or(Refused::Forged)?;
-        let [VERSION, low, high, role, index_low, index_high, nonce @ ..] = *header else {
+        let [WAKES | WAITS, low, high, role, index_low, index_high, nonce @ ..] = *header else {
             return Err(Refused::Forged);
         };
         let from = id_from_bytes([role, index_low, index_high]).ok_or(Refused::Forged)?;
