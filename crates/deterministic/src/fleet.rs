@@ -29,6 +29,11 @@ pub struct Surroundings<'a> {
     pub verified: &'a mut BTreeSet<Vec<u8>>,
 }
 
+/// The id by which the servers know the home with this number. They are scattered over 32 bits.
+pub fn factory_id(number: u32) -> DeviceId {
+    number.wrapping_mul(0x2545_F491)
+}
+
 pub struct Home {
     pub feeder: FeederId,
     pub id: DeviceId,
@@ -69,10 +74,11 @@ impl Home {
 
     pub fn boot(&mut self, has_concentrator: bool, network: &mut Network) {
         (self.boots, self.clock) = (self.boots + 1, Clock::draw(&mut network.rng));
+        let id = factory_id(self.id);
         let provision = Provision {
-            id: self.id,
-            telemetry_key: TELEMETRY.device_key(self.id),
-            control_key: CONTROL.device_key(self.id),
+            id,
+            telemetry_key: TELEMETRY.device_key(id),
+            control_key: CONTROL.device_key(id),
             has_concentrator,
         };
         let now = DeviceTime(self.clock.read(network.now + network.rng.random_range(0..200 * MS)));

@@ -15,7 +15,7 @@ use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, V
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::fleet::{Home, Surroundings};
+use crate::fleet::{Home, Surroundings, factory_id};
 use crate::log::Log;
 use crate::network::{End, Network, Packet, Payload};
 use crate::oracle::{Oracle, Tally};
@@ -57,8 +57,10 @@ impl World {
             let peer = End::Node(id).address();
             (id, NodeInfo { peer, public: Some(peer), site: id.to_string(), state: NodeState::Up })
         };
-        let (roster, settings) =
-            (Roster::numbered(&FEEDER_SIZES, REGIONS), Settings::new(REGIONS, Droop::default()));
+        let (roster, settings) = (
+            Roster::named(&FEEDER_SIZES, REGIONS, |numbers| numbers.map(factory_id).collect()),
+            Settings::new(REGIONS, Droop::default()),
+        );
         let feeders = (0..).zip(FEEDER_SIZES).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
         let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator).count();
         let mut oracle = Oracle::default();
