@@ -26,7 +26,7 @@ use crate::region::{OwnedRegion, SETTLE_MS, ended_before};
 use crate::touch::Touch;
 use crate::view::View;
 
-const CHORES_EVERY: Duration = Duration::from_millis(200);
+const CHORES_EVERY: Duration = Duration::from_millis(180);
 /// A third of the time after which a gateway takes an aggregator for unreachable.
 const SEEN_EVERY: Duration = Duration::from_millis(500);
 
@@ -137,7 +137,7 @@ impl Aggregator {
         }
     }
 
-    /// Call it at least every 20 ms.
+    /// Call it at least every 40 ms.
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
         self.member.tick(now, out);
         let (Some(time), Some(fleet)) = (self.follow(now), &mut self.fleet) else { return };

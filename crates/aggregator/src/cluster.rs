@@ -28,6 +28,8 @@ const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(300);
 #[derive(Clone, Default)]
 pub struct Cluster {
     reports: BTreeMap<NodeId, (Mono, Arc<Report>)>,
+    /// Those with a gateway's part, which has no counters.
+    gateways: BTreeMap<NodeId, (Mono, Arc<Report>)>,
     overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
     catalogue: Replica,
     /// No page of it is asked for before this.
@@ -36,7 +38,8 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
-        self.reports.insert(from, (now, Arc::new(report)));
+        let kind = if report.gateway.is_some() { &mut self.gateways } else { &mut self.reports };
+        kind.insert(from, (now, Arc::new(report)));
     }
 
     pub fn on_overview(&mut self, now: Mono, from: NodeId, overview: Overview, out: &mut Outbox) {
@@ -68,7 +71,7 @@ impl Cluster {
     pub fn copies(&self, now: Mono, map: &Arc<ClusterMap>) -> Copies {
         let running = map.with_role(Role::Gateway).filter(|(_, info)| info.state != NodeState::Down);
         let reports = running.filter_map(|(node, _)| {
-            let (heard, report) = self.reports.get(&node)?;
+            let (heard, report) = self.gateways.get(&node)?;
             (now.since(*heard) < FRESH_COPIES).then(|| (node.index, report.clone()))
         });
         Copies::new(map.clone(), self.catalogue.clone(), reports)
@@ -88,6 +91,7 @@ impl Cluster {
 
     pub fn forget_strangers(&mut self, map: &ClusterMap) {
         self.reports.retain(|node, _| map.nodes.contains_key(node));
+        self.gateways.retain(|node, _| map.nodes.contains_key(node));
         self.overviews.retain(|node, _| map.nodes.contains_key(node));
     }
 }
@@ -213,9 +217,10 @@ impl View {
         let within = windows.zip(copies.catalogue()).map(|(windows, it)| Holdings::new(it, &windows));
         let (holdings, one_copy) = (within.as_ref().or(copies.holdings()), copies.one_copy());
         let mut said = vec![FeederReport::default(); self.map.placements.len()];
-        for (gateway, _) in self.map.with_role(Role::Gateway) {
-            for entry in self.report(gateway).iter().flat_map(|report| &report.gateway).flat_map(|g| &g.owned)
-            {
+        for (gateway, (_, report)) in
+            self.cluster.gateways.iter().filter(|(_, (at, _))| self.now.since(*at) < FRESH)
+        {
+            for entry in report.gateway.iter().flat_map(|it| &it.owned) {
                 let placement = self.map.placement(entry.feeder);
                 if placement.is_some_and(|now| now.owner == gateway.index && now.epoch == entry.epoch) {
                     said[usize::from(entry.feeder)] = *entry;

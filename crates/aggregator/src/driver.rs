@@ -18,13 +18,15 @@ use crate::history::{HistoryStore, HistoryWriter, Retention};
 use crate::http::{self, Api, Views};
 
 const TICK: Duration = Duration::from_millis(20);
+/// While no client waits for a gateway or coordinator, messages are taken this often, and a tick follows.
+const GATHER: Duration = Duration::from_millis(32);
 /// A new view is made this often, and whenever the current window advances.
-const VIEW_EVERY: Duration = Duration::from_millis(100);
+const VIEW_EVERY: Duration = Duration::from_millis(90);
 /// After a pause, the last view is kept for up to this long while the roster is being checked or fetched.
 const CATCH_UP: Duration = Duration::from_secs(1);
 /// What a power cut of aggregators and controllers together can take from the command log.
-const SAVE_LOG_EVERY: Duration = Duration::from_millis(200);
-const HISTORY_TICK: Duration = Duration::from_millis(200);
+const SAVE_LOG_EVERY: Duration = Duration::from_millis(180);
+const HISTORY_TICK: Duration = Duration::from_millis(250);
 /// Jobs that wait for a slow disk. Beyond it they are dropped, and repaired from other aggregators.
 const MAX_JOBS: usize = 256;
 
@@ -58,7 +60,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let mut aggregator = Aggregator::new(config.id, config.coordinator_ids(), node.boot);
     let mut out = Outbox::default();
     let (mut next_tick, mut next_view, mut next_log, mut shown) = (Mono(0), Mono(0), Mono(0), None);
-    let mut caught_up_by = Mono(0);
+    let (mut caught_up_by, mut has_backlog) = (Mono(0), false);
     while !node.stopping() {
         // Waking for each message would cost more than all the rest. Only the first sample of the time, and
         // a reply that a client waits for, can't be left for the next tick.
@@ -66,11 +68,16 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             node.gather_bulk(Duration::ZERO);
             node.wait(next_tick.since(node.now()), &[]);
         } else {
-            node.gather_bulk(TICK);
-            std::thread::park_timeout(next_tick.since(node.now()));
+            node.gather_bulk(GATHER);
+            std::thread::park_timeout(if has_backlog {
+                Duration::ZERO
+            } else {
+                (next_tick + TICK).since(node.now())
+            });
         }
         // A long refill must not keep the ticks, and with them heartbeats and live loads, waiting.
         let until = node.now() + TICK;
+        has_backlog = false;
         while let Some((from, message)) = node.try_recv() {
             match api.calls.take_reply(from, message) {
                 Some(Message::History(message)) => {
@@ -82,7 +89,8 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
                 Some(message) => aggregator.on_message(node.now(), from, message, &mut out),
                 None => {}
             }
-            if node.now() >= until {
+            has_backlog = node.now() >= until;
+            if has_backlog {
                 break;
             }
         }

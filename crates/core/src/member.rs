@@ -55,6 +55,7 @@ pub struct Member {
     next_heartbeat: Mono,
     next_echo: Mono,
     next_report: Mono,
+    next_counters: Mono,
     left: bool,
 }
 
@@ -76,6 +77,7 @@ impl Member {
             next_heartbeat: Mono(0),
             next_echo: Mono(0),
             next_report: Mono(0),
+            next_counters: Mono(0),
             left: false,
         }
     }
@@ -208,21 +210,34 @@ impl Member {
         !self.left && now >= self.next_report
     }
 
-    /// Sends the report to the aggregators, and a gateway's or aggregator's part of it to the coordinators.
+    /// Sends the report to the aggregators, and a gateway's or aggregator's part of it to the coordinators too.
+    /// A gateway's part goes by itself, and more often than its counters.
     pub fn report(&mut self, now: Mono, mut report: Report, out: &mut Outbox) {
         self.next_report = now + if report.gateway.is_some() { GATEWAY_REPORT } else { REPORT };
-        if report.gateway.is_some() || report.aggregator.is_some() {
-            let (gateway, aggregator) = (report.gateway.clone(), report.aggregator.clone());
-            let brief = Report { gateway, aggregator, ..Report::default() };
-            self.tell_coordinators(&MemberMessage::Report(brief), out);
+        let brief = Report {
+            gateway: report.gateway.take(),
+            aggregator: report.aggregator.clone(),
+            ..Report::default()
+        };
+        if brief.gateway.is_some() || brief.aggregator.is_some() {
+            self.tell_coordinators(&MemberMessage::Report(brief.clone()), out);
         }
-        let Some(map) = self.map() else { return };
-        report.set_revoked_tokens(map);
+        let Some(map) = self.map().cloned() else { return };
+        report.set_revoked_tokens(&map);
         if let (Some(roster), Some(time)) = (self.roster(), self.time(now)) {
             report.set_roster(roster.version, time.window());
         }
+        let has_counters = now >= self.next_counters;
+        if has_counters {
+            self.next_counters = now + (REPORT - GATEWAY_REPORT / 2);
+        }
         for (aggregator, _) in map.with_role(Role::Aggregator).filter(|(node, _)| *node != self.me) {
-            out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));
+            for report in [has_counters.then_some(&report), brief.gateway.is_some().then_some(&brief)]
+                .into_iter()
+                .flatten()
+            {
+                out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));
+            }
         }
     }
 

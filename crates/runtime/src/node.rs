@@ -141,8 +141,12 @@ impl Handle {
         self.links.set_peers(map);
     }
 
-    /// From now on bulk messages wait up to this long, in and out, so that one wake-up serves many.
+    /// From now on bulk messages wait up to this long, in and out, so that one wake-up serves many. The thread that
+    /// first asks for a wait is unparked after each.
     pub fn gather_bulk(&self, wait: Duration) {
+        if !wait.is_zero() {
+            self.links.gather.receiver.get_or_init(std::thread::current);
+        }
         self.links.gather.set(wait);
     }
 

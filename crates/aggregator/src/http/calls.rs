@@ -1,6 +1,7 @@
 //! Requests from the HTTP threads to gateways and coordinators.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::Thread;
 use std::time::Duration;
@@ -32,23 +33,31 @@ pub struct Calls {
     receiver: Thread,
     /// By the id of a request. A connection makes one call at a time, so connections bound this.
     waiting: Mutex<HashMap<u64, broadcast::Sender<Message>>>,
+    /// Those of them that can't wait for the next tick.
+    urgent: AtomicUsize,
 }
 
 /// Stops waiting when it is dropped, also because the client has gone away.
 pub struct Call<'a> {
     calls: &'a Calls,
     id: u64,
+    is_urgent: bool,
     replies: broadcast::Receiver<Message>,
 }
 
 impl Calls {
     /// Call it on the thread that will call [`Self::take_reply`].
     pub fn new(node: Handle) -> Self {
-        Self { node, receiver: std::thread::current(), waiting: Mutex::default() }
+        Self {
+            node,
+            receiver: std::thread::current(),
+            waiting: Mutex::default(),
+            urgent: AtomicUsize::new(0),
+        }
     }
 
     pub fn any_waiting(&self) -> bool {
-        !self.waiting().is_empty()
+        self.urgent.load(Relaxed) > 0
     }
 
     /// Passes a reply to whoever waits for it, and returns any other message.
@@ -68,10 +77,17 @@ impl Calls {
     }
 
     pub fn open(&self, id: u64) -> Call<'_> {
-        let replies = self.waiting().entry(id).or_insert_with(|| broadcast::Sender::new(4)).subscribe();
+        let mut call = self.open_unhurried(id);
+        call.is_urgent = true;
+        self.urgent.fetch_add(1, Relaxed);
         self.receiver.unpark();
         self.node.gather_bulk(Duration::ZERO);
-        Call { calls: self, id, replies }
+        call
+    }
+
+    fn open_unhurried(&self, id: u64) -> Call<'_> {
+        let replies = self.waiting().entry(id).or_insert_with(|| broadcast::Sender::new(4)).subscribe();
+        Call { calls: self, id, is_urgent: false, replies }
     }
 
     /// The view's copies, without those of any gateway that doesn't answer now as the same boot with the same disk.
@@ -79,7 +95,7 @@ impl Calls {
     pub async fn confirm(&self, view: &View) -> Copies {
         let (mut copies, deadline) = (view.copies.clone(), Instant::now() + STAMP_PATIENCE);
         let ask = |gateway: u16| {
-            let call = self.open(rand::random());
+            let call = self.open_unhurried(rand::random());
             self.node.send(Role::Gateway.node(gateway), &Message::Query(QueryMessage::Stamp { id: call.id }));
             (gateway, call)
         };
@@ -109,6 +125,7 @@ impl Call<'_> {
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
+        self.calls.urgent.fetch_sub(self.is_urgent.into(), Relaxed);
         let mut waiting = self.calls.waiting();
         if waiting.get(&self.id).is_some_and(|waiters| waiters.receiver_count() == 1) {
             waiting.remove(&self.id);

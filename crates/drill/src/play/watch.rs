@@ -22,6 +22,9 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// The servers pay for every answer, so only this many feeders are watched live. All are read afterwards.
 const WATCHED_FEEDERS: usize = 32;
 
+/// At most so many aggregators are asked for the cluster's state in a second. More take turns.
+const ASKED_A_SECOND: usize = 4;
+
 enum Heard {
     Status(Box<Status>),
     Placements(Placements),
@@ -50,6 +53,7 @@ impl Watch {
             let watcher = Watcher {
                 client: client.only(index),
                 aggregator: index as u16,
+                every_s: client.urls().len().div_ceil(ASKED_A_SECOND) as u64,
                 sender: sender.clone(),
                 eager: eager.clone(),
             };
@@ -135,6 +139,8 @@ fn watched_feeders(fleet: &Fleet) -> Vec<FeederId> {
 struct Watcher {
     client: Client,
     aggregator: u16,
+    /// How often its turn comes, unless the watch is eager.
+    every_s: u64,
     sender: SyncSender<(Micros, u16, Heard)>,
     eager: Arc<AtomicBool>,
 }
@@ -145,12 +151,16 @@ impl Watcher {
         self.sender.send((now(), self.aggregator, heard)).ok()
     }
 
+    fn has_turn(&self) -> bool {
+        ((now() / SECOND) as u64 + u64::from(self.aggregator)).is_multiple_of(self.every_s)
+    }
+
     fn poll(self, feeders: &[FeederId]) -> Option<()> {
         let (mut polled_at, mut feeders_at) = (Micros::MIN, Micros::MIN);
         let mut told: BTreeMap<(Window, FeederId), u64> = BTreeMap::new();
         loop {
             std::thread::sleep(PAUSE);
-            if !self.eager.load(Relaxed) && now() - SECOND < polled_at {
+            if !self.eager.load(Relaxed) && (now() - SECOND < polled_at || !self.has_turn()) {
                 continue;
             }
             let Ok(status) = self.client.status() else {
@@ -165,14 +175,15 @@ impl Watcher {
             }
             if polled_at - SECOND >= feeders_at {
                 feeders_at = polled_at;
+                let back = 5 * (self.every_s + 1);
                 let mut windows = self
                     .client
-                    .windows(Scope::Feeders, feeders, current.minus(10)..current.plus(1))
+                    .windows(Scope::Feeders, feeders, current.minus(back)..current.plus(1))
                     .unwrap_or_default();
                 windows.retain(|window| {
                     told.insert((window.window(), window.id), window.revision) != Some(window.revision)
                 });
-                told = told.split_off(&(current.minus(10), 0));
+                told = told.split_off(&(current.minus(back), 0));
                 self.tell(Heard::Windows(Scope::Feeders, windows))?;
             }
         }

@@ -9,6 +9,8 @@ use std::time::Duration;
 pub struct Gather {
     micros: AtomicU64,
     thread: OnceLock<Thread>,
+    /// It is woken when what has gathered is in the inbox.
+    pub receiver: OnceLock<Thread>,
 }
 
 impl Gather {
@@ -24,6 +26,7 @@ impl Gather {
         self.thread.get_or_init(thread::current);
         let micros = self.micros.load(Relaxed);
         if micros > 0 {
+            self.receiver.get().inspect(|thread| thread.unpark());
             thread::park_timeout(Duration::from_micros(micros));
         }
     }
