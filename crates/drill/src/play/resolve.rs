@@ -32,7 +32,16 @@ pub struct Group {
 pub fn needs_view(fault: &Fault) -> bool {
     use Selector::*;
     let changes = |selector: &Selector| {
-        matches!(selector, BusiestGateway | GatewayOf(_) | ControllerOf(_) | RelayOf(_) | Leader | Follower)
+        matches!(
+            selector,
+            BusiestGateway
+                | GatewayOf(_)
+                | AggregatorOf(_)
+                | ControllerOf(_)
+                | RelayOf(_)
+                | Leader
+                | Follower
+        )
     };
     match &fault.action {
         Action::Node { node, effect: NodeEffect::Cut { from: Some(peers), .. } } => {

@@ -197,15 +197,23 @@ impl Watcher {
             self.tell(Heard::Windows(Scope::Regions, Vec::new()))?;
             let Ok(events) = self.client.live(Scope::Regions, Duration::from_secs(3600)) else { continue };
             let mut missed_from = reached;
-            for event in events.map_while(Result::ok) {
+            // Events that were made before the answer to that question may be read after it. They end by this window.
+            let (mut overtaken_until, mut answered) = (Window(0), BTreeMap::new());
+            for mut event in events.map_while(Result::ok) {
                 let end = Window::of_ms(event.window_end);
+                event.windows.retain(|it| {
+                    end > overtaken_until || answered.get(&(it.window(), it.id)) <= Some(&it.revision)
+                });
                 self.tell(Heard::Windows(Scope::Regions, event.windows))?;
                 // A stream skips windows when it falls over 10 s behind, or when a tentative time catches up.
                 let skipped_from = reached.replace(end).filter(|last| last.plus(50) < end);
                 missed_from = missed_from.or(skipped_from);
-                if let Some(Ok(missed)) =
-                    missed_from.map(|from| self.client.windows(Scope::Regions, &[], from.minus(10)..end))
+                if let Some(Ok(mut missed)) = missed_from
+                    .map(|from| self.client.windows(Scope::Regions, &[], from.minus(10)..Window::NEVER))
                 {
+                    overtaken_until = missed.last().map_or(end, Aggregate::window);
+                    missed.retain(|it| it.window() < end);
+                    answered = missed.iter().map(|it| ((it.window(), it.id), it.revision)).collect();
                     self.tell(Heard::Windows(Scope::Regions, missed))?;
                     missed_from = None;
                 }
