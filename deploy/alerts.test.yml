@@ -370,3 +370,15 @@ tests:
         eval_time: 9m
         exp_samples:
           - { labels: 'ALERTS{alertname="OldFirmware",alertstate="firing",severity="warning"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_gateway_spare_bytes{node="gateway:1"}', values: 0x240 }
+      - { series: 'nordlicht_gateway_spare_bytes{node="gateway:2"}', values: 5e9x240 }
+      - { series: nordlicht_one_copy_bytes, values: 0x119 1e9x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="NoRoomForCopies"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="NoRoomForCopies"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="NoRoomForCopies",alertstate="firing",node="gateway:1",severity="warning"}', value: 1 }

@@ -53,6 +53,14 @@ groups:
           summary: "Some feeders have only one copy"
           runbook: docs/runbook.md#feederswithonecopy
 
+      - alert: NoRoomForCopies
+        expr: max by (node) (nordlicht_gateway_spare_bytes) < 1e9 and on () min(nordlicht_one_copy_bytes) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Sealed readings lack a copy, and {{ $labels.node }} has no room for one"
+          runbook: docs/runbook.md#noroomforcopies
+
       - alert: SiteLossNotSurvivable
         expr: min by (part) (nordlicht_vital_sites) > 0 and on () max(nordlicht_sites) > 1
         for: 15m

@@ -40,6 +40,15 @@ neither, so those two cases alone are now ignored.
 Restored coordinators pass over time of which no gateway has files, and learn of the archive's only from an aggregator's listing. Pages were short until then, without `stale`. The catalogue now
 marks all time as unaudited at a restore, and each listing narrows that. Keeping the doubt in the aggregator was simpler, but an aggregator can't tell a restore from any start with the store down.
 
+A gateway's listing at its start may also have files of sealed time that the catalogue lacks: a supplement since the backup, or those of a gateway added since. The leader asks for their seals and lists
+them. Asking by "newer than the last attempt that I know" (c0a53a5) was tried first, and missed a gateway that is added again after the next sealing.
+
+## What can't be known
+
+Seed 2849: in a blackout one disk goes back by 1.5 s, and the other holder dies again before the two have compared. The catalogue's note of the log's length is older than that, so an
+aggregator sees exactly what it sees when a sound gateway survives a blackout alone. Those windows must not be `stale`, so these aren't either. The simulation already allowed for it, but counted the time to
+compare from the end of the power cut, although the blackout and a full disk lasted 4 s longer. It is a line under Limits.
+
 ## Wrong guesses
 
 - That files which only the archive has need not be compared. Seeds 31 and 106 brought an old disk back, and its readings were then in two files.

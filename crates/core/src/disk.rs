@@ -11,6 +11,10 @@ const EIO: i32 = 5;
 /// A flat folder. A file's creation, renaming or removal survives a power cut only after [`Disk::sync_folder`].
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
+    /// The same names in any order, without keeping them: a folder may have very many.
+    fn for_each_name(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
+        self.list().map(|names| names.iter().for_each(|name| visit(name)))
+    }
     /// Creates the file if it is missing.
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>>;

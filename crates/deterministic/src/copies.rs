@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Block, Sealed, Store};
+use nordlicht_store::{Block, Sealed, Store, Union};
 use nordlicht_wire::Window;
 
 use crate::Micros;
@@ -39,7 +39,7 @@ impl Copies {
     }
 }
 
-/// Every block that a restart would find, in the log or in the sealed files of the time trimmed from it.
+/// Every block that a restart would find, in the log or in sealed files. Those add only what the log lacks of its time.
 pub fn durable_blocks(disk: &MemoryDisk) -> Vec<Block> {
     let copy = MemoryDisk::new();
     copy.restore(&disk.snapshot());
@@ -47,11 +47,19 @@ pub fn durable_blocks(disk: &MemoryDisk) -> Vec<Block> {
     let log = Store::open(copy.clone()).expect("a healthy disk opens").reader();
     let mut blocks =
         log.scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).expect("a healthy disk reads").blocks;
-    let (sealed, mut cursor) = (Sealed::new(copy), Some(0));
+    let (sealed, mut union, mut cursor) = (Sealed::new(copy), Union::default(), Some(0));
+    blocks.iter().for_each(|block| union.add(block));
     while let Some(at) = cursor {
         // The scan that finds a file damaged fails, and the next leaves out what is lost of it.
-        if let Ok(page) = sealed.scan(&log, &[], Window(0)..log.trimmed(), at, usize::MAX) {
-            blocks.extend(page.blocks.into_iter().map(|bytes| Block::parse(bytes).expect("a checked block")));
+        if let Ok(page) = sealed.scan(&log, &[], Window(0)..Window::NEVER, at, usize::MAX) {
+            for block in page.blocks.into_iter().map(|bytes| Block::parse(bytes).expect("a checked block")) {
+                let is_logged = block.windows().start >= log.trimmed();
+                blocks.extend(if is_logged {
+                    union.add_new(&block).expect("it decodes")
+                } else {
+                    Some(block)
+                });
+            }
             cursor = page.next;
         }
     }

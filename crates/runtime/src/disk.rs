@@ -69,16 +69,23 @@ impl RealDisk {
 impl Disk for RealDisk {
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
+        self.for_each_name(&mut |name| names.push(name.to_owned()))?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn for_each_name(&self, visit: &mut dyn FnMut(&str)) -> io::Result<()> {
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             // A folder that is a file system of its own has lost+found.
-            if !entry.file_type()?.is_dir() {
-                names.extend(entry.file_name().into_string());
+            if !entry.file_type()?.is_dir()
+                && let Some(name) =
+                    entry.file_name().to_str().filter(|name| self.owner.as_deref() != Some(name))
+            {
+                visit(name);
             }
         }
-        names.retain(|name| self.owner.as_ref() != Some(name));
-        names.sort_unstable();
-        Ok(names)
+        Ok(())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {

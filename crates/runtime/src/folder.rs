@@ -27,7 +27,10 @@ pub enum Found {
 
 /// Changes nothing. Fails for a folder that is plainly a stranger's.
 pub fn inspect(disk: &RealDisk, config: &NodeConfig) -> Result<Found> {
-    let (cluster, names) = (config.secrets.cluster(), disk.list()?);
+    let (cluster, mut names) = (config.secrets.cluster(), Vec::new());
+    // There may be very many sealed files, and a log is beside them.
+    disk.for_each_name(&mut |name| names.extend((!name.ends_with(".sealed")).then(|| name.to_owned())))?;
+    names.sort_unstable();
     let (own, me) = (owner_file(&cluster, config.id), config.id);
     if let Some(other) =
         names.iter().filter(|name| **name != own).find_map(|name| name.strip_prefix(OWNER_PREFIX))

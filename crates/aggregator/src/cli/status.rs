@@ -77,6 +77,14 @@ fn copies(status: &Status) -> Vec<String> {
             "{} MB of sealed readings lack a copy.",
             status.one_copy_bytes.div_ceil(1_000_000)
         ));
+        let full = status
+            .nodes
+            .iter()
+            .filter(|node| node.gauges.get("gateway_spare_bytes").is_some_and(|bytes| *bytes < 1e9));
+        let full: Vec<_> = full.map(|node| node.id).collect();
+        lines.extend((!full.is_empty()).then(|| {
+            format!("NO ROOM FOR COPIES on gateways {}: free some disk, or add a gateway", list(&full))
+        }));
     }
     lines.extend(status.losses.iter().map(|loss| {
         let [at, from, until] = [loss.at, loss.from, loss.until].map(moment::text);

@@ -26,6 +26,8 @@ use supplement::Supplements;
 use crate::duties::Pace;
 use crate::state::Cluster;
 
+/// Of one gateway's unlisted files at a time.
+const MOST_DESCRIBED: usize = 500;
 const ROUND: Duration = Duration::from_millis(100);
 
 /// What tests shrink, and of which operators may set all but the period.
@@ -124,6 +126,7 @@ impl History {
         let mut changes = self.gateways.changes(at, cluster);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         gathering::plan(at, cluster, &states, &mut changes);
+        sealing::adopt_unlisted(catalogue, &states, &mut changes);
         // The catalogue has one attempt at a time. Supplements go first, or their gateways would miss this period too.
         let period_windows = self.thresholds.period_windows;
         if self.sealing.is_busy()
@@ -149,7 +152,7 @@ impl History {
                 kept_from: catalogue.kept_from,
                 sealed_until: catalogue.sealed_until,
                 trimmable: catalogue.trimmable(gateway),
-                newest_attempt: catalogue.newest_attempt,
+                unlisted: disk.iter().flat_map(|disk| &disk.unlisted).take(MOST_DESCRIBED).copied().collect(),
                 abandoned: catalogue.abandoned.iter().copied().collect(),
                 seal: self.sealing.job(gateway, catalogue).or(self.supplements.job(gateway, catalogue)),
                 copies: self.supplements.copies(gateway).unwrap_or_else(|| self.repair.copies(gateway)),

@@ -115,7 +115,7 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
         Some((gateway, state.progress?.survey.as_ref().filter(|survey| survey.after == from)?))
     });
     let surveys: Vec<_> = heard.collect::<Option<_>>()?;
-    if let Some(step) = adopt(&surveys, catalogue) {
+    if let Some(step) = adopt(&surveys) {
         return states.are_all_present_or_lost().then_some(step);
     }
     let first = surveys.iter().map(|(_, survey)| survey.log_from).min()?.min(settled).max(from);
@@ -139,8 +139,8 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
     (from < until && is_covered(catalogue, &(from..until), is_present)).then_some(step)
 }
 
-/// Takes over the periods and supplements that the gateways have sealed and the catalogue doesn't know.
-fn adopt(surveys: &[(u16, &Survey)], catalogue: &Catalogue) -> Option<Step> {
+/// Takes over the periods that the gateways have sealed and the catalogue doesn't know.
+fn adopt(surveys: &[(u16, &Survey)]) -> Option<Step> {
     let cut_short = surveys.iter().filter(|(_, survey)| survey.has_more);
     let end =
         cut_short.filter_map(|(_, it)| Some(it.unlisted.last()?.id.until)).min().unwrap_or(Window::NEVER);
@@ -151,23 +151,28 @@ fn adopt(surveys: &[(u16, &Survey)], catalogue: &Catalogue) -> Option<Step> {
         }
     }
     let (mut periods, mut last) = (BTreeMap::<Window, Vec<File>>::new(), Window(0)..Window(0));
-    let mut changes = Vec::new();
     for file in files.into_values() {
         // Only files of another cluster overlap without being of the same period. They stay where they are.
-        if file.id.from < catalogue.sealed_until {
-            let (gateway, until, can_adopt) = (file.holders[0], Window(0), catalogue.can_adopt(file.id));
-            changes.extend(can_adopt.then(|| Change::Supplemented { gateway, until, files: vec![file] }));
-        } else if file.id.windows() == last || file.id.from >= last.end {
+        if file.id.windows() == last || file.id.from >= last.end {
             last = file.id.windows();
             periods.entry(last.end).or_default().push(file);
         }
     }
-    changes.extend(periods.into_iter().map(|(until, files)| Change::Sealed {
-        until,
-        files,
-        sources: Vec::new(),
-    }));
-    (!changes.is_empty()).then_some(Step::Known(changes))
+    let sealed = |(until, files)| Change::Sealed { until, files, sources: Vec::new() };
+    (!periods.is_empty()).then(|| Step::Known(periods.into_iter().map(sealed).collect()))
+}
+
+/// Takes over such files of the time that it has sealed: supplements, and those of a gateway that it didn't know.
+pub fn adopt_unlisted(catalogue: &Catalogue, states: &States, changes: &mut Vec<Change>) {
+    for (gateway, state, _) in states.all_present() {
+        let Some(Survey { described: (asked, files), .. }) = state.progress.and_then(|it| it.survey.as_ref())
+        else {
+            continue;
+        };
+        if asked.first().is_some_and(|first| catalogue.disks[&gateway].unlisted.contains(first)) {
+            changes.push(Change::Adopted { gateway, asked: asked.clone(), files: files.clone() });
+        }
+    }
 }
 
 enum Outcome {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use nordlicht_core::catalogue::{DiskStamp, FileId, Seal};
+use nordlicht_core::catalogue::{DiskStamp, File, FileId, Seal};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{FileJob, Jobs, Progress, SealedMessage, Survey};
 use nordlicht_wire::{FeederId, Window};
@@ -77,6 +77,13 @@ impl Disk {
                 log_from,
                 feeders: self.feeders.iter().copied().collect(),
                 unlisted: Vec::new(),
+                described: (
+                    jobs.unlisted.clone(),
+                    jobs.unlisted
+                        .iter()
+                        .map(|&id| File { id, feeders: vec![0].into(), ..File::default() })
+                        .collect(),
+                ),
                 has_more: false,
             }),
             sealed,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
-use nordlicht_core::catalogue::Catalogue;
+use nordlicht_core::catalogue::{Catalogue, FileId};
 use nordlicht_core::message::admin::{Order, Proviso};
 use nordlicht_core::{NodeId, Role};
 
@@ -103,6 +103,20 @@ fn a_late_holder_supplements_its_periods_and_damage_in_a_last_copy_is_a_loss() {
 #[test]
 fn a_drain_moves_the_files_and_keeps_the_cluster_able_to_lose_a_site() {
     transcript("drain");
+}
+
+#[test]
+fn a_file_that_was_sealed_after_the_coordinators_backup_is_listed_and_copied() {
+    let mut world = World::start(founding(3, 2, 6, 3));
+    world.run(31 * 60_000);
+    let last = catalogue(&world).files().last().unwrap().id;
+    let unknown = FileId::new(last.windows(), last.attempt() + 1, 0);
+    world.kill(gateway(0));
+    world.disks.get_mut(&0).unwrap().files.insert(unknown);
+    world.boot(gateway(0));
+    world.run(5000);
+    assert_eq!(catalogue(&world).file(unknown).map(|file| file.holders.len()), Some(2));
+    assert!(catalogue(&world).disks[&0].unlisted.is_empty());
 }
 
 #[test]

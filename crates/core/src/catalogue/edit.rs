@@ -61,6 +61,12 @@ pub enum Change {
         until: Window,
         files: Vec<File>,
     },
+    /// Of the unlisted files that a gateway was `asked` about, it has these.
+    Adopted {
+        gateway: u16,
+        asked: Vec<FileId>,
+        files: Vec<File>,
+    },
     /// These gateways' logs have been this long.
     Saved(Vec<(u16, u64)>),
     Copied {
@@ -115,6 +121,15 @@ impl Catalogue {
                     self.lose_log(at, gateway);
                 }
                 self.advance(gateway, log_from);
+                // A log is trimmed only for files that were accepted.
+                let is_unlisted = |id: &FileId| {
+                    id.until <= log_from
+                        && self.file(*id).is_none()
+                        && self.can_adopt(*id)
+                        && !surplus.contains(id)
+                };
+                let unlisted = files.iter().copied().filter(is_unlisted).collect();
+                self.disks.entry(gateway).or_default().unlisted = unlisted;
             }
             Change::Gathered { from, ref gateways, ref feeders } => {
                 let tenures = Arc::make_mut(&mut self.tenures);
@@ -122,7 +137,7 @@ impl Catalogue {
             }
             Change::Begin { attempt } => {
                 self.abandon();
-                (self.attempt, self.newest_attempt) = (Some(attempt), self.newest_attempt.max(attempt));
+                self.attempt = Some(attempt);
             }
             Change::Sealed { until, ref files, ref sources } => {
                 self.accept(files);
@@ -139,6 +154,13 @@ impl Catalogue {
                 self.accept(files);
                 files.iter().for_each(|file| self.adopt(file));
                 self.advance(gateway, until);
+            }
+            Change::Adopted { gateway, ref asked, ref files } => {
+                for file in files {
+                    self.adopt(file);
+                    self.set_holder(file.id, gateway, true);
+                }
+                self.disks.entry(gateway).and_modify(|disk| disk.unlisted.retain(|id| !asked.contains(id)));
             }
             Change::Saved(ref logs) => {
                 for (gateway, saved) in logs {
@@ -240,7 +262,6 @@ impl Catalogue {
     /// Ends the attempt that has made these files.
     fn accept(&mut self, files: &[File]) {
         self.attempt.take_if(|attempt| files.iter().any(|file| file.id.attempt() == *attempt));
-        self.newest_attempt = files.iter().map(|file| file.id.attempt()).fold(self.newest_attempt, u64::max);
     }
 
     /// All that the gateway's log has before `until` is in listed files.

@@ -47,8 +47,6 @@ pub struct Catalogue {
     pub seal_due: Window,
     /// The attempt at sealing that is under way.
     pub attempt: Option<u64>,
-    /// The newest that it has heard of.
-    pub newest_attempt: u64,
     /// The last attempts that came to nothing. Their files are rubbish.
     pub abandoned: VecDeque<u64>,
     /// By their first window. Those without readings are left out.
@@ -110,6 +108,8 @@ pub struct CheckedDisk {
     pub log_sealed_until: Window,
     /// Files that it is no longer a holder of, and has yet to delete.
     pub surplus: BTreeSet<FileId>,
+    /// Its files of sealed time that coordinators from a backup don't know, and have yet to take over.
+    pub unlisted: BTreeSet<FileId>,
 }
 
 /// At `at`, the last copy of some acked readings of these feeders and windows was found to be gone.

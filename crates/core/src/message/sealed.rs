@@ -50,7 +50,8 @@ pub struct Jobs {
     pub sealed_until: Window,
     /// All that its log has before this window is in listed files.
     pub trimmable: Window,
-    pub newest_attempt: u64,
+    /// Files to describe in its survey.
+    pub unlisted: Vec<FileId>,
     pub abandoned: Vec<u64>,
     pub seal: Option<SealJob>,
     /// The most urgent first.
@@ -115,8 +116,10 @@ pub struct Survey {
     pub log_from: Window,
     /// Those of which its log has readings between `trimmable` and `after`, in rising order.
     pub feeders: Vec<FeederId>,
-    /// Its files of the next periods or of newer attempts, if the coordinators are new or restored from a backup. No period is cut short.
+    /// Its files of the next periods, if the coordinators are new or restored from a backup. No period is cut short.
     pub unlisted: Vec<File>,
+    /// The jobs' `unlisted`, and those of them that it has.
+    pub described: (Vec<FileId>, Vec<File>),
     /// It has yet more of them.
     pub has_more: bool,
 }

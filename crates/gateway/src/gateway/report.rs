@@ -66,6 +66,7 @@ impl Gateway {
             ("gateway_commit_seconds", f64::from(gateway.commit_ms) / 1000.0),
             ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
             ("gateway_log_bytes", self.log.state.bytes as f64),
+            ("gateway_spare_bytes", self.files.spare_bytes(&self.log) as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),
             ("gateway_credit", f64::from(self.credit.per_reading)),
         ];

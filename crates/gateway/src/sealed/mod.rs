@@ -29,6 +29,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const GRACE: Duration = Duration::from_secs(5);
 /// Copies leave this share of the disk free, and room for the log to double.
 const RESERVE: u64 = 20;
+/// Three hours of a busy gateway's sealed files.
+const MOST_RESERVE_BYTES: u64 = 64 << 30;
 
 /// Lets one task of a kind be with the worker at a time.
 #[derive(Default)]
@@ -85,6 +87,11 @@ impl Files {
         self.checked == Some(self.stamp)
     }
 
+    /// How much it can take of others' files.
+    pub fn spare_bytes(&self, log: &Log) -> u64 {
+        self.spare_bytes.saturating_sub(log.state.bytes)
+    }
+
     pub fn copied_bytes(&self) -> u64 {
         self.copying.copied_bytes
     }
@@ -122,8 +129,7 @@ impl Files {
         self.copying.follow(copies, &recorded, &mut self.tasks);
         self.uploading.follow(uploads);
         self.delete(now, deletes);
-        let tidy =
-            Tidy { kept_from, sealed_until, trimmable, newest_attempt: jobs.newest_attempt, abandoned };
+        let tidy = Tidy { kept_from, sealed_until, trimmable, unlisted: jobs.unlisted, abandoned };
         if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
             let settled = settled_before(time.window());
             self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));
@@ -133,7 +139,7 @@ impl Files {
         }
         let progress = Progress {
             stamp: self.stamp,
-            spare_bytes: self.spare_bytes.saturating_sub(log.state.bytes),
+            spare_bytes: self.spare_bytes(log),
             survey: self.tidied.as_ref().map(|(_, survey)| survey.clone()),
             sealed: self.sealing.seals(),
             copied: self.copying.copied.iter().copied().collect(),
@@ -170,7 +176,8 @@ impl Files {
             Outcome::Looked { damaged, bytes, space } => {
                 self.looking.end(now + LOOK_EVERY);
                 self.on_damaged(damaged);
-                (self.bytes, self.spare_bytes) = (bytes, space.free.saturating_sub(space.total / RESERVE));
+                (self.bytes, self.spare_bytes) =
+                    (bytes, space.free.saturating_sub((space.total / RESERVE).min(MOST_RESERVE_BYTES)));
             }
             Outcome::Listed(listed) => {
                 self.listing.end(now + RETRY);

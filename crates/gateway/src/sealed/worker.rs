@@ -45,7 +45,7 @@ pub struct Tidy {
     pub kept_from: Window,
     pub sealed_until: Window,
     pub trimmable: Window,
-    pub newest_attempt: u64,
+    pub unlisted: Vec<FileId>,
     pub abandoned: Vec<u64>,
 }
 
@@ -234,14 +234,16 @@ impl Worker {
         for id in intact.iter().chain(&self.sealed.list_damaged()?).filter(|id| is_rubbish(id)) {
             self.sealed.remove(*id)?;
         }
-        let is_unlisted = |id: &FileId| id.from >= tidy.sealed_until || id.attempt() > tidy.newest_attempt;
-        intact.retain(|id| !is_rubbish(id) && is_unlisted(id) && id.until <= trimmed);
-        let last = intact.get(UNLISTED_IN_A_SURVEY).map_or(Window::NEVER, |id| id.from);
-        let has_more = intact.last().is_some_and(|id| id.from > last);
-        let unlisted = intact.iter().take_while(|id| id.from <= last).map(|&id| {
+        let describe = |&id: &FileId| {
             let file = self.sealed.file(id)?;
             Ok(File { id, feeders: file.feeders().to_vec().into(), seal: file.seal(), ..File::default() })
-        });
+        };
+        let described = tidy.unlisted.iter().filter(|id| !is_rubbish(id) && intact.binary_search(id).is_ok());
+        let described = (tidy.unlisted.clone(), described.map(describe).collect::<io::Result<_>>()?);
+        intact.retain(|id| !is_rubbish(id) && id.from >= tidy.sealed_until && id.until <= trimmed);
+        let last = intact.get(UNLISTED_IN_A_SURVEY).map_or(Window::NEVER, |id| id.from);
+        let has_more = intact.last().is_some_and(|id| id.from > last);
+        let unlisted = intact.iter().take_while(|id| id.from <= last).map(describe);
         let first = self.log.first_span(Span::of(tidy.trimmable))?;
         let left = self.log.summarize(&[], Span::of(tidy.trimmable)..Span::of(tidy.sealed_until))?;
         let log_from = first.map_or(settled, |span| span.windows().start.min(settled));
@@ -250,6 +252,7 @@ impl Worker {
             trimmable: tidy.trimmable,
             log_from,
             feeders: left.iter().map(|summary| summary.feeder).dedup().collect(),
+            described,
             has_more,
             unlisted: unlisted.collect::<io::Result<_>>()?,
         })

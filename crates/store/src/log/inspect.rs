@@ -11,7 +11,7 @@ use super::segment::Source;
 use crate::Span;
 use crate::location::Location;
 
-/// Every intact block that a query would find: the log's in its order, and then those of sealed files.
+/// Every intact block: the log's in its order, and then those of the sealed files of the time before it.
 /// It reads them all, and believes no index of the log.
 pub fn locate_blocks(disk: &dyn Disk) -> io::Result<Vec<Location>> {
     locate_blocks_after(disk, Window(0))

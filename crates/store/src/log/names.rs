@@ -1,5 +1,6 @@
 //! The log's file names. They say enough for a restart not to open any old file.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::{fmt, io};
 
@@ -23,9 +24,9 @@ pub enum Name {
 impl Name {
     /// The log's files, in the order of segments. The folder may hold others too.
     pub fn list(disk: &dyn Disk) -> io::Result<Vec<Self>> {
-        let mut files = disk.list()?;
-        files.sort_unstable();
-        Ok(files.iter().filter_map(|file| Self::parse(file)).collect())
+        let mut files = BTreeMap::new();
+        disk.for_each_name(&mut |file| files.extend(Self::parse(file).map(|name| (file.to_owned(), name))))?;
+        Ok(files.into_values().collect())
     }
 
     fn parse(text: &str) -> Option<Self> {

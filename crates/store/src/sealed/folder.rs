@@ -157,13 +157,22 @@ impl Sealed {
         &self,
         known: &'a mut Option<BTreeMap<FileId, Held>>,
     ) -> io::Result<&'a mut BTreeMap<FileId, Held>> {
-        let (disk, mut found) = (&self.0.disk, BTreeMap::new());
-        for name in disk.list()? {
-            if known.is_none() && is_draft(&name) {
-                disk.remove(&name)?;
-            }
-            found.extend(Held::parse(&name));
+        // Nearly always nothing has changed, and then no second map is made.
+        let (disk, mut counts) = (&self.0.disk, [0, 0]);
+        if let Some(files) = known {
+            disk.for_each_name(&mut |name| {
+                Held::parse(name).inspect(|(id, held)| counts[usize::from(files.get(id) == Some(held))] += 1);
+            })?;
         }
+        if known.as_ref().is_some_and(|files| counts == [0, files.len()]) {
+            return Ok(known.get_or_insert_default());
+        }
+        let (mut found, mut drafts) = (BTreeMap::new(), Vec::new());
+        disk.for_each_name(&mut |name| {
+            drafts.extend((known.is_none() && is_draft(name)).then(|| name.to_owned()));
+            found.extend(Held::parse(name));
+        })?;
+        drafts.iter().try_for_each(|name| disk.remove(name))?;
         if known.is_none() && !found.is_empty() {
             // The last process may have died between a renaming and its sync.
             disk.sync_folder()?;
