@@ -67,6 +67,7 @@ fn json(path: &Path) -> Value {
 fn only_reverted_in_a_stall(report: &Value, summary: &str) -> bool {
     let mut findings = summary.lines().filter_map(|line| line.strip_prefix("! ")?.split(':').next());
     report["simulator_lag_p99_ms"].as_f64() > Some(250.0)
+        && report["needless_reversions"].as_u64() > Some(0)
         && findings.all(|kind| ["needless_reversions", "late", "void"].contains(&kind))
 }
 

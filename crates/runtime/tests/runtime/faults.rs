@@ -56,7 +56,7 @@ fn delayed_messages_come_late_and_in_order() {
 
 #[test]
 fn the_trip_to_another_site_delays_both_lanes_and_outlasts_an_orderly_stop() {
-    until(|| {
+    in_three_tries(|| {
         let cluster = Cluster::new();
         let (mut coordinator, gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
         let trip_us = DELAY.as_micros() as u64;

@@ -112,7 +112,7 @@ fn a_restarted_node_speaks_and_hears_at_once() {
 
 #[test]
 fn the_last_message_of_a_stopping_node_leaves() {
-    until(|| {
+    in_three_tries(|| {
         let cluster = Cluster::new();
         let (mut coordinator, mut gateway) = (cluster.start(COORDINATOR), cluster.start(GATEWAY));
         assert_linked(&mut gateway, &mut coordinator);

@@ -148,3 +148,8 @@ fn stops_promptly_after(node: Node, message: &Message) -> bool {
     drop(node);
     start.elapsed() < Duration::from_millis(200)
 }
+
+/// A node that fails to send lingers to the end too, so few slow stops are put down to the machine.
+fn in_three_tries(mut attempt: impl FnMut() -> Option<()>) {
+    assert!((0..3).any(|_| attempt().is_some()), "every stop took all of its time");
+}
