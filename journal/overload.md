@@ -128,3 +128,21 @@ The audit found one more way to do work and ack nothing. A commit was given up a
 gateway to go to, none ever landed. Now it is given up that soon only if a later one has been answered, or too many acks wait.
 
 [moves.md](moves.md) covers the last few readings of a drain.
+
+## A flood made every device a suspect
+
+`storm.toml` stopped draining: 8.3 million readings were unacked at the end. The suspects were the new back-off for a full link, and CPU. The gateways' counters, read
+every 3 s, showed neither. Thirty seconds after the flood each still dropped 300 reads a second.
+
+Those were look-ups for cloned devices. A duplicate of a live reading made its seat a suspect, and a suspect's retries were acked only once the log had confirmed them. A flood replays
+live readings of every seat. Each commit then asked for a look-up, which hashed every row of its blocks, and the queue of 2,048 stayed full. The devices that went unacked
+looked for another gateway, so the coordinators took three healthy ones for deaf, in turn. At an eighth of the size the queue kept up, and the drill passed.
+
+| Option | Verdict |
+|---|---|
+| Ack on trust while the queue is full | A flood would switch the check off |
+| Look up every duplicate | Exact, but it decodes about two blocks for each one written, and delays every retry's ack by a commit |
+| **Remember a byte of each live frame, and act only on an authentic frame that differs** (810444c) | A replay or a forgery proves nothing, and the state "suspected" goes |
+
+A look-up also searches the sorted rows now. While checking this, one run of five acked a clone's reading that was not saved: the two devices had each won a slot in
+one commit, and one ack went to the last address. A shared seat's acks now go to each sender.
