@@ -1,5 +1,6 @@
 //! Coordinators with real sockets, real disks and openraft.
 
+mod growth;
 mod harness;
 mod measure;
 
