@@ -35,7 +35,7 @@ pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> i
     let run = move || {
         let whole_roster = || {
             runtime
-                .block_on(api.whole_roster())
+                .block_on(api.roster(|_| true))
                 .map_err(|_| io::Error::other("no coordinator sends the roster"))
         };
         let mut was_failing = false;

@@ -150,8 +150,14 @@ impl Client {
         self.get(&format!("/v1/placement?from={}&to={}", range.start.start_ms(), range.end.start_ms()))
     }
 
-    pub fn roster(&self) -> Result<Roster, Error> {
-        self.get("/v1/roster").map(|Listing(roster)| roster)
+    /// With the seats of these feeders only, or of all if none is named.
+    pub fn roster(&self, feeders: &[FeederId]) -> Result<Roster, Error> {
+        self.get(&format!("/v1/roster?ids={}", list(feeders))).map(|Listing(roster)| roster)
+    }
+
+    /// Every feeder and its region. It needs no coordinator.
+    pub fn roster_without_seats(&self) -> Result<Roster, Error> {
+        self.get("/v1/roster?seats=false").map(|Listing(roster)| roster)
     }
 
     /// Every window in `range` that has ended, for `ids`, or for all if `ids` is empty.

@@ -20,6 +20,7 @@ use crate::{expiry, history, readings, report};
 
 const UNCHECKED: &str =
     "readings are unchecked: no window of their time is left to show that none is lacking";
+const UNATTRIBUTED: &str = "readings are from before their device was enrolled, and may be another device's";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -83,9 +84,11 @@ impl Command {
             Export::Readings(options) => {
                 options.export("readings", table::READINGS, |client, selection, output, bar| {
                     let doubts = readings::export(client, selection, options.allow_missing, output, bar)?;
-                    for (count, what) in
-                        [(doubts.missing, "published readings are missing"), (doubts.unchecked, UNCHECKED)]
-                    {
+                    for (count, what) in [
+                        (doubts.missing, "published readings are missing"),
+                        (doubts.unchecked, UNCHECKED),
+                        (doubts.unattributed, UNATTRIBUTED),
+                    ] {
                         if count > 0 {
                             bar.suspend(|| eprintln!("warning: {} {what}", HumanCount(count)));
                         }

@@ -10,7 +10,9 @@ use nordlicht_aggregator::moment::{self, Moment};
 use nordlicht_core::Roster;
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
+#[derive(Clone)]
 pub struct Selection {
+    /// Without seats, unless it comes from [`Self::with_seats`].
     pub roster: Roster,
     pub windows: Range<Window>,
     /// Sorted, and never empty.
@@ -25,9 +27,8 @@ impl Selection {
         regions: &[RegionId],
         feeders: &[FeederId],
     ) -> Result<Self> {
-        // The time first, so that the roster has every seat of the range.
         let now_ms = client.nodes()?.time;
-        let selection = Self::new(client.roster()?, now_ms, times, regions, feeders)?;
+        let selection = Self::new(client.roster_without_seats()?, now_ms, times, regions, feeders)?;
         // The newest readings are still on their way, and the command log names a gap only once it has settled.
         let settled_ms = selection.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
         std::thread::sleep(Duration::from_millis(settled_ms.saturating_sub(now_ms)));
@@ -68,6 +69,11 @@ impl Selection {
             .map(|(feeder, _)| feeder)
             .collect();
         Ok(Self { roster, windows, feeders })
+    }
+
+    /// The range has ended, so these are all the seats that it needs.
+    pub fn with_seats(&self, client: &Client) -> Result<Self> {
+        Ok(Self { roster: client.roster(self.feeder_ids())?, ..self.clone() })
     }
 
     pub fn region_of(&self, feeder: FeederId) -> RegionId {

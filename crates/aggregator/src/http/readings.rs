@@ -1,6 +1,6 @@
 //! Saved readings, which are fetched from the gateways.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -126,11 +126,24 @@ async fn blocks(
     super::query(true, || Ok(page)).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct RosterQuery {
+    /// Feeders, separated by commas. The others are listed without their seats. All by default.
+    ids: Option<String>,
+    /// With `false`, all are.
+    seats: Option<bool>,
+}
+
 /// Which device holds which seat of a feeder, and when. Blocks name seats.
-#[utoipa::path(get, path = "/v1/roster", responses((status = OK, content_type = "application/json")))]
-async fn roster(caller: Viewer, headers: HeaderMap) -> Result<Response, Failure> {
+#[utoipa::path(get, path = "/v1/roster", params(RosterQuery), responses((status = OK, content_type = "application/json")))]
+async fn roster(caller: Viewer, headers: HeaderMap, query: Query<RosterQuery>) -> Result<Response, Failure> {
     caller.api.admission.enter(ROSTERS)?;
-    let roster = Listing(caller.api.whole_roster().await?);
+    let ids = params::select(&caller.view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?;
+    let (ids, is_all) = (ids.ids().collect::<BTreeSet<_>>(), query.ids.as_ref().is_none_or(String::is_empty));
+    let wanted = |feeder| query.seats != Some(false) && (is_all || ids.contains(&feeder));
+    let roster = Listing(caller.api.roster(wanted).await?);
     super::query(super::accepts_postcard(&headers), || Ok(roster)).await
 }
 

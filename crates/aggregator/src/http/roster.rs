@@ -34,8 +34,8 @@ impl Api {
         }
     }
 
-    /// One version of the roster with every table, no older than the present view's.
-    pub(crate) async fn whole_roster(&self) -> Result<Roster, Failure> {
+    /// One version of the roster with the tables that are `wanted`, no older than the present view's.
+    pub(crate) async fn roster(&self, wanted: impl Fn(FeederId) -> bool) -> Result<Roster, Failure> {
         let (mut whole, mut turn, deadline) = (Roster::default(), 0, Instant::now() + WHOLE_PATIENCE);
         while Instant::now() < deadline {
             let view = self.view()?;
@@ -46,7 +46,7 @@ impl Api {
                 whole = Roster::new(counts.version, rolls.collect());
             }
             let revisions = || {
-                let rolls = (0..=FeederId::MAX).zip(whole.feeders());
+                let rolls = (0..=FeederId::MAX).zip(whole.feeders()).filter(|(feeder, _)| wanted(*feeder));
                 rolls.map(|(feeder, roll)| {
                     (feeder, roll.table().map(|it| it.revision()), Some(roll.revision()))
                 })
@@ -64,7 +64,7 @@ impl Api {
                 tables.into_iter().for_each(|(feeder, table)| whole.set_table(feeder, Some(table)));
             }
         }
-        Err(Failure::unavailable("the coordinators did not send the whole roster within a minute"))
+        Err(Failure::unavailable("the coordinators did not send the roster within a minute"))
     }
 
     /// `turn` is left at the coordinator that answered.

@@ -55,7 +55,7 @@ impl FromIterator<Run> for SeatTable {
     }
 }
 
-/// A whole roster, encoded in runs. Those are made for one feeder at a time.
+/// A roster, encoded in runs. Those are made for one feeder at a time, and one without its table has none.
 pub struct Listing(pub Roster);
 
 #[derive(Serialize, Deserialize)]
@@ -81,11 +81,10 @@ fn from_runs<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<SeatTable
 
 impl Serialize for Listing {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let list = |roll: &Roll| Some(ListedRoll { region: roll.region, runs: roll.table()?.clone() });
-        let feeders = self.0.feeders().iter().map(list).collect::<Option<_>>();
-        let feeders =
-            feeders.ok_or_else(|| serde::ser::Error::custom("the roster lacks a feeder's seats"))?;
-        Listed { version: self.0.version, feeders }.serialize(serializer)
+        let list =
+            |roll: &Roll| ListedRoll { region: roll.region, runs: roll.table().cloned().unwrap_or_default() };
+        Listed { version: self.0.version, feeders: self.0.feeders().iter().map(list).collect() }
+            .serialize(serializer)
     }
 }
 

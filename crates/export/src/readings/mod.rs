@@ -11,8 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use nordlicht_aggregator::client::Client;
 use nordlicht_aggregator::moment;
+use nordlicht_core::roster::Roll;
 use nordlicht_store::Block;
-use nordlicht_wire::Window;
+use nordlicht_wire::{DeviceId, SeatId, Window};
 
 use crate::output::{Batch, Output};
 use crate::retry::retry;
@@ -31,6 +32,8 @@ pub struct Doubts {
     pub missing: u64,
     /// Written, but of times for which no window is left to count them against.
     pub unchecked: u64,
+    /// Written, but from before their seat's device was enrolled.
+    pub unattributed: u64,
 }
 
 struct Export<'a> {
@@ -52,6 +55,7 @@ pub fn export(
     output: &Output<Reading>,
     bar: &ProgressBar,
 ) -> Result<Doubts> {
+    let selection = &selection.with_seats(client)?;
     let windows = fetch::first_window(client, selection)?..selection.windows.end;
     let first = windows.start;
     let wanted = first..windows.end.max(first.plus(1));
@@ -69,6 +73,7 @@ pub fn export(
             anyhow::Ok(Doubts {
                 missing: all.missing + one.missing,
                 unchecked: all.unchecked + one.unchecked,
+                unattributed: all.unattributed + one.unattributed,
             })
         })
     })?;
@@ -108,25 +113,57 @@ impl Export<'_> {
                 ),
                 None => {}
             }
-            self.write(&fetched.blocks, &windows, &mut batch)?;
+            doubts.unattributed += self.write(&fetched.blocks, &windows, &mut batch)?;
             self.bar.inc(1);
         }
     }
 
-    fn write(&self, blocks: &[Block], windows: &Range<Window>, batch: &mut Batch<Reading>) -> Result<()> {
-        let mut rows = Vec::new();
+    /// Returns how many are unattributed.
+    fn write(&self, blocks: &[Block], windows: &Range<Window>, batch: &mut Batch<Reading>) -> Result<u64> {
+        let (mut rows, mut unattributed) = (Vec::new(), 0);
         for block in blocks {
             let feeder = block.feeder();
             let roll = &self.selection.roster.feeders()[usize::from(feeder)];
             rows.clear();
             block.rows(&mut rows)?;
             for &row in rows.iter().filter(|row| windows.contains(&row.window)) {
-                let device = roll.table().and_then(|table| table.device(row.seat)).with_context(|| {
+                let (device, is_sure) = device_of(roll, row.seat, row.window).with_context(|| {
                     format!("the roster lacks seat {} of feeder {feeder}; try again", row.seat)
                 })?;
+                ensure!(
+                    is_sure || self.allow_missing,
+                    "seat {} of feeder {feeder} has a reading of {}, before device {device} was enrolled on it. The \
+                     roster has been restored since, so it may be another device's. If the same files were enrolled \
+                     again in the same order, give --allow-missing",
+                    row.seat,
+                    moment::text(row.window.start_ms())
+                );
+                unattributed += u64::from(!is_sure);
                 batch.push(Reading { row, device, feeder, region: roll.region })?;
             }
         }
-        Ok(())
+        Ok(unattributed)
+    }
+}
+
+/// The device on a reading's seat, and whether the seat was its own by then.
+fn device_of(roll: &Roll, seat: SeatId, window: Window) -> Option<(DeviceId, bool)> {
+    let table = roll.table()?;
+    Some((table.device(seat)?, window >= table.term(seat)?.from))
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::roster::SeatTable;
+
+    use super::*;
+
+    #[test]
+    fn a_reading_from_before_its_seat_was_given_out_is_not_surely_that_devices() {
+        let roll =
+            Roll::new(0, SeatTable::default().changed([70, 9].into_iter().collect(), &[], Window(100)));
+        let found =
+            [(1, 99), (1, 100), (2, 100)].map(|(seat, window)| device_of(&roll, seat, Window(window)));
+        assert_eq!(found, [Some((9, false)), Some((9, true)), None]);
     }
 }

@@ -29,7 +29,7 @@ fn a_device_says_whether_it_is_reporting_silent_refused_or_revoked() {
     assert!(silent["last_heard"].is_null() && silent["last_refusal"].is_null() && silent["feeder"] == 5);
 
     let (dir, socket) = (ClusterDir::open(cluster.dir()).unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
-    let seat = eventually("its seat", || cluster.client.roster().ok()?.seat(NEW));
+    let seat = eventually("its seat", || cluster.client.roster(&[]).ok()?.seat(NEW));
     let send = |key_of: u32, ahead_ms: u64| {
         let nodes = cluster.client.nodes().ok()?;
         let head =
