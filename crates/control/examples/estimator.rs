@@ -14,11 +14,18 @@ const SIZES: [u32; 7] = [20, 50, 100, 300, 2500, 25_000, 330_000];
 const SEEDS: u64 = 40;
 const THREADS: usize = 8;
 const COARSE: MeterKind = MeterKind { step_mhz: 10.0, bias_mhz: 10.0, ..MeterKind::DEFAULT };
-const METERS: [(&str, &[(f64, MeterKind)]); 5] = [
+const METERS: [(&str, &[(f64, MeterKind)]); 6] = [
     ("fine", &[(1.0, MeterKind::DEFAULT)]),
     ("coarse", &[(1.0, COARSE)]),
     ("mixed", &MeterKind::FIELD),
     ("quiet", &[(1.0, MeterKind { step_mhz: 10.0, noise_mhz: 0.0, ..MeterKind::DEFAULT })]),
+    (
+        "noisy",
+        &[
+            (0.6, MeterKind { step_mhz: 20.0, noise_mhz: 10.0, ..COARSE }),
+            (0.4, MeterKind { noise_mhz: 0.0, bias_mhz: 5.0, ..COARSE }),
+        ],
+    ),
     ("40% slow", &[(0.6, COARSE), (0.4, MeterKind { average_ms: 200, ..COARSE })]),
 ];
 
@@ -106,7 +113,9 @@ fn main() {
     step("one relay of three dead", -250, |world| World { relays: 3, dead_relays: (1450, 1), ..world });
     for (kind, meters) in &METERS[1..] {
         step(&format!("{kind} meters"), -250, |world| World { meters, ..world });
-        step(&format!("{kind} meters, 60 mHz"), -60, |world| World { meters, ..world });
+        for mhz in [40, 60, 100] {
+            step(&format!("{kind} meters, {mhz} mHz"), -mhz, |world| World { meters, ..world });
+        }
         let bad = long_bad(0.3, Who::Scattered, 0, true);
         step(&format!("{kind} meters, 0.3 frozen at 0"), -250, |world| World {
             meters,

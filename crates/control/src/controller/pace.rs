@@ -92,8 +92,12 @@ impl Pace {
         };
         let (age, (changed_at, changed_by)) = (now.since(last.at), self.changed);
         let is_change_due = match content.change(last.content) {
-            // A step may show in stages. The rest of it goes at once, if the first stages were the lesser half.
-            Some(change) => now.since(changed_at) >= CHANGE_GAP || change > changed_by,
+            // A step may show in stages. The rest of it goes at once, if the first stages may be the lesser half. A
+            // steady ramp adds less than this within the gap.
+            Some(change) => match now.since(changed_at) {
+                since if since < CHANGE_GAP / 3 => change > changed_by / 2,
+                since => since >= CHANGE_GAP || change > changed_by,
+            },
             None => last.is_change && age >= if self.is_small { QUICK_REPEAT } else { REPEAT },
         };
         if is_change_due || (last.is_short_lived && lease.until.since(now) >= AMPLE_LEASE) {
@@ -149,6 +153,13 @@ mod tests {
     fn a_step_goes_at_once_even_just_after_a_renewal_or_its_own_first_stage() {
         let sent = commands(|ms| [(319, 700), (317, 30), (0, 0)].iter().find(|step| ms >= step.0).unwrap().1);
         assert_eq!(sent[..5], [315, 317, 319, 359, 630]);
+    }
+
+    #[test]
+    fn a_first_stage_of_nearly_half_does_not_hold_back_the_rest() {
+        let sent =
+            commands(|ms| [(103, 180), (100, 111), (0, 0)].iter().find(|step| ms >= step.0).unwrap().1);
+        assert_eq!(sent[..3], [100, 103, 143]);
     }
 
     #[test]

@@ -91,7 +91,7 @@ impl Poll {
         let is_backed =
             |distance| near.clone().map(|&vote| weight(vote, at(distance), direction)).sum::<i32>() > 0;
         let is_active = at(proven).abs_diff(NOMINAL_MHZ.into()) > NEAR_MHZ.into();
-        let most = proven + if is_active { 2 + proven / 4 } else { 0 };
+        let most = proven + if is_active { 2 + proven / 2 } else { 0 };
         let distance = furthest(|distance| distance <= most && is_backed(distance));
         (distance > 0).then(|| (at(distance) as u16, span.since_us))
     }
@@ -152,7 +152,7 @@ mod tests {
     #[test]
     fn it_goes_a_little_beyond_the_proof_but_not_to_start_an_activation() {
         let moved_by = |one, others| moved(1_000_000, &[(1, Some(one)), (24, Some(others))], None);
-        assert_eq!(moved_by(49_955, 49_940), Some(49_948));
+        assert_eq!(moved_by(49_965, 49_950), Some(49_953));
         assert_eq!(moved_by(49_975, 49_965), Some(49_980));
     }
 
