@@ -98,16 +98,19 @@ law and the real pace of commands in it, the step took 8 ms at the median and 28
 of the activation needs 40. Whenever the first command fell just short, the second was the smaller change and waited 20 ms. `waves` was late in the same way. We never bisected the three commits.
 
 The same choice had a worse side, which no test had, since liars always stood on the far side of the deadband. With a true 50.010 Hz and 49% of liars at 50.300, the median of all votes lies in the honest meters' tail, beyond 50.020.
-On coarse meters that was a false activation in **48 runs of 48**, at every size.
+On coarse meters that was a false activation in **48 runs of 48**, with 300 to 25,000 meters.
 
 | Where to move | Result |
 |---|---|
 | The furthest proven value | Short of small steps, and drawn into the tail by liars |
-| Sending a second stage sooner | Not built. It adds a third to the commands of a swing, and restarts the fan-out |
 | On to the span's median, by a bounded amount | Quick, but the tail is still reached. Liars then also made honest meters look left behind: 6 runs of 80 |
 | **The median of the votes within 20 mHz of the proven value** | 0 of 48 in the tail. The step of 60 mHz takes 8 / 11 ms in 300 runs |
 | How far beyond the proof: 0, 1 or 2 mHz, plus a quarter or a third | A step of 5 mHz among 2,500 takes 65, 42 or 23 ms. With 2, liars at 50.030 moved 300 coarse meters in 8 runs of 48, against 1 |
 | **2 mHz and a quarter, but nothing inside the deadband** | 0 of 48, and still 23 ms |
+
+A drill with meters that we had not tuned to still took 70 ms: its first command was 111 thousandths of 222.2. No estimate avoids that for every size of step, so the pace changed too. A second stage of over half the first
+goes at once for 7 ms. With 10 ms a swing had 111 commands in 2 s, above the test's 105. The quarter became a half. Together they took a step of 40 mHz on five makes from 25 to 15 ms at the median, and the
+worst on noisy meters from 28 to 12.
 
 ## Frozen meters, again
 
