@@ -15,7 +15,7 @@ use crate::flash::Flash;
 use crate::network::Verifier;
 use crate::plan::Plan;
 use crate::pool::{Pool, take_core};
-use crate::protocol::{Event, Fault, Order};
+use crate::protocol::{Event, Fault, Live, Order};
 use crate::shard::{Instruction, Report, Running, Shard};
 use crate::status::{self, Lag, Status};
 use crate::{layout, network};
@@ -26,8 +26,6 @@ const POWER_US: u64 = 2_000;
 const QUEUE: usize = 4096;
 /// A fleet whose devices hold more readings each than this is still catching up.
 const STEADY_BACKLOG: u64 = 6;
-/// So is one whose shards are this late, since they may be skipping samples.
-const STEADY_LAG_MS: f64 = 15.0;
 /// The periods with more lag than this are logged, up to so many.
 const LATE_MS: f64 = 5.0;
 const MAX_LATE_LOGGED: u32 = 200;
@@ -223,7 +221,7 @@ impl Process<'_> {
             eprintln!("warning: the simulator's own queues have lost {overflows} frames or datagrams so far");
         }
         let steady = live.attached.min(live.following) == live.devices
-            && live.lag_p99_ms <= STEADY_LAG_MS
+            && live.lag_p99_ms <= Live::STEADY_LAG_MS
             && live.unacked <= STEADY_BACKLOG * live.devices;
         let drained = live.unacked == 0 && statuses.iter().all(|status| status.sampling_stopped);
         emit(&Event::Live(live))?;

@@ -106,6 +106,11 @@ pub struct Live {
     pub last_edge: Option<LiveEdge>,
 }
 
+impl Live {
+    /// A later fleet is not steady, since its shards may be skipping samples.
+    pub const STEADY_LAG_MS: f64 = 15.0;
+}
+
 /// The loop time of the latest step of the frequency, for display. The judge works out its own.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LiveEdge {

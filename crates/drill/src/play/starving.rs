@@ -5,9 +5,8 @@ use std::time::Duration;
 use nordlicht_record::{Micros, SECOND};
 use nordlicht_simulator::protocol::Live;
 
-/// A simulator that is late in every report for this long, and attaches no more devices, won't catch up.
+/// A simulator that is too late to be steady in every report for this long, and attaches no more devices, won't catch up.
 const PATIENCE: Micros = 10 * SECOND;
-const LATE_MS: f64 = 5.0;
 
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -32,7 +31,7 @@ impl Starving {
     pub fn check(&mut self, now: Micros, live: &Live, cpu: Duration) -> Result<(), Void> {
         match self.well {
             Some((at, cpu_then, attached))
-                if live.lag_p99_ms > LATE_MS && live.attached <= attached + live.devices / 20 =>
+                if live.lag_p99_ms > Live::STEADY_LAG_MS && live.attached <= attached + live.devices / 20 =>
             {
                 if now - at >= PATIENCE {
                     let seconds = (now - at) as f64 / SECOND as f64;
@@ -65,6 +64,7 @@ mod tests {
     fn it_gives_up_only_on_a_simulator_that_stays_late_and_gets_no_further() {
         assert_eq!(gives_up(|second| (80.0, 15 * second)), None);
         assert_eq!(gives_up(|second| (if second % 9 == 0 { 1.0 } else { 80.0 }, 500)), None);
+        assert_eq!(gives_up(|second| (10.0, (960 + second).min(1000))), None);
         let (second, why) = gives_up(|second| (80.0, 100 * second.min(7))).unwrap();
         assert_eq!(second, 17);
         assert!(why.contains("700 of 1000 devices acked, and got 3.0 cores"), "{why}");
