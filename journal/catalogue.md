@@ -79,6 +79,9 @@ One run each, in the dev profile, on one machine with several times more work th
 | A gateway with 1,600 feeders dies, 6 ms from the others (`restore-slow`) | 25 to 28 s on one copy, with 100,000 devices | 3.4 s, with 24,000 |
 | From a gateway's start until it is up, with 2,000 and with 20,000 files (mean of three) | | 80 and 78 ms. Peak memory 81 and 85 MB |
 
+With 6,000 and 60,000 files a drill's gateway took 85 and 108 MB, and 87 and about 150 ms. Every listing of the folder built all its names, a second map came every 10 s, and the drill's own disk keeps each name twice.
+Names are now visited one by one: outside a drill, 62 and 66 MB. The start still lists the folder, which only a folder of their own for sealed files would end. A busy gateway reads gigabytes of log then, so that was left.
+
 ## Wrong guesses
 
 - That two sealers always agree once they have exchanged readings. Two logs can hold different readings in one slot, and no fetching changes that, so sealing would have been retried for ever. With equal counts the first file now stands and is copied.
