@@ -56,7 +56,7 @@ class Cluster:
         self.start()
 
     def cli(self, command: str, *arguments: str) -> str:
-        line = [str(self.binary), command, "--dir", str(self.dir), *arguments]
+        line = [str(self.binary), command, *arguments, "--dir", str(self.dir)]
         return subprocess.run(line, check=True, capture_output=True, text=True).stdout
 
     def status(self) -> Json:
@@ -84,6 +84,9 @@ class Cluster:
         rows = self.folder / "enrol.csv"
         lines = "".join(f"{device},{feeder},{region},{action}\n" for device in ids)
         rows.write_text("device,feeder,region,action\n" + lines)
+        return self.send_enrolment(rows)
+
+    def send_enrolment(self, rows: Path) -> int:
         since = self.cli("enrol", "--force", str(rows)).split()[-1].removesuffix(".")
         return round(datetime.fromisoformat(since).timestamp() * 1000)
 

@@ -320,6 +320,10 @@ def shrink_feeder(r: Record) -> Record:
     return replace(r, run=r.run | {"feeders": [first | {"devices": first["devices"] - 7}, *others]})
 
 
+def slow_the_meters(r: Record) -> Record:
+    return replace(r, parts=[part | {"meter_delay_us": r.meter_delay_us + 5 * MS} for part in r.parts])
+
+
 def skip_fault(r: Record) -> Record:
     """It is undone too early."""
     scenario = f'fault = [{{ at = 0, until = {r.run["duration_s"]}, do = "pause", node = "relay:0" }}]'

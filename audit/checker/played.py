@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import count
 from math import isclose, pi, sin, sqrt
 
 from .case import Case
@@ -29,6 +30,19 @@ def fleet_as_written(case: Case) -> Iterator[str]:
         size, slack = (fixed[number], 0) if number in fixed else (weights[number] * scale, 3)
         if abs(feeder["devices"] - size) > slack or feeder["region"] != number % fleet["regions"]:
             yield f"feeder {number} had {feeder['devices']} devices in region {feeder['region']}; {size:.0f} were due"
+
+
+def meters_as_written(case: Case) -> Iterator[str]:
+    """The simulator's `meter_delay_us` widens several checks, so it must follow from the scenario."""
+
+    def share_at(ms: int, meter: Json) -> float:
+        waited, period = ms - meter.get("average_ms", 0) / 2, meter.get("update_ms", 0)
+        return float(meter["share"] * (min(max(waited / period, 0), 1) if period else waited >= 0))
+
+    meters = case.record.scenario["fleet"].get("meters", [{"share": 1}])
+    due_ms = next(ms for ms in count() if sum(share_at(ms, meter) for meter in meters) >= 0.5 - 1e-9)
+    if case.record.meter_delay_us > (due_ms + 1) * MS:
+        yield f"half of the meters show a step after {due_ms} ms, not {case.record.meter_delay_us // MS}"
 
 
 def turns(entry: Json, duration_us: int) -> list[tuple[int, int]]:

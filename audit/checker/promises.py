@@ -88,6 +88,7 @@ PROMISES = [
     Promise(soundness.true_report, doctors.flatter_report),
     Promise(soundness.true_figures, doctors.raise_the_floor),
     Promise(played.fleet_as_written, doctors.shrink_feeder),
+    Promise(played.meters_as_written, doctors.slow_the_meters),
     Promise(played.faults_as_written, doctors.skip_fault, timing=True),
     Promise(played.dead_stay_dead, doctors.revive, by_window=True),
     Promise(past.past_as_written, doctors.shorten_the_past),

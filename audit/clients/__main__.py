@@ -9,6 +9,7 @@ from pathlib import Path
 
 from .checks import CHECKS, History
 from .play import play
+from .verdict import judge
 
 parser = argparse.ArgumentParser(usage=__doc__)
 parser.add_argument("binary", type=Path)
@@ -19,14 +20,4 @@ arguments = parser.parse_args()
 if not arguments.check_only:
     arguments.out.mkdir(parents=True)
     play(arguments.binary.resolve(), arguments.out, arguments.seed)
-
-history, broken = History(arguments.out), 0
-print(history)
-for check in CHECKS:
-    findings = list(check(history))
-    broken += bool(findings)
-    print(f"BROKEN  {check.__name__} ({len(findings)})" if findings else f"holds   {check.__name__}")
-    for finding in findings[:5]:
-        print(f"          {finding}")
-print(f"FAIL: {broken} promises are broken" if broken else f"PASS: all {len(CHECKS)} promises hold")
-sys.exit(bool(broken))
+sys.exit(judge(History(arguments.out), CHECKS))

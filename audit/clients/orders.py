@@ -8,6 +8,7 @@ import urllib.error
 import urllib.request
 from datetime import datetime
 from http.client import HTTPException
+from pathlib import Path
 
 from device import clock
 from testbed import Cluster, Json
@@ -17,6 +18,14 @@ from .reader import Journal
 DISARMED, MANUAL, SETPOINT = 1, 2, -0.25
 BRIEF_ORDER, BRIEF_S = 437, 3
 RESTLESS = 3
+
+
+def exported_readings(path: Path) -> list[tuple[int, int, int]]:
+    with path.open(newline="") as file:
+        return [
+            (int(row["device"]), round(datetime.fromisoformat(row["time"]).timestamp() * 1000), int(row["power_w"]))
+            for row in csv.DictReader(file)
+        ]
 
 
 class Operator:
@@ -71,12 +80,7 @@ class Operator:
         span = "--from", str(start), "--to", str(end), "--feeder", str(feeder)
         command = [str(self.cluster.binary), "export", "readings", "--dir", str(self.cluster.dir), *span]
         subprocess.run([*command, "--out", str(path)], check=True, capture_output=True)
-        with path.open(newline="") as file:
-            rows = [
-                (int(row["device"]), round(datetime.fromisoformat(row["time"]).timestamp() * 1000), int(row["power_w"]))
-                for row in csv.DictReader(file)
-            ]
-        self.journal.write("export", rows=rows)
+        self.journal.write("export", rows=exported_readings(path))
 
 
 class RestlessOperator:

@@ -1,0 +1,1 @@
+"""Real clients beside a cluster whose nodes the audit starts, replaces and upgrades itself."""
