@@ -222,12 +222,16 @@ impl RegionHistory {
         if !self.unsaved.is_empty() {
             return worked;
         }
-        self.fetched_from = self.repair.fetched_from.iter().copied().collect();
+        self.fetched_from = self.repair.caught_up_with();
         // Another aggregator's chunk costs less than the gateways' logs.
         let recounts = self.repair.is_done() && self.recount(now, out);
         // With nobody to fetch from, all that a new owner can have comes from the gateways, however long that takes.
-        let is_awaited = self.recount.is_awaited(now)
-            || self.is_new && self.fetched_from.is_empty() && self.recount.is_counting();
+        let is_alone = self.fetched_from.is_empty();
+        let is_awaited = match owners.joining == Some(assignment.me) {
+            // It has shown nothing yet, and needs only what the owners have.
+            true => is_alone,
+            false => self.recount.is_awaited(now) || self.is_new && is_alone && self.recount.is_counting(),
+        };
         if self.repair.is_done() && self.unsaved.is_empty() && !is_awaited {
             self.files.whole.store(true, Relaxed);
         }

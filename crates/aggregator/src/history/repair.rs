@@ -9,8 +9,8 @@ use nordlicht_core::message::history::FilesMessage;
 use crate::chunk::ChunkKey;
 
 const ROUND_EVERY: Duration = Duration::from_secs(60);
-/// The second round comes early, for the chunks that the others were still filling at this one's start.
-const SECOND_ROUND_AFTER: Duration = Duration::from_secs(15);
+/// The first rounds come early: for the balances of this one's first second, and for the chunks that were being filled.
+const FIRST_ROUNDS_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(13)];
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A peer that leaves this many requests in a row unanswered is left until the next round.
 const TRIES: u32 = 5;
@@ -20,7 +20,7 @@ pub const FILES_AT_ONCE: usize = 8;
 #[derive(Default)]
 pub struct Repair {
     next_round: Mono,
-    rounds: u64,
+    rounds: usize,
     /// The peers that this round has yet to finish with. It works on the last.
     waiting: Vec<u16>,
     /// They are only those that an earlier round has not reached.
@@ -31,7 +31,7 @@ pub struct Repair {
     retry: Mono,
     tries: u32,
     /// The peers with which a round has been finished.
-    pub fetched_from: BTreeSet<u16>,
+    fetched_from: BTreeSet<u16>,
 }
 
 impl Repair {
@@ -44,6 +44,12 @@ impl Repair {
     pub fn is_done(&self) -> bool {
         self.next_round != Mono(0)
             && (self.waiting.is_empty() || self.is_extra && self.listed == (None, false))
+    }
+
+    /// The first round can't have brought what this aggregator missed while it was starting.
+    pub fn caught_up_with(&self) -> Vec<u16> {
+        let is_settled = self.rounds > 2 || self.rounds == 2 && self.is_done();
+        self.fetched_from.iter().copied().filter(|_| is_settled).collect()
     }
 
     /// Whether this is the page of the catalog that it waits for.
@@ -73,7 +79,7 @@ impl Repair {
     /// `peers` are the other owners, each with whether the map has it running. Returns what to ask of one.
     pub fn tick(&mut self, now: Mono, peers: &[(u16, bool)]) -> Option<(u16, FilesMessage)> {
         if self.waiting.is_empty() && now >= self.next_round {
-            self.next_round = now + if self.rounds == 0 { SECOND_ROUND_AFTER } else { ROUND_EVERY };
+            self.next_round = now + *FIRST_ROUNDS_EVERY.get(self.rounds).unwrap_or(&ROUND_EVERY);
             (self.rounds, self.is_extra) = (self.rounds + 1, false);
             self.waiting = peers.iter().map(|(peer, _)| *peer).collect();
             self.waiting.sort_by_key(|peer| peers.contains(&(*peer, true)));

@@ -15,7 +15,7 @@ use crate::query::{Part, Query, Question, Wanted};
 use crate::sources::Sources;
 use crate::{Selection, View};
 
-/// After this the other owner is asked too. Once two such spans are over, any answer will do.
+/// After this the other owner is asked too, and any answer will do.
 const SLOW: Duration = Duration::from_millis(300);
 const SLOW_HISTORY: Duration = Duration::from_secs(2);
 /// After this many, an owner counts as out of reach.
@@ -42,7 +42,7 @@ struct Asking {
 
 impl Asking {
     fn is_content(&self, spans: u32) -> bool {
-        self.best.as_ref().is_some_and(|(_, part)| part.is_best || spans >= 2)
+        self.best.as_ref().is_some_and(|(_, part)| part.is_best || spans > 0)
     }
 
     fn on_part(&mut self, owner: u16, part: Result<Part, String>) {
@@ -80,12 +80,11 @@ pub async fn ask(
         for (&region, asking) in
             all.iter_mut().filter(|(_, it)| !it.is_content(spans) && (it.awaited == 0 || spans > 0))
         {
-            let Some(owner) = asking.unasked.pop_front() else { continue };
-            let not_before = match owner == view.me.index {
-                true => ClusterTime(0),
-                false => with_sources(api, view, region, |it| it.not_before(owner))
-                    .max(ClusterTime(view.time.0.saturating_sub(OLDER_US))),
-            };
+            let is_worth_it = |owner: &u16| asking.best.is_none() || !is_down(view, *owner);
+            let Some(owner) = asking.unasked.pop_front().filter(is_worth_it) else { continue };
+            let oldest = if owner == view.me.index { 0 } else { view.time.0.saturating_sub(OLDER_US) };
+            let not_before =
+                with_sources(api, view, region, |it| it.not_before(owner)).max(ClusterTime(oldest));
             let (ids, told_at) = (selection.regions[&region].clone(), told_at.get(&region).copied());
             queries.entry(owner).or_default().push(Wanted { region, ids, not_before, told_at });
             asking.awaited += 1;
@@ -139,18 +138,20 @@ fn in_order(view: &View, region: RegionId, sources: &Sources) -> VecDeque<u16> {
     if view.served(region).is_some() {
         return [view.me.index].into();
     }
-    let is_down = |owner: u16| {
-        view.map.nodes.get(&Role::Aggregator.node(owner)).is_none_or(|it| it.state == NodeState::Down)
-    };
     let is_young = view.time.window() < view.started.plus(FIRST_REPORTS_WINDOWS);
-    let is_heard =
-        |owner: &u16| view.report(Role::Aggregator.node(*owner)).is_some() || is_young && !is_down(*owner);
+    let is_heard = |owner: &u16| {
+        view.report(Role::Aggregator.node(*owner)).is_some() || is_young && !is_down(view, *owner)
+    };
     let mut owners = Vec::from_iter(view.map.owners(region).serving.iter().copied().filter(is_heard));
     if (view.me.index ^ region) % 2 == 1 {
         owners.reverse();
     }
-    owners.sort_by_key(|owner| (is_down(*owner), std::cmp::Reverse(sources.last_used(*owner))));
+    owners.sort_by_key(|owner| (is_down(view, *owner), std::cmp::Reverse(sources.last_used(*owner))));
     owners.into()
+}
+
+fn is_down(view: &View, owner: u16) -> bool {
+    view.map.nodes.get(&Role::Aggregator.node(owner)).is_none_or(|it| it.state == NodeState::Down)
 }
 
 fn out_of_reach(view: &View, region: RegionId, causes: &[String]) -> Failure {
