@@ -123,6 +123,7 @@ impl OwnedRegion {
             copies,
             chunks: self.recent.snapshot(),
             touches: self.feeds.touches(now, time.window(), limit),
+            cache: Default::default(),
             started: self.started,
             known_from: self.known_from,
             newest: self.newest.as_ref().map(|(at, command)| (now.since(*at), command.clone())),

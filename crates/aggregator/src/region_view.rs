@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use nordlicht_core::frequency::Spread;
-use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals};
+use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 
 use crate::balance::Balance;
@@ -17,6 +17,7 @@ use crate::packed::HeldChunk;
 use crate::reader::Unknown;
 use crate::recent::grade;
 use crate::reply::{Aggregate, Step};
+use crate::response::Response;
 use crate::touch::{Touch, Touches};
 
 /// A live stream repeats the revisions of this many windows: 10 seconds.
@@ -41,6 +42,16 @@ pub struct RegionView {
     pub(crate) known_from: Window,
     /// The command with the highest fence, and how long ago it came.
     pub(crate) newest: Option<(Duration, Logged)>,
+    pub(crate) cache: Cache,
+}
+
+/// What is said of the region as a whole. Every aggregator with a client asks for the same.
+#[derive(Default)]
+pub(crate) struct Cache {
+    touch: OnceLock<Touch>,
+    is_in_touch: OnceLock<bool>,
+    windows: Mutex<BTreeMap<Window, Aggregate>>,
+    pub responses: Mutex<BTreeMap<Window, Response>>,
 }
 
 /// The feeders that make up one aggregate of each window: one, or all.
@@ -70,13 +81,20 @@ impl RegionView {
             let from = if is_doubted { self.started } else { Window(0) };
             self.touches.of(feeder, &self.map).and(Touch { from, ..Touch::ALL })
         };
-        let group = |id, places: Range<usize>| {
-            let touch = self.feeders[places.clone()].iter().map(touch_of).fold(Touch::ALL, Touch::and);
-            Group { id, scope, places, touch }
+        let one = |&id: &u16| {
+            let place = self.feeders.binary_search(&id).ok()?;
+            Some(Group { id, scope, places: place..place + 1, touch: touch_of(&id) })
         };
-        let one = |id: &u16| self.feeders.binary_search(id).ok().map(|place| group(*id, place..place + 1));
         match scope {
-            Scope::Regions => vec![group(self.id, 0..self.feeders.len())],
+            Scope::Regions => {
+                let all = || self.feeders.iter().map(touch_of).fold(Touch::ALL, Touch::and);
+                vec![Group {
+                    id: self.id,
+                    scope,
+                    places: 0..self.feeders.len(),
+                    touch: *self.cache.touch.get_or_init(all),
+                }]
+            }
             Scope::Feeders => ids.iter().filter_map(one).collect(),
         }
     }
@@ -84,10 +102,11 @@ impl RegionView {
     /// Whether it has been sent all that the running gateways have published, so that no other owner can know more.
     pub fn is_in_touch(&self) -> bool {
         let mut heard = self.feeders.iter().filter(|feeder| !self.touches.stranded.contains(feeder));
-        heard.all(|feeder| {
+        let is_whole = |feeder: &FeederId| {
             let touch = self.touches.of(*feeder, &self.map);
             touch.is_unbroken() && touch.from <= self.time.window().minus(HORIZON_WINDOWS)
-        })
+        };
+        *self.cache.is_in_touch.get_or_init(|| heard.all(is_whole))
     }
 
     /// The windows from before it took the region that the gateways have yet to publish again.
@@ -125,7 +144,17 @@ impl RegionView {
     /// The aggregates of one window in memory.
     pub fn window(&self, groups: &[Group], window: Window) -> Result<Vec<Aggregate>, Unknown> {
         let found = self.found(window, &mut None).ok_or(Unknown::Refilling)?;
-        Ok(self.aggregates(groups, window..window.plus(1), &found).collect())
+        let mut all = self.aggregates(groups, window..window.plus(1), &found);
+        Ok(match groups {
+            [Group { scope: Scope::Regions, .. }] => {
+                vec![
+                    *lock(&self.cache.windows)
+                        .entry(window)
+                        .or_insert_with(|| all.next().expect("one group")),
+                ]
+            }
+            _ => all.collect(),
+        })
     }
 
     /// What a subscriber doesn't know of `windows`, if an earlier view has told it of those up to some window.

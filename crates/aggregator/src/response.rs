@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use nordlicht_core::frequency::{AGREE_MHZ, Spread};
+use nordlicht_core::lock;
 use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,10 @@ pub struct Response {
 
 impl RegionView {
     pub fn response(&self, window: Window) -> Response {
+        lock(&self.cache.responses).entry(window).or_insert_with(|| self.find_response(window)).clone()
+    }
+
+    fn find_response(&self, window: Window) -> Response {
         let command = self.newest.as_ref().filter(|(age, _)| *age < FRESH).map(|(_, command)| command);
         let is_partial = |(place, feeder): &(usize, &u16)| {
             let devices = self.held(window).map_or(0, |row| row.cell(*place).devices);
