@@ -1,10 +1,12 @@
 //! Uploading an enrolment to the coordinators.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
+use futures_util::TryStreamExt;
 use nordlicht_core::message::admin::{MAX_ROWS_PER_PART, Order, Refusal, Reply, Request, Row};
 use utoipa_axum::routes;
 
@@ -31,12 +33,16 @@ pub fn routes() -> Routes {
     responses((status = OK, body = Enrolled)))]
 async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
     caller.api.admission.enter(ENROLMENTS)?;
-    let file = tokio::time::timeout(UPLOAD_PATIENCE, axum::body::to_bytes(body, MAX_FILE_BYTES)).await;
-    let file =
-        file.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the upload took over 5 minutes"))?;
-    let file =
-        file.map_err(|error| Failure::invalid(format!("a file of up to 512 MiB did not arrive: {error}")))?;
-    let (hash, enrolment) = aside(move || (blake3::hash(&file), enrolment::parse(&file))).await;
+    let pieces = tokio::time::timeout(UPLOAD_PATIENCE, receive(body)).await;
+    let pieces =
+        pieces.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the upload took over 5 minutes"))??;
+    // Joining them takes a second, and this thread also takes the orders.
+    let (hash, enrolment) = aside(move || {
+        let file = pieces.concat();
+        drop(pieces);
+        (blake3::hash(&file), enrolment::parse(&file))
+    })
+    .await;
     let (upload, enrolment) = (caller.id_for(hash.as_bytes()), enrolment?);
 
     let known = caller.api.view()?.roster.version;
@@ -55,6 +61,20 @@ async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
         }
         Err(refusal) => Err(refusal.into()),
     }
+}
+
+async fn receive(body: Body) -> Result<Vec<Bytes>, Failure> {
+    let failure =
+        |cause: &dyn Display| Failure::invalid(format!("a file of up to 512 MiB did not arrive: {cause}"));
+    let (mut stream, mut pieces, mut bytes) = (body.into_data_stream(), Vec::new(), 0);
+    while let Some(piece) = stream.try_next().await.map_err(|error| failure(&error))? {
+        bytes += piece.len();
+        if bytes > MAX_FILE_BYTES {
+            return Err(failure(&"length limit exceeded"));
+        }
+        pieces.push(piece);
+    }
+    Ok(pieces)
 }
 
 async fn send(caller: &Admin, upload: u64, rows: &[Row]) -> Result<Result<Reply, Refusal>, Failure> {
