@@ -45,3 +45,24 @@ Opening four frames at once with 512-bit AES instructions might bring 45 ns down
 that across different keys, and we write no cipher code of our own. It is the largest single saving left.
 
 Sources: the `aegis` 0.9.23 crate, its README and `aegis128l_common.h`.
+
+## The Rust back end, after all
+
+A manifest can choose a feature by the target's instructions. So a build that may assume AES gets the Rust back end, and any other build keeps the C one. The slow case can't arise.
+The best of 3,000 passes over 1,000 keys, on a Zen 5 at 3.1 GHz, in ns:
+
+| | Seal an ack | Seal a reading | Open a reading |
+|---|---|---|---|
+| C | 30 | 35 | 47 |
+| **Rust, x86-64-v2 with AES** | 32 | 35 | 37 |
+| Rust, x86-64-v3 | 31 | 35 | 38 |
+| Rust, with fat LTO or `-import-instr-limit=1000` | 29 | 32 | 36 |
+| That, with the next frame's set-up before this one's end | 27 | | 34 |
+| Rust, eight set-ups and then eight ends | | | 60 |
+
+An ack is 136 rounds, and the processor does two a cycle, so 22 ns is the floor. The gain is all in opening, where the C code copies and compares through calls.
+
+**With 16 codegen units it gained nothing** in a running gateway (285 ns against 292). The library's functions are not marked inline, so the length of the text is a constant only where a crate
+is one unit and opens one length. The release profile has one unit, and then the gateway took 259. Measure with it.
+
+AVX2 added nothing, here or in the encoder, so the build asks only for what every processor with AES has. Some hypervisors offer no more by default.

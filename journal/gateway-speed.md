@@ -144,3 +144,30 @@ All 14 gateways for 10 s of the full fleet, at ba841f0, by `perf record -e cpu-c
 
 Cipher and kernel are 62% of a gateway, and no other part of it is over 13 ns. The next real step would be to open several frames in one vector, which the library
 does not offer, and which we will not write ourselves.
+
+## For 0.3.0: a slot at a time
+
+Headroom, sums by class and the check for clones had made a gateway 15% dearer than 0.2.1, and the goal was 0.75 of that. The machine had no performance counters, and a load of
+40 to 200 on 32 vCPUs, so the same code cost 146 to 292 ns from one minute to the next. Only runs side by side compare. Small steps were timed in one process, on 170 feeders of 1,700 seats.
+
+| Evidence | Change | Result |
+|---|---|---|
+| The cipher was 31% | Its Rust back end, where the build has AES ([cipher.md](cipher.md#the-rust-back-end-after-all)) | Intake 70 to 57 ns, encoding 11 to 10 |
+| 280 instructions for a reading outside the cipher, in two passes | Find the bits, the sums and the ack's bit once for a slot. Leave headroom reports in their train (b27f64b) | Intake 65 to 56 ns at best |
+| Every train is a cold start, in the kernel and at the feeder | Readings wait 36 ms for their bundle, not 18 (b8893cf) | Receiving and warming 14% of the profile before, and 12% after this and the last. Acks are 18 ms later |
+| Helper threads took 11% of a gateway that used a third of a core: waking, and first touches of their heaps. It counted waiting for a core as work | Count processor time too | Their share fell to 2% |
+| Seats enrolled in the last ten minutes took the slow path for each reading, and so did every drill with scattered ids | One window for the feeder, before which enrolments are checked | Not timed |
+
+Beside 0.2.1, with 570,000 devices on two gateways, a gateway then took 153 ns against 179, and 145 against 176. That is 0.84, so **the goal of 0.75 is missed**. The cipher is now about 40% of it.
+
+Not done, with estimates from the last profile:
+
+| Idea | Gain | Why not |
+|---|---|---|
+| Read one socket at a time, into a buffer that stays in the cache | 2% | The helper threads need large batches, so it would be a second way to receive |
+| Keep a commit's values beside the key, with no rows | 5% | Late and fast readings still need rows |
+| Let the links' thread gather messages | Under 1% | They already come in one burst a tick |
+| Commit every 600 ms | 4% | Windows would miss the aggregators' 700 ms |
+| Seal on one holder, and copy the file | 11 of sealing's 32 ns | Two independent seals are how the holders prove that they agree |
+
+Sealing has no peak. Decoding the log is its largest part, and x86-64-v2 takes it from 14.6 to 12.7 ns on each holder.

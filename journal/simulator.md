@@ -175,3 +175,29 @@ therefore sees a steady total, made of bursts by feeder. A flood spread evenly o
 ## Sources
 
 None outside the project.
+
+## For 0.3.0: meters, and a product that asks for more
+
+The simulator had become 27% dearer, and the whole fleet no longer became steady. Profiles of 750,000 devices on a crowded Zen 5, beside 0.2.1:
+
+| Found | Change |
+|---|---|
+| Meters had a table of their own, which nothing prefetched. One load was 29% of sampling | The meter lies in its home's last cache line |
+| A fresh draft was copied, and the copy stalled: 2% | It is written in place |
+| Two trains of readings in 36 ms | One, since concentrators now wait that long |
+| Each command fetched the recorder's line for a change of order, though most only renew one | It is fetched for 50 ms after a change |
+| A concentrator's second line, and the sums of acks four windows back, were missed: 2% | Prefetched |
+
+With 570,000 devices it then took 715 ns a reading against 666 for 0.2.1, and 706 against 687. **So it is not cheaper than it was.** The product asks more of it: devices apply 40% more
+commands, each of which teaches three clocks, and a region's members send 25,000 votes a second, each in a datagram of its own. Sending is 23% of the simulator. The whole fleet was not
+run, since the machine was never quiet.
+
+The drill also gave up too soon. A fleet is steady at a lag of 15 ms, but a start was void after 10 s above 5 ms, and beyond 95% of the devices no progress could reset that. One
+ended so with 21 devices to go.
+
+| Also tried | Result | Kept |
+|---|---|---|
+| One shard a thread, not three | 529 ns against 565, but a lag of 28 ms against 10 | No |
+| A closure for the prefetches, with a choice at run time | It was no longer inlined | No |
+
+Sending a turn's votes as one train would save most of the kernel's share. It would also spare the relays the packets that real concentrators send, so it was not tried.
