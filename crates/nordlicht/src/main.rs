@@ -35,6 +35,15 @@ enum Cli {
 }
 
 fn main() -> ExitCode {
+    // `is_x86_feature_detected!` would take the build's word for it.
+    #[cfg(all(target_arch = "x86_64", target_feature = "aes"))]
+    if std::arch::x86_64::__cpuid(1).ecx & 1 << 25 == 0 {
+        eprintln!(
+            "error: this processor has no AES instructions; give the virtual machine the host's processor type, \
+             or build with RUSTFLAGS=''"
+        );
+        return ExitCode::from(2);
+    }
     std::panic::set_hook(Box::new(report_panic));
     let outcome = match Cli::parse() {
         Cli::Drill(command) => command.run(),
