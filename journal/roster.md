@@ -80,10 +80,10 @@ would have to come sorted. The first window is set by the second entry, so the l
 | As it is applied | 520, 561 | 332, 483 | 37, 37 | 175, 176 | 1,744, 1,237 |
 
 I took the orders of over a second for a lost proposal, since an aggregator repeats after one. They came before the first row was staged: the
-aggregator joined the upload's 340 MB on the thread that takes orders. That is now done aside.
+aggregator joined the upload's 340 MB on the thread that takes orders. That is now done aside, and in one more run, without a death, no order took over 200 ms.
 
-What is left in the log's way is placing new feeders, 0.1 s for 12,000. And three gateways that are given 20 million seats spend seconds on
-deriving keys, before they commit again.
+What is left in the log's way is placing new feeders, 0.1 s for 12,000. Three gateways that are given 20 million seats spend seconds on
+deriving keys. They did that before any commit, and now take turns.
 
 ## Coordinators at 150 nodes
 

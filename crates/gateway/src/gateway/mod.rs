@@ -211,9 +211,9 @@ impl Gateway {
         let Some(time) = self.member.time(now) else { return false };
         // Acks go out whatever else waits, or an overload would breed retries.
         let acked = self.postbox.send_some(replies);
-        if let Some(feeder) = self.to_enrol.pop_front() {
-            self.enrol(feeder);
-        } else if !self.to_commit.is_empty() {
+        // A large enrolment has seconds of keys to derive, so commits take turns with it.
+        let enrolled = self.to_enrol.pop_front().map(|feeder| self.enrol(feeder)).is_some();
+        if !self.to_commit.is_empty() {
             let count = self.to_commit.len().min(2 * self.hands_for(MOST_HANDS));
             let mut feeders: Vec<FeederId> = self.to_commit.drain(..count).collect();
             feeders.sort_unstable();
@@ -221,7 +221,7 @@ impl Gateway {
         } else if self.departure_due {
             self.depart(now, out);
         } else {
-            return acked;
+            return acked || enrolled;
         }
         true
     }
