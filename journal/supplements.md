@@ -43,6 +43,10 @@ marks all time as unaudited at a restore, and each listing narrows that. Keeping
 A gateway's listing at its start may also have files of sealed time that the catalogue lacks: a supplement since the backup, or those of a gateway added since. The leader asks for their seals and lists
 them. Asking by "newer than the last attempt that I know" (c0a53a5) was tried first, and missed a gateway that is added again after the next sealing.
 
+On 15 machines that started up to 40 s apart, with `repair_after_s = 5`, new coordinators took over only the files of the first gateways. The others counted as lost, and by their start
+their files were of sealed time. 149 of 176 pages of the past were empty and not `stale`, and `status` claimed two copies of 978 files that it didn't know. Listing late files mends that afterwards. So that no answer is wrong
+meanwhile, taking over now waits until every file must have a holder among those heard.
+
 ## What can't be known
 
 Seed 2849: in a blackout one disk goes back by 1.5 s, and the other holder dies again before the two have compared. The catalogue's note of the log's length is older than that, so an

@@ -43,7 +43,11 @@ impl Copies {
 
     /// Whether gateways have sealed files that the coordinators have yet to learn of, as after a restore from a backup.
     fn is_behind(&self, catalogue: &Catalogue) -> bool {
-        self.present().filter_map(|it| self.report(it)).any(|report| report.log_from > catalogue.sealed_until)
+        catalogue.has_unlisted()
+            || self
+                .present()
+                .filter_map(|it| self.report(it))
+                .any(|report| report.log_from > catalogue.sealed_until)
     }
 
     pub fn catalogue(&self) -> Option<&Catalogue> {
@@ -164,6 +168,7 @@ impl Copies {
     pub fn lacks(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
         self.catalogue().is_none_or(|catalogue| {
             catalogue.has_lost(feeder, windows)
+                || catalogue.has_unlisted()
                 || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
                 || overlap(&catalogue.unaudited, &(windows.start..windows.end.min(catalogue.sealed_until)))
                 || catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0)

@@ -125,8 +125,12 @@ impl Upkeep {
         self.unlisted = Some(unlisted.len());
         self.ahead_of =
             Some(catalogue.sealed_until).filter(|sealed| unlisted.iter().any(|(id, _)| id.until > *sealed));
-        let own: Vec<_> =
-            unlisted.iter().copied().filter(|(id, _)| catalogue.can_adopt(*id)).take(MOST_REPORTED).collect();
+        let own: Vec<_> = unlisted
+            .iter()
+            .copied()
+            .filter(|(id, _)| id.attempt() >= catalogue.founded.ms() && catalogue.can_adopt(*id))
+            .take(MOST_REPORTED)
+            .collect();
         if !own.is_empty() {
             stock.unlisted = describe(&self.archive, &own, |_| ())?;
         }

@@ -92,8 +92,12 @@ impl<'a> States<'a> {
         self.several_machines && machine(one) == machine(other)
     }
 
-    pub fn are_all_present_or_lost(&self) -> bool {
-        self.all.values().all(|state| state.present.is_some() || state.is_lost)
+    /// Whether every file has a holder that is present: all others are lost, and are one gateway or in one site.
+    pub fn have_every_file(&self) -> bool {
+        let away: Vec<_> = self.all.values().filter(|state| state.present.is_none()).collect();
+        let is_elsewhere = |state: &State| away.first().is_some_and(|first| first.site != state.site);
+        let is_one_site = self.all.values().any(is_elsewhere) && !away.iter().copied().any(is_elsewhere);
+        away.iter().all(|state| state.is_lost) && (away.len() < 2 || is_one_site)
     }
 
     pub fn is_lost(&self, gateway: u16) -> bool {

@@ -116,7 +116,7 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
     });
     let surveys: Vec<_> = heard.collect::<Option<_>>()?;
     if let Some(step) = adopt(&surveys) {
-        return states.are_all_present_or_lost().then_some(step);
+        return states.have_every_file().then_some(step);
     }
     let first = surveys.iter().map(|(_, survey)| survey.log_from).min()?.min(settled).max(from);
     let first = first.minus(first.0 % SPAN_WINDOWS);

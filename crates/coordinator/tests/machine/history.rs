@@ -106,11 +106,11 @@ fn a_drain_moves_the_files_and_keeps_the_cluster_able_to_lose_a_site() {
 }
 
 #[test]
-fn a_file_that_was_sealed_after_the_coordinators_backup_is_listed_and_copied() {
+fn a_file_that_the_coordinators_do_not_know_is_listed_and_copied() {
     let mut world = World::start(founding(3, 2, 6, 3));
     world.run(31 * 60_000);
     let last = catalogue(&world).files().last().unwrap().id;
-    let unknown = FileId::new(last.windows(), last.attempt() + 1, 0);
+    let unknown = FileId::new(last.windows(), 1, 0);
     world.kill(gateway(0));
     world.disks.get_mut(&0).unwrap().files.insert(unknown);
     world.boot(gateway(0));

@@ -37,7 +37,7 @@ pub fn settled_before(now: Window) -> Window {
 pub struct Catalogue {
     /// Rises with every change, and is at least the epoch of each placement that it has followed.
     pub version: u64,
-    /// Files that were sealed earlier, and that it lacks, name the seats of another roster.
+    /// Files of the archive that were sealed earlier, and that it lacks, name the seats of another roster.
     #[serde(default)]
     pub founded: ClusterTime,
     /// Retention has given up every period that ends by this window.
@@ -152,10 +152,9 @@ impl Catalogue {
         Some(&files[files.binary_search_by_key(&id, |file| file.id).ok()?])
     }
 
-    /// Whether the file is this cluster's, is not listed, and fits into the time that is sealed and kept.
+    /// Whether the file is not listed, and fits into the time that is sealed and kept.
     pub fn can_adopt(&self, id: FileId) -> bool {
-        id.attempt() >= self.founded.ms()
-            && (self.kept_from < id.until && id.until <= self.sealed_until)
+        (self.kept_from < id.until && id.until <= self.sealed_until)
             && self.files_in(&id.windows()).all(|other| other.id != id && other.id.windows() == id.windows())
     }
 
@@ -183,6 +182,11 @@ impl Catalogue {
     /// How far the gateway may trim its log. Below `sealed_until`, it has a supplement to seal first.
     pub fn trimmable(&self, gateway: u16) -> Window {
         self.disks.get(&gateway).map_or(Window(0), |disk| disk.log_sealed_until.min(self.sealed_until))
+    }
+
+    /// Whether gateways have files that it has yet to take over.
+    pub fn has_unlisted(&self) -> bool {
+        self.disks.values().any(|disk| !disk.unlisted.is_empty())
     }
 
     /// It has come from a backup, and may lack any file.
