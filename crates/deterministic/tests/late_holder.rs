@@ -55,17 +55,3 @@ fn readings_that_only_a_late_holder_has_join_the_history() {
     let all: Vec<_> = (0..12).into_par_iter().map(is_supplemented).collect();
     assert!(all.iter().all(Result::is_ok) && all.contains(&Ok(true)), "{all:#?}");
 }
-
-/// The coordinators are new, and learn of the past's files only from the gateways.
-#[test]
-fn the_files_of_gateways_that_start_late_are_listed() {
-    let failure = |seed: u64| {
-        let late = |gateway| (0..6_000_000, Fault::PowerCut(Role::Gateway.node(gateway), Damage::Intact));
-        let repair_after = std::time::Duration::from_millis(300);
-        let thresholds = Some(Thresholds { period_windows: 50, repair_after, ..Thresholds::default() });
-        let plan = Plan { faults: vec![late(0), late(1)], thresholds, lone: None, ..Plan::draw(seed * 1000) };
-        play(plan, seed).err().map(|failure| format!("seed {seed}: {failure}"))
-    };
-    let failures: Vec<_> = (0..12).into_par_iter().filter_map(failure).collect();
-    assert!(failures.is_empty(), "{failures:#?}");
-}

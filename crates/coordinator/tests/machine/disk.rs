@@ -68,6 +68,7 @@ impl Disk {
         self.unrecorded.retain(|id| !jobs.recorded.contains(id) && self.files.contains(id));
         let is_silent = self.silent_from.is_some_and(|from| from <= jobs.trimmable);
         let log_from = if is_silent { Window::NEVER } else { Window::of_ms(WALL_US / 1000) };
+        let describe = |&id: &FileId| File { id, feeders: vec![0].into(), ..File::default() };
         SealedMessage::Progress(Progress {
             stamp: self.stamp,
             spare_bytes: if self.is_full { 0 } else { 1 << 40 },
@@ -76,14 +77,13 @@ impl Disk {
                 trimmable: jobs.trimmable,
                 log_from,
                 feeders: self.feeders.iter().copied().collect(),
-                unlisted: Vec::new(),
-                described: (
-                    jobs.unlisted.clone(),
-                    jobs.unlisted
-                        .iter()
-                        .map(|&id| File { id, feeders: vec![0].into(), ..File::default() })
-                        .collect(),
-                ),
+                unlisted: self
+                    .files
+                    .iter()
+                    .filter(|id| jobs.sealed_until <= id.from && id.until <= self.trimmed)
+                    .map(describe)
+                    .collect(),
+                described: (jobs.unlisted.clone(), jobs.unlisted.iter().map(describe).collect()),
                 has_more: false,
             }),
             sealed,

@@ -120,6 +120,26 @@ fn a_file_that_the_coordinators_do_not_know_is_listed_and_copied() {
 }
 
 #[test]
+fn restored_coordinators_pass_over_no_time_while_both_holders_of_a_file_may_be_away() {
+    let mut world = World::start(founding(6, 3, 12, 3));
+    let backup = world.state.clone();
+    world.run(31 * 60_000);
+    let sealed: Vec<_> = catalogue(&world).files().map(|file| file.id).collect();
+    let nodes: Vec<_> = world.map().nodes.keys().copied().collect();
+    nodes.iter().for_each(|node| world.kill(*node));
+    world.state = backup;
+    let (late, others): (Vec<_>, Vec<_>) =
+        nodes.into_iter().partition(|node| [gateway(0), gateway(1)].contains(node));
+    others.into_iter().for_each(|node| world.boot(node));
+    world.run(700_000);
+    assert_eq!(catalogue(&world).periods.len(), 0);
+    late.into_iter().for_each(|node| world.boot(node));
+    world.run(30_000);
+    let holders = |id: &FileId| catalogue(&world).file(*id).map(|file| file.holders.len());
+    assert!(!sealed.is_empty() && sealed.iter().all(|id| holders(id) == Some(2)));
+}
+
+#[test]
 fn disks_replaced_in_turn_are_no_loss_however_short_the_downtime() {
     for downtime_ms in [20, 300, 1000, 3000] {
         let mut world = World::start(founding(3, 2, 30, 3));
