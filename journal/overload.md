@@ -146,3 +146,6 @@ looked for another gateway, so the coordinators took three healthy ones for deaf
 
 A look-up also searches the sorted rows now. While checking this, one run of five acked a clone's reading that was not saved: the two devices had each won a slot in
 one commit, and one ack went to the last address. A shared seat's acks now go to each sender.
+
+With 930,000 devices, on a machine at three times its capacity, no read was dropped afterwards and every reading was acked. Two runs at full size on that machine ended with 125 million unacked.
+A drill of that size ranks its gateways last, and they got a tenth of a core each, against 1.3 in the run that showed the cause. So those two prove nothing either way.
