@@ -55,17 +55,22 @@ impl Supplements {
             self.paused_until =
                 ClusterTime(at.0 + PAUSE_US.max(at.0.saturating_sub(ended.began.0).min(PATIENCE_US)));
         }
-        let (changes_before, mut due) = (changes.len(), Vec::new());
+        let (mut is_between_steps, mut due) = (false, Vec::new());
         for (gateway, state, report) in states.all_present() {
             let from = catalogue.trimmable(gateway);
             let survey = state.progress.and_then(|progress| progress.survey.as_ref());
             let is_current = |it: &&Survey| (it.trimmable, it.after) == (from, catalogue.sealed_until);
-            let Some(survey) = survey.filter(is_current).filter(|_| from < catalogue.sealed_until) else {
+            if from == catalogue.sealed_until {
+                continue;
+            }
+            let Some(survey) = survey.filter(is_current) else {
+                is_between_steps |= survey.is_some();
                 continue;
             };
             let until = survey.log_from.max(catalogue.kept_from).min(catalogue.sealed_until);
             if until > from {
                 changes.push(Change::Supplemented { gateway, until, files: Vec::new() });
+                is_between_steps = true;
             } else if !report.disk_failed {
                 due.push((gateway, report.stamp.boot, survey));
             }
@@ -75,7 +80,7 @@ impl Supplements {
             self.attempt =
                 due.into_iter().find_map(|it| Attempt::new(at, period_windows, it, catalogue, states));
         }
-        let Some(attempt) = &self.attempt else { return changes.len() > changes_before };
+        let Some(attempt) = &self.attempt else { return is_between_steps };
         self.last = attempt.gateway;
         if catalogue.attempt == Some(attempt.id()) {
             changes.extend(attempt.outcome(catalogue, states).into_iter().flatten());
@@ -117,9 +122,11 @@ fn period_of(window: Window, period_windows: u64, catalogue: &Catalogue) -> Rang
     }
 }
 
-/// Whether the gateway can read the file without a copy from another.
-fn is_at_hand(file: &File, gateway: u16) -> bool {
-    file.is_archived() || file.holders.contains(&gateway)
+/// Whether the gateway can read the file without a copy from another. One that it has yet to delete will do.
+fn is_at_hand(file: &File, gateway: u16, catalogue: &Catalogue) -> bool {
+    file.is_archived()
+        || file.holders.contains(&gateway)
+        || catalogue.disks[&gateway].surplus.contains(&file.id)
 }
 
 impl Attempt {
@@ -142,10 +149,10 @@ impl Attempt {
         let fetch = |file: &File| {
             let sources: Vec<_> = file.holders.iter().filter(|it| states.present(**it).is_some()).collect();
             let source = **sources.get(at.ms() as usize % sources.len().max(1))?;
-            let is_deleting = catalogue.disks[&gateway].surplus.contains(&file.id);
-            (!is_deleting).then_some(CopyJob { file: file.id, seal: file.seal, source })
+            Some(CopyJob { file: file.id, seal: file.seal, source })
         };
-        let lacking = listed.into_iter().filter(is_needed).filter(|file| !is_at_hand(file, gateway));
+        let lacking =
+            listed.into_iter().filter(is_needed).filter(|file| !is_at_hand(file, gateway, catalogue));
         let copies = lacking.map(fetch).collect::<Option<_>>()?;
         let files = (0..).zip(groups).map(|(number, (without, feeders))| {
             let id = FileId::new(windows.clone(), at.ms(), number);
@@ -172,7 +179,7 @@ impl Attempt {
         else {
             return false;
         };
-        let has = |id| catalogue.file(id).is_some_and(|file| is_at_hand(file, self.gateway));
+        let has = |id| catalogue.file(id).is_some_and(|file| is_at_hand(file, self.gateway, catalogue));
         self.fetched.extend(self.copies.extract_if(.., |job| has(job.file)).map(|job| job.file));
         let is_coming =
             |job: &CopyJob| states.present(job.source).is_some() && !progress.failed.contains(&job.file);

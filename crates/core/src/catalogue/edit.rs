@@ -107,6 +107,7 @@ impl Catalogue {
                 if is_new {
                     // It may have come back with another disk.
                     disk.log_sealed_until = log_from;
+                    disk.surplus.retain(|id| files.binary_search(id).is_ok());
                 }
                 if is_new || is_damaged {
                     // Nobody compares what is older than the ledgers, until it is sealed.
