@@ -110,6 +110,7 @@ fn main() {
     step("clocks off by up to 30 ms", -250, |world| World { clock_error_ms: 30.0, ..world });
     step("clocks that gain 40 ms", -250, |world| World { drift_ms: 40.0, ..world });
     step("one relay 3 ms away", -250, |world| World { far_relay_ms: 3, ..world });
+    step("one relay's way held up", -250, |world| World { choked_ms: 20.0, ..world });
     step("one relay of three dead", -250, |world| World { relays: 3, dead_relays: (1450, 1), ..world });
     for (kind, meters) in &METERS[1..] {
         step(&format!("{kind} meters"), -250, |world| World { meters, ..world });

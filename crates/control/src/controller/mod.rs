@@ -220,7 +220,7 @@ impl Controller {
         }
         for vote in digest.votes() {
             if let Some(region) = self.region_of(vote.seat.feeder) {
-                region.estimator.on_vote(time, relay, &vote);
+                region.estimator.on_vote(time, &vote);
             }
         }
         self.regions.values_mut().for_each(|region| region.estimator.on_report(relay, digest.reported));

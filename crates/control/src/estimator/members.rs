@@ -29,7 +29,6 @@ pub struct Member {
     pub feeder: u16,
     /// These are of its latest vote.
     pub rank: u8,
-    pub relay: u16,
     pub sampled_us: u64,
     pub mhz: u16,
     pub earlier_mhz: u16,
@@ -117,7 +116,7 @@ impl Members {
 
     /// Returns whether the vote counts: it is its member's first in a later window.
     #[inline]
-    pub fn take(&mut self, relay: u16, vote: &Vote) -> bool {
+    pub fn take(&mut self, vote: &Vote) -> bool {
         let (sampled_us, mhz) = (vote.sampled().0, vote.frequency_mhz);
         let delay_us = vote.arrived.0.wrapping_sub(sampled_us) as i32;
         let Some(place) = self.places.get(&vote.seat).copied().or_else(|| self.admit(vote, delay_us)) else {
@@ -132,7 +131,7 @@ impl Members {
         row.record.note(mhz, row.mhz, self.estimate_mhz);
         feeder.record.note(vote.arrived.0, mhz, &row.record);
         feeder.heard_us = vote.arrived.0;
-        (row.rank, row.relay, row.sampled_us) = (vote.rank, relay, sampled_us);
+        (row.rank, row.sampled_us) = (vote.rank, sampled_us);
         (row.mhz, row.earlier_mhz) = (mhz, row.mhz);
         row.follow(delay_us);
         if !row.abstains(feeder, self.estimate_mhz, Suspects::AndFrozen) {

@@ -68,8 +68,7 @@ pub struct Estimator {
     members: Members,
     schedule: Schedule,
     poll: Poll,
-    /// Each with its relay.
-    waiting: Vec<(u16, Vote)>,
+    waiting: Vec<Vote>,
     census: Census,
 
     /// The start of the spans that last moved it down, and up. Earlier votes can't take that back.
@@ -96,7 +95,7 @@ impl Estimator {
 
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
     #[inline]
-    pub fn on_vote(&mut self, now: ClusterTime, relay: u16, vote: &Vote) {
+    pub fn on_vote(&mut self, now: ClusterTime, vote: &Vote) {
         if vote.rank >= self.quota() || !Vote::is_fresh(vote.seat, vote.window, now) {
             return;
         }
@@ -105,7 +104,7 @@ impl Estimator {
             (self.census, self.quota) = Default::default();
         }
         self.last_vote_us = now.0;
-        self.waiting.push((relay, *vote));
+        self.waiting.push(*vote);
         if self.waiting.len() == BATCH {
             self.take_votes();
         }
@@ -182,9 +181,9 @@ impl Estimator {
     }
 
     fn take_votes(&mut self) {
-        self.waiting.iter().for_each(|(_, vote)| self.members.prefetch(vote.seat));
-        for (relay, vote) in self.waiting.drain(..) {
-            if self.members.take(relay, &vote) {
+        self.waiting.iter().for_each(|vote| self.members.prefetch(vote.seat));
+        for vote in self.waiting.drain(..) {
+            if self.members.take(&vote) {
                 self.schedule.on_vote(vote.arrived.0);
                 if !(self.census.may_rest && self.members.are_calm()) {
                     self.has_news = [true; 3];

@@ -128,10 +128,11 @@ impl Schedule {
             let feeder = &members.feeders[usize::from(member.feeder)];
             if has_voted || due_us + if is_resuming { 0 } else { LATE_US } <= newest_us {
                 listed += 1;
-                // Where a relay lags, each feeder has only the half of its members that use its other one.
+                // Where a relay lags, each feeder has only the half of its members that use its other one. The
+                // other half's news comes that way too, but would count without their calm votes.
                 let is_reported = due_us.min(newest_us) <= both_us || {
-                    let [one, other] = feeder.relays;
-                    member.relay == if self.reported(one) >= self.reported(other) { one } else { other }
+                    let [one, other] = feeder.relays.map(|relay| self.reported(relay));
+                    member.seat.index & 1 == u32::from(one < other)
                 };
                 // It is not waited for if it also missed its last vote, or if its feeder has fallen silent. A small region
                 // would be late anyway, so there the few that are left don't speak until the rest have missed two.

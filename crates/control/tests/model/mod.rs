@@ -73,6 +73,8 @@ pub struct World {
     pub dead_relays: (u64, u16),
     /// The digests of relay 1 take this long.
     pub far_relay_ms: u64,
+    /// The way to relay 1 is held up for this long in every 37 ms, which that relay can't see.
+    pub choked_ms: f64,
     /// Clocks are off by up to this much, beside what their links cause.
     pub clock_error_ms: f64,
     /// Clocks gain this much between two greetings, which are 20 s apart.
@@ -99,6 +101,7 @@ impl World {
             relays: 2,
             dead_relays: (0, 0),
             far_relay_ms: 0,
+            choked_ms: 0.0,
             clock_error_ms: 0.0,
             drift_ms: 0.0,
             reorder: 0.0,
@@ -227,8 +230,14 @@ impl World {
             Some((Who::Early, true, _)) => arrives = stamp_ms as f64,
             _ => {}
         }
-        let relay = self.relays_of(device.seat.feeder)[device.seat.index as usize % 2];
-        if !((device.goes_off && stamp_ms >= self.off.0) || rng.random_bool(device.loss)) {
+        // Both copies of news cross the same link at the same moment.
+        if (device.goes_off && stamp_ms >= self.off.0) || rng.random_bool(device.loss) {
+            return;
+        }
+        for copy in 0..=usize::from(is_news) {
+            let relay = self.relays_of(device.seat.feeder)[(device.seat.index as usize + copy) % 2];
+            let held_ms = if relay == 1 { (self.choked_ms - arrives.rem_euclid(37.0)).max(0.0) } else { 0.0 };
+            let arrives = arrives + held_ms;
             let arrived = ClusterTime(START_MS * 1000 + (arrives.max(0.0) * 1000.0) as u64);
             let window = Window::of_ms(START_MS + stamp_ms);
             let vote = Vote { seat: device.seat, rank: device.rank, window, frequency_mhz, arrived };
@@ -354,7 +363,7 @@ impl Servers {
             let digests =
                 self.digests.remove(&tick).filter(|_| ms >= self.world.starts_ms).unwrap_or_default();
             for (relay, digest) in &digests {
-                digest.votes().for_each(|vote| self.estimator.on_vote(time, *relay, &vote));
+                digest.votes().for_each(|vote| self.estimator.on_vote(time, &vote));
                 self.estimator.on_report(*relay, digest.reported);
             }
             if !digests.is_empty() || tick % (5 * TICKS_PER_MS) == 0 {

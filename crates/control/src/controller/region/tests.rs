@@ -64,10 +64,9 @@ impl Bench {
             }
             let sampled = ClusterTime(time.0 - 5000);
             for &seat in &self.by_phase[(sampled.ms() % 200) as usize] {
-                let relay = self.map.placements[usize::from(seat.feeder)].relays[seat.index as usize % 2];
                 if let Some(frequency_mhz) = deviation_mhz.map(|mhz| 50_000_u16.wrapping_add_signed(mhz)) {
                     let vote = Vote { seat, rank: 0, window: sampled.window(), frequency_mhz, arrived: time };
-                    self.region.estimator.on_vote(time, relay, &vote);
+                    self.region.estimator.on_vote(time, &vote);
                 }
             }
             (0..self.relay_count).for_each(|relay| self.region.estimator.on_report(relay, time));
