@@ -102,13 +102,17 @@ def acked_is_readable(h: History) -> Iterator[str]:
 
 
 def between_two_moves(h: History) -> set[int]:
-    """The readings of a seat that the device never learnt of, since it had been moved again. Those are refused."""
+    """The readings of a seat that the device never learnt of, since it had been moved again. Those are refused.
+
+    A device that is refused takes any new seat at once, so a third move can cost it the next seat's readings too.
+    """
     files = [{"from_ms": 0, "counts": [1, 0]}, *h.of("enrolment")]
     moves = [b for a, b in pairwise(files) if bool(a["counts"][1]) != bool(b["counts"][1])]
     refused = [e for e in h.devices[WANDERER]["acked"] if e["verdict"] == "not_enrolled"]
     saved = h.saved[WANDERER]
-    skipped = [range(a["from_ms"], b["from_ms"]) for a, b in pairwise(moves)]
-    skipped = [stretch for stretch in skipped if not any(time in stretch for time in saved)]
+    seats = [range(a["from_ms"], b["from_ms"]) for a, b in pairwise(moves)]
+    missed = [at for at, seat in enumerate(seats) if not any(time in seat for time in saved)]
+    skipped = [seat for at in missed for seat in seats[at : at + 2]]
     return {e["time"] for e in refused if any(e["time"] in stretch for stretch in skipped)}
 
 
