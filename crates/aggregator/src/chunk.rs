@@ -86,7 +86,7 @@ impl Logged {
             time: self.time_ms,
             region: self.region,
             controller: self.controller,
-            epoch: self.fence.epoch,
+            epoch: self.fence.epoch.0,
             seq: self.fence.seq,
             activation: activation(self.activation),
             boost: activation(self.boost),

@@ -120,7 +120,7 @@ impl View {
 
     fn lease(&self, region: RegionId) -> Option<&HeldLease> {
         let leases = self.overviews().flat_map(|(_, overview)| &overview.leases);
-        leases.filter(|lease| lease.region == region).max_by_key(|lease| lease.epoch)
+        leases.filter(|lease| lease.region == region).max_by_key(|lease| lease.epoch.0)
     }
 
     /// Without a `response`, no owner was in reach.
@@ -133,7 +133,7 @@ impl View {
             && !settings.emergency_stop;
         Region {
             window,
-            epoch: lease.map_or(0, |lease| lease.epoch).max(epoch),
+            epoch: lease.map_or(0, |lease| lease.epoch.0).max(epoch),
             controller: lease.map(|lease| lease.holder.index),
             activation: command.as_ref().map(|command| command.activation),
             command_frequency_hz: command.as_ref().map(|command| command.frequency_hz),

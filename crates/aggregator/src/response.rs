@@ -42,7 +42,7 @@ impl RegionView {
             enrolled > 0 && is_partial(devices.into(), enrolled.into())
         };
         Response {
-            epoch: self.newest.as_ref().map_or(0, |(_, command)| command.fence.epoch),
+            epoch: self.newest.as_ref().map_or(0, |(_, command)| command.fence.epoch.0),
             command: command.map(Logged::to_reply),
             not_following: self.is_not_following(),
             disagreeing_feeders: self.disagreeing_feeders(),

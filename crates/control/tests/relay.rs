@@ -12,8 +12,8 @@ use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
 };
 use nordlicht_wire::{
-    Anchor, Command, CommandHead, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat, SigningKey, VERSION, Vote,
-    Welcome, phase_ms,
+    Anchor, Command, CommandHead, Epoch, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat, SigningKey, VERSION,
+    Vote, Welcome, phase_ms,
 };
 use proptest::prelude::*;
 
@@ -119,7 +119,7 @@ fn coordinators_are_asked_in_turn_about_a_first_hello_and_not_about_the_next() {
     let mut told = Vec::new();
     for _ in 0..2 {
         relay.on_found(at(120), TIME, (5, Some(Seat { feeder: 0, index: 5 })), |to, frame| {
-            told.push((to.port(), Welcome::open(frame, &key).unwrap().cluster_time_us))
+            told.push((to.port(), Welcome::open(frame, &key).unwrap().cluster_time.0))
         });
     }
     assert_eq!(told, [(9, TIME.0 - 60_000)]);
@@ -225,7 +225,7 @@ fn old_firmware_is_welcomed_and_counted_until_it_is_replaced() {
 }
 
 fn command(region: u16, epoch: u64, seq: u64, issued: Mono) -> Bytes {
-    activating(0, region, Fence { epoch, seq }, issued)
+    activating(0, region, Fence { epoch: Epoch(epoch), seq }, issued)
 }
 
 fn activating(activation: i16, region: u16, fence: Fence, issued: Mono) -> Bytes {
@@ -237,7 +237,7 @@ fn activating(activation: i16, region: u16, fence: Fence, issued: Mono) -> Bytes
         accept_us: 400_000,
         ..Default::default()
     };
-    let anchor = Anchor { clock: BOOT, issued_us: issued.0, slack_us: 0 };
+    let anchor = Anchor { clock: BOOT, issued, slack_us: 0 };
     Bytes::copy_from_slice(Command::sign(
         &head,
         &[anchor],
@@ -303,7 +303,7 @@ fn a_relay_lends_what_it_has_borrowed_and_whoever_has_greeted_it_since() {
 fn a_small_correction_goes_on_where_its_step_stopped_and_a_large_change_starts_again() {
     let mut dispatch = dispatch();
     let first_ports = [(1, -533), (2, -561), (3, -500), (4, 0)].map(|(seq, activation)| {
-        let command = activating(activation, 0, Fence { epoch: 1, seq }, at(seq * 40));
+        let command = activating(activation, 0, Fence { epoch: Epoch(1), seq }, at(seq * 40));
         dispatch.push(at(seq * 40), command, Purpose::Change);
         assert_eq!(dispatch.backlog(), 320);
         next(&mut dispatch, seq * 40).unwrap().1

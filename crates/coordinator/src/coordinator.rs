@@ -7,9 +7,9 @@ use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
 use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, MemberMessage};
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_lease::{Grant, Grantor, Terms};
-use nordlicht_wire::{RegionId, VerifyingKey};
+use nordlicht_wire::{Epoch, RegionId, VerifyingKey};
 
 use crate::background::{Background, Job, Worker};
 use crate::duties::{Pace, Succession, agreed_changes};
@@ -34,7 +34,7 @@ pub struct Setup {
     /// What the cluster starts with, if the log turns out not to say.
     pub founding: Option<Arc<Founding>>,
     pub token_key: VerifyingKey,
-    pub wall_us: u64,
+    pub wall: WallTime,
     /// The last that was saved, or the default.
     pub mark: Mark,
     pub thresholds: Thresholds,
@@ -56,11 +56,11 @@ pub struct Coordinator<B = Worker> {
     term: u64,
     leader: Option<u16>,
     /// Known once this boot is in the log, which is when the coordinator has caught up.
-    floor: Option<u64>,
+    floor: Option<Epoch>,
     /// The cluster's age when a tentative time ended. Until then, the age was no bound on earlier epochs.
-    late_floor: u64,
+    late_floor: Epoch,
     was_tentative: bool,
-    ceiling: u64,
+    ceiling: Epoch,
     /// The newest map that any node has worked by.
     seen_version: u64,
     grantor: Grantor,
@@ -102,12 +102,12 @@ impl<B: Background> Coordinator<B> {
             term: 0,
             leader: None,
             floor: None,
-            late_floor: 0,
+            late_floor: Epoch(0),
             was_tentative: false,
-            ceiling: 0,
+            ceiling: Epoch(0),
             seen_version: 0,
             grantor: Grantor::new(now, boot),
-            timekeeper: Timekeeper::new(me.index, now, setup.wall_us, setup.mark),
+            timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
             liveness: Liveness::default(),
             partings: Partings::default(),
             background,
@@ -202,7 +202,7 @@ impl<B: Background> Coordinator<B> {
             self.timekeeper.in_majority = time;
         }
         let used = self.grantor.highest().max(self.late_floor);
-        if state.epochs.runs_low(used) && self.reserve_pace.take(now, state.epochs.ceiling) {
+        if state.epochs.runs_low(used) && self.reserve_pace.take(now, state.epochs.ceiling.0) {
             self.propose(Command::Reserve { used }, out);
         }
         if self.leader == Some(self.me.index) {
@@ -221,8 +221,8 @@ impl<B: Background> Coordinator<B> {
     }
 
     /// Cluster time follows the coordinators' wall clocks. Tell it this one's about as often as it ticks.
-    pub fn on_wall_clock(&mut self, now: Mono, wall_us: u64) {
-        self.timekeeper.on_wall_clock(now, wall_us);
+    pub fn on_wall_clock(&mut self, now: Mono, wall: WallTime) {
+        self.timekeeper.on_wall_clock(now, wall);
     }
 
     /// How far cluster time is ahead of the majority's wall clocks, and of this coordinator's.
@@ -231,8 +231,8 @@ impl<B: Background> Coordinator<B> {
     }
 
     /// What to save, every [`crate::timekeeper::MARK_EVERY`], for the next start.
-    pub fn mark(&self, now: Mono, wall_us: u64) -> Option<Mark> {
-        self.timekeeper.mark(now, wall_us)
+    pub fn mark(&self, now: Mono, wall: WallTime) -> Option<Mark> {
+        self.timekeeper.mark(now, wall)
     }
 
     /// The newest map version that any node is known to have had. A log that ends before it has lost entries.
@@ -262,7 +262,7 @@ impl<B: Background> Coordinator<B> {
                     "no device is heard after a blackout, so cluster time goes on from where it stopped"
                 );
             } else {
-                self.late_floor = self.time(now).map_or(0, |time| self.state.epochs.age_ms(time));
+                self.late_floor = self.time(now).map_or(Epoch(0), |time| self.state.epochs.latest(time));
                 tracing::info!("devices are heard, and cluster time has caught up");
             }
         }
@@ -277,7 +277,7 @@ impl<B: Background> Coordinator<B> {
             voters: self.state.epochs.voters.clone(),
             regions: cluster.map.settings.regions.len() as RegionId,
             floor: floor.max(self.late_floor),
-            ceiling: self.ceiling.min(self.state.epochs.age_ms(time)),
+            ceiling: self.ceiling.min(self.state.epochs.latest(time)),
             settings: cluster.map.settings.version,
         };
         if cluster.map.nodes.contains_key(&from)

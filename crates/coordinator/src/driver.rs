@@ -9,6 +9,7 @@ use nordlicht_core::member::REPORT;
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
 use nordlicht_runtime::{Initial, Node, NodeConfig};
+use nordlicht_wire::Epoch;
 use serde::Serialize;
 
 use crate::raft::{LOG_FILE, Leadership, Options, Provenance, Replica};
@@ -26,7 +27,7 @@ const TICK_SLACK: Duration = Duration::from_millis(10);
 #[derive(Serialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 enum Witness {
-    Grant { region: u16, epoch: u64, holder: String, holder_boot: u64, majority: usize },
+    Grant { region: u16, epoch: Epoch, holder: String, holder_boot: u64, majority: usize },
     Leader { term: u64 },
 }
 
@@ -77,7 +78,7 @@ impl Driver {
             coordinators: config.coordinator_ids(),
             founding,
             token_key,
-            wall_us: node.wall(),
+            wall: node.wall(),
             mark: replica.mark(),
             thresholds: thresholds(config),
         };
@@ -189,7 +190,7 @@ impl Driver {
         self.node.flush(&mut self.out);
         for grant in grants {
             self.grants += 1;
-            tracing::info!(region = grant.region, epoch = grant.epoch, holder = %grant.holder, "promised");
+            tracing::info!(region = grant.region, epoch = grant.epoch.0, holder = %grant.holder, "promised");
         }
         self.coordinator.proposals.drain(..).for_each(|command| self.replica.propose(command));
     }

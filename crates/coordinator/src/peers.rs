@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::{Message, Mono};
+use nordlicht_wire::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::state::Command;
@@ -28,7 +29,7 @@ pub struct Gossip {
     pub guess: Guess,
     pub caught_up: bool,
     /// A committed ceiling. It lets a coordinator with a stalled disk grant epochs that it has not yet applied.
-    pub ceiling: u64,
+    pub ceiling: Epoch,
     pub voters_version: u64,
     /// None of its promises lets a controller command on older settings.
     pub settings_in_force: u64,

@@ -19,7 +19,7 @@ use nordlicht_core::member::{Clock, HEARTBEAT};
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::message::member::Waiting;
 use nordlicht_core::witnesses::quorum;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Role, WallTime};
 use nordlicht_wire::{HORIZON_WINDOWS, WINDOW_MS, drift};
 use serde::{Deserialize, Serialize};
 
@@ -115,8 +115,8 @@ pub struct Timekeeper {
 }
 
 impl Timekeeper {
-    pub fn new(me: u16, now: Mono, wall_us: u64, mark: Mark) -> Self {
-        let own = Reading(ClusterTime(wall_us.saturating_add_signed(mark.offset_us)), now);
+    pub fn new(me: u16, now: Mono, wall: WallTime, mark: Mark) -> Self {
+        let own = Reading(ClusterTime(wall.0.saturating_add_signed(mark.offset_us)), now);
         Self {
             me,
             started: now,
@@ -145,19 +145,19 @@ impl Timekeeper {
         self.clock.sure_time(now)
     }
 
-    pub fn mark(&self, now: Mono, wall_us: u64) -> Option<Mark> {
+    pub fn mark(&self, now: Mono, wall: WallTime) -> Option<Mark> {
         let time = self.time(now)?.0;
         Some(Mark {
             not_before: ClusterTime(time + MARK_AHEAD_US),
             in_majority: self.in_majority,
             // A tentative time says nothing about the wall clock.
-            offset_us: self.sure_time(now).unwrap_or(self.own.at(now)).0.wrapping_sub(wall_us).cast_signed(),
+            offset_us: self.sure_time(now).unwrap_or(self.own.at(now)).0.wrapping_sub(wall.0).cast_signed(),
         })
     }
 
-    pub fn on_wall_clock(&mut self, now: Mono, wall_us: u64) {
+    pub fn on_wall_clock(&mut self, now: Mono, wall: WallTime) {
         if let Some(time) = self.sure_time(now) {
-            self.walls.hear(now, self.me, time.0.wrapping_sub(wall_us).cast_signed());
+            self.walls.hear(now, self.me, time.0.wrapping_sub(wall.0).cast_signed());
         }
     }
 

@@ -23,7 +23,7 @@ pub use message::{Lane, Message, Outbox};
 pub use node::{NodeId, Role};
 pub use roster::Roster;
 pub use settings::Settings;
-pub use time::{ClusterTime, Mono};
+pub use time::{ClusterTime, Mono, WallTime};
 pub use totals::Totals;
 pub use witnesses::Witnesses;
 

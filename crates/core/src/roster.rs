@@ -9,11 +9,10 @@ mod table;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
-use serde::{Deserialize, Serialize};
-
 pub use index::Index;
 pub use listing::{Listing, Run};
+use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
+use serde::{Deserialize, Serialize};
 pub use table::{Ids, SeatTable, Term};
 
 /// One feeder's part of the roster.

@@ -1,43 +1,10 @@
-//! The two clocks of a server. Mixing them fails to compile.
+//! The three clocks of a server. Mixing them fails to compile.
 
 mod ageing;
 
-use std::ops::Add;
-use std::time::Duration;
-
 pub use ageing::Ageing;
-use nordlicht_wire::Window;
-use serde::{Deserialize, Serialize};
+pub use nordlicht_wire::{ClusterTime, Mono};
 
-/// Microseconds on one node's monotonic clock, at any offset. Decides expiry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Mono(pub u64);
-
-impl Mono {
-    /// Zero if `earlier` is not earlier.
-    pub fn since(self, earlier: Self) -> Duration {
-        Duration::from_micros(self.0.saturating_sub(earlier.0))
-    }
-}
-
-impl Add<Duration> for Mono {
-    type Output = Self;
-
-    fn add(self, duration: Duration) -> Self {
-        Self(self.0.saturating_add(duration.as_micros() as u64))
-    }
-}
-
-/// Microseconds since 1970, as a majority of coordinators keeps them. Labels windows, never decides expiry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ClusterTime(pub u64);
-
-impl ClusterTime {
-    pub const fn ms(self) -> u64 {
-        self.0 / 1000
-    }
-
-    pub const fn window(self) -> Window {
-        Window::of_ms(self.ms())
-    }
-}
+/// Microseconds since 1970 on one machine's wall clock, which may step. It only steers cluster time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WallTime(pub u64);

@@ -10,7 +10,7 @@ use nordlicht_device::{DeviceTime, Event, Order};
 use nordlicht_lease::Grant;
 use nordlicht_store::{Block, Row};
 use nordlicht_wire::{
-    CommandHead, DeviceId, FeederId, Fence, MAX_HOLD_MS, Reading, Refusal, RegionId, SeatId, Window,
+    CommandHead, DeviceId, Epoch, FeederId, Fence, MAX_HOLD_MS, Reading, Refusal, RegionId, SeatId, Window,
 };
 
 use crate::copies::Copies;
@@ -187,11 +187,11 @@ impl Oracle {
         });
         let newest =
             self.leases.range((region, 0)..(region + 1, 0)).next_back().map(|((_, epoch), _)| *epoch);
-        self.require(newest == Some(fence.epoch), now, || {
+        self.require(newest == Some(fence.epoch.0), now, || {
             format!("{fence:?} was applied under lease {newest:?}")
         });
-        if let Some((holder, _)) = self.leases.get(&(region, fence.epoch)) {
-            self.reigns.entry(region).or_default().entry(fence.epoch).or_insert((*holder, now));
+        if let Some((holder, _)) = self.leases.get(&(region, fence.epoch.0)) {
+            self.reigns.entry(region).or_default().entry(fence.epoch.0).or_insert((*holder, now));
         }
         // By the slowest clock that a device may have.
         let held_until = now + (order.hold_until.0 - clock.0) * 1001 / 1000;
@@ -202,7 +202,7 @@ impl Oracle {
     }
 
     pub fn on_grant(&mut self, now: Micros, coordinator: u16, grant: &Grant) {
-        let Grant { region, epoch, holder, holder_boot } = *grant;
+        let Grant { region, epoch: Epoch(epoch), holder, holder_boot } = *grant;
         let promised = self.promises.entry((region, epoch, holder, holder_boot)).or_default();
         if promised.insert(coordinator) && promised.len() == self.majority {
             self.tally.epochs += 1;

@@ -13,7 +13,7 @@ use nordlicht_coordinator::timekeeper::{MARK_EVERY, Mark};
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_gateway::sealed::{Task, Worker, upload};
 use nordlicht_gateway::storage::{Done, Stored, Write, Writer};
 use nordlicht_gateway::{Gateway, Ledgers, Replies};
@@ -174,18 +174,10 @@ impl Server {
                 )))
             }
             Role::Coordinator => {
-                let (founding, wall_us) = (Some(founding.clone()), self.wall_us + network.now);
+                let (founding, wall) = (Some(founding.clone()), WallTime(self.wall_us + network.now));
                 let token_key = SigningKey::from_bytes(&[4; 32]).verifying_key();
-                let setup = Setup {
-                    me,
-                    boot,
-                    coordinators,
-                    founding,
-                    token_key,
-                    wall_us,
-                    mark: self.mark,
-                    thresholds,
-                };
+                let setup =
+                    Setup { me, boot, coordinators, founding, token_key, wall, mark: self.mark, thresholds };
                 Machine::Coordinator(Box::new(Coordinator::new(self.now(network.now), setup)))
             }
         });
@@ -298,10 +290,10 @@ impl Server {
                 }
             }
             Some(Machine::Coordinator(coordinator)) => {
-                coordinator.on_wall_clock(now, self.wall_us + network.now);
+                coordinator.on_wall_clock(now, WallTime(self.wall_us + network.now));
                 coordinator.tick(now, out);
                 if network.now >= self.next_mark
-                    && let Some(mark) = coordinator.mark(now, self.wall_us + network.now)
+                    && let Some(mark) = coordinator.mark(now, WallTime(self.wall_us + network.now))
                 {
                     (self.mark, self.next_mark) = (mark, network.now + MARK_EVERY.as_micros() as u64);
                 }

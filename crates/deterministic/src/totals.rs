@@ -33,7 +33,7 @@ pub struct Told {
 impl Told {
     pub fn on_sent(&mut self, message: &Message) {
         if let Message::Control(ControlMessage::Issued(it)) = message {
-            self.issued.insert((it.region, it.time.ms(), it.fence.epoch, it.fence.seq));
+            self.issued.insert((it.region, it.time.ms(), it.fence.epoch.0, it.fence.seq));
         }
         let Message::Windows(WindowsMessage::Publish(Publish { regions, standing: sent, .. })) = message
         else {

@@ -3,7 +3,7 @@
 //! A round trip bounds a relay's clock. A command that has been dated by one clock bounds all that it names. So no
 //! server's death or restart makes a device ask for anything.
 
-use nordlicht_wire::{Command, drift};
+use nordlicht_wire::{Command, Mono, drift};
 
 use crate::DeviceTime;
 
@@ -20,16 +20,16 @@ struct Bound {
 }
 
 impl Bound {
-    /// At `at`, the clock was not past `reading_us`.
+    /// At `at`, the clock was not past `reading`.
     #[inline(always)]
-    fn new(clock: u64, reading_us: u64, at: DeviceTime) -> Self {
-        Self { clock, offset: reading_us.wrapping_sub(drift::at_most(at.0)).wrapping_add(1) }
+    fn new(clock: u64, reading: Mono, at: DeviceTime) -> Self {
+        Self { clock, offset: reading.0.wrapping_sub(drift::at_most(at.0)).wrapping_add(1) }
     }
 
     /// By how much the clock can be past a reading that it has reached. `None` disproves the bound.
     #[inline(always)]
-    fn beyond(self, reading_us: u64, now: DeviceTime) -> Option<u64> {
-        drift::at_most(now.0).wrapping_add(self.offset).wrapping_sub(reading_us).cast_signed().try_into().ok()
+    fn beyond(self, reading: Mono, now: DeviceTime) -> Option<u64> {
+        drift::at_most(now.0).wrapping_add(self.offset).wrapping_sub(reading.0).cast_signed().try_into().ok()
     }
 
     #[inline(always)]
@@ -50,7 +50,7 @@ pub(crate) struct Dated {
 #[repr(C)]
 pub(crate) struct Clocks {
     /// The first reading of each relay's clock. A command from before it may have been applied in an earlier boot.
-    first_us: [u64; RELAYS],
+    first: [Mono; RELAYS],
     /// The relays', and then those that the last applied command taught.
     bounds: [Bound; RELAYS + TAUGHT],
 }
@@ -61,21 +61,21 @@ impl Clocks {
     pub fn on_round_trip(
         &mut self,
         relay: usize,
-        (clock, reading_us): (u64, u64),
+        (clock, reading): (u64, Mono),
         asked: DeviceTime,
         now: DeviceTime,
     ) -> bool {
-        if self.bounds.iter().any(|known| known.clock == clock && known.beyond(reading_us, now).is_none()) {
+        if self.bounds.iter().any(|known| known.clock == clock && known.beyond(reading, now).is_none()) {
             // That clock has run too fast, and what was taught may rest on it.
             self.bounds[RELAYS..].fill(Bound::default());
             self.forget(relay);
         }
-        let (known, new) = (self.bounds[relay], Bound::new(clock, reading_us, asked));
+        let (known, new) = (self.bounds[relay], Bound::new(clock, reading, asked));
         if known.is_tighter_than(new) {
             return false;
         }
         if known.clock != clock {
-            self.first_us[relay] = reading_us;
+            self.first[relay] = reading;
         }
         self.bounds[relay] = new;
         true
@@ -91,12 +91,12 @@ impl Clocks {
         let (mut least_us, mut relays) = (u64::MAX, 0);
         for (index, bound) in self.bounds.iter_mut().enumerate().filter(|(_, bound)| bound.clock != 0) {
             let Some(anchor) = command.anchor_of(bound.clock) else { continue };
-            let Some(age_us) = bound.beyond(anchor.issued_us, now) else {
+            let Some(age_us) = bound.beyond(anchor.issued, now) else {
                 *bound = Bound::default();
                 continue;
             };
             relays |= u8::from(index < RELAYS) << index;
-            if !is_first || self.first_us.get(index).is_some_and(|&first_us| anchor.issued_us >= first_us) {
+            if !is_first || self.first.get(index).is_some_and(|&first| anchor.issued >= first) {
                 least_us = least_us.min(age_us);
             }
         }
@@ -109,7 +109,7 @@ impl Clocks {
         let known = self.bounds;
         for (bound, anchor) in self.bounds[RELAYS..].iter_mut().zip(command.anchors()) {
             let since_us = u64::from(anchor.slack_us) + drift::at_most(age_us);
-            let new = Bound::new(anchor.clock, anchor.issued_us.wrapping_add(since_us), now);
+            let new = Bound::new(anchor.clock, Mono(anchor.issued.0.wrapping_add(since_us)), now);
             *bound = known[RELAYS..].iter().copied().find(|known| known.is_tighter_than(new)).unwrap_or(new);
         }
     }

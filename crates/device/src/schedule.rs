@@ -1,6 +1,6 @@
 //! When a device samples: once in each slot of cluster time, and never twice, across reboots too.
 
-use nordlicht_wire::{Interval, MAX_AHEAD_MS, WINDOW_MS, Window};
+use nordlicht_wire::{ClusterTime, Interval, MAX_AHEAD_MS, WINDOW_MS, Window};
 
 use crate::DeviceTime;
 
@@ -115,8 +115,8 @@ impl Schedule {
     }
 
     /// Corrects the clock from a round trip. A slow one moves it no further than it must.
-    pub fn correct(&mut self, now: DeviceTime, asked: DeviceTime, cluster_us: u64, quick: bool) {
-        self.set_clock(now, asked, cluster_us, quick);
+    pub fn correct(&mut self, now: DeviceTime, asked: DeviceTime, told: ClusterTime, quick: bool) {
+        self.set_clock(now, asked, told, quick);
         let time_ms = self.time_ms(now);
         if self.next_ms > time_ms + LONGEST_IDLE_MS {
             self.unused_from_ms = self.unused_from_ms.max(Window::of_ms(self.next_ms).plus(1).start_ms());
@@ -124,22 +124,28 @@ impl Schedule {
         }
     }
 
-    fn set_clock(&mut self, now: DeviceTime, asked: DeviceTime, cluster_us: u64, quick: bool) {
+    fn set_clock(&mut self, now: DeviceTime, asked: DeviceTime, told: ClusterTime, quick: bool) {
         let round_trip_us = now.0 - asked.0;
         let time_us = if quick {
-            cluster_us + (round_trip_us / 2).min(LONGEST_WAY_DOWN_US)
+            told.0 + (round_trip_us / 2).min(LONGEST_WAY_DOWN_US)
         } else {
-            now.0.wrapping_add(self.offset_us).clamp(cluster_us, cluster_us + round_trip_us)
+            now.0.wrapping_add(self.offset_us).clamp(told.0, told.0 + round_trip_us)
         };
         self.offset_us = time_us.wrapping_sub(now.0);
     }
 
     /// Sets the clock for the first time. `last_blind_ms` is the newest sample so far, on the device's clock.
-    pub fn sync(&mut self, now: DeviceTime, asked: DeviceTime, cluster_us: u64, last_blind_ms: Option<u64>) {
-        self.set_clock(now, asked, cluster_us, true);
+    pub fn sync(
+        &mut self,
+        now: DeviceTime,
+        asked: DeviceTime,
+        told: ClusterTime,
+        last_blind_ms: Option<u64>,
+    ) {
+        self.set_clock(now, asked, told, true);
         let booted = DeviceTime((self.unused_from_ms - BLIND_AFTER_BOOT_MS) * 1000);
         self.synced = true;
-        let booted_by_ms = (cluster_us / 1000).saturating_sub(asked.ms_since(booted));
+        let booted_by_ms = told.ms().saturating_sub(asked.ms_since(booted));
         let used_ms = last_blind_ms.map_or(0, |ms| self.time_ms(DeviceTime(ms * 1000)));
         let taken_ms = used_ms.max(booted_by_ms + FRESH_AFTER_BOOT_MS).max(self.time_ms(now));
         self.unused_from_ms = Window::of_ms(taken_ms).plus(1).start_ms();
@@ -162,12 +168,12 @@ mod tests {
     #[test]
     fn a_clock_that_is_set_back_keeps_waking_and_uses_no_slot_twice() {
         let mut schedule = Schedule::new(DeviceTime(0));
-        schedule.sync(DeviceTime(0), DeviceTime(0), 3_600_000_000, None);
+        schedule.sync(DeviceTime(0), DeviceTime(0), ClusterTime(3_600_000_000), None);
         let (mut now, mut used_ms, mut skipped) = (DeviceTime(0), 0, 0);
         for wake in 0..1000 {
             // The second step comes before the first has been made up.
             if wake == 50 || wake == 100 {
-                schedule.correct(now, now, (schedule.time_ms(now) - 30_000) * 1000, true);
+                schedule.correct(now, now, ClusterTime((schedule.time_ms(now) - 30_000) * 1000), true);
             }
             assert!(wake == 0 || schedule.next().ms_since(now) <= WINDOW_MS);
             now = schedule.next();

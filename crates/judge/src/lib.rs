@@ -33,9 +33,8 @@ mod wrong_way;
 use std::path::Path;
 
 use anyhow::Context;
-use nordlicht_record::Record;
-
 pub use findings::{Finding, Findings, Kind};
+use nordlicht_record::Record;
 pub use read_back::{GatewayFolder, read_archive, read_back, read_sealed};
 pub use report::{Edge, Figure, Grid, Readings, Report, Violations};
 pub use verdict::{Verdict, judge};

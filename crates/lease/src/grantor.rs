@@ -7,7 +7,7 @@ use std::time::Duration;
 use nordlicht_core::message::admin::HeldLease;
 use nordlicht_core::message::lease::{Answer, Ask, Reply, Request, Stamp, Voters};
 use nordlicht_core::{Mono, NodeId, Role};
-use nordlicht_wire::RegionId;
+use nordlicht_wire::{Epoch, RegionId};
 
 use crate::{PROMISE, SETTINGS_GRACE, SIT_OUT, STAMP_LIFE, at_most};
 
@@ -17,9 +17,9 @@ pub struct Terms {
     pub voters: Voters,
     pub regions: RegionId,
     /// No earlier boot of this coordinator granted an epoch above this.
-    pub floor: u64,
+    pub floor: Epoch,
     /// Epochs up to this are reserved, so that a later boot's floor covers them.
-    pub ceiling: u64,
+    pub ceiling: Epoch,
     /// The version of the operators' settings.
     pub settings: u64,
 }
@@ -28,7 +28,7 @@ pub struct Terms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Grant {
     pub region: RegionId,
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub holder: NodeId,
     pub holder_boot: u64,
 }
@@ -37,7 +37,7 @@ pub struct Grant {
 struct Promise {
     /// The controller's index and boot.
     to: (u16, u64),
-    epoch: u64,
+    epoch: Epoch,
     until: Mono,
     /// The holder's clock on the newest request that it was made for.
     sent: Mono,
@@ -64,9 +64,9 @@ struct Petition {
 struct Region {
     promise: Option<Promise>,
     /// The highest epoch promised, whether or not its claim won.
-    highest: u64,
+    highest: Epoch,
     /// The highest epoch renewed, which therefore won, and its controller.
-    held: Option<(u64, u16)>,
+    held: Option<(Epoch, u16)>,
 }
 
 /// The request of one controller that says most about its clock: that read `sent` before this one read `arrived`.
@@ -172,8 +172,8 @@ impl Grantor {
     }
 
     /// The highest epoch promised for any region.
-    pub fn highest(&self) -> u64 {
-        self.regions.values().map(|region| region.highest).max().unwrap_or(0)
+    pub fn highest(&self) -> Epoch {
+        self.regions.values().map(|region| region.highest).max().unwrap_or_default()
     }
 
     /// The promises that stand, and whose claims are known to have won.
@@ -199,7 +199,7 @@ impl Region {
     }
 
     /// Returns the epoch, if it is granted.
-    fn promise(&mut self, span: Range<Mono>, petition: Petition, terms: &Terms) -> Option<u64> {
+    fn promise(&mut self, span: Range<Mono>, petition: Petition, terms: &Terms) -> Option<Epoch> {
         let Petition { from: to, sent, ask, .. } = petition;
         let (Ask::Claim(epoch) | Ask::Renew(epoch)) = ask else { return None };
         let same = self.promise.filter(|promise| (promise.to, promise.epoch) == (to, epoch));

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::lease::{Answer, Ask, Voters};
+use nordlicht_wire::Epoch;
 
 use crate::{STAMP_LIFE, TERM};
 
@@ -18,7 +19,7 @@ enum Phase {
     #[default]
     Watching,
     Claiming {
-        epoch: u64,
+        epoch: Epoch,
         since: Mono,
     },
     Holding(Lease),
@@ -40,7 +41,7 @@ pub struct Tenure {
     grants: BTreeMap<u16, Mono>,
     /// Since when a claim could have been made.
     open_since: Option<Mono>,
-    last_claimed: u64,
+    last_claimed: Epoch,
 }
 
 impl Tenure {
@@ -123,13 +124,13 @@ impl Tenure {
             return false;
         }
         let answers = voters.members().filter_map(recent).map(|heard| heard.answer);
-        let (highest, last_holder) = answers.fold((0, None), |(highest, holder), answer| {
+        let (highest, last_holder) = answers.fold((Epoch(0), None), |(highest, holder), answer| {
             (answer.epoch.max(highest), Option::or(holder, answer.last_holder))
         });
         if now.since(*self.open_since.get_or_insert(now)) < wait(last_holder) {
             return false;
         }
-        self.last_claimed = highest.max(voters.floor).max(self.last_claimed).saturating_add(1);
+        self.last_claimed = highest.max(voters.floor).max(self.last_claimed).plus(1);
         self.phase = Phase::Claiming { epoch: self.last_claimed, since: now };
         true
     }
@@ -137,7 +138,7 @@ impl Tenure {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Lease {
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// No successor is granted before the holder's clock reads this.
     pub until: Mono,
 }

@@ -6,6 +6,7 @@ use nordlicht_core::message::lease::{LeaseMessage, Voters};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterMap, Lane, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Settings};
 use nordlicht_lease::{Grant, Grantor, Holder, Terms};
+use nordlicht_wire::Epoch;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -119,8 +120,8 @@ impl World {
             let terms = Terms {
                 voters,
                 regions: self.map.settings.regions.len() as u16,
-                floor: *floor,
-                ceiling: u64::MAX,
+                floor: Epoch(*floor),
+                ceiling: Epoch(u64::MAX),
                 settings: 0,
             };
             if let Some(reply) = grantor.on_request(clock.read(self.now), from, request, &terms, &mut grants)
@@ -131,7 +132,7 @@ impl World {
             let (clock, holder) = &mut self.holders[usize::from(to.index)];
             holder.on_message(clock.read(self.now), from, message, &mut out);
         }
-        for Grant { region, epoch, holder_boot, .. } in grants {
+        for Grant { region, epoch: Epoch(epoch), holder_boot, .. } in grants {
             let promised = self.promises.entry((region, epoch, holder_boot)).or_default();
             if promised.insert(to.index) && promised.len() == 2 {
                 assert_eq!(
@@ -149,7 +150,7 @@ impl World {
         let newest =
             self.issued.range((region, 0)..(region + 1, 0)).next_back().map(|((_, epoch), _)| *epoch);
         let held = |(index, (clock, holder)): (u16, &(Clock, Holder))| {
-            Some((index, holder.held(region, clock.read(self.now))?.epoch))
+            Some((index, holder.held(region, clock.read(self.now))?.epoch.0))
         };
         let holders: Vec<_> = (0..).zip(&self.holders).filter_map(held).collect();
         assert!(
@@ -250,7 +251,7 @@ fn jitter_and_loss_cost_no_lease_and_leave_time_to_accept_a_command() {
             // A paused holder signs nothing, and renews when it wakes.
             let needed_ms = if node == Role::Controller.node(first.0) && step < 25 { 0 } else { 140 };
             let lease = holder.held(0, clock.read(world.now + needed_ms * MS));
-            assert_eq!(lease.map(|lease| lease.epoch), Some(first.1));
+            assert_eq!(lease.map(|lease| lease.epoch.0), Some(first.1));
         }
     }
 }

@@ -9,12 +9,13 @@ use nordlicht_core::message::lease::{LeaseMessage, Voters};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Settings};
 use nordlicht_lease::{Grantor, Holder, Terms};
+use nordlicht_wire::Epoch;
 
 struct Controller {
     holder: Holder,
     map: ClusterMap,
     /// What the transcript last said of its lease.
-    epoch: Option<u64>,
+    epoch: Option<Epoch>,
 }
 
 /// Messages take no time. A paused node neither runs nor hears.
@@ -80,7 +81,7 @@ impl World {
     fn tick(&mut self) {
         self.now = self.now + Duration::from_millis(1);
         let (now, voters) = (self.now, Voters { version: 1, current: vec![0, 1, 2], ..Voters::default() });
-        let terms = Terms { voters, regions: 1, floor: 0, ceiling: 64, settings: self.ordered };
+        let terms = Terms { voters, regions: 1, floor: Epoch(0), ceiling: Epoch(64), settings: self.ordered };
         let mut news = Vec::new();
         for (index, Controller { holder, map, epoch }) in (0..).zip(&mut self.controllers) {
             let (me, mut out) = (Role::Controller.node(index), Outbox::default());

@@ -61,9 +61,9 @@ fn main() -> Result<()> {
     commits("drill", &*near.disk())?;
     let mut delays = Vec::new();
     for step in 1..=200 {
-        let (wall, ordered) = (near.wall(), Instant::now());
+        let (wall, ordered) = (near.wall().0, Instant::now());
         dir.drill_control(near.id).set(&Faults { wall_step_us: step << 32, ..Faults::default() })?;
-        while near.wall() < wall + (1 << 32) {
+        while near.wall().0 < wall + (1 << 32) {
             std::thread::yield_now();
         }
         delays.push(ordered.elapsed());

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::message::member::{MemberMessage, Report};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, WallTime};
 use serde::Serialize;
 
 use crate::clock::{steady_us, wall_us};
@@ -104,8 +104,11 @@ impl Handle {
     }
 
     /// Microseconds since 1970 by this machine's clock, which may step.
-    pub fn wall(&self) -> u64 {
-        wall_us().saturating_add_signed(self.drill.as_ref().map_or(0, |drill| drill.faults().wall_step_us))
+    pub fn wall(&self) -> WallTime {
+        WallTime(
+            wall_us()
+                .saturating_add_signed(self.drill.as_ref().map_or(0, |drill| drill.faults().wall_step_us)),
+        )
     }
 
     pub fn disk(&self) -> Arc<dyn Disk> {

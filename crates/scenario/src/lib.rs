@@ -20,9 +20,6 @@ mod trace;
 
 use std::path::Path;
 
-use nordlicht_core::{NodeId, Role};
-use serde::{Deserialize, Serialize};
-
 pub use devices::{DeviceChoice, DeviceSet};
 pub use fault::{Action, DeviceEffect, Direction, DiskAtRestart, Fault, NodeEffect, Occurrence, Peer};
 pub use fleet::{Access, Concentrator, Feeder, Fleet, Link, Links};
@@ -31,10 +28,12 @@ pub use ids::{FeederIds, Ids};
 pub use island::Island;
 pub use meter::{Meter, MeterKind};
 pub use noise::Gaussian;
+use nordlicht_core::{NodeId, Role};
 pub use parse::Error;
 pub use random::random_scenario;
 pub use seeded::Draws;
 pub use selector::Selector;
+use serde::{Deserialize, Serialize};
 pub use trace::Trace;
 
 /// How long the backlog may drain after sampling has stopped.

@@ -4,7 +4,8 @@ use ed25519_dalek::{Signature, Signer};
 
 use crate::bytes::{Reader, Writer};
 use crate::{
-    FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, RegionId, Rejected, SigningKey, VERSION, VerifyingKey,
+    FULL_ACTIVATION, FeederId, Kind, MAX_DATAGRAM, Mono, RegionId, Rejected, SigningKey, VERSION,
+    VerifyingKey,
 };
 
 pub const MAX_ANCHORS: usize = 16;
@@ -17,11 +18,28 @@ const LIMIT: usize = 6;
 const SIGNATURE: usize = 64;
 const _: () = assert!(HEAD + MAX_ANCHORS * ANCHOR + MAX_LIMITS * LIMIT + SIGNATURE <= MAX_DATAGRAM);
 
+/// Numbers the leases of one region. None is issued twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize), serde(transparent))]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    pub const fn plus(self, count: u64) -> Self {
+        Self(self.0.saturating_add(count))
+    }
+}
+
+impl core::fmt::Display for Epoch {
+    fn fmt(&self, f: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
 /// Field order matters: any newer epoch outranks every older sequence.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
 pub struct Fence {
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub seq: u64,
 }
 
@@ -65,7 +83,7 @@ pub struct Anchor {
     /// The server's boot number, which names the clock.
     pub clock: u64,
     /// The clock had reached this,
-    pub issued_us: u64,
+    pub issued: Mono,
     /// and was not past it by more than this.
     pub slack_us: u32,
 }
@@ -74,7 +92,7 @@ impl Anchor {
     #[inline(always)]
     fn read(bytes: &[u8; ANCHOR]) -> Self {
         let mut reader = Reader(bytes);
-        Self { clock: reader.uint::<8>(), issued_us: reader.uint::<8>(), slack_us: reader.u32() }
+        Self { clock: reader.uint::<8>(), issued: Mono(reader.uint::<8>()), slack_us: reader.u32() }
     }
 }
 
@@ -110,14 +128,14 @@ impl<'a> Command<'a> {
         let mut writer = Writer(buffer);
         writer.uint::<1>(Kind::Command as u8).uint::<2>(VERSION).uint::<2>(head.region);
         writer.uint::<2>(head.first_feeder).uint::<2>(head.last_feeder);
-        writer.uint::<8>(head.fence.epoch).uint::<8>(head.fence.seq);
+        writer.uint::<8>(head.fence.epoch.0).uint::<8>(head.fence.seq);
         writer.uint::<2>(head.frequency_mhz).uint::<2>(head.response.cast_unsigned());
         writer.uint::<2>(head.offset.cast_unsigned()).uint::<2>(head.boost.cast_unsigned());
         writer.uint::<1>(head.classes).uint::<1>(head.quota);
         writer.uint::<2>(head.hold_ms).uint::<4>(head.accept_us);
         writer.uint::<1>(anchors.len() as u8).uint::<1>(limits.len() as u8);
         for anchor in anchors {
-            writer.uint::<8>(anchor.clock).uint::<8>(anchor.issued_us).uint::<4>(anchor.slack_us);
+            writer.uint::<8>(anchor.clock).uint::<8>(anchor.issued.0).uint::<4>(anchor.slack_us);
         }
         for limit in limits {
             writer.uint::<2>(limit.feeder);
@@ -138,7 +156,7 @@ impl<'a> Command<'a> {
             region: reader.u16(),
             first_feeder: reader.u16(),
             last_feeder: reader.u16(),
-            fence: Fence { epoch: reader.uint::<8>(), seq: reader.uint::<8>() },
+            fence: Fence { epoch: Epoch(reader.uint::<8>()), seq: reader.uint::<8>() },
             frequency_mhz: reader.u16(),
             response: reader.u16().cast_signed(),
             offset: reader.u16().cast_signed(),

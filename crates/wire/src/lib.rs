@@ -17,11 +17,12 @@ mod reading;
 mod route;
 mod session;
 mod slot;
+mod time;
 mod uplink;
 mod vote;
 
 pub use bundle::{Frames, frames};
-pub use command::{Anchor, Command, CommandHead, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
+pub use command::{Anchor, Command, CommandHead, Epoch, Fence, Limit, MAX_ANCHORS, MAX_LIMITS};
 pub use ed25519_dalek::{SigningKey, VerifyingKey};
 pub use frame::{HEADER, Kind, Rejected, TAG};
 pub use headroom::{Headroom, HeadroomReport, ScaledHeadroom};
@@ -31,6 +32,7 @@ pub use reading::{Ack, Class, Mode, Reading, ReadingHead, Refusal, State, Values
 pub use route::{Join, Route, Servers};
 pub use session::{Hello, Place, Welcome};
 pub use slot::{DeviceId, FeederId, Interval, RegionId, Seat, SeatId, Window, phase_ms};
+pub use time::{ClusterTime, Mono};
 pub use uplink::{ENVELOPE, unwrap_envelope, wrap_envelope};
 pub use vote::Vote;
 

@@ -5,7 +5,7 @@ use core::net::SocketAddr;
 
 use crate::bytes::{ADDRESS, Reader};
 use crate::frame::{open, seal};
-use crate::{DeviceId, HEADER, Key, Kind, RegionId, Rejected, Seat, TAG, WINDOW_MS};
+use crate::{ClusterTime, DeviceId, HEADER, Key, Kind, Mono, RegionId, Rejected, Seat, TAG, WINDOW_MS};
 
 /// Device to relay. A relay answers only rising (boot, counter) pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,12 +89,12 @@ pub struct Welcome {
     pub boot: u32,
     /// Echoed from the hello.
     pub counter: u32,
-    /// Random at each start of a relay. It names the clock of `relay_clock_us`.
+    /// Random at each start of a relay. It names the clock of `relay_clock`.
     pub relay_boot: u64,
     /// The relay's monotonic clock, read after the hello arrived.
-    pub relay_clock_us: u64,
+    pub relay_clock: Mono,
     /// Microseconds of cluster time since 1970.
-    pub cluster_time_us: u64,
+    pub cluster_time: ClusterTime,
     /// `None` if the device is not enrolled.
     pub place: Option<Place>,
 }
@@ -108,7 +108,7 @@ impl Welcome {
             writer.uint::<4>(self.device).bytes(&unique.to_le_bytes()[..10]);
             writer.uint::<1>(self.place.map_or(0, |place| place.rank));
             writer.uint::<4>(self.boot).uint::<4>(self.counter).uint::<8>(self.relay_boot);
-            writer.uint::<8>(self.relay_clock_us).uint::<8>(self.cluster_time_us);
+            writer.uint::<8>(self.relay_clock.0).uint::<8>(self.cluster_time.0);
             if let Some(place) = &self.place {
                 writer.seat(place.seat).uint::<2>(place.region).uint::<2>(0u16);
                 writer.uint::<8>(place.version);
@@ -127,8 +127,8 @@ impl Welcome {
             boot: body.u32(),
             counter: body.u32(),
             relay_boot: body.uint::<8>(),
-            relay_clock_us: body.uint::<8>(),
-            cluster_time_us: body.uint::<8>(),
+            relay_clock: Mono(body.uint::<8>()),
+            cluster_time: ClusterTime(body.uint::<8>()),
             place: (frame[0] & 1 != 0).then(|| Place {
                 seat: body.seat(),
                 // Two unused bytes follow it.

@@ -54,15 +54,15 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         boot: 3,
         counter: 2,
         relay_boot: 99,
-        relay_clock_us: 5_000_000,
-        cluster_time_us: 1_800_000_000_000_000,
+        relay_clock: Mono(5_000_000),
+        cluster_time: ClusterTime(1_800_000_000_000_000),
         place: Some(Place { seat: SEAT, region: 5, rank: 9, version: 12, gateways, relays }),
     };
     let command_head = CommandHead {
         region: 5,
         first_feeder: 0,
         last_feeder: 2399,
-        fence: Fence { epoch: 7, seq: 100 },
+        fence: Fence { epoch: Epoch(7), seq: 100 },
         frequency_mhz: 50_110,
         response: -500,
         offset: 100,
@@ -72,7 +72,7 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         hold_ms: 2000,
         accept_us: 200_000,
     };
-    let anchor = Anchor { clock: 99, issued_us: 5_100_000, slack_us: 700 };
+    let anchor = Anchor { clock: 99, issued: Mono(5_100_000), slack_us: 700 };
     let limit = Limit { feeder: 17, low: -200, high: 1000 };
     let command =
         Command::sign(&command_head, &[anchor], &[limit], &signing, &mut [0; MAX_DATAGRAM]).to_vec();

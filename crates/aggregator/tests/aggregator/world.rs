@@ -25,7 +25,7 @@ use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Standing, WindowsMessage};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::*;
-use nordlicht_wire::{Fence, HORIZON_WINDOWS, Window};
+use nordlicht_wire::{Epoch, Fence, HORIZON_WINDOWS, Window};
 
 /// Feeder `f` has this many devices, is in region `f % 2`, and is owned by gateway `f / 2`.
 pub const SIZES: [u32; 4] = [10, 10, 20, 3000];
@@ -315,13 +315,13 @@ impl World {
         let (mut overview, mut out) = (Overview::default(), Outbox::default());
         overview.catalogue_version = self.catalogue.version;
         if let Some(controller) = self.holder.and_then(|index| self.controllers[index].as_mut()) {
-            overview.leases.push(HeldLease { region: 1, epoch: 3, holder });
+            overview.leases.push(HeldLease { region: 1, epoch: Epoch(3), holder });
             let seq = self.signed.len() as u64;
             let issued = Issued {
                 region: 1,
                 first_feeder: 0,
                 last_feeder: 3,
-                fence: Fence { epoch: 3, seq },
+                fence: Fence { epoch: Epoch(3), seq },
                 time,
                 frequency_mhz: 49_890,
                 activation: 500,

@@ -28,7 +28,7 @@ impl RoundTrip {
         );
         Anchor {
             clock: self.stamp.boot,
-            issued_us: self.stamp.clock.0.saturating_add(least_us),
+            issued: self.stamp.clock + Duration::from_micros(least_us),
             slack_us: (most_us - least_us).try_into().expect("a round trip that counts is short"),
         }
     }
@@ -72,7 +72,7 @@ mod tests {
         );
         let [anchor] = clocks.anchors(Mono(200_000), 0..1)[..] else { panic!() };
         let (slowest, fastest) = (193_000.0 * 0.999 / 1.001, 199_000.0 * 1.001 / 0.999);
-        let issued_us = (anchor.issued_us - 5_000_000) as f64;
+        let issued_us = (anchor.issued.0 - 5_000_000) as f64;
         assert!(issued_us <= slowest && fastest <= issued_us + f64::from(anchor.slack_us));
         assert!(anchor.slack_us < 7000);
     }

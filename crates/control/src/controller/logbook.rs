@@ -81,6 +81,7 @@ impl Logbook {
 mod tests {
     use nordlicht_core::ClusterTime;
     use nordlicht_core::message::control::Basis;
+    use nordlicht_wire::Epoch;
     use nordlicht_wire::{Fence, Limit};
 
     use super::*;
@@ -96,7 +97,7 @@ mod tests {
                     region: 0,
                     first_feeder: 0,
                     last_feeder: 0,
-                    fence: Fence { epoch: 1, seq },
+                    fence: Fence { epoch: Epoch(1), seq },
                     time,
                     frequency_mhz: 50_000,
                     activation: 0,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_lease::{Lease, TERM};
+use nordlicht_wire::Epoch;
 
 /// A device gets six tries before its hold ends. A fleet's mobile links lose five in a row every few hours.
 const RENEWAL: Duration = Duration::from_millis(315);
@@ -59,7 +60,7 @@ pub enum Reason {
 
 struct Sent {
     at: Mono,
-    epoch: u64,
+    epoch: Epoch,
     content: Content,
     is_limited: bool,
     is_short_lived: bool,
@@ -137,7 +138,7 @@ mod tests {
         let sends = |&ms: &u64| {
             let now = Mono(1_000_000 + ms * 1000);
             let (lease, turn) =
-                (Lease { epoch: 1, until: now + TERM }, last_turn(now, ClusterTime(ms * 1000), 0.0));
+                (Lease { epoch: Epoch(1), until: now + TERM }, last_turn(now, ClusterTime(ms * 1000), 0.0));
             pace.due(now, lease, content(ms), false, turn)
                 .map(|_| pace.on_sent(now, lease, content(ms), false))
                 .is_some()

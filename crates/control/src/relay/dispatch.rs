@@ -10,7 +10,7 @@ use bytes::Bytes;
 use nordlicht_core::message::control::{Listener, Purpose};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Mono, RELAY_PARTING};
-use nordlicht_wire::{Command, CommandHead, RegionId};
+use nordlicht_wire::{Command, CommandHead, Epoch, RegionId};
 use rustc_hash::FxHashSet;
 
 use super::throttle::Throttle;
@@ -77,7 +77,7 @@ struct Region {
     borrowed: (Vec<Listener>, Mono),
     /// Both lists in one, until either changes.
     merged: Option<Arc<[Listener]>>,
-    epoch: u64,
+    epoch: Epoch,
     /// That of the last command.
     activation: i16,
 }
@@ -248,7 +248,7 @@ impl Dispatch {
     fn admit(&mut self, now: Mono, signed: Bytes, purpose: Purpose) -> Option<Job> {
         let command = Command::parse(&signed).ok()?;
         let head = command.head;
-        let issued = command.anchor_of(self.boot).map_or(now, |anchor| Mono(anchor.issued_us));
+        let issued = command.anchor_of(self.boot).map_or(now, |anchor| anchor.issued);
         let expires = issued + Duration::from_micros(head.accept_us.into());
         self.slowest_arrival.note(now, now.since(issued));
         let region = self.regions.get_mut(usize::from(head.region))?;

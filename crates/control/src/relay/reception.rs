@@ -390,8 +390,8 @@ impl Reception {
             boot,
             counter,
             relay_boot: self.boot,
-            relay_clock_us: now.0,
-            cluster_time_us: time.0,
+            relay_clock: now,
+            cluster_time: time,
             place,
         };
         self.unique += 1;

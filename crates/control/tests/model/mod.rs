@@ -11,7 +11,7 @@ use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterTime, Mono, Role};
 use nordlicht_lease::{Lease, TERM};
 use nordlicht_scenario::{Meter, MeterKind};
-use nordlicht_wire::{Seat, Window, phase_ms};
+use nordlicht_wire::{Epoch, Seat, Window, phase_ms};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -140,7 +140,7 @@ impl World {
         let command = |(ms, estimate): (u64, Option<i32>)| {
             let Some(mhz) = estimate else { return sent };
             let now = Mono(ms * 1000);
-            let lease = Lease { epoch: 1, until: now + TERM };
+            let lease = Lease { epoch: Epoch(1), until: now + TERM };
             let content =
                 Content { activation: Some(law(mhz)), frequency_mhz: (50_000 + mhz) as u16, quota: 0 };
             if pace.due(now, lease, content, false, Mono(0)).is_some() {

@@ -20,7 +20,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::Disk;
 pub use origin::Provenance;

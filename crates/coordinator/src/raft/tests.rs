@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use nordlicht_core::disk::{Disk, MemoryDisk};
+use nordlicht_wire::Epoch;
 use openraft::StorageError;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::testing::log::{StoreBuilder, Suite};
@@ -41,7 +42,7 @@ async fn the_store_passes_openrafts_suite() {
 
 fn entry(term: u64, index: u64) -> Entry {
     let log_id = LogId::new(Vote::new(term, 0).leader_id, index);
-    Entry { log_id, payload: openraft::EntryPayload::Normal(Command::Reserve { used: index }) }
+    Entry { log_id, payload: openraft::EntryPayload::Normal(Command::Reserve { used: Epoch(index) }) }
 }
 
 fn log_of(contents: &Contents) -> Vec<LogId> {

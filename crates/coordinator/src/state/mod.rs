@@ -19,6 +19,7 @@ use nordlicht_core::message::admin::{AuditEntry, Order, Proviso, Refusal, Reply,
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
 };
+use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +52,7 @@ pub enum Command {
     },
     /// Reserves more epochs, beyond one that is in use.
     Reserve {
-        used: u64,
+        used: Epoch,
     },
     BeginVoters {
         after_version: u64,

@@ -272,12 +272,12 @@ fn stand_in(mut node: Node, config: &NodeConfig, seen: &Mutex<Seen>, paused: &[A
                     match seen
                         .tenures
                         .last_mut()
-                        .filter(|last| (last.holder, last.epoch) == (me.index, lease.epoch))
+                        .filter(|last| (last.holder, last.epoch) == (me.index, lease.epoch.0))
                     {
                         Some(last) => last.until = until,
                         None => seen.tenures.push(Tenure {
                             holder: me.index,
-                            epoch: lease.epoch,
+                            epoch: lease.epoch.0,
                             from: Instant::now(),
                             until,
                         }),

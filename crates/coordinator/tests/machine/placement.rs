@@ -1,7 +1,6 @@
 //! Where feeders go as nodes come and go, and that placement then comes to rest.
 
 use std::collections::{BTreeMap, BTreeSet};
-
 use std::time::Instant;
 
 use nordlicht_coordinator::placement::{Conditions, place_new_feeders, replan};

@@ -216,5 +216,5 @@ fn no_lease_rests_on_a_tentative_time() {
     assert_eq!(floor(&mut world), None);
     world.devices = Devices::Running;
     world.run(400);
-    assert!(floor(&mut world).is_some_and(|floor| floor > 23_000 && floor < world.state.epochs.ceiling));
+    assert!(floor(&mut world).is_some_and(|floor| floor.0 > 23_000 && floor < world.state.epochs.ceiling));
 }

@@ -14,7 +14,7 @@ use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeId, NodeInfo, NodeState, Outbox, Role, Roster, Settings,
-    Witnesses,
+    WallTime, Witnesses,
 };
 use nordlicht_wire::{Seat, SigningKey};
 
@@ -135,8 +135,11 @@ impl World {
         &self.state.cluster.as_ref().unwrap().roster
     }
 
-    fn wall(&self, coordinator: u16) -> u64 {
-        (WALL_US + self.now).saturating_add_signed(self.wall_steps_s[usize::from(coordinator)] * 1_000_000)
+    fn wall(&self, coordinator: u16) -> WallTime {
+        WallTime(
+            (WALL_US + self.now)
+                .saturating_add_signed(self.wall_steps_s[usize::from(coordinator)] * 1_000_000),
+        )
     }
 
     pub fn boot(&mut self, me: NodeId) {
@@ -158,7 +161,7 @@ impl World {
             coordinators,
             founding: Some(self.founding.clone()),
             token_key: SigningKey::from_bytes(&[1; 32]).verifying_key(),
-            wall_us: self.wall(me.index),
+            wall: self.wall(me.index),
             mark: self.marks[usize::from(me.index)],
             thresholds: self.thresholds,
         };

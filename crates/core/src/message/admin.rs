@@ -1,6 +1,6 @@
 //! Aggregators and coordinators: operators' orders, enrolment and the audit log.
 
-use nordlicht_wire::{DeviceId, FeederId, RegionId, Window};
+use nordlicht_wire::{DeviceId, Epoch, FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::Droop;
@@ -283,6 +283,6 @@ pub struct Overview {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeldLease {
     pub region: RegionId,
-    pub epoch: u64,
+    pub epoch: Epoch,
     pub holder: NodeId,
 }

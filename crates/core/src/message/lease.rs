@@ -1,6 +1,6 @@
 //! Controllers and coordinators: epochs and leases. `docs/safety.md` has the argument.
 
-use nordlicht_wire::RegionId;
+use nordlicht_wire::{Epoch, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::Mono;
@@ -35,9 +35,9 @@ pub enum Ask {
     /// The sender holds nothing here, and every command that it issued has expired.
     Watch,
     /// The sender wants a new lease, with this epoch. Its earlier ones have ended.
-    Claim(u64),
+    Claim(Epoch),
     /// The sender holds this epoch, and has done so without a gap.
-    Renew(u64),
+    Renew(Epoch),
 }
 
 /// A coordinator's clock, in one of its boots.
@@ -63,7 +63,7 @@ pub struct Answer {
     /// The claim or renewal was granted.
     pub granted: bool,
     /// After a grant, its epoch. Otherwise the epoch that a new claim must exceed.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// How long a promise to somebody else still stands.
     pub busy_us: u32,
     /// The controller that last renewed here.
@@ -79,7 +79,7 @@ pub struct Voters {
     /// During a change of members, the set that will follow. Both majorities are then needed.
     pub next: Option<Vec<u16>>,
     /// No epoch granted by earlier sets of voters alone exceeds this.
-    pub floor: u64,
+    pub floor: Epoch,
     /// The version of the settings when this set took over. Its grants count only for a controller that has them.
     #[serde(default)]
     pub settings: u64,

@@ -4,17 +4,16 @@ use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
 use nordlicht_wire::{
-    Hello, Join, KeyList, Place, Rejected, Seat, Servers, VERSION, Welcome, Window, phase_ms,
+    ClusterTime, Hello, Join, KeyList, Place, Rejected, Seat, Servers, VERSION, Welcome, Window, phase_ms,
 };
 
+use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS};
 use crate::backlog::Status;
 use crate::clocks::Clocks;
 use crate::greeter::{Attempt, BOTH, Need, Situation, next_routine};
 use crate::orders::Orders;
 use crate::schedule::FIRST_ROUND_TRIP_MS;
 use crate::{Backlog, DeviceTime, Event, Host, Path};
-
-use super::{ACK_SILENCE_MS, COMMAND_SILENCE_MS, Contacts, Device, LOST_MS};
 
 /// A bound that rests on a longer round trip would cost commands.
 const SLOW_MS: u64 = 120;
@@ -138,15 +137,15 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let usual_ms = u64::from(self.contacts().greeter.round_trip_ms);
         if self.schedule.synced {
-            self.schedule.correct(now, attempt.at, welcome.cluster_time_us, round_trip_ms <= usual_ms + 5);
+            self.schedule.correct(now, attempt.at, welcome.cluster_time, round_trip_ms <= usual_ms + 5);
             if is_current {
                 self.change_seat_when_drained(place.seat);
             }
         } else {
-            self.attach(now, attempt.at, welcome.cluster_time_us, place.seat, host);
+            self.attach(now, attempt.at, welcome.cluster_time, place.seat, host);
         }
         if !attempt.elsewhere {
-            let reading = (welcome.relay_boot, welcome.relay_clock_us);
+            let reading = (welcome.relay_boot, welcome.relay_clock);
             let is_adopted = self.orders.clocks.on_round_trip(relay, reading, attempt.at, now);
             // Commands go to the slowest links first, so the relays must hear when this one turns out to be quick.
             let was_misstated = 2 * round_trip_ms + SLOW_MS / 3 < usual_ms;
@@ -229,14 +228,14 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         &mut self,
         now: DeviceTime,
         asked: DeviceTime,
-        cluster_us: u64,
+        told: ClusterTime,
         seat: Seat,
         host: &mut impl Host,
     ) {
         let last_blind_ms = self.backlog.count().checked_sub(1).map(|last| self.backlog.at(last).time_ms());
         (self.seat, self.last_ack) = (seat, now);
         self.schedule.set_phase(phase_ms(seat));
-        self.schedule.sync(now, asked, cluster_us, last_blind_ms);
+        self.schedule.sync(now, asked, told, last_blind_ms);
         for index in 0..self.backlog.count() {
             let held = self.backlog.at_mut(index);
             held.set_time_ms(self.schedule.time_ms(DeviceTime(held.time_ms() * 1000)));

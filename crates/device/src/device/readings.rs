@@ -5,11 +5,10 @@ use core::net::SocketAddr;
 
 use nordlicht_wire::{Ack, HORIZON_WINDOWS, Mode, Refusal, Route, Verdict, Vote, WINDOW_MS, Window};
 
+use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
 use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Event, Held, Host};
-
-use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]

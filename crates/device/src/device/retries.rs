@@ -8,11 +8,10 @@ use core::ops::Range;
 
 use nordlicht_wire::{MAX_AHEAD_MS, Window};
 
+use super::{ACK_SILENCE_MS, Contacts, Device, RESEND_MS};
 use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
 use crate::{Backlog, DeviceTime, Host};
-
-use super::{ACK_SILENCE_MS, Contacts, Device, RESEND_MS};
 
 /// While no acks come, a device that samples tries one old reading in this many windows.
 const WINDOWS_BETWEEN_PROBES: u64 = 5;

@@ -2,6 +2,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 pub use nordlicht_device::*;
+use nordlicht_wire::Epoch;
 pub use nordlicht_wire::*;
 
 pub const TELEMETRY: Key = Key([1; 16]);
@@ -184,8 +185,8 @@ impl Bench {
             boot: hello.boot,
             counter: hello.counter,
             relay_boot: relay.port().into(),
-            relay_clock_us: self.reading_us(relay.port().into()),
-            cluster_time_us: (self.now.0 + CLUSTER_US).wrapping_add_signed(self.step_us),
+            relay_clock: Mono(self.reading_us(relay.port().into())),
+            cluster_time: ClusterTime((self.now.0 + CLUSTER_US).wrapping_add_signed(self.step_us)),
             place: self.is_enrolled.then_some(place),
         };
         welcome.seal(&CONTROL, self.now.0.into())
@@ -197,9 +198,9 @@ impl Bench {
 
     pub fn command(&self, epoch: u64, seq: u64, key: &SigningKey) -> Vec<u8> {
         let relays = self.relays.iter().filter(|port| !self.dead.contains(port)).map(|&port| port.into());
-        let anchor = |clock| Anchor { clock, issued_us: self.reading_us(clock), slack_us: 5000 };
+        let anchor = |clock| Anchor { clock, issued: Mono(self.reading_us(clock)), slack_us: 5000 };
         let anchors: Vec<_> = self.coordinators.iter().copied().chain(relays).map(anchor).collect();
-        let head = CommandHead { fence: Fence { epoch, seq }, ..self.head };
+        let head = CommandHead { fence: Fence { epoch: Epoch(epoch), seq }, ..self.head };
         Command::sign(&head, &anchors, &[], key, &mut [0; MAX_DATAGRAM]).to_vec()
     }
 

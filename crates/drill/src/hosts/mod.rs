@@ -15,11 +15,10 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+pub use collect::collect;
 use nordlicht_record::past::History;
 use nordlicht_runtime::{ClusterDir, provision, random};
 use serde::{Deserialize, Serialize};
-
-pub use collect::collect;
 
 use self::crew::Crew;
 use self::file::Hosts;

@@ -21,16 +21,15 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+pub use damage::empty as empty_disk;
+pub use folders::{Folders, earlier_records};
 use nordlicht_core::NodeId;
 use nordlicht_record::past::History;
 use nordlicht_runtime::{ClusterDir, provision};
 use nordlicht_scenario::Scenario;
 use nordlicht_wire::FeederId;
-use serde::{Deserialize, Serialize};
-
-pub use damage::empty as empty_disk;
-pub use folders::{Folders, earlier_records};
 pub use resolve::Resolved;
+use serde::{Deserialize, Serialize};
 
 use self::starving::Void;
 use crate::hosts::crew::Crew;

@@ -8,19 +8,19 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
+use check::Missing;
 use indicatif::ProgressBar;
 use nordlicht_aggregator::client::Client;
 use nordlicht_aggregator::moment;
 use nordlicht_core::roster::Roll;
 use nordlicht_store::Block;
 use nordlicht_wire::{DeviceId, SeatId, Window};
+use plan::Plan;
 
 use crate::output::{Batch, Output};
 use crate::retry::retry;
 use crate::selection::Selection;
 use crate::table::Reading;
-use check::Missing;
-use plan::Plan;
 
 /// More would only load the cluster: each has one request open at a time.
 const MAX_THREADS: usize = 8;

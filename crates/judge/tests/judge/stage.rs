@@ -14,7 +14,7 @@ use nordlicht_record::servers::{Claim, Grant, Page, Published};
 use nordlicht_record::*;
 use nordlicht_runtime::RealDisk;
 use nordlicht_store::{Encoder, Row, Store};
-use nordlicht_wire::*;
+use nordlicht_wire::{Epoch, *};
 
 pub const SEATS: u32 = 50;
 pub const FIRST_WINDOW: u64 = 9_000_000_010;
@@ -89,7 +89,7 @@ fn command(region: RegionId, ms: i64) -> Option<CommandHead> {
         region,
         first_feeder: 0,
         last_feeder: 3,
-        fence: Fence { epoch: 1, seq: (ms + 1000) as u64 },
+        fence: Fence { epoch: Epoch(1), seq: (ms + 1000) as u64 },
         response: if hz(ms - 20) < 50.0 { 1000 } else { 0 },
         classes: 1,
         hold_ms: 2000,

@@ -182,7 +182,7 @@ impl Bench {
             region: 0,
             first_feeder: 0,
             last_feeder: 1,
-            fence: Fence { epoch: 1, seq: now_us },
+            fence: Fence { epoch: Epoch(1), seq: now_us },
             frequency_mhz: 50_000,
             response: self.activation,
             classes: Class::Battery.bit(),
@@ -190,7 +190,7 @@ impl Bench {
             accept_us: 1_000_000,
             ..CommandHead::default()
         };
-        let anchors = [1, 2].map(|clock| Anchor { clock, issued_us: now_us, slack_us: 0 });
+        let anchors = [1, 2].map(|clock| Anchor { clock, issued: Mono(now_us), slack_us: 0 });
         let buffer = &mut [0; MAX_DATAGRAM];
         let signed = Command::sign(&head, &anchors, &[], &signing(), buffer);
         for relay in 0..2 {
@@ -227,8 +227,8 @@ impl Bench {
                     boot: hello.boot,
                     counter: hello.counter,
                     relay_boot: server as u64 + 1,
-                    relay_clock_us: true_monotonic_us(),
-                    cluster_time_us: true_monotonic_us() + CLUSTER_US,
+                    relay_clock: Mono(true_monotonic_us()),
+                    cluster_time: ClusterTime(true_monotonic_us() + CLUSTER_US),
                     place: Some(Place { seat, region: 0, rank: u8::MAX, version: 1, gateways, relays }),
                 };
                 Ok(welcome.seal(&CONTROL.device_key(device), self.unique.into()).to_vec())

@@ -123,7 +123,7 @@ impl Commands {
             _ => self.look_up(watch.region, applied),
         };
         let highest = self.rows.get(watch.obedience.highest as usize);
-        let rising = highest.is_none_or(|highest| (fence.epoch, fence.seq) > (highest.epoch, highest.seq));
+        let rising = highest.is_none_or(|highest| (fence.epoch.0, fence.seq) > (highest.epoch, highest.seq));
         if rising {
             watch.obedience.highest = index;
         }
@@ -141,11 +141,11 @@ impl Commands {
     fn look_up(&mut self, region: RegionId, applied: &Applied<'_>) -> u32 {
         let CommandHead { fence, first_feeder, last_feeder, response: activation, boost, hold_ms, .. } =
             *applied.head;
-        let key = (region, fence.epoch, fence.seq, first_feeder, last_feeder, activation, boost);
+        let key = (region, fence.epoch.0, fence.seq, first_feeder, last_feeder, activation, boost);
         let index = *self.index.entry(key).or_insert_with(|| {
             self.rows.push(Command {
                 region,
-                epoch: fence.epoch,
+                epoch: fence.epoch.0,
                 seq: fence.seq,
                 first_feeder,
                 last_feeder,

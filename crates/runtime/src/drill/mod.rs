@@ -14,12 +14,11 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+pub use disk::VolatileDisk;
+pub use faults::{Cut, Direction, DrillControl, Faults, Party};
 use nix::sys::inotify::{AddWatchFlags, InitFlags, Inotify};
 use nordlicht_core::{NodeId, lock};
 use serde::Serialize;
-
-pub use disk::VolatileDisk;
-pub use faults::{Cut, Direction, DrillControl, Faults, Party};
 
 use self::delay::DelayLine;
 use crate::clock::steady_us;

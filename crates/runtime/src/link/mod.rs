@@ -23,12 +23,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{ClusterMap, Lane, Message, NodeId, Role, lock};
-use tokio::sync::broadcast;
-
 pub use operator::{OPERATOR, ask_coordinator};
 pub use receiver::Receiver;
 pub use thread::LinkThread;
 pub use tls::Tls;
+use tokio::sync::broadcast;
 
 use self::dial::Queue;
 use self::gather::Gather;

@@ -17,10 +17,9 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+pub use keys::RotationStep;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{KeyList, MasterKey, SigningKey, VerifyingKey};
-
-pub use keys::RotationStep;
 
 use self::keys::RootKeys;
 use crate::config::{Coordinator, LinkSecrets, read_private};

@@ -12,11 +12,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+pub use batch::{RecvBatch, SendBatch};
 use nix::libc;
 use nix::sys::socket::{setsockopt, sockopt};
 use nordlicht_core::message::member::Report;
-
-pub use batch::{RecvBatch, SendBatch};
 
 use self::outlet::{Outlet, Room};
 use self::port::Port;

@@ -67,9 +67,9 @@ impl Cluster {
     fn order(&self, node: &Node, faults: Faults) {
         const YEAR_US: u64 = 365 * 86_400_000_000;
         let control = self.dir.drill_control(node.id);
-        let (before, wall_step_us) = (node.wall(), control.get().unwrap().wall_step_us + YEAR_US as i64);
+        let (before, wall_step_us) = (node.wall().0, control.get().unwrap().wall_step_us + YEAR_US as i64);
         control.set(&Faults { wall_step_us, ..faults }).unwrap();
-        until(|| (node.wall() >= before + YEAR_US).then_some(()));
+        until(|| (node.wall().0 >= before + YEAR_US).then_some(()));
     }
 }
 

@@ -7,10 +7,10 @@ mod table;
 
 use std::path::{Path, PathBuf};
 
+use table::{Result, Source, Table};
 use toml::de::DeTable;
 
 use crate::{Cluster, History, Scenario};
-use table::{Result, Source, Table};
 
 /// One day.
 const MAX_SECONDS: f64 = 86_400.0;

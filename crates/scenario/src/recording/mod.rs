@@ -6,8 +6,9 @@ mod time;
 
 use std::ops::RangeInclusive;
 
-use crate::Trace;
 use sheet::{Sheet, hertz, number};
+
+use crate::Trace;
 
 /// Why a recording can't be read, and on which of its lines.
 #[derive(Debug)]

@@ -12,9 +12,8 @@ pub(crate) mod varint;
 use std::ops::Range;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, SeatId, Window};
-
 pub use encode::Encoder;
+use nordlicht_wire::{FeederId, SeatId, Window};
 use packed::Unpacker;
 pub use plane::Plane;
 use varint::Input;

@@ -13,11 +13,12 @@ mod trim;
 use std::io;
 use std::ops::Range;
 
-pub use crate::location::Location;
 pub use inspect::{locate_blocks, locate_blocks_after};
 pub(crate) use reader::Feeders;
 pub use reader::{Page, Reader, Summary};
 pub use store::Store;
+
+pub use crate::location::Location;
 
 /// Rises with each segment, and is never used again.
 type SegmentId = u32;

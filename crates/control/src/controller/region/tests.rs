@@ -5,8 +5,7 @@ use nordlicht_core::message::digest::Vote;
 use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::settings::{Droop, Manual};
 use nordlicht_core::{Lane, Placement, Roster};
-
-use nordlicht_wire::{Seat, phase_ms};
+use nordlicht_wire::{Epoch, Seat, phase_ms};
 
 use super::*;
 
@@ -82,7 +81,7 @@ impl Bench {
             self.region.follow(&context, true);
             self.region.command(
                 &context,
-                Lease { epoch: 4, until: now + Duration::from_millis(380) },
+                Lease { epoch: Epoch(4), until: now + Duration::from_millis(380) },
                 &mut Logbook::default(),
                 &mut out,
             );

@@ -8,7 +8,6 @@ mod series;
 mod unpack;
 
 use nordlicht_wire::{FeederId, SeatId, Values};
-
 pub use pack::Packer;
 pub use unpack::Unpacker;
 
