@@ -9,7 +9,7 @@ On the `home` links only 55% of meters are heard that soon. And up to half of th
 therefore looks, at first, much like 45% of meters going bad at once.
 
 I built a model before the drills existed: one region's meters, links, clock errors, bundling and digests in virtual
-time, in front of the real estimator (`crates/control/tests/model`, printed by `examples/estimator.rs`). Counts
+time, in front of the real estimator (`crates/controller/tests/model`, printed by `examples/estimator.rs`). Counts
 below are runs with a false activation, of 40, at 300 / 2,500 / 25,000 / 100,000 meters or more. The true frequency
 is 10 mHz inside the deadband. The only outside source was the project's own design note.
 

@@ -7,7 +7,7 @@ A hot feeder's order must follow its moving load five times a second, in both di
 reading states a headroom. And it sees an order's effect about 320 ms late (links 45, the batteries' lag 100, a
 window of readings 100, reporting the rest).
 
-All figures are from `crates/control/tests/limits.rs`, which closes the loop over one feeder of 1,000 devices in
+All figures are from `crates/controller/tests/limits.rs`, which closes the loop over one feeder of 1,000 devices in
 virtual time (`-- --nocapture` prints them). Demand steps to 110% of the limit.
 
 ## Choice

@@ -28,7 +28,7 @@ An integrator of the error was not built. A standby's would differ from the hold
 be a step. Instead the aggregator says how far delivery fell short of the commands *that were in force*, whoever signed them, and each
 controller smooths that. It is the same loop with the delay taken out, and any controller arrives at the same correction.
 
-In the model (`crates/control/tests/dispatch.rs`), for a fifth of the reserve:
+In the model (`crates/controller/tests/dispatch.rs`), for a fifth of the reserve:
 
 | Gain, and the most that one window counts | Largest overshoot | Error after 5 s | With devices that give 70% |
 |---|---|---|---|

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_control::live::LoadMerger;
 use nordlicht_core::homes::Homes;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::AdminMessage;
@@ -22,6 +21,7 @@ use crate::cluster::Cluster;
 use crate::feed::Head;
 use crate::headcount::Headcount;
 use crate::layout::Layout;
+use crate::loads::LoadMerger;
 use crate::region::{OwnedRegion, SETTLE_MS, ended_before};
 use crate::touch::Touch;
 use crate::view::View;

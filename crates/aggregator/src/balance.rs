@@ -1,8 +1,7 @@
 //! A region's megawatts in one window: what it could give, was asked for, and gave.
 
+use nordlicht_api::reply::ClassBalance;
 use serde::{Deserialize, Serialize};
-
-use crate::reply::ClassBalance;
 
 /// Sums over 200 ms windows. Unlike totals it can't be counted again from saved readings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_control::controller::limits::TARGET;
+use nordlicht_api::reply::activation;
 use nordlicht_core::message::power::{FeederPower, Headroom, RegionPower};
+use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_wire::{MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
 
 use crate::balance::{Balance, Watts};
 use crate::chunk::Logged;
 use crate::recent::Recent;
-use crate::reply::activation;
 
 /// Gateways send a window 100 to 150 ms after its end.
 const ARRIVED_MS: u64 = 190;
@@ -99,7 +99,7 @@ impl Sums {
         // As the limiter has it, devices that go unheard still draw power.
         let scale = (8.0 * f64::from(enrolled) / f64::from(feeder.heard_eighths.max(1))).min(10.0);
         let (baseline_w, bound_w) =
-            ((feeder.load_w + delivered_w) as f64 * scale, f64::from(TARGET) * limit_w as f64);
+            ((feeder.load_w + delivered_w) as f64 * scale, f64::from(LIMIT_TARGET) * limit_w as f64);
         let usable =
             |room_w: f64, headroom_w: i64| (room_w / (headroom_w.max(1) as f64 * scale)).clamp(0.0, 1.0);
         let (up, down) =

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_api::reply::{Basis, Command, FeederOrder, Step, activation};
 use nordlicht_core::message::control::{self, Issued};
 use nordlicht_core::message::history::ChunkSummary;
 use nordlicht_core::{NodeId, Totals};
@@ -10,7 +11,6 @@ use nordlicht_wire::{FeederId, Fence, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::balance::Balance;
-use crate::reply::{Basis, Command, FeederOrder, Step, activation};
 
 /// How far a row can be trusted. Merging two copies keeps the higher grade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

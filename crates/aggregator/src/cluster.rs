@@ -5,6 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_api::reply::{
+    self, Aggregate, Dispatched, FeederPlacement, LoopTime, Placements, Region, Status,
+};
 use nordlicht_core::catalogue::{Catalogue, Holdings, Replica, Update};
 use nordlicht_core::message::admin::{HeldLease, Overview};
 use nordlicht_core::message::member::{FeederReport, Report};
@@ -14,7 +17,6 @@ use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Place
 use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::copies::Copies;
-use crate::reply::{self, Aggregate, Dispatched, FeederPlacement, LoopTime, Placements, Region, Status};
 use crate::response::Response;
 use crate::view::View;
 

@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_api::reply;
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Replica, has_archive};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterMap, NodeState, Role};
 use nordlicht_wire::{FeederId, Window};
-
-use crate::reply;
 
 /// Cheap to clone.
 #[derive(Clone)]

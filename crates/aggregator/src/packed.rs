@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
+use nordlicht_api::reply::Step;
 use nordlicht_core::Totals;
 
 use crate::chunk::{Chunk, ChunkKey};
 use crate::history::format::{decode_column, encode_column};
-use crate::reply::Step;
 
 pub type Column = [Totals; ChunkKey::rows_of(Step::Window) as usize];
 

@@ -4,15 +4,15 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Aggregate, CommandPage, Step, WindowPage};
 use nordlicht_core::{ClusterTime, lock};
 use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::client::Scope;
 use crate::history::HistoryStore;
 use crate::reader::{Reader, Unknown};
 use crate::region_view::{Group, LIVE_WINDOWS, RegionView};
-use crate::reply::{Aggregate, CommandPage, Step, WindowPage};
 use crate::response::Response;
 
 /// Over all streams and regions. One that finds no room is told the last 10 s again with each event.

@@ -3,18 +3,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_api::reply::{CommandPage, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
 use nordlicht_wire::Window;
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
 use crate::history::{FileError, RegionFiles};
-use crate::recall::HOLDERS_KNOWN_WINDOWS;
 use crate::region_view::{Found, Group, RegionView};
-use crate::reply::{CommandPage, Step, WindowPage};
 
 /// A page covers at most this many windows.
 pub const MAX_PAGE_WINDOWS: usize = 1500;
-/// The newest windows of the command log may still grow, and are never called a gap.
-pub const UNSETTLED_LOG_WINDOWS: u64 = HOLDERS_KNOWN_WINDOWS + 2;
 /// How long after its start an aggregator has asked the others for the commands that it missed.
 const COMMANDS_REPAIRED_WINDOWS: u64 = 125;
 

@@ -3,12 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use nordlicht_api::reply::HOLDERS_KNOWN_WINDOWS;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
-
-/// By this many windows later, the coordinators have named the holders of a window's leases, or count as silent.
-pub const HOLDERS_KNOWN_WINDOWS: u64 = 4;
 
 /// Their answers make a window whole sooner than the leases do.
 const FEW: usize = 3;

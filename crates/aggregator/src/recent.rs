@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_api::reply::Step;
 use nordlicht_core::{Mono, Totals};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
@@ -11,7 +12,6 @@ use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 use crate::packed::{Column, HeldChunk};
 use crate::region_view::LIVE_WINDOWS;
-use crate::reply::Step;
 use crate::touch::Touch;
 
 /// A window is final this long after its start: the horizon for late readings, and 30 s to save and publish them.

@@ -5,18 +5,18 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 
 use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
-use crate::client::Scope;
 use crate::copies::Copies;
 use crate::packed::HeldChunk;
 use crate::reader::Unknown;
 use crate::recent::grade;
-use crate::reply::{Aggregate, Step};
 use crate::response::Response;
 use crate::touch::{Touch, Touches};
 
@@ -225,43 +225,41 @@ impl RegionView {
                 frequency_sum_mhz,
                 ..Aggregate::default()
             };
-            aggregate.break_down(cells.iter());
+            break_down(&mut aggregate, cells.iter());
             if let (Scope::Regions, Some(balance)) = (group.scope, &found.row.balance) {
-                aggregate.add_balance(balance);
+                add_balance(&mut aggregate, balance);
             }
             aggregate
         })
     }
 }
 
-impl Aggregate {
-    fn break_down<'a>(&mut self, cells: impl Iterator<Item = &'a Totals> + Clone) {
-        let (mut watt_eighths, mut mode_eighths) = ([0; 4], [0; 3]);
-        for cell in cells.clone() {
-            if !cell.has_breakdown() {
-                return;
-            }
-            watt_eighths.iter_mut().zip(cell.class_watt_eighths()).for_each(|(sum, part)| *sum += part);
-            let parts = cell.breakdown.mode_eighths.map(u64::from);
-            mode_eighths.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part);
+fn break_down<'a>(aggregate: &mut Aggregate, cells: impl Iterator<Item = &'a Totals> + Clone) {
+    let (mut watt_eighths, mut mode_eighths) = ([0; 4], [0; 3]);
+    for cell in cells.clone() {
+        if !cell.has_breakdown() {
+            return;
         }
-        let median_mhz = Spread::merged(cells.map(|cell| cell.breakdown.spread)).median_mhz();
-        self.median_hz = median_mhz.map(|mhz| f64::from(mhz) / 1000.0);
-        self.following = Some(share(mode_eighths[0], 8 * self.enrolled));
-        [self.following_devices, self.faulty_devices, self.overruling_devices] =
-            mode_eighths.map(|eighths| Some(eighths as f64 / 8.0));
-        let eighths = 8 * (self.window_end - self.window_start) / WINDOW_MS;
-        self.class_power_w = Some(watt_eighths.map(|sum| sum as f64 / eighths as f64).into());
+        watt_eighths.iter_mut().zip(cell.class_watt_eighths()).for_each(|(sum, part)| *sum += part);
+        let parts = cell.breakdown.mode_eighths.map(u64::from);
+        mode_eighths.iter_mut().zip(parts).for_each(|(sum, part)| *sum += part);
     }
+    let median_mhz = Spread::merged(cells.map(|cell| cell.breakdown.spread)).median_mhz();
+    aggregate.median_hz = median_mhz.map(|mhz| f64::from(mhz) / 1000.0);
+    aggregate.following = Some(share(mode_eighths[0], 8 * aggregate.enrolled));
+    [aggregate.following_devices, aggregate.faulty_devices, aggregate.overruling_devices] =
+        mode_eighths.map(|eighths| Some(eighths as f64 / 8.0));
+    let eighths = 8 * (aggregate.window_end - aggregate.window_start) / WINDOW_MS;
+    aggregate.class_power_w = Some(watt_eighths.map(|sum| sum as f64 / eighths as f64).into());
+}
 
-    fn add_balance(&mut self, balance: &Balance) {
-        let Some(all) = balance.mean(balance.total()) else { return };
-        self.headroom_coverage = Some(share(balance.eighths, 8 * self.enrolled));
-        (self.reserve_up_w, self.reserve_down_w) = (Some(all.reserve_up_w), Some(all.reserve_down_w));
-        (self.asked_w, self.delivered_w) = (all.asked_w, Some(all.delivered_w));
-        self.class_balance =
-            Some(balance.classes.map(|class| balance.mean(class).unwrap_or_default()).into());
-    }
+fn add_balance(aggregate: &mut Aggregate, balance: &Balance) {
+    let Some(all) = balance.mean(balance.total()) else { return };
+    aggregate.headroom_coverage = Some(share(balance.eighths, 8 * aggregate.enrolled));
+    (aggregate.reserve_up_w, aggregate.reserve_down_w) = (Some(all.reserve_up_w), Some(all.reserve_down_w));
+    (aggregate.asked_w, aggregate.delivered_w) = (all.asked_w, Some(all.delivered_w));
+    aggregate.class_balance =
+        Some(balance.classes.map(|class| balance.mean(class).unwrap_or_default()).into());
 }
 
 /// Rounded down to millionths. 0 of nothing.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use nordlicht_api::reply::{Command, FeederFrequency, FeederOrder, activation};
 use nordlicht_core::frequency::{AGREE_MHZ, Spread};
 use nordlicht_core::lock;
 use nordlicht_wire::Window;
@@ -10,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use crate::chunk::{Logged, Row};
 use crate::cluster::FRESH;
 use crate::region_view::{RegionView, is_partial};
-use crate::reply::{Command, FeederFrequency, FeederOrder, activation};
 
 /// A state must last this many windows, or a second, to be shown. A step or an arming reaches devices unevenly.
 const LASTING: u64 = 5;

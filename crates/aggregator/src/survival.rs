@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use nordlicht_api::reply::SiteLoss;
 use nordlicht_core::catalogue::has_archive;
 use nordlicht_core::{NodeId, NodeState, Owners, Role};
 use nordlicht_wire::RegionId;
 
-use crate::reply::SiteLoss;
 use crate::{Copies, View};
 
 impl View {

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::Aggregate;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
 use nordlicht_wire::{RegionId, Window};
 
-use crate::client::Scope;
 use crate::cluster::Cluster;
 use crate::copies::Copies;
 use crate::layout::Layout;
 use crate::region_view::RegionView;
-use crate::reply::Aggregate;
 
 pub struct View {
     pub me: NodeId,

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::ClusterTime;
 
+/// The load aimed at, as a share of a feeder's limit. The margin is for a load that moves between two commands.
+pub const LIMIT_TARGET: f32 = 0.97;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
     /// The map version of the last order that set any of these. Leases are tied to it.

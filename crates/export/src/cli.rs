@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
-use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_aggregator::moment;
-use nordlicht_aggregator::reply::Step;
+use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::moment;
+use nordlicht_api::reply::Step;
 use nordlicht_wire::{FeederId, RegionId};
 use signal_hook::consts::{SIGINT, SIGTERM};
 

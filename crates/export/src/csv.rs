@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::Result;
-use nordlicht_aggregator::moment;
+use nordlicht_api::moment;
 
 use crate::table::{Getter, Table};
 

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
-use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_aggregator::moment;
-use nordlicht_aggregator::reply::{Aggregate, Step};
+use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::moment;
+use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_wire::Window;
 
 use crate::retry::retry;

@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result};
 use indicatif::{HumanCount, ProgressBar};
-use nordlicht_aggregator::client::{Client, Error, Scope};
-use nordlicht_aggregator::moment;
-use nordlicht_aggregator::reply::{Aggregate, Command, Step};
+use nordlicht_api::client::{Client, Error, Scope};
+use nordlicht_api::moment;
+use nordlicht_api::reply::{Aggregate, Command, Step};
 use nordlicht_wire::Window;
 
 use crate::output::Output;

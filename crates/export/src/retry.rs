@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use nordlicht_aggregator::client::Error;
+use nordlicht_api::client::Error;
 
 /// Longer than the 25 s for which an aggregator that has just started repairs its command log.
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use nordlicht_aggregator::UNSETTLED_LOG_WINDOWS;
-use nordlicht_aggregator::client::Client;
-use nordlicht_aggregator::moment::{self, Moment};
+use nordlicht_api::client::Client;
+use nordlicht_api::moment::{self, Moment};
+use nordlicht_api::reply::UNSETTLED_LOG_WINDOWS;
 use nordlicht_core::Roster;
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 

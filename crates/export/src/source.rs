@@ -1,9 +1,9 @@
 //! The options that name a cluster and a range of time.
 
 use anyhow::Result;
-use nordlicht_aggregator::cli::Target;
-use nordlicht_aggregator::client::Client;
-use nordlicht_aggregator::moment::Moment;
+use nordlicht_api::Target;
+use nordlicht_api::client::Client;
+use nordlicht_api::moment::Moment;
 use nordlicht_wire::{FeederId, RegionId};
 
 use crate::selection::Selection;

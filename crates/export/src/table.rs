@@ -1,6 +1,6 @@
 //! The columns of the three tables. Both file formats are written from these lists.
 
-use nordlicht_aggregator::reply::{Aggregate, Command};
+use nordlicht_api::reply::{Aggregate, Command};
 use nordlicht_store::Row;
 use nordlicht_wire::{DeviceId, FeederId, Mode, RegionId};
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nordlicht_aggregator::reply::{Aggregate, Step};
+use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_wire::Window;
 
 /// Feeder 3's windows that overlap `range`, with one reading every 200 ms. `kept_from` is the first window that

@@ -6,12 +6,12 @@
 use std::net::SocketAddr;
 use std::sync::{Mutex, PoisonError};
 
-use nordlicht_control::live::Tally;
 use nordlicht_store::Encoder;
 use nordlicht_wire::{Ack, FeederId};
 
 use crate::counters::Counters;
 use crate::ledger::Ledger;
+use crate::live::Tally;
 use crate::owned::Owned;
 
 /// The most threads that work on feeders, the caller included. The others come from rayon's global pool.

@@ -18,6 +18,7 @@ mod gateway;
 mod headroom;
 mod intake;
 mod ledger;
+mod live;
 mod log;
 mod offers;
 mod owned;

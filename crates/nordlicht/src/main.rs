@@ -21,13 +21,19 @@ enum Cli {
     #[command(flatten)]
     Aggregator(nordlicht_aggregator::cli::Command),
     #[command(flatten)]
+    Operator(nordlicht_operator::Command),
+    #[command(flatten)]
     Export(nordlicht_export::cli::Command),
     #[command(flatten)]
     Runtime(nordlicht_runtime::cli::Command),
     #[command(flatten)]
     Gateway(nordlicht_gateway::cli::Command),
     #[command(flatten)]
-    Control(nordlicht_control::cli::Command),
+    Controller(nordlicht_controller::cli::Command),
+    #[command(flatten)]
+    Relay(nordlicht_relay::cli::Command),
+    #[command(flatten)]
+    Concentrator(nordlicht_concentrator::cli::Command),
     #[command(flatten)]
     Coordinator(nordlicht_coordinator::cli::Command),
     #[command(flatten)]
@@ -52,7 +58,10 @@ fn main() -> ExitCode {
         Cli::Export(command) => command.run(),
         Cli::Runtime(command) => command.run(),
         Cli::Gateway(command) => command.run(),
-        Cli::Control(command) => command.run(),
+        Cli::Controller(command) => command.run(),
+        Cli::Relay(command) => command.run(),
+        Cli::Concentrator(command) => command.run(),
+        Cli::Operator(command) => command.run(),
         Cli::Coordinator(command) => command.run(),
         Cli::Simulator(command) => command.run(),
     };

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use nordlicht_aggregator::client::Client;
-use nordlicht_aggregator::reply;
+use nordlicht_api::client::Client;
+use nordlicht_api::reply;
 use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_runtime::{ClusterDir, free_port};
 use tempfile::TempDir;

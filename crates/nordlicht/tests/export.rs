@@ -10,7 +10,7 @@ use std::process::{Child, Command, Output, Stdio};
 use common::eventually;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use nordlicht_aggregator::client::{Client, Scope};
+use nordlicht_api::client::{Client, Scope};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::Window;

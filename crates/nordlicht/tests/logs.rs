@@ -10,7 +10,7 @@ use std::process::{Child, Command};
 use common::eventually;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use nordlicht_aggregator::client::Client;
+use nordlicht_api::client::Client;
 use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_runtime::{ClusterSpec, Counts, Fleet, provision};
 

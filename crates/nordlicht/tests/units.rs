@@ -30,6 +30,6 @@ fn the_neighbour_tables_hold_a_full_concentrator() {
         let name = format!("net.{family}.neigh.default.gc_thresh1");
         let kept: usize =
             setting(include_str!("../../../deploy/sysctl.conf"), &name).unwrap().parse().unwrap();
-        assert!(kept >= nordlicht_control::concentrator::MAX_DEVICES);
+        assert!(kept >= nordlicht_concentrator::MAX_DEVICES);
     }
 }

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use nordlicht_api::reply::Basis;
 use nordlicht_core::Totals;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::message::history::ChunkSummary;
@@ -14,7 +15,6 @@ use nordlicht_wire::{FeederId, Fence, RegionId};
 
 use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
-use crate::reply::Basis;
 
 const MAGIC: &[u8; 6] = b"NLHIST";
 const VERSION: u8 = 2;
@@ -234,11 +234,11 @@ pub fn decode(bytes: &[u8]) -> Result<Chunk, FormatError> {
 
 #[cfg(test)]
 mod tests {
+    use nordlicht_api::reply::Step;
     use proptest::collection::vec;
     use proptest::prelude::*;
 
     use super::*;
-    use crate::reply::Step;
 
     fn chunks() -> impl Strategy<Value = Chunk> {
         let breakdown = any::<([i64; 3], [u32; 3], [u32; 3], [u16; 3])>().prop_map(

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_api::reply::Step;
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::QueryMessage;
@@ -16,7 +17,6 @@ use nordlicht_wire::{FeederId, Window};
 use crate::chunk::{Chunk, ChunkKey, Grade};
 use crate::copies::Copies;
 use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
-use crate::reply::Step;
 
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(8);

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use nordlicht_core::message::history::RegionReport;
-use nordlicht_core::message::history::{CATALOG_PAGE, ChunkSummary, FilesMessage, HistoryMessage};
+use nordlicht_api::reply::Step;
+use nordlicht_core::message::history::{
+    CATALOG_PAGE, ChunkSummary, FilesMessage, HistoryMessage, RegionReport,
+};
 use nordlicht_core::time::Ageing;
 use nordlicht_core::{Message, Mono, NodeState, Outbox, Role, lock};
 use nordlicht_wire::Window;
@@ -20,7 +22,6 @@ use super::{Assignment, Retention, format};
 use crate::chunk::{Chunk, ChunkKey, Series};
 use crate::reader::Reader;
 use crate::recent::KEPT_WINDOWS;
-use crate::reply::Step;
 
 /// Chunks held in memory while the disk refuses them. Beyond it the oldest is dropped, and repaired later.
 const MAX_UNSAVED: usize = 128;

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use nordlicht_api::reply::Step;
 use nordlicht_core::Mono;
 use nordlicht_core::message::history::ChunkSummary;
 use nordlicht_wire::Window;
 
 use super::region::RegionHistory;
 use crate::chunk::{Chunk, ChunkKey, Grade, Series};
-use crate::reply::Step;
 
 const AGEING_EVERY: Duration = Duration::from_secs(5);
 const FINEST: Series = Series::Windows(Step::Window);

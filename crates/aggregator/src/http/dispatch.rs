@@ -3,6 +3,9 @@
 use axum::extract::Path;
 use axum::http::StatusCode;
 use bytes::Bytes;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Done, Region};
+use nordlicht_api::request::Dispatch;
 use nordlicht_core::message::admin::Order;
 use utoipa_axum::routes;
 
@@ -11,9 +14,6 @@ use super::orders::{Outcome, give, json, region};
 use super::present::Present;
 use super::{Failure, Routes};
 use crate::View;
-use crate::client::Scope;
-use crate::reply::{Done, Region};
-use crate::request::Dispatch;
 
 pub fn routes() -> Routes {
     Routes::new().routes(routes!(dispatch)).routes(routes!(clear_dispatch))

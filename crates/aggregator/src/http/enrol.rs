@@ -7,15 +7,15 @@ use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
 use futures_util::TryStreamExt;
+use nordlicht_api::reply::Enrolled;
 use nordlicht_core::message::admin::{MAX_ROWS_PER_PART, Order, Refusal, Reply, Request, Row};
+use nordlicht_enrolment::BadFile;
 use utoipa_axum::routes;
 
 use super::admission::ENROLMENTS;
 use super::auth::Admin;
 use super::calls::unexpected;
 use super::{Failure, Routes, aside};
-use crate::enrolment::{self, BadFile};
-use crate::reply::Enrolled;
 
 const MAX_FILE_BYTES: usize = 512 << 20;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(300);
@@ -40,7 +40,7 @@ async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
     let (hash, enrolment) = aside(move || {
         let file = pieces.concat();
         drop(pieces);
-        (blake3::hash(&file), enrolment::parse(&file))
+        (blake3::hash(&file), nordlicht_enrolment::parse(&file))
     })
     .await;
     let (upload, enrolment) = (caller.id_for(hash.as_bytes()), enrolment?);

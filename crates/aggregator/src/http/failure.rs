@@ -3,14 +3,14 @@
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use nordlicht_api::reply::Problem;
 use nordlicht_core::message::admin::Refusal;
 use nordlicht_core::token::TokenError;
+use nordlicht_enrolment::BadFile;
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa::{PartialSchema, ToSchema};
 
 use crate::Unknown;
-use crate::enrolment::BadFile;
-use crate::reply::Problem;
 
 pub struct Failure {
     status: StatusCode,

@@ -5,6 +5,8 @@ use std::fmt::{Display, Write};
 
 use axum::http::header;
 use axum::response::IntoResponse;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Basis, ByClass, SiteLoss};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_wire::Class;
 use utoipa_axum::routes;
@@ -12,8 +14,6 @@ use utoipa_axum::routes;
 use super::Routes;
 use super::auth::Viewer;
 use super::present::Present;
-use crate::client::Scope;
-use crate::reply::{Basis, ByClass, SiteLoss};
 use crate::{Copies, View};
 
 pub fn routes() -> Routes {

@@ -35,6 +35,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use failure::Failure;
+use nordlicht_api::reply::POSTCARD;
 use nordlicht_runtime::{Handle, NodeConfig};
 use nordlicht_wire::{RegionId, VerifyingKey};
 use serde::Serialize;
@@ -47,7 +48,6 @@ use utoipa_axum::router::OpenApiRouter;
 
 use crate::View;
 use crate::history::HistoryStore;
-use crate::reply::POSTCARD;
 use crate::sources::Sources;
 
 const MAX_ORDER_BYTES: usize = 64 << 10;

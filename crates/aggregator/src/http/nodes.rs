@@ -4,6 +4,9 @@ use axum::Json;
 use axum::extract::Query;
 use axum::http::HeaderMap;
 use axum::response::Response;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Caller, Nodes, Placements, RegionSettings, Settings, Status};
+use nordlicht_api::request::Droop;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -11,9 +14,6 @@ use utoipa_axum::routes;
 use super::auth::Viewer;
 use super::present::Present;
 use super::{Failure, Routes, aside, params};
-use crate::client::Scope;
-use crate::reply::{Caller, Nodes, Placements, RegionSettings, Settings, Status};
-use crate::request::Droop;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -72,7 +72,7 @@ async fn settings(caller: Viewer) -> Json<Settings> {
             id,
             armed: region.armed,
             droop: Droop { deadband_mhz: region.droop.deadband_mhz, full_mhz: region.droop.full_mhz },
-            setpoint: manual.map(|manual| crate::reply::activation(manual.activation)),
+            setpoint: manual.map(|manual| nordlicht_api::reply::activation(manual.activation)),
             setpoint_until: manual.map(|manual| manual.until.ms()),
             dispatch: caller.view.dispatch(id),
         }

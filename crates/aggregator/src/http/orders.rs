@@ -5,6 +5,8 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query};
 use bytes::Bytes;
+use nordlicht_api::reply::{AuditEntry, AuditPage, Done, activation};
+use nordlicht_api::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
 use nordlicht_core::message::admin::{MAX_AUDIT_PAGE, Order, Reply, Request};
 use nordlicht_core::{NodeId, NodeInfo, NodeState, settings};
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
@@ -18,8 +20,6 @@ use super::auth::{Admin, Caller, Operator, Viewer};
 use super::calls::unexpected;
 use super::{Failure, Routes, params, plausible};
 use crate::access::{Spread, TRUST};
-use crate::reply::{AuditEntry, AuditPage, Done, activation};
-use crate::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
 
 const PATIENCE: Duration = Duration::from_secs(8);
 const SPREAD_PATIENCE: Duration = Duration::from_secs(4);

@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 
+use nordlicht_api::client::Scope;
+use nordlicht_api::moment::Moment;
 use nordlicht_core::ClusterTime;
 use nordlicht_wire::{WINDOW_MS, Window};
 
 use super::Failure;
-use crate::client::Scope;
-use crate::moment::Moment;
 use crate::{Selection, View};
 
 /// The length of a range that gives no `from`.

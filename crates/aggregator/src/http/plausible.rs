@@ -1,10 +1,10 @@
 //! Orders that are valid, and yet most likely a slip of the unit. They need force.
 
+use nordlicht_api::client::Scope;
 use nordlicht_core::message::admin::{Order, Refusal};
 
 use super::auth::Caller;
 use super::present::Present;
-use crate::client::Scope;
 
 /// A limit is far below a load that is this many times as high.
 const FAR: f64 = 10.0;

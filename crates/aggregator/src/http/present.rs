@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Aggregate, LiveEvent, Region};
 use nordlicht_core::ClusterTime;
 use nordlicht_wire::{RegionId, Window};
 use tokio::time::timeout;
@@ -11,10 +13,8 @@ use tokio::time::timeout;
 use super::owners::{self, Answer};
 use super::{Api, Failure, params};
 use crate::View;
-use crate::client::Scope;
 use crate::query::{Question, sort};
 use crate::region_view::LIVE_WINDOWS;
-use crate::reply::{Aggregate, LiveEvent, Region};
 use crate::response::Response;
 
 /// For a window of which nothing has been given yet.

@@ -7,6 +7,8 @@ use std::time::Duration;
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::response::Response;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{BlockPage, Reading, ReadingPage};
 use nordlicht_core::catalogue::{ARCHIVE, File};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::roster::Listing;
@@ -20,8 +22,6 @@ use utoipa_axum::routes;
 use super::admission::{QUERIES, ROSTERS};
 use super::auth::{Analyst, Viewer};
 use super::{Api, Failure, Routes, aside, params};
-use crate::client::Scope;
-use crate::reply::{BlockPage, Reading, ReadingPage};
 
 const ARCHIVE_PAGE_BYTES: usize = 2 << 20;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);

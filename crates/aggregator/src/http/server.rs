@@ -68,7 +68,7 @@ fn yield_to_the_loop() {
 
 fn acceptor(tls: &ApiTls) -> anyhow::Result<TlsAcceptor> {
     let chain = CertificateDer::pem_slice_iter(tls.certificate.as_bytes()).collect::<Result<_, _>>()?;
-    let config = rustls::ServerConfig::builder_with_provider(crate::client::crypto())
+    let config = rustls::ServerConfig::builder_with_provider(nordlicht_api::client::crypto())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, PrivateKeyDer::from_pem_slice(tls.key.as_bytes())?)

@@ -7,6 +7,8 @@ use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Aggregate, CommandPage, Feeders, LiveEvent, Region, Regions, Step, WindowPage};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -17,9 +19,7 @@ use super::owners::{self, Answer};
 use super::present::{Present, Stream};
 use super::{Failure, Routes, aside, params};
 use crate::Selection;
-use crate::client::Scope;
 use crate::query::{Part, Question, join_commands, join_windows};
-use crate::reply::{Aggregate, CommandPage, Feeders, LiveEvent, Region, Regions, Step, WindowPage};
 
 const DEFAULT_PAGE: usize = 10_000;
 const MAX_PAGE: usize = 100_000;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use nordlicht_aggregator::history::Retention;
-use nordlicht_aggregator::reply::Step;
+use nordlicht_api::reply::Step;
 use nordlicht_core::disk::Snapshot;
 
 use crate::world::{Controller, World};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::chunk::{Chunk, ChunkKey, Grade};
 use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention, file_name};
-use nordlicht_aggregator::reply::Step;
+use nordlicht_api::reply::Step;
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::message::history::CATALOG_PAGE;
 use nordlicht_core::{Mono, NodeState, Outbox, Role};

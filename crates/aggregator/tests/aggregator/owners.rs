@@ -1,8 +1,8 @@
 //! Regions change their owners.
 
-use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::history::parse_file_name;
-use nordlicht_aggregator::reply::Step;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::Step;
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::message::history::RegionReport;
 use nordlicht_core::message::member::Report;

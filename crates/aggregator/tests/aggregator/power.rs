@@ -1,7 +1,7 @@
 //! A region's megawatts: at every step, across a restart, and from the other aggregator.
 
-use nordlicht_aggregator::client::Scope;
-use nordlicht_aggregator::reply::{Aggregate, Step};
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_core::message::power::{ClassPower, FeederPower, Headroom, PowerMessage};
 use nordlicht_core::{Message, Role};
 

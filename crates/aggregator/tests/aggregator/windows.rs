@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use nordlicht_aggregator::Unknown;
-use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::history::Retention;
 use nordlicht_aggregator::query::Question;
-use nordlicht_aggregator::reply::Step;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::Step;
 use nordlicht_core::catalogue::Tenure;
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Standing, WindowsMessage};
 use nordlicht_core::{ClusterTime, Message, Role, Totals};

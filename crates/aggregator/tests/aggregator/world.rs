@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_aggregator::chunk::ChunkKey;
-use nordlicht_aggregator::client::Scope;
 use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention};
 use nordlicht_aggregator::query::{Part, Question, Subscriptions, Wanted, join_commands, join_windows};
-use nordlicht_aggregator::reply::{Aggregate, CommandPage, Step};
 use nordlicht_aggregator::{Aggregator, Unknown, View};
-use nordlicht_control::controller::Logbook;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Aggregate, CommandPage, Step};
+use nordlicht_controller::Logbook;
 use nordlicht_core::catalogue::{Catalogue, CheckedDisk, File, FileId, Seal, settled_before};
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::map_update::{Edition, MapId, MapUpdate};

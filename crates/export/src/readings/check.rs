@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::Result;
-use nordlicht_aggregator::reply::{Aggregate, Step};
+use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_store::Block;
 use nordlicht_wire::{FeederId, Window};
 

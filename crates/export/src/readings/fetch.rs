@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_aggregator::reply::{Aggregate, BlockPage, Step};
+use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::reply::{Aggregate, BlockPage, Step};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_store::{Block, Union};
 use nordlicht_wire::{FeederId, Window};

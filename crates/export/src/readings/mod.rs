@@ -5,13 +5,14 @@ mod fetch;
 mod plan;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Context, Result, bail, ensure};
 use check::Missing;
 use indicatif::ProgressBar;
-use nordlicht_aggregator::client::Client;
-use nordlicht_aggregator::moment;
+use nordlicht_api::client::Client;
+use nordlicht_api::moment;
 use nordlicht_core::roster::Roll;
 use nordlicht_store::Block;
 use nordlicht_wire::{DeviceId, SeatId, Window};

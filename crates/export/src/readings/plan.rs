@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use nordlicht_aggregator::reply::Placements;
+use nordlicht_api::reply::Placements;
 use nordlicht_store::Span;
 use nordlicht_wire::{FeederId, Window};
 

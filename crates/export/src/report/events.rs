@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nordlicht_aggregator::reply::{Aggregate, ClassBalance};
+use nordlicht_api::reply::{Aggregate, ClassBalance};
 use nordlicht_wire::Class;
 
 use super::series::balance;

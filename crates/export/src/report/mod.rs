@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_aggregator::moment;
-use nordlicht_aggregator::reply::Step;
+use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::moment;
+use nordlicht_api::reply::Step;
 use nordlicht_wire::RegionId;
 
 use self::series::Series;

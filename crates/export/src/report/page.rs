@@ -1,7 +1,7 @@
 //! The report as one page that needs no other file. It holds only numbers and words of its own.
 
-use nordlicht_aggregator::moment;
-use nordlicht_aggregator::reply::{Aggregate, ClassBalance, Step};
+use nordlicht_api::moment;
+use nordlicht_api::reply::{Aggregate, ClassBalance, Step};
 use serde_json::{Value, json};
 
 use super::events::{Event, Response, events};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_aggregator::reply::{Aggregate, ClassBalance};
+use nordlicht_api::reply::{Aggregate, ClassBalance};
 use nordlicht_wire::{Class, RegionId};
 
 /// All devices, and then each class.

@@ -1,7 +1,7 @@
 //! The report as a table: a row for each region, class and window.
 
 use anyhow::Result;
-use nordlicht_aggregator::reply::{Aggregate, ClassBalance};
+use nordlicht_api::reply::{Aggregate, ClassBalance};
 use nordlicht_wire::Class;
 
 use super::events::{LEVELS, events};

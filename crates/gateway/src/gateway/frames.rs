@@ -102,7 +102,7 @@ impl Gateway {
                     continue;
                 };
                 let Some(table) = roster.table(owned.feeder) else { continue };
-                let mut tally = nordlicht_control::live::Tally::new(owned.feeder);
+                let mut tally = crate::live::Tally::new(owned.feeder);
                 let (desk, trust) = owned.desk_with_trust(steady_since);
                 let context = &mut Context {
                     time,

@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_control::live::LiveView;
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::member::{Gathered, Report};
@@ -26,6 +25,7 @@ use crate::doubt::Doubt;
 use crate::fetcher::Fetcher;
 use crate::flights::Flights;
 use crate::ledger::Ledgers;
+use crate::live::LiveView;
 use crate::log::Log;
 use crate::offers::Offers;
 use crate::owned::Owned;

@@ -11,7 +11,6 @@ mod tests;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use nordlicht_control::live::Tally;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::query::Cause;
 use nordlicht_core::roster::SeatTable;
@@ -28,6 +27,7 @@ use crate::counters::Counters;
 use crate::crew::Hand;
 use crate::headroom::Headrooms;
 use crate::ledger::Ledger;
+use crate::live::Tally;
 use crate::vetting::{Suspect, Trust};
 
 /// How far back a bundle's source is looked for among those already noted.

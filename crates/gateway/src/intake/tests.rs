@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use nordlicht_control::live::Tally;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::roster::{Run, SeatTable};
@@ -13,6 +12,7 @@ use nordlicht_wire::*;
 use crate::crew::Hand;
 use crate::intake::{self, Context, Desk};
 use crate::ledger::Ledger;
+use crate::live::Tally;
 use crate::vetting::{Trust, vet};
 
 const MASTER: MasterKey = MasterKey([7; 32]);

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use nordlicht_aggregator::client::{Client, Error, Scope};
+use nordlicht_api::client::{Client, Error, Scope};
 use nordlicht_core::Role;
 use nordlicht_runtime::{ClusterSpec, Counts, Fleet, provision};
 use serde_json::Value;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use nordlicht_aggregator::client::{Client, Scope};
+use nordlicht_api::client::{Client, Scope};
 use nordlicht_core::NodeId;
 use nordlicht_wire::Window;
 use serde_json::Value;

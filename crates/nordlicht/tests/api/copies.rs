@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use nordlicht_aggregator::reply::Status;
+use nordlicht_api::reply::Status;
 use nordlicht_core::Role;
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::Window;
@@ -42,7 +42,7 @@ fn disks_can_be_replaced_as_fast_as_status_shows_two_copies() {
     let gateways =
         status(&cluster, "nodes", |_| true).nodes.iter().filter(|it| it.role == Role::Gateway).count();
     for gateway in 0..gateways as u16 {
-        let is_it = |node: &&nordlicht_aggregator::reply::Node| node.node_id() == Role::Gateway.node(gateway);
+        let is_it = |node: &&nordlicht_api::reply::Node| node.node_id() == Role::Gateway.node(gateway);
         let pid = |status: &Status| status.nodes.iter().find(is_it).and_then(|node| node.pid);
         let before = status(&cluster, "its pid", |status| pid(status).is_some());
         let holds_any = cluster

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::socket::{setsockopt, sockopt};
-use nordlicht_aggregator::reply::LiveEvent;
+use nordlicht_api::reply::LiveEvent;
 
 use crate::cluster::{Cluster, eventually};
 

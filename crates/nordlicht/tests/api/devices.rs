@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use nordlicht_aggregator::reply::ReadingPage;
+use nordlicht_api::reply::ReadingPage;
 use nordlicht_core::Role;
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::{Interval, Reading, ReadingHead, Values};

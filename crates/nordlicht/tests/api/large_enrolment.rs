@@ -7,7 +7,7 @@ use std::fmt::Write;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
-use nordlicht_aggregator::client::Client;
+use nordlicht_api::client::Client;
 use nordlicht_core::Role;
 use serde_json::Value;
 

@@ -1,7 +1,7 @@
 //! Orders, enrolment and changes of nodes, from the command line.
 
-use nordlicht_aggregator::client::Scope;
-use nordlicht_aggregator::reply::{Basis, Region};
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Basis, Region};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 

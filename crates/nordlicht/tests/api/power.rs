@@ -1,7 +1,7 @@
 //! What operators see of the loop: who follows, a frequency that they can trust, and megawatts.
 
-use nordlicht_aggregator::client::Scope;
-use nordlicht_aggregator::reply::{Aggregate, Command, Region};
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::{Aggregate, Command, Region};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 

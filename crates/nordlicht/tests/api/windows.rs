@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_aggregator::reply::Aggregate;
+use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::reply::Aggregate;
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 

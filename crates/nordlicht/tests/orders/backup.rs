@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nordlicht_aggregator::reply::Basis;
+use nordlicht_api::reply::Basis;
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 

@@ -8,8 +8,8 @@ use std::process::{Child, Command, Output, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use nordlicht_aggregator::client::Client;
-use nordlicht_aggregator::reply::Status;
+use nordlicht_api::client::Client;
+use nordlicht_api::reply::Status;
 use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_runtime::{ClusterDir, ClusterSpec, Counts, Fleet, provision, true_monotonic_us};
 use nordlicht_scenario::Scenario;

@@ -2,12 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use nordlicht_aggregator::client::Client;
-use nordlicht_aggregator::reply::{Basis, Command, Done};
+use nordlicht_api::client::Client;
+use nordlicht_api::reply::{Basis, Command, Done};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 

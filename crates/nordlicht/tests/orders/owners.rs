@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_aggregator::client::{Client, Scope};
-use nordlicht_aggregator::reply::{Aggregate, Command, CommandPage, WindowPage};
+use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::reply::{Aggregate, Command, CommandPage, WindowPage};
 use nordlicht_core::{NodeId, Role};
 use nordlicht_runtime::{ClusterSpec, Counts};
 use nordlicht_wire::Window;

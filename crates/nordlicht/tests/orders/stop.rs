@@ -1,9 +1,10 @@
 //! The emergency stop is always there.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
-use nordlicht_aggregator::reply::{Basis, Done};
+use nordlicht_api::reply::{Basis, Done};
 use nordlicht_core::Role;
 
 use crate::cluster::{Cluster, eventually, permit, spec};

@@ -6,8 +6,8 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use nordlicht_aggregator::history::{Assignment, HistoryStore, HistoryWriter, Retention, parse_file_name};
-use nordlicht_aggregator::reply::Step;
 use nordlicht_aggregator::{Copies, Layout};
+use nordlicht_api::reply::Step;
 use nordlicht_coordinator::raft::{Options, Replica};
 use nordlicht_coordinator::timekeeper::Mark;
 use nordlicht_core::catalogue::FileId;

@@ -2,9 +2,10 @@
 
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use nordlicht_aggregator::reply::{ReadingPage, Status};
+use nordlicht_api::reply::{ReadingPage, Status};
 use nordlicht_runtime::ArchiveConfig;
 
 use crate::*;

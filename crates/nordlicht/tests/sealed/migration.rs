@@ -47,7 +47,7 @@ fn retention_deletes_sealed_files_beyond_the_size_limit() {
 
 #[test]
 fn a_page_that_lacks_a_damaged_sealed_block_is_stale() {
-    use nordlicht_aggregator::reply::ReadingPage;
+    use nordlicht_api::reply::ReadingPage;
     let _permit = cluster::permit();
     let mut cluster = with_old_data(&spec());
     cluster.start_all();

@@ -1,0 +1,393 @@
+//! A blocking client for the HTTP API, which fails over between a cluster's aggregators.
+
+use std::io::{BufRead, BufReader};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use nordlicht_core::Roster;
+use nordlicht_core::roster::Listing;
+use nordlicht_core::token::{Token, TokenRole};
+use nordlicht_runtime::ClusterDir;
+use nordlicht_wire::{DeviceId, FeederId, Window};
+use serde::de::DeserializeOwned;
+use ureq::Body;
+use ureq::http::Response;
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
+
+pub use crate::error::Error;
+use crate::failover::{self, Pulse};
+use crate::reply::*;
+
+/// How long an aggregator may take over an answer from its memory, before the next one is asked.
+const QUICK: Duration = Duration::from_secs(1);
+/// The same for answers that need a disk, a gateway or the coordinators.
+const SLOW: Duration = Duration::from_secs(30);
+/// How long an aggregator that is slow to answer may take to show that it is still there.
+const PULSE: Duration = Duration::from_millis(700);
+const MAX_REPLY_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Scope {
+    Regions,
+    Feeders,
+}
+
+impl Scope {
+    fn name(self) -> &'static str {
+        ["regions", "feeders"][self as usize]
+    }
+}
+
+/// Clones share their connections, and the choice of which aggregator to ask first.
+#[derive(Clone)]
+pub struct Client {
+    agent: ureq::Agent,
+    urls: Arc<[String]>,
+    first: Arc<AtomicUsize>,
+    bearer: String,
+    /// Sent only with orders, so that reading shows no aggregator a token that could give one.
+    order_bearer: String,
+}
+
+impl Client {
+    /// `urls` have no path. `https` ones are trusted if an authority in `ca_pem` signed their certificate.
+    pub fn new(urls: Vec<String>, token: &str, ca_pem: Option<&str>) -> anyhow::Result<Self> {
+        anyhow::ensure!(!urls.is_empty(), "the cluster has no aggregator");
+        let mut roots = Vec::new();
+        for item in parse_pem(ca_pem.unwrap_or_default().as_bytes()) {
+            if let PemItem::Certificate(certificate) = item? {
+                roots.push(certificate);
+            }
+        }
+        anyhow::ensure!(ca_pem.is_none() || !roots.is_empty(), "the authority's file holds no certificate");
+        let tls = TlsConfig::builder()
+            .unversioned_rustls_crypto_provider(crypto())
+            .root_certs(RootCerts::from(roots));
+        let config = ureq::Agent::config_builder()
+            .tls_config(tls.build())
+            .proxy(None)
+            .max_redirects(0)
+            .max_idle_age(Duration::from_secs(5))
+            .max_idle_connections(64)
+            .max_idle_connections_per_host(32)
+            .http_status_as_error(false)
+            .timeout_connect(Some(QUICK));
+        let bearer = format!("Bearer {token}");
+        let order_bearer = bearer.clone();
+        Ok(Self {
+            agent: config.build().into(),
+            urls: urls.into(),
+            first: Arc::default(),
+            bearer,
+            order_bearer,
+        })
+    }
+
+    /// A client for the cluster whose files are in `dir`, with new tokens in the name of the local user.
+    pub fn open(dir: &Path) -> anyhow::Result<Self> {
+        let dir = ClusterDir::open(dir)?;
+        let reader = Self::new(
+            dir.api_urls(),
+            &mint(&dir, TokenRole::Analyst, local_user())?,
+            Some(&dir.api_authorities_pem()),
+        )?;
+        Ok(Self { order_bearer: format!("Bearer {}", mint(&dir, TokenRole::Admin, local_user())?), ..reader })
+    }
+
+    pub fn urls(&self) -> &[String] {
+        &self.urls
+    }
+
+    /// The aggregator that answered last.
+    pub fn url(&self) -> &str {
+        &self.urls[self.first.load(Relaxed)]
+    }
+
+    /// A client that asks only the aggregator at `urls()[index]`.
+    pub fn only(&self, index: usize) -> Self {
+        Self { urls: [self.urls[index].clone()].into(), first: Arc::default(), ..self.clone() }
+    }
+
+    pub fn status(&self) -> Result<Status, Error> {
+        let stale = |status: &Status| status.regions.iter().any(|region| region.window.stale);
+        let status = self.get_fresh("/v1/status", QUICK, stale)?;
+        Ok(Status { api: self.url().to_owned(), ..status })
+    }
+
+    pub fn regions(&self) -> Result<Vec<Region>, Error> {
+        let stale = |reply: &Regions| reply.regions.iter().any(|region| region.window.stale);
+        Ok(self.get_fresh("/v1/regions", QUICK, stale)?.regions)
+    }
+
+    /// The current window of every feeder.
+    pub fn feeders(&self) -> Result<Vec<Aggregate>, Error> {
+        let stale = |reply: &Feeders| reply.feeders.iter().any(|feeder| feeder.stale);
+        Ok(self.get_fresh("/v1/feeders", QUICK, stale)?.feeders)
+    }
+
+    pub fn nodes(&self) -> Result<Nodes, Error> {
+        self.get_fresh("/v1/nodes", QUICK, |_| false)
+    }
+
+    pub fn placement(&self) -> Result<Placements, Error> {
+        self.get_fresh("/v1/placement", QUICK, |_| false)
+    }
+
+    /// The same, with `read_from` for these windows only.
+    pub fn placement_of(&self, range: &Range<Window>) -> Result<Placements, Error> {
+        self.get(&format!("/v1/placement?from={}&to={}", range.start.start_ms(), range.end.start_ms()))
+    }
+
+    /// With the seats of these feeders only, or of all if none is named.
+    pub fn roster(&self, feeders: &[FeederId]) -> Result<Roster, Error> {
+        self.get(&format!("/v1/roster?ids={}", list(feeders))).map(|Listing(roster)| roster)
+    }
+
+    /// Every feeder and its region. It needs no coordinator.
+    pub fn roster_without_seats(&self) -> Result<Roster, Error> {
+        self.get("/v1/roster?seats=false").map(|Listing(roster)| roster)
+    }
+
+    /// Every window in `range` that has ended, for `ids`, or for all if `ids` is empty.
+    pub fn windows(&self, scope: Scope, ids: &[u16], range: Range<Window>) -> Result<Vec<Aggregate>, Error> {
+        let mut all = Vec::new();
+        for page in self.window_pages(scope, ids, range, Step::Window) {
+            all.extend(page?.windows);
+        }
+        Ok(all)
+    }
+
+    /// The same page by page, at any step. It ends after an error.
+    pub fn window_pages(
+        &self,
+        scope: Scope,
+        ids: &[u16],
+        range: Range<Window>,
+        step: Step,
+    ) -> impl Iterator<Item = Result<WindowPage, Error>> + use<'_> {
+        let (ids, to) = (list(ids), range.end.start_ms());
+        let path =
+            format!("/v1/{}/windows?ids={ids}&step={}&limit=100000&to={to}", scope.name(), step.name());
+        let stale = |page: &WindowPage| page.windows.iter().any(|window| window.stale);
+        let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
+        pages(range.start.start_ms(), fetch, |page| page.next)
+    }
+
+    pub fn command_pages(&self, range: Range<Window>) -> impl Iterator<Item = Result<CommandPage, Error>> {
+        let path = format!("/v1/commands?to={}", range.end.start_ms());
+        let fetch = move |from| {
+            let ask =
+                |stale: fn(&CommandPage) -> bool| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
+            // If all have gaps, one that has finished its repair knows best.
+            ask(|page| page.stale)
+                .and_then(|page| if page.repairing { ask(|page| page.repairing) } else { Ok(page) })
+        };
+        pages(range.start.start_ms(), fetch, |page| page.next)
+    }
+
+    pub fn reading_pages(
+        &self,
+        device: DeviceId,
+        range: Range<Window>,
+    ) -> impl Iterator<Item = Result<ReadingPage, Error>> {
+        let path = format!("/v1/devices/{device}/readings?to={}", range.end.start_ms());
+        let fetch = move |from| self.get::<ReadingPage>(&format!("{path}&from={from}"));
+        pages(range.start.start_ms(), fetch, |page| page.next)
+    }
+
+    /// One gateway's stored blocks that touch `feeders` and `range`. They may reach beyond both.
+    /// [`FeederPlacement::read_from`] says which gateways to ask.
+    pub fn block_pages(
+        &self,
+        gateway: u16,
+        feeders: &[FeederId],
+        range: Range<Window>,
+    ) -> impl Iterator<Item = Result<BlockPage, Error>> + use<'_> {
+        let (ids, from, to) = (list(feeders), range.start.start_ms(), range.end.start_ms());
+        let path = format!("/v1/gateways/{gateway}/blocks?ids={ids}&from={from}&to={to}");
+        pages(0, move |cursor| self.get::<BlockPage>(&format!("{path}&cursor={cursor}")), |page| page.next)
+    }
+
+    /// One aggregator's live events, about five a second, for `duration`. It ends early after an error.
+    pub fn live(
+        &self,
+        scope: Scope,
+        duration: Duration,
+    ) -> Result<impl Iterator<Item = Result<LiveEvent, Error>> + use<>, Error> {
+        let response = self.ask(
+            Self::pulse,
+            |_| false,
+            move |client, url| {
+                let request = client.agent.get(format!("{url}/v1/{}/live", scope.name()));
+                let request = request.header("authorization", &client.bearer).config();
+                checked(
+                    request
+                        .timeout_recv_response(Some(QUICK))
+                        .timeout_recv_body(Some(duration))
+                        .build()
+                        .call(),
+                )
+            },
+        )?;
+        let lines = BufReader::new(response.into_body().into_reader()).lines().map_while(Result::ok);
+        Ok(lines
+            .filter_map(|line| Some(serde_json::from_str(line.strip_prefix("data:")?).map_err(unavailable))))
+    }
+
+    /// Any `GET` of the API. `path` starts with a slash.
+    pub fn get<T: DeserializeOwned + Send + 'static>(&self, path: &str) -> Result<T, Error> {
+        self.get_fresh(path, SLOW, |_| false)
+    }
+
+    /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice, and once this has returned,
+    /// no copy of the request that is still on its way can undo a later order.
+    pub fn post<T: DeserializeOwned + Send + 'static>(
+        &self,
+        path: &str,
+        media_type: &str,
+        body: &[u8],
+    ) -> Result<T, Error> {
+        let (key, body, is_file) = (rand::random::<u64>(), Arc::<[u8]>::from(body), media_type == "text/csv");
+        let patience = if is_file { 4 * SLOW } else { SLOW / 2 };
+        // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
+        let mut seen = if is_file { self.status()?.map_version } else { 0 };
+        let deadline = Instant::now() + patience;
+        while Instant::now() < deadline {
+            let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
+            let send = move |client: &Self, url: &str| {
+                let request = client.agent.post(format!("{url}{path}")).content_type(&media_type);
+                let request = request
+                    .header("authorization", &client.order_bearer)
+                    .header("idempotency-key", key)
+                    .header("if-match", format!("\"{seen}\""));
+                let response = request.config().timeout_global(Some(patience)).build().send(&body[..]);
+                match response.as_ref().ok().and_then(newer_version) {
+                    Some(version) => Ok(Err(version)),
+                    None => decode(checked(response)?).map(Ok),
+                }
+            };
+            match self.ask(Self::pulse_for_orders, |_| false, send)? {
+                Ok(reply) => return Ok(reply),
+                Err(version) => seen = version,
+            }
+        }
+        Err(unavailable("other orders on the same subject kept coming first"))
+    }
+
+    fn get_fresh<T: DeserializeOwned + Send + 'static>(
+        &self,
+        path: &str,
+        patience: Duration,
+        stale: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        let path = path.to_owned();
+        self.ask(Self::pulse, stale, move |client, url| decode(checked(client.fetch(url, &path, patience))?))
+    }
+
+    fn fetch(&self, url: &str, path: &str, patience: Duration) -> Result<Response<Body>, ureq::Error> {
+        let request = self.agent.get(format!("{url}{path}")).header("authorization", &self.bearer);
+        let request = request.header("accept", format!("{POSTCARD}, application/json"));
+        request.config().timeout_global(Some(patience)).build().call()
+    }
+
+    fn pulse(&self, url: &str) -> Pulse {
+        self.fetch(url, "/v1/token", PULSE).map_or(Pulse::Silent, |_| Pulse::Well)
+    }
+
+    /// An order also needs the coordinators' leader.
+    fn pulse_for_orders(&self, url: &str) -> Pulse {
+        let Ok(response) = self.fetch(url, "/v1/nodes", PULSE) else { return Pulse::Silent };
+        let nodes = checked(Ok(response)).and_then(decode::<Nodes>);
+        if nodes.is_ok_and(|it| it.nodes.iter().any(|node| node.leader)) {
+            Pulse::Well
+        } else {
+            Pulse::CutOff
+        }
+    }
+
+    fn ask<T: Send + 'static>(
+        &self,
+        pulse: fn(&Self, &str) -> Pulse,
+        stale: impl Fn(&T) -> bool,
+        call: impl Fn(&Self, &str) -> Result<T, Error> + Send + Sync + 'static,
+    ) -> Result<T, Error> {
+        let (client, first) = (self.clone(), self.first.load(Relaxed));
+        let (index, reply) =
+            failover::ask(&self.urls, first, |url| pulse(self, url), stale, move |url| call(&client, url))?;
+        self.first.store(index, Relaxed);
+        Ok(reply)
+    }
+}
+
+/// A new token, signed with the admin key in `dir`.
+pub fn mint(dir: &ClusterDir, role: TokenRole, name: String) -> anyhow::Result<String> {
+    sign(dir, &Token { id: rand::random(), name, role, expires_ms: None })
+}
+
+/// Nodes accept it before and after they take up a new token key.
+pub fn sign(dir: &ClusterDir, token: &Token) -> anyhow::Result<String> {
+    Ok(token.mint_for_all([dir.token_signing_key()].into_iter().chain(dir.former_token_keys()))?)
+}
+
+/// The name for a token whose maker gives none.
+pub fn local_user() -> String {
+    std::env::var("USER").ok().filter(|user| !user.is_empty()).unwrap_or_else(|| "local".to_owned())
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
+pub fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn pages<P>(
+    first: u64,
+    fetch: impl Fn(u64) -> Result<P, Error>,
+    next_of: impl Fn(&P) -> Option<u64>,
+) -> impl Iterator<Item = Result<P, Error>> {
+    let mut next = Some(first);
+    std::iter::from_fn(move || Some(fetch(next.take()?).inspect(|page| next = next_of(page))))
+}
+
+fn list(ids: &[u16]) -> String {
+    ids.iter().map(u16::to_string).collect::<Vec<_>>().join(",")
+}
+
+fn unavailable(cause: impl ToString) -> Error {
+    Error::Unavailable(cause.to_string())
+}
+
+/// The map version that a 412 names.
+fn newer_version(response: &Response<Body>) -> Option<u64> {
+    let tag = response.headers().get("etag").filter(|_| response.status() == 412)?;
+    tag.to_str().ok()?.trim_matches('"').parse().ok()
+}
+
+fn checked(outcome: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>, Error> {
+    let response = outcome.map_err(unavailable)?;
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let problem =
+        decode(response).unwrap_or_else(|_| Problem { error: status.to_string(), lines: Vec::new() });
+    if status.is_client_error() {
+        Err(Error::Refused { status: status.as_u16(), problem })
+    } else {
+        Err(Error::Unavailable(problem.error))
+    }
+}
+
+fn decode<T: DeserializeOwned>(mut response: Response<Body>) -> Result<T, Error> {
+    let compact = response.body().mime_type() == Some(POSTCARD);
+    let bytes =
+        response.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec().map_err(unavailable)?;
+    if compact {
+        postcard::from_bytes(&bytes).map_err(unavailable)
+    } else {
+        serde_json::from_slice(&bytes).map_err(unavailable)
+    }
+}

@@ -1,0 +1,544 @@
+//! What the HTTP API answers. Times are milliseconds of cluster time since 1970.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use nordlicht_core::{NodeId, NodeState, Role};
+use nordlicht_wire::{FULL_ACTIVATION, Window};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::request::Droop;
+
+/// By this many windows later, the coordinators have named the holders of a window's leases, or count as silent.
+pub const HOLDERS_KNOWN_WINDOWS: u64 = 4;
+/// The newest windows of the command log may still grow, and are never called a gap.
+pub const UNSETTLED_LOG_WINDOWS: u64 = HOLDERS_KNOWN_WINDOWS + 2;
+
+/// The media type of the compact form of bulk replies: the same fields in the same order, in postcard.
+pub const POSTCARD: &str = "application/x-postcard";
+
+/// An activation as the API gives it, from -1 to 1.
+pub fn activation(thousandths: i16) -> f64 {
+    f64::from(thousandths) / f64::from(FULL_ACTIVATION)
+}
+
+/// One window of one feeder or region.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Aggregate {
+    /// The feeder or region.
+    pub id: u16,
+    pub window_start: u64,
+    /// The first millisecond after the window.
+    pub window_end: u64,
+    /// `devices` over `enrolled`, rounded down to millionths. 0 if nobody is enrolled.
+    pub coverage: f64,
+    /// Coverage is below 90%.
+    pub partial: bool,
+    /// The aggregator was out of touch with a gateway, or with the region's owners, so more may have been saved than is counted here.
+    pub stale: bool,
+    /// No later revision will follow.
+    #[serde(rename = "final")]
+    pub is_final: bool,
+    /// The number of readings counted. Of two revisions of a window, the higher one stands.
+    pub revision: u64,
+    /// The exact mean of the readings, which one bad meter moves; null if there are none.
+    pub frequency_hz: Option<f64>,
+    /// The sum over the devices that reported, positive when drawn from the grid.
+    pub power_w: f64,
+    /// Distinct devices with a reading. A coarser window adds up those of its 200 ms windows.
+    pub devices: u64,
+    /// Enrolled devices, added up in the same way.
+    pub enrolled: u64,
+    /// The exact sum of each reading's watts times the 25 ms steps that it covers.
+    pub watt_eighths: i64,
+    /// The exact sum of the readings' frequencies.
+    pub frequency_sum_mhz: u64,
+    /// Their median, which a minority of meters can't move; null if there are none. This and the next five are
+    /// null where readings were stored in format 1.
+    pub median_hz: Option<f64>,
+    /// `following_devices` over `enrolled`, rounded down to millionths.
+    pub following: Option<f64>,
+    /// Devices that follow a command. Each reading counts for the part of a 200 ms window that it covers.
+    pub following_devices: Option<f64>,
+    /// Devices that hold a command, and drop its answer to the frequency because their own meter contradicts it.
+    pub overruling_devices: Option<f64>,
+    pub faulty_devices: Option<f64>,
+    pub class_power_w: Option<ByClass<f64>>,
+    /// Devices that were heard in time and whose headroom was known, over `enrolled`. This and the next five
+    /// describe only those devices. They are null for a feeder, and where no aggregator was running.
+    pub headroom_coverage: Option<f64>,
+    /// What the following devices would deliver at an activation of 1, within their feeders' limits.
+    pub reserve_up_w: Option<f64>,
+    /// What they would take at an activation of -1. Not negative.
+    pub reserve_down_w: Option<f64>,
+    /// The activation times the headroom of all devices, following or not, plus any dispatch. Positive raises the
+    /// frequency. Null if no command was in force.
+    pub asked_w: Option<f64>,
+    /// Baseline less power, over the devices that hold a command.
+    pub delivered_w: Option<f64>,
+    pub class_balance: Option<ByClass<ClassBalance>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ByClass<T> {
+    pub battery: T,
+    pub heat_pump: T,
+    pub charger: T,
+    pub solar: T,
+}
+
+impl<T> From<[T; 4]> for ByClass<T> {
+    fn from([battery, heat_pump, charger, solar]: [T; 4]) -> Self {
+        Self { battery, heat_pump, charger, solar }
+    }
+}
+
+impl<T> ByClass<T> {
+    pub fn to_array(self) -> [T; 4] {
+        [self.battery, self.heat_pump, self.charger, self.solar]
+    }
+}
+
+/// One class's part of its region's figures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ClassBalance {
+    pub reserve_up_w: f64,
+    pub reserve_down_w: f64,
+    pub asked_w: Option<f64>,
+    pub delivered_w: f64,
+}
+
+impl Aggregate {
+    /// Its first 200 ms window.
+    pub fn window(&self) -> Window {
+        Window::of_ms(self.window_start)
+    }
+}
+
+/// The length of the windows that a query asks for.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    clap::ValueEnum,
+)]
+pub enum Step {
+    #[default]
+    #[serde(rename = "200ms")]
+    #[value(name = "200ms")]
+    Window,
+    #[serde(rename = "1s")]
+    #[value(name = "1s")]
+    Second,
+    #[serde(rename = "1min")]
+    #[value(name = "1min")]
+    Minute,
+}
+
+impl Step {
+    pub const ALL: [Self; 3] = [Self::Window, Self::Second, Self::Minute];
+
+    pub const fn name(self) -> &'static str {
+        ["200ms", "1s", "1min"][self as usize]
+    }
+
+    /// How many 200 ms windows it spans.
+    pub const fn windows(self) -> u64 {
+        [1, 5, 300][self as usize]
+    }
+}
+
+/// Aggregates in the order of time, then of id.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct WindowPage {
+    pub windows: Vec<Aggregate>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+/// A region's current window, and who controls it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Region {
+    #[serde(flatten)]
+    pub window: Aggregate,
+    /// The epoch of its newest lease, or 0 before the first.
+    pub epoch: u64,
+    /// The controller that holds its lease; null if none does.
+    pub controller: Option<u16>,
+    /// What the newest command asks, from -1 to 1. Positive raises the frequency.
+    /// Null if there has been none for two seconds.
+    pub activation: Option<f64>,
+    pub basis: Option<Basis>,
+    /// False if it is disarmed or the emergency stop is set.
+    pub armed: bool,
+    /// The frequency that the newest command answers. It is newer than the window.
+    pub command_frequency_hz: Option<f64>,
+    /// It is armed, and for a second under half of the devices heard have followed a command.
+    pub not_following: bool,
+    /// Feeders whose median has been over 100 mHz from the region's for a second: islands, or bad meters.
+    pub disagreeing_feeders: Vec<FeederFrequency>,
+    /// What the newest command tells the feeders that it holds within their load limits.
+    pub limited_feeders: Vec<FeederOrder>,
+    pub dispatch: Option<Dispatched>,
+    /// Its owners.
+    pub aggregators: Vec<u16>,
+    /// None of them answered. The window is then `stale` and empty, and nothing is known of commands.
+    pub unreachable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FeederFrequency {
+    pub feeder: u16,
+    pub median_hz: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Regions {
+    pub regions: Vec<Region>,
+}
+
+/// The current window of every feeder asked for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Feeders {
+    pub feeders: Vec<Aggregate>,
+}
+
+/// One server-sent event.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct LiveEvent {
+    /// The end of the current window.
+    pub window_end: u64,
+    /// Windows that have become current since the last event, and new revisions of earlier ones.
+    pub windows: Vec<Aggregate>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    #[schema(value_type = String, example = "gateway")]
+    pub role: Role,
+    pub id: u16,
+    /// Its process on its own machine; null while it is silent.
+    pub pid: Option<u32>,
+    /// `up`, `down` or `draining`, as the coordinators have agreed.
+    #[schema(value_type = String)]
+    pub state: NodeState,
+    pub site: String,
+    #[schema(value_type = String)]
+    pub peer: SocketAddr,
+    #[schema(value_type = Option<String>)]
+    pub public: Option<SocketAddr>,
+    /// The age of its last report; null if this aggregator has had none.
+    pub heard_ms_ago: Option<u64>,
+    /// Whether it is the coordinators' Raft leader.
+    pub leader: bool,
+    /// The regions whose lease it holds.
+    pub regions: Vec<u16>,
+    /// The regions whose history it keeps, is fetching, or has yet to hand over.
+    pub history_of: Vec<u16>,
+    /// How many feeders it owns, or carries commands for.
+    pub feeders: u32,
+    /// From its last report: totals since it started.
+    pub counters: BTreeMap<String, u64>,
+    pub gauges: BTreeMap<String, f64>,
+}
+
+impl Node {
+    pub fn node_id(&self) -> NodeId {
+        self.role.node(self.id)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Nodes {
+    /// The cluster time at which the aggregator made this reply.
+    pub time: u64,
+    pub nodes: Vec<Node>,
+}
+
+/// The nodes that serve one feeder, by their number.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FeederPlacement {
+    pub feeder: u16,
+    pub region: u16,
+    pub enrolled: u32,
+    pub limit_w: u64,
+    pub owner: u16,
+    pub copy: u16,
+    pub relays: [u16; 2],
+    /// Every reading that is kept of it is known to be on two running gateways.
+    pub two_copies: bool,
+    /// The gateways whose blocks make up its readings of the time asked for. If there are several, a reading may be on more than one.
+    pub read_from: Vec<u16>,
+    pub offered_per_s: u32,
+    pub accepted_per_s: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Placements {
+    pub map_version: u64,
+    /// Indexed by feeder.
+    pub feeders: Vec<FeederPlacement>,
+}
+
+/// What `nordlicht status --json` prints.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The URL of the aggregator that answered.
+    pub api: String,
+    pub nodes: Vec<Node>,
+    pub regions: Vec<Region>,
+    /// Feeders of which some readings are not known to be on two running gateways.
+    pub one_copy: Vec<u16>,
+    /// Those of them of which some readings are on no running gateway. They are lost unless one returns.
+    pub no_copy: Vec<u16>,
+    /// The size of the sealed files that are not on two running gateways.
+    pub one_copy_bytes: u64,
+    /// One for each site.
+    pub site_losses: Vec<SiteLoss>,
+    pub emergency_stop: bool,
+    /// While the stop is on because the cluster started from a backup: when that ends. Later orders are undone.
+    pub restored_to: Option<u64>,
+    /// For `If-Match`. What is shown here has all orders up to it.
+    pub map_version: u64,
+    pub losses: Vec<Loss>,
+    /// Null until controllers and relays have timed their parts.
+    pub loop_time: Option<LoopTime>,
+}
+
+/// The servers' estimate of the time from a reading to its command. Only a drill measures it at the devices.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LoopTime {
+    pub total_ms: f64,
+    /// From the sample of the median vote to the signed command, at the slowest controller.
+    pub sense_ms: f64,
+    /// From a command's arrival to its last copy, at the slowest relay.
+    pub fan_out_ms: f64,
+    /// Half of the 99th percentile of the devices' round trips.
+    pub downlink_ms: f64,
+}
+
+/// What would be left if a site were lost now.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SiteLoss {
+    pub site: String,
+    /// Every acked reading has a copy on a running gateway elsewhere.
+    pub readings_survive: bool,
+    /// A majority of coordinators and a controller run elsewhere.
+    pub leases_survive: bool,
+    /// One of each feeder's relays runs elsewhere.
+    pub relays_survive: bool,
+    /// Each region's windows and command log are with an aggregator that runs elsewhere.
+    pub history_survives: bool,
+}
+
+/// At `at`, the last copy of some acked readings of these feeders was found to be gone.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Loss {
+    pub at: u64,
+    pub feeders: Vec<u16>,
+    /// The readings that are lost lie between these two times.
+    pub from: u64,
+    pub until: u64,
+}
+
+/// Where a command's activation comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Basis {
+    Droop,
+    Manual,
+    Disarmed,
+    EmergencyStop,
+}
+
+impl Basis {
+    pub const fn name(self) -> &'static str {
+        ["droop", "manual", "disarmed", "emergency_stop"][self as usize]
+    }
+}
+
+/// One signed command.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Command {
+    pub time: u64,
+    pub region: u16,
+    pub controller: u16,
+    pub epoch: u64,
+    pub seq: u64,
+    /// From -1 to 1. Positive raises the frequency.
+    pub activation: f64,
+    /// Added to `activation`, to make up for limited feeders.
+    pub boost: f64,
+    pub basis: Basis,
+    /// The frequency that the controller saw.
+    pub frequency_hz: f64,
+    /// It addressed the region's feeders from this one to `last_feeder`, inclusive.
+    pub first_feeder: u16,
+    pub last_feeder: u16,
+    /// How many feeders it held within their load limits.
+    pub limited_feeders: u32,
+    /// What each of them was told instead. Empty where the log was stored in format 1.
+    pub limits: Vec<FeederOrder>,
+    /// The part of `activation` that serves a dispatch.
+    pub dispatch: f64,
+}
+
+/// The activation that a limited feeder's devices were given.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FeederOrder {
+    pub feeder: u16,
+    pub activation: f64,
+}
+
+/// Commands in the order of time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct CommandPage {
+    pub commands: Vec<Command>,
+    /// Commands may be missing: it has `gaps`.
+    pub stale: bool,
+    /// The aggregator has just started, and another may yet fill a gap.
+    pub repairing: bool,
+    /// Spans of this page, each a start and an end, whose commands may be missing: a controller that may have
+    /// held a lease has not answered for them, or retention has removed them.
+    pub gaps: Vec<[u64; 2]>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Reading {
+    pub time: u64,
+    pub feeder: u16,
+    pub interval_ms: u8,
+    pub power_w: i32,
+    pub frequency_hz: f64,
+    /// `battery`, `heat_pump`, `charger` or `solar`.
+    pub class: String,
+    /// Whether the device was following a command.
+    pub following: bool,
+    /// It held a command, and dropped the part that its own meter contradicted.
+    pub overruling: bool,
+    /// In fifteenths.
+    pub charge: u8,
+    pub fault: bool,
+}
+
+/// One device's saved readings, in the order of time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ReadingPage {
+    pub device: u32,
+    pub readings: Vec<Reading>,
+    /// The `from` of the next page, if there is one.
+    pub next: Option<u64>,
+    /// Readings may be missing: a feeder of the device is not known to have two equal copies, or has lost both.
+    pub stale: bool,
+}
+
+/// Stored blocks of one gateway, as `nordlicht_store` encodes them. Always in postcard.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BlockPage {
+    pub blocks: Vec<Bytes>,
+    /// The `cursor` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Settings {
+    pub emergency_stop: bool,
+    pub regions: Vec<RegionSettings>,
+    /// The load limit of a feeder without one of its own, for each enrolled device.
+    pub limit_w_per_device: u32,
+    /// By feeder.
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub feeder_limits_w: BTreeMap<u16, u64>,
+    pub revoked_tokens: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RegionSettings {
+    pub id: u16,
+    pub armed: bool,
+    pub droop: Droop,
+    /// The manual activation, if one is in force.
+    pub setpoint: Option<f64>,
+    pub setpoint_until: Option<u64>,
+    pub dispatch: Option<Dispatched>,
+}
+
+/// A dispatch that has not ended. It rises for `ramp_s` from `from`, and falls for as long from `until`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Dispatched {
+    pub power_w: i64,
+    pub from: u64,
+    pub until: u64,
+    pub ramp_s: u32,
+}
+
+/// An order has been agreed by the coordinators, and has entered the audit log.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Done {
+    /// Every cluster map from this version on has it.
+    pub map_version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Enrolled {
+    /// The start of the first window in which the changes count.
+    pub from: u64,
+    pub enrolled: u32,
+    pub moved: u32,
+    pub revoked: u32,
+    /// Rows that asked for what was already so.
+    pub unchanged: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    pub number: u64,
+    pub time: u64,
+    /// The name in the caller's token.
+    pub who: String,
+    /// The token's id, in hexadecimal.
+    pub token: String,
+    pub order: String,
+}
+
+/// Orders, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditPage {
+    pub entries: Vec<AuditEntry>,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<u64>,
+}
+
+/// The claims of the caller's token.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Caller {
+    /// In hexadecimal.
+    pub id: String,
+    pub name: String,
+    /// `viewer`, `analyst`, `operator` or `admin`.
+    pub role: String,
+    /// Null if it lasts until it is revoked.
+    pub expires: Option<u64>,
+}
+
+/// The body of every reply with a status of 400 or more.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// The cause, and the remedy if there is one.
+    pub error: String,
+    /// One entry for each bad line of an uploaded file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lines: Vec<String>,
+}

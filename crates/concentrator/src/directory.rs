@@ -1,0 +1,147 @@
+//! Which device is on which of a concentrator's links, going by the clear headers of what it sends.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_wire::{DeviceId, Hello, Kind, Seat};
+use rustc_hash::FxHashMap;
+
+use crate::{FanOut, MAX_DEVICES};
+
+/// A link that has been silent this long gives way to a new one, when there is no room for both.
+const IDLE: Duration = Duration::from_secs(2);
+/// One that has been silent this long gets no more commands. A healthy device greets every 20 s.
+const LIFETIME: Duration = Duration::from_secs(100);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Name {
+    Seat(Seat),
+    Device(DeviceId),
+}
+
+impl Name {
+    fn of(kind: Kind, frame: &[u8]) -> Option<Self> {
+        kind.seat(frame).map(Self::Seat).or_else(|| kind.device(frame).map(Self::Device))
+    }
+}
+
+struct Link {
+    address: SocketAddr,
+    heard: Mono,
+    /// Its seat, then its device. One of each, which bounds `by_name`.
+    names: [Option<Name>; 2],
+}
+
+/// Headers can't be checked here, so a false one can divert replies until the device's next frame.
+/// It can't divert commands, which go to every link.
+#[derive(Default)]
+pub struct Directory {
+    links: Vec<Link>,
+    by_address: FxHashMap<SocketAddr, u16>,
+    by_name: FxHashMap<Name, u16>,
+    /// No link can have gone idle before this.
+    full_until: Mono,
+    pub fan_out: FanOut,
+}
+
+impl Directory {
+    /// Notes a frame from a device. False if there is no room for its link.
+    pub fn on_frame(&mut self, now: Mono, from: SocketAddr, kind: Kind, frame: &[u8]) -> bool {
+        let Some(index) = self.by_address.get(&from).copied().or_else(|| self.add(now, from)) else {
+            return false;
+        };
+        self.links[usize::from(index)].heard = now;
+        if let Some(name) = Name::of(kind, frame) {
+            let which = usize::from(matches!(name, Name::Device(_)));
+            if self.links[usize::from(index)].names[which] != Some(name) {
+                self.rename(index, which, Some(name));
+            }
+            self.by_name.insert(name, index);
+        }
+        if let Ok(hello) = Hello::peek(frame) {
+            self.fan_out.on_hello(index, hello.round_trip_ms);
+        }
+        true
+    }
+
+    /// Where an ack, route or welcome goes.
+    pub fn route(&self, kind: Kind, frame: &[u8]) -> Option<SocketAddr> {
+        self.by_name.get(&Name::of(kind, frame)?).map(|&index| self.links[usize::from(index)].address)
+    }
+
+    /// Where a command goes, the slowest links first.
+    pub fn listeners(&mut self, now: Mono) -> Vec<SocketAddr> {
+        let links = self.fan_out.order().iter().map(|&index| &self.links[usize::from(index)]);
+        links.filter(|link| now.since(link.heard) < LIFETIME).map(|link| link.address).collect()
+    }
+
+    fn rename(&mut self, index: u16, which: usize, name: Option<Name>) {
+        let old = std::mem::replace(&mut self.links[usize::from(index)].names[which], name);
+        if let Some(old) = old.filter(|old| self.by_name.get(old) == Some(&index)) {
+            self.by_name.remove(&old);
+        }
+    }
+
+    fn add(&mut self, now: Mono, address: SocketAddr) -> Option<u16> {
+        let link = Link { address, heard: now, names: [None; 2] };
+        let index = if self.links.len() < MAX_DEVICES {
+            self.links.push(link);
+            self.links.len() as u16 - 1
+        } else {
+            let index = self.idlest(now)?;
+            (0..2).for_each(|which| self.rename(index, which, None));
+            self.by_address.remove(&std::mem::replace(&mut self.links[usize::from(index)], link).address);
+            index
+        };
+        self.by_address.insert(address, index);
+        self.fan_out.on_hello(index, 0);
+        Some(index)
+    }
+
+    fn idlest(&mut self, now: Mono) -> Option<u16> {
+        if now < self.full_until {
+            return None;
+        }
+        let (index, link) = (0..=u16::MAX).zip(&self.links).min_by_key(|(_, link)| link.heard)?;
+        self.full_until = link.heard + IDLE;
+        (now >= self.full_until).then_some(index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::{Join, Key, Servers};
+
+    use super::*;
+
+    fn join(directory: &mut Directory, ms: u64, port: u16, index: u32) -> (bool, Option<u16>) {
+        let frame = Join { seat: Seat { feeder: 0, index }, servers: Servers::Gateways, boot: 1, counter: 1 }
+            .seal(&Key([0; 16]));
+        let taken = directory.on_frame(Mono(ms * 1000), ([127, 0, 0, 1], port).into(), Kind::Join, &frame);
+        (taken, directory.route(Kind::Join, &frame).map(|address| address.port()))
+    }
+
+    #[test]
+    fn a_full_directory_gives_only_idle_links_away() {
+        let mut directory = Directory::default();
+        for port in 0..MAX_DEVICES as u16 {
+            assert_eq!(join(&mut directory, port.into(), port, port.into()), (true, Some(port)));
+        }
+        assert_eq!(join(&mut directory, 1999, 5000, 7), (false, Some(7)));
+        assert_eq!(join(&mut directory, 2000, 5000, 7), (true, Some(5000)));
+        assert_eq!(directory.listeners(Mono(2_000_000)).len(), MAX_DEVICES);
+    }
+
+    #[test]
+    fn one_link_that_claims_many_seats_takes_no_memory_and_no_commands_away() {
+        let mut directory = Directory::default();
+        join(&mut directory, 0, 1, 1);
+        for index in 0..10_000 {
+            join(&mut directory, 1, 2, index);
+        }
+        assert!(directory.by_name.len() <= 2);
+        assert_eq!(directory.listeners(Mono(2000)).len(), 2);
+        assert_eq!(join(&mut directory, 2, 1, 1), (true, Some(1)));
+    }
+}

@@ -1,0 +1,18 @@
+//! The concentrator: it bundles its devices' frames on the way up, and fans commands out. It holds no key.
+//!
+//! The simulator embeds [`Bundler`], [`FanOut`] and [`CommandQueue`]. It needs no directory, since it knows where its devices are.
+
+mod bundler;
+pub mod cli;
+mod directory;
+mod driver;
+mod fan_out;
+mod queue;
+
+pub use bundler::{Bundler, READING_LINGER};
+pub use directory::Directory;
+pub use fan_out::FanOut;
+pub use queue::{CommandQueue, Copies};
+
+/// The most devices behind one concentrator.
+pub const MAX_DEVICES: usize = 2000;

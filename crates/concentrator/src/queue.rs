@@ -1,0 +1,106 @@
+//! The commands that wait for their fan-out.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use nordlicht_core::Mono;
+use nordlicht_wire::CommandHead;
+
+use crate::Directory;
+
+/// Beyond this the oldest is dropped.
+const MAX_WAITING: usize = 8;
+/// Copies sent between two looks for a newer command.
+const BATCH: usize = 64;
+
+/// `T` is whatever its owner needs to send a command.
+pub struct CommandQueue<T>(VecDeque<(CommandHead, T)>);
+
+impl<T> Default for CommandQueue<T> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<T> CommandQueue<T> {
+    /// Replaces what this command supersedes, and says whether another had to be dropped.
+    ///
+    /// One that seems superseded itself is queued too: without a key, a forged fence looks like a true one.
+    pub fn push(&mut self, head: CommandHead, item: T) -> bool {
+        let feeders = |head: &CommandHead| (head.region, head.first_feeder, head.last_feeder);
+        self.0.retain(|(old, _)| feeders(old) != feeders(&head) || old.fence > head.fence);
+        let overflows = self.0.len() == MAX_WAITING && self.pop().is_some();
+        self.0.push_back((head, item));
+        overflows
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        self.0.pop_front().map(|(_, item)| item)
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+/// A command, and the listeners that it has yet to reach.
+pub struct Copies {
+    signed: Vec<u8>,
+    listeners: std::vec::IntoIter<SocketAddr>,
+}
+
+impl CommandQueue<Copies> {
+    /// Takes a command from a relay, and says whether another had to be dropped.
+    pub fn on_command(&mut self, now: Mono, directory: &mut Directory, signed: &[u8]) -> bool {
+        let Some(head) = directory.fan_out.admit(signed) else { return false };
+        self.push(head, Copies { signed: signed.to_vec(), listeners: directory.listeners(now).into_iter() })
+    }
+
+    pub fn send_batch(&mut self, send: impl FnOnce(&[u8], &[SocketAddr])) {
+        let Some((_, Copies { signed, listeners })) = self.0.front_mut() else { return };
+        send(signed, &listeners.as_slice()[..listeners.len().min(BATCH)]);
+        listeners.nth(BATCH - 1);
+        self.0.pop_front_if(|(_, copies)| copies.listeners.len() == 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_wire::{Command, Fence, Kind, MAX_DATAGRAM, SigningKey};
+
+    use super::*;
+
+    fn head(first_feeder: u16, seq: u64) -> CommandHead {
+        let fence = Fence { seq, ..Fence::default() };
+        CommandHead { first_feeder, last_feeder: first_feeder, fence, ..CommandHead::default() }
+    }
+
+    #[test]
+    fn a_command_replaces_only_older_ones_for_the_same_feeders() {
+        let mut queue = CommandQueue::default();
+        for (feeder, seq) in [(0, 1), (1, 2), (0, 4), (0, 3)] {
+            assert!(!queue.push(head(feeder, seq), seq));
+        }
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop())), [2, 4, 3]);
+        assert_eq!((0..10).filter(|&feeder| queue.push(head(feeder, 9), feeder.into())).count(), 2);
+        assert_eq!(queue.pop(), Some(2));
+    }
+
+    #[test]
+    fn a_newer_command_cuts_a_fan_out_short_and_the_second_relays_copy_does_not() {
+        let (mut queue, mut directory, mut sent) =
+            (CommandQueue::default(), Directory::default(), Vec::new());
+        for port in 0..150 {
+            directory.on_frame(Mono(0), ([127, 0, 0, 1], port).into(), Kind::Vote, &[]);
+        }
+        for seq in [1, 2, 2, 2, 2] {
+            let (key, buffer) = (SigningKey::from_bytes(&[1; 32]), &mut [0; MAX_DATAGRAM]);
+            queue.on_command(Mono(0), &mut directory, Command::sign(&head(0, seq), &[], &[], &key, buffer));
+            queue.send_batch(|signed, to| {
+                sent.push((Command::parse(signed).unwrap().head.fence.seq, to.len()))
+            });
+        }
+        assert_eq!(sent, [(1, 64), (2, 64), (2, 64), (2, 22)]);
+    }
+}

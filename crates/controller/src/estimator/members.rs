@@ -1,0 +1,186 @@
+//! The table of a region's members: what each said last, and how long its votes take.
+
+use std::collections::BTreeSet;
+
+use nordlicht_core::message::digest::Vote;
+use nordlicht_core::panel::MEMBERS;
+use nordlicht_wire::{FeederId, Seat, phase_ms};
+use rustc_hash::FxHashMap;
+
+use super::rule::{Direction, WHOLE_VOTE, weight};
+use super::suspects::{FeederRecord, Record, Suspects};
+use super::{NOMINAL_MHZ, WINDOW_US};
+
+/// More than the highest quota admits. Votes of any more members are dropped and counted.
+const MAX_MEMBERS: usize = 20 * MEMBERS as usize;
+/// A silent member's row is kept for this long.
+const MEMORY_US: u64 = 60_000_000;
+/// The step by which a member's usual delay follows its votes. It keeps up with any clock's drift.
+const DELAY_STEP_US: i32 = 400;
+/// More late votes in a row than this are no stall.
+const LATE_VOTES: u8 = 5;
+/// Well under the least lead that proves a move in a large region, and more than noise gives in seconds.
+const CALM_LEAD: i32 = 15 * WHOLE_VOTE;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Member {
+    pub seat: Seat,
+    /// Its feeder's place in [`Members::feeders`].
+    pub feeder: u16,
+    /// These are of its latest vote.
+    pub rank: u8,
+    pub sampled_us: u64,
+    pub mhz: u16,
+    pub earlier_mhz: u16,
+    /// The usual time from sample to relay, with its clock's error.
+    pub delay_us: i32,
+    late_votes: u8,
+    pub record: Record,
+}
+
+impl Member {
+    /// Into each window.
+    pub fn due_us(&self) -> u32 {
+        (i32::from(phase_ms(self.seat)) * 1000 + self.delay_us).rem_euclid(WINDOW_US as i32) as u32
+    }
+
+    /// The delay follows the median in small steps. It follows a clock that was set too, but not a passing stall.
+    fn follow(&mut self, delay_us: i32) {
+        let error_us = delay_us - self.delay_us;
+        self.late_votes = if error_us > DELAY_STEP_US { self.late_votes.saturating_add(1) } else { 0 };
+        let has_shifted = self.late_votes > LATE_VOTES || error_us < -10 * DELAY_STEP_US;
+        self.delay_us +=
+            if has_shifted { error_us * 3 / 4 } else { error_us.clamp(-DELAY_STEP_US, DELAY_STEP_US) };
+    }
+}
+
+pub struct Feeder {
+    pub id: FeederId,
+    pub enrolled: u32,
+    pub relays: [u16; 2],
+    /// When its latest vote arrived.
+    pub heard_us: u64,
+    pub record: FeederRecord,
+}
+
+#[derive(Default)]
+pub struct Members {
+    /// In the order in which they were due when last sorted, so that votes and polls walk memory in order.
+    pub rows: Vec<Member>,
+    sorted: usize,
+    places: FxHashMap<Seat, u32>,
+    /// In the order of their ids.
+    pub feeders: Vec<Feeder>,
+    /// Their pairs of relays, each once.
+    pub pairs: BTreeSet<[u16; 2]>,
+
+    /// What votes are held against.
+    pub estimate_mhz: u16,
+    /// By how much the latest votes lead for a move down, and up. Each vote also takes a little off.
+    leads: [i32; 2],
+    pub dropped: u64,
+}
+
+impl Members {
+    /// `feeders` are in the order of their ids. Returns whether they have changed, which moves the rows.
+    pub fn configure(&mut self, feeders: impl Iterator<Item = (FeederId, u32, [u16; 2])> + Clone) -> bool {
+        if feeders.clone().eq(self.feeders.iter().map(|it| (it.id, it.enrolled, it.relays))) {
+            return false;
+        }
+        let feeder = |(id, enrolled, relays)| Feeder {
+            id,
+            enrolled,
+            relays,
+            heard_us: 0,
+            record: FeederRecord::default(),
+        };
+        self.feeders = feeders.map(feeder).collect();
+        self.pairs = self.feeders.iter().map(|feeder| feeder.relays).collect();
+        self.retain(|_| true);
+        true
+    }
+
+    /// Drops the rows of members that are long silent or no longer asked. That moves the other rows.
+    pub fn prune(&mut self, now_us: u64, quota: u8) {
+        let stays = |row: &Member| row.rank < quota && row.sampled_us.abs_diff(now_us) < MEMORY_US;
+        if self.sorted < self.rows.len() || !self.rows.iter().all(stays) {
+            self.retain(stays);
+        }
+    }
+
+    /// Brings a member's row into the cache. Waiting for memory is most of a vote's cost, unless many wait at once.
+    #[inline]
+    pub fn prefetch(&self, seat: Seat) {
+        std::hint::black_box(self.places.get(&seat).map(|&place| self.rows[place as usize]));
+    }
+
+    /// Returns whether the vote counts: it is its member's first in a later window.
+    #[inline]
+    pub fn take(&mut self, vote: &Vote) -> bool {
+        let (sampled_us, mhz) = (vote.sampled().0, vote.frequency_mhz);
+        let delay_us = vote.arrived.0.wrapping_sub(sampled_us) as i32;
+        let Some(place) = self.places.get(&vote.seat).copied().or_else(|| self.admit(vote, delay_us)) else {
+            return false;
+        };
+        let row = &mut self.rows[place as usize];
+        // A row far ahead is from before cluster time was set back.
+        if (sampled_us..=sampled_us + 2 * WINDOW_US).contains(&row.sampled_us) {
+            return false;
+        }
+        let feeder = &mut self.feeders[usize::from(row.feeder)];
+        row.record.note(mhz, row.mhz, self.estimate_mhz);
+        feeder.record.note(vote.arrived.0, mhz, &row.record);
+        feeder.heard_us = vote.arrived.0;
+        (row.rank, row.sampled_us) = (vote.rank, sampled_us);
+        (row.mhz, row.earlier_mhz) = (mhz, row.mhz);
+        row.follow(delay_us);
+        if !row.abstains(feeder, self.estimate_mhz, Suspects::AndFrozen) {
+            for (lead, direction) in self.leads.iter_mut().zip([Direction::Down, Direction::Up]) {
+                let weight = weight(mhz, i32::from(self.estimate_mhz) + direction as i32, direction);
+                *lead = (*lead + weight - 1).clamp(0, 2 * CALM_LEAD);
+            }
+        }
+        true
+    }
+
+    /// Then no poll would prove much, so few are taken.
+    #[inline]
+    pub fn are_calm(&self) -> bool {
+        self.leads[0].max(self.leads[1]) < CALM_LEAD
+    }
+
+    /// Those whose latest sample is from `since_us` on.
+    pub fn heard(&self, since_us: u64) -> impl Iterator<Item = &Member> + Clone {
+        self.rows.iter().filter(move |row| row.sampled_us >= since_us)
+    }
+
+    fn admit(&mut self, vote: &Vote, delay_us: i32) -> Option<u32> {
+        let feeder = self.feeders.binary_search_by_key(&vote.seat.feeder, |feeder| feeder.id).ok()? as u16;
+        if self.rows.len() == MAX_MEMBERS {
+            self.dropped += 1;
+            return None;
+        }
+        let (seat, place) = (vote.seat, self.rows.len() as u32);
+        self.rows.push(Member {
+            seat,
+            feeder,
+            mhz: NOMINAL_MHZ,
+            delay_us,
+            record: Record::new(NOMINAL_MHZ, self.estimate_mhz),
+            ..Member::default()
+        });
+        self.places.insert(seat, place);
+        Some(place)
+    }
+
+    fn retain(&mut self, stays: impl Fn(&Member) -> bool) {
+        self.rows.retain_mut(|row| {
+            let found = self.feeders.binary_search_by_key(&row.seat.feeder, |feeder| feeder.id);
+            stays(row) && found.map(|place| row.feeder = place as u16).is_ok()
+        });
+        self.rows.sort_by_cached_key(Member::due_us);
+        self.sorted = self.rows.len();
+        self.places.clear();
+        self.places.extend(self.rows.iter().map(|row| row.seat).zip(0..));
+    }
+}

@@ -1,0 +1,300 @@
+//! A region's frequency, from the votes of known meters of which any minority may be wrong.
+//!
+//! The estimate moves as far as [`rule`] proves. That one rule is put to three polls: the latest votes of the quick
+//! members, those of all members, and as a safety net a census, in which suspects count too. While the votes are
+//! calm, no poll is taken. `docs/control.md` explains it.
+
+mod members;
+mod rule;
+mod schedule;
+mod suspects;
+
+use std::time::Duration;
+
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::digest::Vote;
+use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
+use nordlicht_wire::{FeederId, WINDOW_MS};
+
+use self::members::{Member, Members};
+use self::rule::{Direction, Poll};
+use self::schedule::{Schedule, Voters};
+use self::suspects::Suspects;
+
+const NOMINAL_MHZ: u16 = 50_000;
+/// A vote further from the estimate disagrees with it.
+const NEAR_MHZ: u16 = 20;
+const WINDOW_US: u64 = WINDOW_MS * 1000;
+/// A member is heard while its latest sample is no older. No command rests on an older one.
+const HEARD_US: u64 = 270_000;
+/// How much later than the quick members' a vote may be. One that is missing for longer is not waited for.
+const STALL_US: u64 = 42_000;
+/// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
+const ALIVE_US: u64 = 700_000;
+/// The fewest meters that speak for a region, unless it has fewer than twice as many.
+const QUORUM: u32 = 16;
+/// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
+const SILENCE_US: u64 = 60_000;
+/// Between polls of all members, and how far back those go. A small region's are cheap, and come sooner.
+const POLL_US: u64 = 1 << 12;
+const POLL_VOTES: usize = 1000;
+/// With each census comes a poll of a whole window.
+const POLLS_TO_A_CENSUS: u64 = 8;
+/// The most votes that wait for the next update.
+const BATCH: usize = 256;
+const RESCHEDULE_US: u64 = 500_000;
+
+/// What the last census found.
+#[derive(Default)]
+struct Census {
+    heard: u32,
+    suspects: &'static [Suspects],
+    /// Those heard that had no say.
+    abstained: u32,
+    /// All meters that are alive, members or not.
+    meters: f32,
+    /// While enough are heard: the newest sample time.
+    known_us: Option<u64>,
+    /// Too few votes to move the estimate are still enough to stop it from being acted on.
+    is_doubted: bool,
+    /// Many are heard and few are suspects, so that votes which are calm need no poll.
+    may_rest: bool,
+}
+
+#[derive(Default)]
+pub struct Estimator {
+    panel: Panel,
+    quota: Option<u8>,
+    members: Members,
+    schedule: Schedule,
+    poll: Poll,
+    waiting: Vec<Vote>,
+    census: Census,
+
+    /// The start of the spans that last moved it down, and up. Earlier votes can't take that back.
+    moved_us: [u64; 2],
+    /// From the first sample that proved the latest step until the estimate moved.
+    decision: Option<Duration>,
+    last_vote_us: u64,
+    returned_us: u64,
+    /// Votes that were not calm have come since the last quick poll, the last poll of all, and the last census.
+    has_news: [bool; 3],
+    updated_us: u64,
+    scheduled_us: u64,
+}
+
+impl Estimator {
+    /// Takes the region's feeders in the order of their ids, each with the devices enrolled on it and its two relays.
+    pub fn configure(&mut self, feeders: &[(FeederId, u32, [u16; 2])]) {
+        if !self.members.configure(feeders.iter().copied()) {
+            return;
+        }
+        self.panel = Panel::of(self.members.feeders.iter().map(|feeder| feeder.enrolled).sum());
+        self.schedule.rebuild(&self.members, self.last_vote_us.saturating_sub(ALIVE_US));
+    }
+
+    /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
+    #[inline]
+    pub fn on_vote(&mut self, now: ClusterTime, vote: &Vote) {
+        if vote.rank >= self.quota() || !Vote::is_fresh(vote.seat, vote.window, now) {
+            return;
+        }
+        if now.0.abs_diff(self.last_vote_us) > HEARD_US {
+            (self.members.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
+            (self.census, self.quota) = Default::default();
+        }
+        self.last_vote_us = now.0;
+        self.waiting.push(*vote);
+        if self.waiting.len() == BATCH {
+            self.take_votes();
+        }
+    }
+
+    /// Notes that a relay has passed on all votes that reached it until `time`.
+    pub fn on_report(&mut self, relay: u16, time: ClusterTime) {
+        self.schedule.on_report(relay, time.0);
+    }
+
+    /// Call it after new votes, and at least every 60 ms. The estimate is only as fresh as the last call.
+    pub fn update(&mut self, now: ClusterTime) {
+        self.take_votes();
+        let (now_us, before_us) = (now.0, std::mem::replace(&mut self.updated_us, now.0));
+        // Each region has its own point in each period, so that no command waits for the work of all.
+        let shift_us = self.members.feeders.first().map_or(0, |feeder| u64::from(feeder.id) * 123_457);
+        let is_due = |period_us: u64| (now_us + shift_us) / period_us != (before_us + shift_us) / period_us;
+        let poll_us = POLL_US.min(self.members.rows.len().max(500).next_power_of_two() as u64);
+        if std::mem::take(&mut self.has_news[0]) {
+            self.take_poll(Voters::Quick, now_us);
+            if self.poll.misses_many() {
+                self.take_poll(Voters::Remaining, now_us);
+            }
+        }
+        if is_due(poll_us) && std::mem::take(&mut self.has_news[1]) {
+            self.members.judge_feeders(now_us);
+            self.take_poll(Voters::All(POLL_VOTES), now_us);
+        }
+        if is_due(POLLS_TO_A_CENSUS * poll_us) {
+            let polls = std::mem::take(&mut self.has_news[2]) || !self.census.may_rest;
+            if polls {
+                self.take_poll(Voters::All(usize::MAX), now_us);
+            }
+            if polls || self.census.known_us.is_none_or(|known_us| now_us.abs_diff(known_us) > HEARD_US / 2) {
+                self.take_census(now_us, polls);
+            }
+        }
+    }
+
+    /// `None` without enough fresh votes, and while most of them say that its activation has lost its cause.
+    pub fn frequency_mhz(&self, now: ClusterTime) -> Option<u16> {
+        let is_fresh = self.census.known_us.is_some_and(|known_us| now.0 < known_us + HEARD_US);
+        (is_fresh && !self.census.is_doubted).then_some(self.members.estimate_mhz)
+    }
+
+    /// Whether votes are flowing now. It fails well before [`Self::frequency_mhz`], to start a takeover early.
+    pub fn is_sighted(&self, now: ClusterTime) -> bool {
+        let silence_us = (20 * WINDOW_US / u64::from(self.census.heard.max(1))).clamp(SILENCE_US, HEARD_US);
+        self.census.known_us.is_some() && now.0 < self.last_vote_us + silence_us
+    }
+
+    /// Devices whose rank is below it are to vote.
+    pub fn quota(&self) -> u8 {
+        self.quota.unwrap_or(NOMINAL_QUOTA)
+    }
+
+    /// The share of members that look frozen, or keep disagreeing with the rest.
+    pub fn dissent(&self) -> f64 {
+        f64::from(self.census.abstained) / f64::from(self.census.heard.max(1))
+    }
+
+    /// From a sample to its relay, for the median member.
+    pub fn delay(&self) -> Option<Duration> {
+        self.census.known_us.map(|_| Duration::from_micros(self.schedule.median_delay_us.max(0) as u64))
+    }
+
+    /// From the first sample that proved the latest step until the estimate moved.
+    pub fn decision_time(&self) -> Option<Duration> {
+        self.decision
+    }
+
+    pub fn dropped_votes(&self) -> u64 {
+        self.members.dropped
+    }
+
+    fn take_votes(&mut self) {
+        self.waiting.iter().for_each(|vote| self.members.prefetch(vote.seat));
+        for vote in self.waiting.drain(..) {
+            if self.members.take(&vote) {
+                self.schedule.on_vote(vote.arrived.0);
+                if !(self.census.may_rest && self.members.are_calm()) {
+                    self.has_news = [true; 3];
+                }
+            }
+        }
+    }
+
+    fn take_poll(&mut self, voters: Voters, now_us: u64) {
+        for &suspects in self.census.suspects {
+            self.poll.start(self.census.meters);
+            self.schedule.poll(voters, suspects, &self.members, &mut self.poll);
+            for direction in [Direction::Down, Direction::Up] {
+                let oldest_us =
+                    self.opposed_us(direction) + if voters != Voters::Quick { STALL_US } else { 0 };
+                if let Some((mhz, since_us)) =
+                    self.poll.verdict(self.members.estimate_mhz, direction, oldest_us)
+                {
+                    self.move_to(mhz, direction, since_us, now_us);
+                }
+            }
+        }
+    }
+
+    fn take_census(&mut self, now_us: u64, polls: bool) {
+        let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
+        let (suspected, suspects) = self.members.judge(heard_us);
+        let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
+        for row in self.members.heard(alive_us) {
+            (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
+            nominal += u32::from(row.rank < NOMINAL_QUOTA);
+            heard += u32::from(row.sampled_us >= heard_us);
+            abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects[0]));
+        }
+        let asked = self.panel.members(self.quota());
+        let quorum = QUORUM.min(asked.div_ceil(2)).max(1);
+        let is_back = now_us >= self.returned_us + if 2 * heard > asked { WINDOW_US } else { ALIVE_US };
+        let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
+        let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota());
+        let known_us = is_enough.then_some(newest_us.min(now_us));
+        let may_rest = is_enough && heard as usize >= POLL_VOTES && 4 * suspected < heard;
+        self.census = Census { heard, suspects, abstained, meters, known_us, is_doubted: false, may_rest };
+        if is_back && polls {
+            self.count_all(now_us);
+        }
+        if is_enough {
+            self.quota = Some(self.panel.quota(nominal));
+        }
+        let listed = self.schedule.members();
+        if now_us.abs_diff(self.scheduled_us) > RESCHEDULE_US || listed.abs_diff(alive as usize) > listed / 16
+        {
+            self.scheduled_us = now_us;
+            self.members.prune(now_us, self.quota());
+            self.schedule.rebuild(&self.members, alive_us);
+        }
+    }
+
+    /// The safety net. Silent members count against a move, so that liars who are left alone don't make one. But
+    /// those that are heard can doubt an activation, by saying that the frequency is under half as far from 50 Hz.
+    fn count_all(&mut self, now_us: u64) {
+        let heard_us = now_us.saturating_sub(HEARD_US);
+        for direction in [Direction::Down, Direction::Up] {
+            // Its last two votes must agree, since the minority of a moment ago may not be today's.
+            self.poll_everyone(direction, heard_us, 0, |row| {
+                if direction == Direction::Up {
+                    row.mhz.min(row.earlier_mhz)
+                } else {
+                    row.mhz.max(row.earlier_mhz)
+                }
+            });
+            if let Some((mhz, _)) = self.poll.verdict(self.members.estimate_mhz, direction, 0) {
+                return self.move_to(mhz, direction, heard_us, now_us);
+            }
+            let deviation = i32::from(self.members.estimate_mhz) - i32::from(NOMINAL_MHZ);
+            if -deviation * direction as i32 > NEAR_MHZ.into() {
+                self.poll_everyone(direction, heard_us, heard_us, |row| row.mhz);
+                let halfway_mhz = i32::from(NOMINAL_MHZ) + deviation / 2 - 2 * direction as i32;
+                self.census.is_doubted = self.poll.proof(halfway_mhz, direction, 0).is_some();
+            }
+        }
+    }
+
+    /// Polls the members that have voted since `listed_us`. Votes from before `heard_us` are missing.
+    fn poll_everyone(
+        &mut self,
+        direction: Direction,
+        heard_us: u64,
+        listed_us: u64,
+        vote: impl Fn(&Member) -> u16,
+    ) {
+        let oldest_us = heard_us.max(self.opposed_us(direction) + STALL_US);
+        let rows = self.members.heard(listed_us);
+        let listed = rows.clone().count();
+        self.poll.start(listed as f32 / self.panel.share(self.quota()));
+        rows.for_each(|row| self.poll.add((row.sampled_us >= oldest_us).then(|| vote(row))));
+        self.poll.end_span(0, listed, listed as f32);
+    }
+
+    /// The start of the span that last moved the estimate the other way.
+    fn opposed_us(&self, direction: Direction) -> u64 {
+        self.moved_us[usize::from(direction == Direction::Down)]
+    }
+
+    fn move_to(&mut self, mhz: u16, direction: Direction, since_us: u64, now_us: u64) {
+        if mhz.abs_diff(self.members.estimate_mhz) > NEAR_MHZ {
+            self.decision = Some(
+                Duration::from_micros(now_us.saturating_sub(since_us)) + self.delay().unwrap_or_default(),
+            );
+        }
+        let moved_us = &mut self.moved_us[usize::from(direction == Direction::Up)];
+        (*moved_us, self.members.estimate_mhz, self.census.is_doubted) =
+            (since_us.max(*moved_us), mhz, false);
+    }
+}

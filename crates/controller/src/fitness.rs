@@ -1,0 +1,160 @@
+//! Which regions a controller should hold: those that it sees and reaches, unless a rival would serve more
+//! of the region on time, or as much from nearer its home.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use nordlicht_core::message::control::{ControlMessage, Reach};
+use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, NodeState, Outbox};
+use nordlicht_lease::{Contact, Holder};
+use nordlicht_wire::RegionId;
+
+use crate::region::{Context, Region};
+
+const GOSSIP: Duration = Duration::from_millis(25);
+/// Hardly longer than it takes to notice that a relay has gone. A rival that died with that relay must not seem to
+/// reach more than the survivors do.
+const NEWS_LIFE: Duration = Duration::from_millis(70);
+/// A region returns to a better site once a controller there has been as fit for this long.
+const HOMECOMING: Duration = Duration::from_secs(3);
+/// Nor may that controller be further from the coordinators by more. It would gain nothing, and lose the claim.
+const MOST_FURTHER: Duration = Duration::from_millis(10);
+
+/// How well a device would be served through its two relays. The second counts too, since a controller can't
+/// tell whether the first still reaches the devices.
+fn points([one, other]: [Contact; 2]) -> u32 {
+    let spare = u32::from(one.min(other) > Contact::None);
+    match one.max(other) {
+        Contact::None => 0,
+        Contact::Slow => 2 + spare,
+        Contact::Prompt => 8 + spare,
+    }
+}
+
+/// A controller's place among those of one region.
+#[derive(Default)]
+pub struct Line {
+    pub is_member: bool,
+    rivals: Vec<NodeId>,
+    /// The rivals in sites that the region prefers.
+    nearer_home: Vec<NodeId>,
+}
+
+impl Line {
+    pub fn of(me: NodeId, region: RegionId, map: &ClusterMap, homes: &Homes<'_>) -> Self {
+        let mut rivals = homes.controllers(region);
+        if !rivals.contains(&me) {
+            return Self::default();
+        }
+        rivals.retain(|node| *node != me);
+        let rank = |node: &NodeId| homes.site_rank(region, &map.nodes[node].site);
+        let nearer_home = rivals.iter().copied().filter(|rival| rank(rival) < rank(&me)).collect();
+        Self { is_member: true, rivals, nearer_home }
+    }
+}
+
+#[derive(Default)]
+pub struct Fitness {
+    /// For each of its regions: whether this controller should hold it.
+    able: BTreeMap<RegionId, bool>,
+    /// The contact with the coordinators at the last survey.
+    pub coordinators: Contact,
+    /// Each rival's reach, with the [`points`] of all devices of each region.
+    rivals: BTreeMap<NodeId, (Mono, Reach)>,
+    told: (Mono, Reach),
+    /// Since when a rival in a better site has been as fit for each region that this controller holds.
+    homesick: BTreeMap<RegionId, Mono>,
+}
+
+impl Fitness {
+    pub fn is_able(&self, region: RegionId) -> bool {
+        self.able.get(&region) == Some(&true)
+    }
+
+    pub fn regions_unable(&self) -> usize {
+        self.able.values().filter(|able| !**able).count()
+    }
+
+    /// The regions that it should hand over when that costs no command.
+    pub fn yields(&self, now: Mono) -> BTreeSet<RegionId> {
+        self.homesick
+            .iter()
+            .filter(|(_, since)| now.since(**since) >= HOMECOMING)
+            .map(|(region, _)| *region)
+            .collect()
+    }
+
+    pub fn on_reach(&mut self, now: Mono, rival: NodeId, reach: Reach) {
+        self.rivals.insert(rival, (now, reach));
+    }
+
+    pub fn survey(
+        &mut self,
+        me: NodeId,
+        context: &Context<'_>,
+        regions: &BTreeMap<RegionId, Region>,
+        holder: &Holder,
+        out: &mut Outbox,
+    ) {
+        let Context { now, time, relays, .. } = *context;
+        self.rivals.retain(|_, (heard, _)| now.since(*heard) < NEWS_LIFE);
+        self.able.retain(|id, _| regions.contains_key(id));
+        self.homesick.retain(|id, _| holder.held(*id, now).is_some());
+        self.coordinators = holder.contact(now);
+        let mut mine = Reach { points: BTreeMap::new(), round_trip: holder.round_trip() };
+        for (&id, region) in regions {
+            let worth = |(pair, enrolled): (&[u16; 2], &u32)| {
+                enrolled.saturating_mul(points(pair.map(|relay| relays.contact(now, relay))))
+            };
+            let points = region.pairs.iter().map(worth).fold(0, u32::saturating_add);
+            let reached = points > 0;
+            let sighted = region.line.is_member && region.estimator.is_sighted(time);
+            let reach = match self.coordinators {
+                Contact::Prompt if sighted => points,
+                // Slow renewals shorten a command's life, but don't delay it. So they only break a tie.
+                Contact::Slow if sighted => points.saturating_sub(1),
+                _ => 0,
+            };
+            let outdone = self.rivals.values().any(|(_, theirs)| theirs.points.get(&id) > Some(&reach));
+            let (able, is_holder) = (sighted && reached && !outdone, holder.held(id, now).is_some());
+            if self.able.insert(id, able) != Some(able) && is_holder {
+                let change = if able { "renewing its lease" } else { "letting its lease run out" };
+                let coordinators = self.coordinators;
+                tracing::info!(region = id, sighted, reached, outdone, ?coordinators, "{change}");
+            }
+            let mut nearer_home = region.line.nearer_home.iter().filter_map(|rival| self.rivals.get(rival));
+            let is_as_fit = |(_, theirs): &(Mono, Reach)| {
+                theirs.points.get(&id) >= Some(&reach) && theirs.round_trip <= mine.round_trip + MOST_FURTHER
+            };
+            if is_holder && reach > 0 && nearer_home.any(is_as_fit) {
+                self.homesick.entry(id).or_insert(now);
+            } else {
+                self.homesick.remove(&id);
+            }
+            mine.points.insert(id, reach);
+        }
+        self.gossip(me, context, regions, mine, out);
+    }
+
+    /// A change goes at once: if the fault is common to all, the holder must not wait to hear so.
+    fn gossip(
+        &mut self,
+        me: NodeId,
+        context: &Context<'_>,
+        regions: &BTreeMap<RegionId, Region>,
+        mut reach: Reach,
+        out: &mut Outbox,
+    ) {
+        let Context { now, map, .. } = *context;
+        // A controller that would not take a lease must not make another give it up.
+        if map.nodes.get(&me).is_none_or(|info| info.state != NodeState::Up) {
+            reach.points.clear();
+        }
+        if now.since(self.told.0) >= GOSSIP || reach.points != self.told.1.points {
+            for &rival in regions.values().flat_map(|region| &region.line.rivals).collect::<BTreeSet<_>>() {
+                out.send(rival, Message::Control(ControlMessage::Reach(reach.clone())));
+            }
+            self.told = (now, reach);
+        }
+    }
+}

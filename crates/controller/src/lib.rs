@@ -1,0 +1,252 @@
+//! The controller. It estimates the regions in whose line it is, and commands those whose lease it holds.
+
+pub mod cli;
+mod clocks;
+pub mod dispatch;
+mod driver;
+pub mod estimator;
+mod fitness;
+pub mod limits;
+mod logbook;
+pub mod pace;
+mod region;
+mod relays;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use nordlicht_core::member::Member;
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::digest::{Digest, Vote};
+use nordlicht_core::message::lease::{LeaseMessage, Stamp};
+use nordlicht_core::message::member::Report;
+use nordlicht_core::message::power::PowerMessage;
+use nordlicht_core::panel::region_sizes;
+use nordlicht_core::{Homes, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_lease::Holder;
+use nordlicht_wire::{FeederId, RegionId, SigningKey};
+
+use self::clocks::Clocks;
+use self::fitness::{Fitness, Line};
+pub use self::logbook::Logbook;
+use self::region::{Context, Region};
+use self::relays::Relays;
+use crate::estimator::Estimator;
+
+/// How often limits and reach are brought up to date.
+const SURVEY: Duration = Duration::from_millis(10);
+/// A region that it doesn't command is estimated in one of this many surveys.
+const STANDBY_SURVEYS: u64 = 6;
+
+pub struct Controller {
+    me: NodeId,
+    boot: u64,
+    member: Member,
+    holder: Holder,
+    key: SigningKey,
+    /// The versions of the map, the settings and the roster that `regions` go by.
+    configured: Option<[u64; 3]>,
+    /// Those in whose line it is, and any other that it still holds.
+    regions: BTreeMap<RegionId, Region>,
+    /// Indexed by feeder.
+    region_of: Vec<RegionId>,
+    /// The changes and renewals of the regions that it no longer has.
+    commanded: [u64; 2],
+    fitness: Fitness,
+    relays: Relays,
+    clocks: Clocks,
+    logbook: Logbook,
+
+    survey_due: Mono,
+    surveys: u64,
+}
+
+impl Controller {
+    pub fn new(me: NodeId, coordinators: Vec<NodeId>, boot: u64, key: SigningKey) -> Self {
+        Self {
+            me,
+            boot,
+            member: Member::new(me, coordinators, boot),
+            holder: Holder::new(me, boot),
+            key,
+            configured: None,
+            regions: BTreeMap::new(),
+            region_of: Vec::new(),
+            commanded: [0; 2],
+            fitness: Fitness::default(),
+            relays: Relays::default(),
+            clocks: Clocks::default(),
+            logbook: Logbook::default(),
+
+            survey_due: Mono(0),
+            surveys: 0,
+        }
+    }
+
+    pub fn member(&mut self) -> &mut Member {
+        &mut self.member
+    }
+
+    pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
+        match (from.role, message) {
+            (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
+            (Role::Coordinator, Message::Lease(message)) => {
+                if let LeaseMessage::Reply(reply) = &message
+                    && reply.boot == self.boot
+                {
+                    self.clocks.on_answer(now, from, reply.sent, reply.stamp);
+                }
+                self.holder.on_message(now, from, message, out);
+            }
+            (Role::Relay, Message::Control(ControlMessage::Digest(digest))) => {
+                self.on_digest(now, from.index, &digest)
+            }
+            (
+                Role::Relay,
+                Message::Control(ControlMessage::Clock { probe_boot, probe_sent, relay_boot, clock }),
+            ) if probe_boot == self.boot => {
+                self.relays.on_answer(now, from.index, probe_sent);
+                self.clocks.on_answer(now, from, probe_sent, Stamp { boot: relay_boot, clock });
+            }
+            (Role::Aggregator, Message::Control(ControlMessage::Loads(loads))) => {
+                for load in &loads {
+                    if let Some(region) = self.region_of(load.feeder) {
+                        region.limiter.on_load(now, load);
+                    }
+                }
+            }
+            (Role::Aggregator, Message::Power(PowerMessage::Regions { window, regions })) => {
+                for power in &regions {
+                    if let Some(region) = self.regions.get_mut(&power.region) {
+                        region.dispatcher.on_power(now, window, power);
+                    }
+                }
+            }
+            (Role::Aggregator, Message::Control(ControlMessage::Recall { region, from: first })) => {
+                if let Some(answer) =
+                    self.member.time(now).and_then(|time| self.logbook.recall(region, first, time.window()))
+                {
+                    out.send(from, Message::Control(answer));
+                }
+            }
+            (Role::Controller, Message::Control(ControlMessage::Reach(reach))) => {
+                self.fitness.on_reach(now, from, reach);
+            }
+            _ => {}
+        }
+    }
+
+    /// Call it after each batch of messages, and at least every 5 ms. `send` may empty the outbox, so that no command
+    /// waits for the next region's.
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox, mut send: impl FnMut(&mut Outbox)) {
+        self.member.tick(now, out);
+        self.configure(now);
+        // A tentative time lags, so resent readings would pass for fresh ones.
+        let Some(time) = self.member.sure_time(now) else { return };
+        let Some(map) = self.member.map().cloned() else { return };
+        self.logbook.advance(time.window());
+        let survey = now >= self.survey_due || self.holder.contact(now) != self.fitness.coordinators;
+        let context =
+            Context { now, time, map: &map, relays: &self.relays, clocks: &self.clocks, key: &self.key };
+        for (&id, region) in &mut self.regions {
+            let lease = self.holder.held(id, now);
+            if lease.is_some()
+                || (survey && self.surveys % STANDBY_SURVEYS == u64::from(id) % STANDBY_SURVEYS)
+            {
+                region.estimator.update(time);
+            }
+            if survey {
+                region.follow(&context, lease.is_some());
+            }
+            if let Some(lease) = lease {
+                let changes = region.changes;
+                let is_short = lease.until.since(now) < pace::AMPLE_LEASE;
+                region.is_handing_over = self.holder.is_handing_over(id, now);
+                region.command(&context, lease, &mut self.logbook, out);
+                send(out);
+                if region.changes > changes && is_short {
+                    self.holder.postpone_handover(now);
+                }
+            }
+        }
+        if survey {
+            (self.survey_due, self.surveys) = (now + SURVEY, self.surveys + 1);
+            self.regions.retain(|&id, region| {
+                let stays = region.line.is_member || self.holder.held(id, now).is_some();
+                if !stays {
+                    self.commanded =
+                        [self.commanded[0] + region.changes, self.commanded[1] + region.renewals];
+                }
+                stays
+            });
+            self.fitness.survey(self.me, &context, &self.regions, &self.holder, out);
+            self.holder.yields = self.fitness.yields(now);
+        }
+        if self.relays.is_probe_due(now) {
+            let relays: BTreeSet<u16> = self.regions.values().flat_map(|region| region.relays(now)).collect();
+            self.relays.probe(now, self.boot, relays, out);
+        }
+        self.holder.tick(now, &map, |region| self.fitness.is_able(region), out);
+    }
+
+    pub fn report(&self, now: Mono) -> Report {
+        let mut report = Report::default();
+        let sum = |count: fn(&Region) -> u64| self.regions.values().map(count).sum::<u64>();
+        report.counters.extend([
+            ("commands_changed".into(), self.commanded[0] + sum(|region| region.changes)),
+            ("commands_renewed".into(), self.commanded[1] + sum(|region| region.renewals)),
+            ("commands_dropped_from_logbook".into(), self.logbook.dropped),
+            ("votes_dropped".into(), sum(|region| region.estimator.dropped_votes())),
+        ]);
+        let held = self.regions.iter().filter(|(id, _)| self.holder.held(**id, now).is_some());
+        for (name, time) in [
+            ("loop_sense_seconds", Estimator::delay as fn(&_) -> _),
+            ("loop_decision_seconds", Estimator::decision_time),
+        ] {
+            let longest = held.clone().filter_map(|(_, region)| time(&region.estimator)).max();
+            report.gauges.extend(longest.map(|time| (name.into(), time.as_secs_f64())));
+        }
+        let dissent = self.regions.values().map(|region| region.estimator.dissent());
+        report.gauges.extend([
+            ("regions_held".into(), held.count() as f64),
+            ("regions_unable".into(), self.fitness.regions_unable() as f64),
+            ("meter_dissent".into(), dissent.fold(0.0, f64::max)),
+        ]);
+        report
+    }
+
+    fn on_digest(&mut self, now: Mono, relay: u16, digest: &Digest) {
+        let Some(time) = self.member.sure_time(now) else { return };
+        if digest.reported.ms() > time.ms() + Vote::MAX_LEAD_MS {
+            return;
+        }
+        for vote in digest.votes() {
+            if let Some(region) = self.region_of(vote.seat.feeder) {
+                region.estimator.on_vote(time, &vote);
+            }
+        }
+        self.regions.values_mut().for_each(|region| region.estimator.on_report(relay, digest.reported));
+    }
+
+    fn region_of(&mut self, feeder: FeederId) -> Option<&mut Region> {
+        self.regions.get_mut(self.region_of.get(usize::from(feeder))?)
+    }
+
+    fn configure(&mut self, now: Mono) {
+        let (Some(map), Some(roster)) = (self.member.map(), self.member.roster()) else { return };
+        let versions = [map.version, map.settings.version, roster.version];
+        if self.configured.replace(versions) == Some(versions) {
+            return;
+        }
+        let homes = Homes::of(map);
+        self.region_of = roster.feeders().iter().map(|roll| roll.region).collect();
+        for id in (0..=RegionId::MAX).take(region_sizes(roster).len()) {
+            let line = Line::of(self.me, id, map, &homes);
+            if line.is_member || self.regions.contains_key(&id) {
+                let region = self.regions.entry(id).or_insert_with(|| Region::new(id));
+                region.line = line;
+                region.configure(now, roster, map);
+            }
+        }
+    }
+}

@@ -1,0 +1,376 @@
+//! One region's meters and links, in virtual time, in front of the real digesters and the real estimator.
+
+use std::collections::BTreeMap;
+
+use nordlicht_controller::estimator::Estimator;
+use nordlicht_controller::pace::{Content, Pace};
+use nordlicht_core::message::digest::{Digest, Vote};
+use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{ClusterTime, Mono, Role};
+use nordlicht_lease::{Lease, TERM};
+use nordlicht_relay::digester::Digester;
+use nordlicht_scenario::{Meter, MeterKind};
+use nordlicht_wire::{Epoch, Seat, Window, phase_ms};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const START_MS: u64 = 1_800_000_000_000;
+/// Time moves in steps of a quarter of a millisecond.
+const TICKS_PER_MS: u64 = 4;
+/// Fast clocks sample early, so votes are drawn this long ahead of their time.
+const AHEAD_MS: u64 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Who {
+    Scattered,
+    /// Whole feeders, on links without delay: their votes are the freshest of all.
+    FastFeeders,
+    /// Whole feeders, all on fibre.
+    FibreFeeders,
+    /// Four fifths of them are fast feeders, and the rest are scattered.
+    Mixed,
+    /// One huge feeder, all on fibre.
+    OneFeeder,
+    /// Whole feeders. All others stall for 40 ms five times a second, the first time as the lying begins.
+    FeedersWhileOthersStall,
+    /// Scattered, and all timing their votes to arrive together, every 50 ms.
+    Crowding,
+    /// Scattered, and all sending early, so as to seem the quickest.
+    Early,
+    /// Whole feeders. Every 700 ms they mend, and as many other feeders start to lie.
+    FeedersByTurns,
+    /// Scattered. After 1.5 s they mend, and as many are drawn afresh.
+    Redrawn,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Bad {
+    pub share: f64,
+    pub who: Who,
+    pub deviation_mhz: i16,
+    /// They repeat one value. Otherwise they scatter around it, just as honest meters would.
+    pub is_frozen: bool,
+    pub from_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct World {
+    pub seed: u64,
+    pub devices: u32,
+    pub feeders: u32,
+    pub meters: &'static [(f64, MeterKind)],
+    /// Steps come up to 200 ms after it.
+    pub step_at_ms: u64,
+    pub bad: Option<Bad>,
+    /// If set, all the bad meters are of this make.
+    pub bad_make: Option<MeterKind>,
+    /// From this time on, exactly this share of the meters that are not bad is off.
+    pub off: (u64, f64),
+    /// Each feeder has two of them.
+    pub relays: u16,
+    /// From this time on, this many relays are dead.
+    pub dead_relays: (u64, u16),
+    /// The digests of relay 1 take this long.
+    pub far_relay_ms: u64,
+    /// The way to relay 1 is held up for this long in every 37 ms, which that relay can't see.
+    pub choked_ms: f64,
+    /// Clocks are off by up to this much, beside what their links cause.
+    pub clock_error_ms: f64,
+    /// Clocks gain this much between two greetings, which are 20 s apart.
+    pub drift_ms: f64,
+    /// This share of frames is held 15 ms longer.
+    pub reorder: f64,
+    /// From this time on, and for this long, all devices stand still. Then they catch up.
+    pub stall: (u64, u64),
+    /// The controller hears nothing before.
+    pub starts_ms: u64,
+}
+
+impl World {
+    pub fn new(seed: u64, devices: u32) -> Self {
+        Self {
+            seed,
+            devices,
+            feeders: (devices / 1000).clamp(20, 200).min(devices.div_ceil(10)),
+            meters: &[(1.0, MeterKind::DEFAULT)],
+            step_at_ms: 1500,
+            bad: None,
+            bad_make: None,
+            off: (0, 0.0),
+            relays: 2,
+            dead_relays: (0, 0),
+            far_relay_ms: 0,
+            choked_ms: 0.0,
+            clock_error_ms: 0.0,
+            drift_ms: 0.0,
+            reorder: 0.0,
+            stall: (0, 0),
+            starts_ms: 0,
+        }
+    }
+
+    /// The estimate at each millisecond, in mHz above 50 Hz, for a true frequency given in the same way.
+    pub fn run(&self, duration_ms: u64, truth: impl Fn(f64) -> f64) -> Vec<Option<i32>> {
+        let mut rng = SmallRng::seed_from_u64(self.seed);
+        let (mut devices, mut servers) = (self.devices(&mut rng), Servers::new(self));
+        let mut sizes = BTreeMap::new();
+        devices.iter().flatten().for_each(|device| *sizes.entry(device.seat.feeder).or_default() += 1);
+        servers
+            .estimator
+            .configure(&Vec::from_iter(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id)))));
+        let mut quota = NOMINAL_QUOTA;
+        let each_ms = |ms| {
+            for device in
+                devices[((ms + AHEAD_MS) % 200) as usize].iter_mut().take_while(|it| it.rank < quota)
+            {
+                self.sample(device, ms + AHEAD_MS, &truth, &mut rng, &mut servers);
+            }
+            let estimate = servers.run(ms);
+            quota = if estimate.is_some() { servers.estimator.quota() } else { quota };
+            estimate
+        };
+        (0..duration_ms).map(each_ms).collect()
+    }
+
+    /// The activation last commanded at each millisecond, under the default law.
+    pub fn commands(&self, duration_ms: u64, truth: impl Fn(f64) -> f64) -> Vec<i16> {
+        let (mut pace, mut sent) = (Pace::default(), 0);
+        pace.configure(self.devices);
+        let command = |(ms, estimate): (u64, Option<i32>)| {
+            let Some(mhz) = estimate else { return sent };
+            let now = Mono(ms * 1000);
+            let lease = Lease { epoch: Epoch(1), until: now + TERM };
+            let content =
+                Content { activation: Some(law(mhz)), frequency_mhz: (50_000 + mhz) as u16, quota: 0 };
+            if pace.due(now, lease, content, false, Mono(0)).is_some() {
+                pace.on_sent(now, lease, content, false);
+                sent = law(mhz);
+            }
+            sent
+        };
+        (0..).zip(self.run(duration_ms, truth)).map(command).collect()
+    }
+
+    /// The milliseconds from a step until a command makes half of the change that the law asks.
+    pub fn step_ms(&self, to_mhz: i32) -> Option<u64> {
+        self.step_from_ms(0, to_mhz)
+    }
+
+    pub fn step_from_ms(&self, from_mhz: i32, by_mhz: i32) -> Option<u64> {
+        self.step_after_ms(|_| from_mhz.into(), from_mhz + by_mhz)
+    }
+
+    /// The same for a step from wherever `past` has led.
+    pub fn step_after_ms(&self, past: impl Fn(f64) -> f64, to_mhz: i32) -> Option<u64> {
+        let at = self.step_at_ms + self.seed % 200;
+        let commands = self.commands(at + 400, |ms| if ms >= at as f64 { to_mhz.into() } else { past(ms) });
+        let (before, after) = (law(past(at as f64) as i32), law(to_mhz));
+        let makes_half = |&sent: &i16| f64::from(sent - before) / f64::from(after - before) >= 0.5;
+        commands[at as usize..].iter().position(makes_half).map(|ms| ms as u64)
+    }
+
+    /// For each millisecond from 1.5 s to 4.3 s in which the law's answer changes, in rising order: how long ago it
+    /// last gave the activation commanded, within 5 mHz.
+    pub fn lags_ms(&self, truth: impl Fn(f64) -> f64) -> Vec<u64> {
+        let lag_ms = |(ms, sent): (u64, i16)| {
+            let was_right = |age: &u64| {
+                let mhz = truth((ms - age) as f64);
+                (law((mhz + 5.0).floor() as i32)..=law((mhz - 5.0).ceil() as i32)).contains(&sent)
+            };
+            (0..999).find(was_right).unwrap_or(999)
+        };
+        let glides = |(ms, _): &(u64, i16)| (20.0..200.0).contains(&truth(*ms as f64).abs());
+        let commands = (0..).zip(self.commands(4300, &truth)).skip(1500);
+        let mut lags_ms: Vec<_> = commands.filter(glides).map(lag_ms).collect();
+        lags_ms.sort_unstable();
+        lags_ms
+    }
+
+    fn relays_of(&self, feeder: u16) -> [u16; 2] {
+        [feeder % self.relays, (feeder + 1) % self.relays]
+    }
+
+    fn sample(
+        &self,
+        device: &mut Device,
+        stamp_ms: u64,
+        truth: impl Fn(f64) -> f64,
+        rng: &mut SmallRng,
+        servers: &mut Servers,
+    ) {
+        let since_greeting = (device.since_greeting + stamp_ms as f64 / 20_000.0).fract();
+        let at = stamp_ms as f64 - device.clock_error_ms - self.drift_ms * since_greeting;
+        let read = |mhz: &dyn Fn(f64) -> f64| {
+            device.meter.read(at.floor() as i64, |ms| 50.0 + mhz(ms as f64 + at.rem_euclid(1.0)) / 1000.0)
+        };
+        let is_lying = |bad: &Bad| match stamp_ms.checked_sub(bad.from_ms) {
+            Some(ms) if bad.who == Who::FeedersByTurns && ms / 700 % 2 == 1 => device.is_next_bad,
+            Some(1500..) if bad.who == Who::Redrawn => device.is_next_bad,
+            Some(_) => device.is_bad,
+            None => false,
+        };
+        let frequency_mhz = match self.bad.filter(is_lying) {
+            Some(bad) if bad.is_frozen => 50_000_u16.wrapping_add_signed(bad.deviation_mhz),
+            Some(bad) => read(&|_| bad.deviation_mhz.into()),
+            None => read(&truth),
+        };
+        let is_news = std::mem::replace(&mut device.last_mhz, frequency_mhz).abs_diff(frequency_mhz) >= 25;
+        let stall = self.stall.0 as f64..(self.stall.0 + self.stall.1) as f64;
+        let sent = if stall.contains(&at) { stall.end } else { at };
+        let mut arrives = sent + device.delay_ms + device.jitter_ms * rng.random::<f64>();
+        if self.reorder > 0.0 && rng.random_bool(self.reorder) {
+            arrives += 15.0;
+        }
+        match self.bad.map(|bad| (bad.who, device.is_bad, bad.from_ms as f64)) {
+            Some((Who::FeedersWhileOthersStall, false, from_ms)) => {
+                arrives += (40.0 - (arrives - from_ms).rem_euclid(190.0)).max(0.0);
+            }
+            Some((Who::Crowding, true, _)) => arrives = (stamp_ms / 50 * 50 + 25) as f64,
+            Some((Who::Early, true, _)) => arrives = stamp_ms as f64,
+            _ => {}
+        }
+        // Both copies of news cross the same link at the same moment.
+        if (device.goes_off && stamp_ms >= self.off.0) || rng.random_bool(device.loss) {
+            return;
+        }
+        for copy in 0..=usize::from(is_news) {
+            let relay = self.relays_of(device.seat.feeder)[(device.seat.index as usize + copy) % 2];
+            let held_ms = if relay == 1 { (self.choked_ms - arrives.rem_euclid(37.0)).max(0.0) } else { 0.0 };
+            let arrives = arrives + held_ms;
+            let arrived = ClusterTime(START_MS * 1000 + (arrives.max(0.0) * 1000.0) as u64);
+            let window = Window::of_ms(START_MS + stamp_ms);
+            let vote = Vote { seat: device.seat, rank: device.rank, window, frequency_mhz, arrived };
+            servers
+                .votes
+                .entry((arrives * TICKS_PER_MS as f64) as u64 + 1)
+                .or_default()
+                .push((relay, vote, is_news));
+        }
+    }
+
+    /// By phase, and then by rank.
+    fn devices(&self, rng: &mut SmallRng) -> Vec<Vec<Device>> {
+        let mut devices: Vec<Vec<Device>> = (0..200).map(|_| Vec::new()).collect();
+        let (who, bad) =
+            self.bad.map_or((None, 0), |bad| (Some(bad.who), (bad.share * f64::from(self.devices)) as u32));
+        // The first devices are bad as whole feeders, and the other bad ones are drawn from the rest.
+        let in_feeders = match who {
+            Some(Who::Scattered | Who::Redrawn | Who::Crowding | Who::Early) => 0,
+            Some(Who::Mixed) => bad * 4 / 5,
+            _ => bad,
+        };
+        let mut order: Vec<u32> = (0..self.devices).collect();
+        rand::seq::SliceRandom::shuffle(&mut order[in_feeders as usize..], rng);
+        let (size, panel) = (self.devices.div_ceil(self.feeders), Panel::of(self.devices));
+        for (place, id) in (0..).zip(order) {
+            let seat = match who {
+                Some(Who::OneFeeder) if id < in_feeders => Seat { feeder: 0, index: id },
+                _ if id < in_feeders => Seat { feeder: (id / size) as u16, index: id % size },
+                _ => Seat { feeder: 1000 + (id / size) as u16, index: id % size },
+            };
+            let (delay_ms, jitter_ms, loss) =
+                match (who.filter(|_| id < in_feeders), rng.random_range(0..100)) {
+                    (Some(Who::FastFeeders | Who::Mixed), _) => (0.0, 0.0, 0.0),
+                    (Some(Who::FibreFeeders | Who::OneFeeder), _) | (_, 0..55) => (4.0, 2.0, 0.0005),
+                    (_, 55..90) => (11.0, 6.0, 0.002),
+                    _ => (24.0, 16.0, 0.01),
+                };
+            let asymmetry_ms = jitter_ms * (rng.random::<f64>() - rng.random::<f64>()) / 2.0;
+            devices[usize::from(phase_ms(seat))].push(Device {
+                seat,
+                rank: panel.rank(rng.random(), ClusterTime(0)),
+                meter: match self.bad_make.filter(|_| place < bad) {
+                    Some(make) => Meter::drawn(&[(1.0, make)], self.seed, id.into()),
+                    None => Meter::drawn(self.meters, self.seed, id.into()),
+                },
+                last_mhz: 50_000,
+                delay_ms,
+                jitter_ms,
+                loss,
+                clock_error_ms: asymmetry_ms + self.clock_error_ms * rng.random_range(-1.0..1.0),
+                since_greeting: rng.random(),
+                is_bad: place < bad,
+                is_next_bad: id >= self.devices - bad,
+                goes_off: f64::from(self.devices - place) <= self.off.1 * f64::from(self.devices - bad),
+            });
+        }
+        devices.iter_mut().for_each(|devices| devices.sort_by_key(|device| device.rank));
+        devices
+    }
+}
+
+fn law(mhz: i32) -> i16 {
+    Droop::default().activation((50_000 + mhz) as u16)
+}
+
+struct Device {
+    seat: Seat,
+    rank: u8,
+    meter: Meter,
+    last_mhz: u16,
+    delay_ms: f64,
+    jitter_ms: f64,
+    loss: f64,
+    clock_error_ms: f64,
+    /// At the start, as a share of the time between greetings.
+    since_greeting: f64,
+    is_bad: bool,
+    is_next_bad: bool,
+    goes_off: bool,
+}
+
+struct Servers {
+    world: World,
+    /// What is under way, by the tick of its arrival, each with its relay.
+    votes: BTreeMap<u64, Vec<(u16, Vote, bool)>>,
+    digests: BTreeMap<u64, Vec<(u16, Digest)>>,
+    relays: Vec<Digester>,
+    estimator: Estimator,
+}
+
+impl Servers {
+    fn new(&world: &World) -> Self {
+        let mut relays: Vec<_> = (0..world.relays).map(|_| Digester::default()).collect();
+        relays.iter_mut().for_each(|relay| relay.configure(&[vec![Role::Controller.node(0)]]));
+        Self {
+            world,
+            votes: BTreeMap::new(),
+            digests: BTreeMap::new(),
+            relays,
+            estimator: Estimator::default(),
+        }
+    }
+
+    /// Runs the millisecond up to `ms`, and returns the estimate then.
+    fn run(&mut self, ms: u64) -> Option<i32> {
+        let (dead_ms, dead) = self.world.dead_relays;
+        for tick in (ms * TICKS_PER_MS).saturating_sub(TICKS_PER_MS - 1)..=ms * TICKS_PER_MS {
+            let time = ClusterTime(START_MS * 1000 + tick * 1000 / TICKS_PER_MS);
+            while let Some(due) = self.votes.first_entry().filter(|entry| *entry.key() <= tick) {
+                for (relay, vote, is_news) in due.remove() {
+                    self.relays[usize::from(relay)].vote(0, vote, is_news);
+                }
+            }
+            for (relay, digester) in
+                (0..).zip(&mut self.relays).filter(|(relay, _)| *relay >= dead || ms < dead_ms)
+            {
+                let arrives = tick + if relay == 1 { self.world.far_relay_ms * TICKS_PER_MS } else { 0 };
+                digester
+                    .tick(time, |_, digest| self.digests.entry(arrives).or_default().push((relay, digest)));
+            }
+            // A controller wakes for each digest, and otherwise every 5 ms.
+            let digests =
+                self.digests.remove(&tick).filter(|_| ms >= self.world.starts_ms).unwrap_or_default();
+            for (relay, digest) in &digests {
+                digest.votes().for_each(|vote| self.estimator.on_vote(time, &vote));
+                self.estimator.on_report(*relay, digest.reported);
+            }
+            if !digests.is_empty() || tick % (5 * TICKS_PER_MS) == 0 {
+                self.estimator.update(time);
+            }
+        }
+        let frequency = self.estimator.frequency_mhz(ClusterTime((START_MS + ms) * 1000));
+        frequency.map(|frequency| i32::from(frequency) - 50_000)
+    }
+}

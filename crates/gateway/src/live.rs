@@ -1,0 +1,127 @@
+//! A gateway's view of the last few milliseconds: its feeders' loads.
+
+use std::time::Duration;
+
+use nordlicht_core::loads::{Receivers, of_regions, send_loads};
+use nordlicht_core::message::control::Load;
+use nordlicht_core::message::power::{FeederPower, Headroom, PowerMessage};
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_wire::{Class, FeederId, ReadingHead, RegionId, Values, WINDOW_MS};
+
+/// Half a window. Each load covers two of these, and so every device once.
+const LOAD_INTERVAL: Duration = Duration::from_millis(WINDOW_MS / 2);
+
+/// Sums of readings, each weighted by the eighths of a window that it covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Sums {
+    watt_eighths: i64,
+    eighths: u32,
+    battery_eighths: u32,
+}
+
+/// The load that some live readings of one feeder show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tally {
+    feeder: FeederId,
+    sums: Sums,
+}
+
+impl Tally {
+    pub fn new(feeder: FeederId) -> Self {
+        Self { feeder, sums: Sums::default() }
+    }
+
+    /// Takes a reading that is new, authenticated, valid and under 400 ms old.
+    #[inline]
+    pub fn add(&mut self, head: &ReadingHead, values: &Values) {
+        let eighths = u32::from(head.interval.eighths());
+        self.sums.watt_eighths += i64::from(values.power_w) * i64::from(eighths);
+        self.sums.eighths += eighths;
+        self.sums.battery_eighths += eighths * u32::from(values.state.class() == Class::Battery);
+    }
+}
+
+pub struct LiveView {
+    feeders: Vec<Sums>,
+    /// Each feeder's sums of the half window before this one.
+    earlier: Vec<Sums>,
+    headroom_kw: Vec<u32>,
+    regions: Vec<RegionId>,
+    aggregators: Receivers,
+    loads_due: Mono,
+}
+
+impl LiveView {
+    pub fn new(_me: NodeId) -> Self {
+        Self {
+            feeders: Vec::new(),
+            earlier: Vec::new(),
+            headroom_kw: Vec::new(),
+            regions: Vec::new(),
+            aggregators: Receivers::new(),
+            loads_due: Mono(0),
+        }
+    }
+
+    /// Call it whenever the map or the roster changes.
+    pub fn configure(&mut self, map: &ClusterMap, roster: &Roster) {
+        self.aggregators =
+            map.with_role(Role::Aggregator).map(|(id, _)| (id, map.regions_of(id.index).collect())).collect();
+        self.regions.extend(roster.feeders().iter().skip(self.regions.len()).map(|roll| roll.region));
+        self.feeders.resize(roster.feeders().len(), Sums::default());
+        self.earlier.resize(roster.feeders().len(), Sums::default());
+        self.headroom_kw.resize(roster.feeders().len(), 0);
+    }
+
+    #[inline]
+    pub fn add(&mut self, tally: &Tally) {
+        let Some(sums) = self.feeders.get_mut(usize::from(tally.feeder)) else { return };
+        sums.watt_eighths += tally.sums.watt_eighths;
+        sums.eighths += tally.sums.eighths;
+        sums.battery_eighths += tally.sums.battery_eighths;
+    }
+
+    /// Passes windows on to their regions' aggregators, and notes their headroom for the loads.
+    pub fn send_power(&mut self, feeders: Vec<FeederPower>, out: &mut Outbox) {
+        for feeder in &feeders {
+            let Headroom { up_w, down_w } = feeder.classes.iter().map(|class| class.following).sum();
+            if let Some(known) = self.headroom_kw.get_mut(usize::from(feeder.feeder)) {
+                *known = u32::try_from(up_w.max(down_w) / 1000).unwrap_or(u32::MAX);
+            }
+        }
+        let placed = |power: FeederPower| Some((*self.regions.get(usize::from(power.feeder))?, power));
+        let feeders = Vec::from_iter(feeders.into_iter().filter_map(placed));
+        for (aggregator, regions) in &self.aggregators {
+            let theirs = of_regions(&feeders, regions);
+            if !theirs.is_empty() {
+                out.send(*aggregator, Message::Power(PowerMessage::Feeders(theirs)));
+            }
+        }
+    }
+
+    /// Call it about every millisecond.
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        if now < self.loads_due {
+            return;
+        }
+        self.loads_due = now + LOAD_INTERVAL;
+        let mut loads = Vec::new();
+        for (feeder, (sums, earlier)) in
+            (0..=FeederId::MAX).zip(self.feeders.iter_mut().zip(&mut self.earlier))
+        {
+            let latest = std::mem::take(sums);
+            let earlier = std::mem::replace(earlier, latest);
+            let devices = (latest.eighths + earlier.eighths + 4) / 8;
+            if devices > 0 {
+                let batteries = (latest.battery_eighths + earlier.battery_eighths + 4) / 8;
+                let power_w = (latest.watt_eighths + earlier.watt_eighths) / 8;
+                let headroom_kw = self.headroom_kw[usize::from(feeder)];
+                loads.push((
+                    self.regions[usize::from(feeder)],
+                    Load { feeder, devices, batteries, power_w, headroom_kw },
+                ));
+            }
+        }
+        send_loads(&loads, &self.aggregators, out);
+    }
+}

@@ -1,0 +1,293 @@
+//! The subcommands that give orders.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use nordlicht_api::client::{Client, Error};
+use nordlicht_api::reply::{AuditPage, Done, Enrolled};
+use nordlicht_api::request::{DefaultLimit, Dispatch, Droop, FeederLimit, NewNode, Setpoint};
+use nordlicht_api::{Target, moment};
+use nordlicht_core::NodeId;
+use nordlicht_core::token::Token;
+use nordlicht_runtime::ClusterDir;
+use serde::Serialize;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Let a region's devices follow commands.
+    Arm(Region),
+    /// Return a region's devices to their own schedules.
+    Disarm(Region),
+    /// Have every region behave as disarmed, until `resume`. With --dir it needs no aggregator.
+    EmergencyStop(Target),
+    /// Lift the emergency stop.
+    Resume(Target),
+    /// Replace a region's droop law with a fixed activation, for a while.
+    Setpoint {
+        #[command(flatten)]
+        region: Region,
+        #[command(flatten)]
+        setpoint: Setpoint,
+    },
+    /// End a manual setpoint early.
+    ClearSetpoint(Region),
+    /// Have a region deliver megawatts on top of its droop law, for a while.
+    Dispatch {
+        #[command(flatten)]
+        region: Region,
+        #[command(flatten)]
+        dispatch: Dispatch,
+    },
+    /// End a dispatch at once.
+    ClearDispatch(Region),
+    /// Change a region's control law.
+    Droop {
+        #[command(flatten)]
+        region: Region,
+        #[command(flatten)]
+        droop: Droop,
+        #[command(flatten)]
+        force: Force,
+    },
+    /// Set one feeder's load limit.
+    FeederLimit {
+        #[command(flatten)]
+        cluster: Target,
+        feeder: u16,
+        /// The limit in both directions.
+        #[arg(long, required_unless_present = "default")]
+        watts: Option<u64>,
+        /// Return it to the default limit.
+        #[arg(long, conflicts_with = "watts")]
+        default: bool,
+        #[command(flatten)]
+        force: Force,
+    },
+    /// Set the load limit of feeders that have none of their own.
+    DefaultLimit {
+        #[command(flatten)]
+        cluster: Target,
+        #[command(flatten)]
+        limit: DefaultLimit,
+        #[command(flatten)]
+        force: Force,
+    },
+    /// Show every order, with who gave it and when.
+    Audit {
+        #[command(flatten)]
+        cluster: Target,
+        #[arg(long)]
+        json: bool,
+    },
+    /// End a token.
+    RevokeToken {
+        #[command(flatten)]
+        cluster: Target,
+        /// Its id from the audit log or /v1/token. With --dir, the token itself will do.
+        token: String,
+    },
+    /// Enrol, move and revoke devices from a CSV file, all or nothing.
+    Enrol {
+        #[command(flatten)]
+        cluster: Target,
+        /// Its columns: device, feeder, and optionally region and action (enrol, move, revoke or reinstate).
+        file: PathBuf,
+        #[command(flatten)]
+        force: Force,
+    },
+    /// Add, drain or remove a node of a running cluster.
+    #[command(subcommand)]
+    Node(Node),
+}
+
+#[derive(clap::Args)]
+pub struct Region {
+    #[command(flatten)]
+    cluster: Target,
+    /// A region's number, or `all`.
+    #[arg(value_parser = region)]
+    region: String,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Force {
+    /// Carry it out even if it looks like a mistake.
+    #[arg(long)]
+    force: bool,
+}
+
+/// As the end of a path.
+impl std::fmt::Display for Force {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(if self.force { "?force=true" } else { "" })
+    }
+}
+
+#[derive(clap::Subcommand)]
+pub enum Node {
+    /// Add a node that `nordlicht init` has made a config for, take up its new address, or end its drain.
+    Add {
+        /// The cluster's folder.
+        #[arg(long, default_value = super::DEFAULT_DIR)]
+        dir: PathBuf,
+        /// Such as gateway:4.
+        node: NodeId,
+    },
+    /// Hand a node's work to the others.
+    Drain {
+        #[command(flatten)]
+        cluster: Target,
+        node: NodeId,
+        #[command(flatten)]
+        force: Force,
+    },
+    /// Drain a node, wait until it has no work, and remove it.
+    Remove {
+        #[command(flatten)]
+        cluster: Target,
+        node: NodeId,
+        /// How long to wait for the drain.
+        #[arg(long, default_value_t = 120)]
+        wait_s: u32,
+        #[command(flatten)]
+        force: Force,
+    },
+}
+
+fn region(text: &str) -> Result<String, &'static str> {
+    if text == "all" || text.parse::<u16>().is_ok() {
+        Ok(text.to_owned())
+    } else {
+        Err("write a number, or `all`")
+    }
+}
+
+fn give(client: &Client, path: &str, body: &impl Serialize) -> Result<String, Error> {
+    let body = serde_json::to_vec(body).expect("orders encode");
+    let done: Done = client.post(&format!("/v1/{path}"), "application/json", &body)?;
+    Ok(in_words(done.map_version))
+}
+
+fn in_words(map_version: u64) -> String {
+    format!("Done, from map version {map_version}.")
+}
+
+impl Region {
+    fn give(&self, order: &str, body: &impl Serialize) -> Result<String> {
+        Ok(give(&self.cluster.client()?, &format!("regions/{}/{order}", self.region), body)?)
+    }
+}
+
+impl Command {
+    /// Returns what to print.
+    pub fn run(self) -> Result<String> {
+        Ok(match self {
+            Self::Arm(region) => region.give("arm", &())?,
+            Self::Disarm(region) => region.give("disarm", &())?,
+            Self::Setpoint { region, setpoint } => region.give("setpoint", &setpoint)?,
+            Self::ClearSetpoint(region) => region.give("setpoint/clear", &())?,
+            Self::Dispatch { region, dispatch } => region.give("dispatch", &dispatch)?,
+            Self::ClearDispatch(region) => region.give("dispatch/clear", &())?,
+            Self::Droop { region, droop, force } => region.give(&format!("droop{force}"), &droop)?,
+            Self::EmergencyStop(cluster) => in_words(super::stop::emergency_stop(cluster)?),
+            Self::Resume(cluster) => give(&cluster.client()?, "resume", &())?,
+            Self::FeederLimit { cluster, feeder, watts, force, .. } => give(
+                &cluster.client()?,
+                &format!("feeders/{feeder}/limit{force}"),
+                &FeederLimit { limit_w: watts },
+            )?,
+            Self::DefaultLimit { cluster, limit, force } => {
+                give(&cluster.client()?, &format!("default-limit{force}"), &limit)?
+            }
+            Self::Audit { cluster, json } => audit(&cluster.client()?, json)?,
+            Self::RevokeToken { cluster, token } => give(
+                &cluster.client()?,
+                &format!("tokens/{}/revoke", token_id(&cluster, token.trim())?),
+                &(),
+            )?,
+            Self::Enrol { cluster, file, force } => {
+                let bytes =
+                    std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?;
+                let sent = cluster.client()?.post(&format!("/v1/enrolment{force}"), "text/csv", &bytes);
+                let Enrolled { from, enrolled, moved, revoked, unchanged } =
+                    sent.with_context(|| file.display().to_string())?;
+                let counts =
+                    format!("{enrolled} enrolled, {moved} moved, {revoked} revoked, {unchanged} unchanged");
+                format!("{counts}, from {}.", moment::text(from))
+            }
+            Self::Node(node) => node.run()?,
+        })
+    }
+}
+
+impl Node {
+    fn run(self) -> Result<String> {
+        match self {
+            Self::Add { dir, node } => {
+                let info =
+                    ClusterDir::open(&dir)?.spec.node(node).map(|spec| spec.info()).with_context(|| {
+                        format!(
+                            "{} has no {node}; add it to the cluster file, and run `nordlicht init`",
+                            dir.display()
+                        )
+                    })?;
+                let body = NewNode { peer: info.peer, public: info.public, site: info.site };
+                Ok(give(&Client::open(&dir)?, &format!("nodes/{node}/add"), &body)?)
+            }
+            Self::Drain { cluster, node, force } => {
+                Ok(give(&cluster.client()?, &format!("nodes/{node}/drain{force}"), &())?)
+            }
+            Self::Remove { cluster, node, wait_s, force } => {
+                let (client, deadline) =
+                    (cluster.client()?, Instant::now() + Duration::from_secs(wait_s.into()));
+                give(&client, &format!("nodes/{node}/drain{force}"), &())?;
+                let mut shown = String::new();
+                loop {
+                    match give(&client, &format!("nodes/{node}/remove{force}"), &()) {
+                        Err(Error::Refused { status: 409, problem })
+                            if Instant::now() < deadline && !problem.error.contains("--force") =>
+                        {
+                            let cause = problem.error.split(';').next().unwrap_or_default();
+                            if cause != shown {
+                                _ = writeln!(std::io::stderr(), "Waiting: {cause}.");
+                                cause.clone_into(&mut shown);
+                            }
+                            std::thread::sleep(Duration::from_millis(500));
+                        }
+                        outcome => return outcome.with_context(|| format!("{node} is left draining")),
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn token_id(cluster: &Target, text: &str) -> Result<String> {
+    if text.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+        return Ok(text.to_owned());
+    }
+    anyhow::ensure!(cluster.api.is_empty(), "with --api, give the token's id: 16 hexadecimal digits");
+    let key = ClusterDir::open(&cluster.dir)?.token_signing_key().verifying_key();
+    Ok(format!("{:016x}", Token::verify(text, &key, |_| false)?.id))
+}
+
+fn audit(client: &Client, json: bool) -> Result<String> {
+    let (mut entries, mut next) = (Vec::new(), Some(0));
+    while let Some(after) = next {
+        let page: AuditPage = client.get(&format!("/v1/audit?after={after}"))?;
+        entries.extend(page.entries);
+        next = page.next;
+    }
+    if json {
+        return Ok(serde_json::to_string_pretty(&entries)?);
+    }
+    let lines =
+        entries.iter().map(|e| format!("{}  {}  {}: {}", moment::text(e.time), e.token, e.who, e.order));
+    Ok(if entries.is_empty() {
+        "No order has been given.".to_owned()
+    } else {
+        lines.collect::<Vec<_>>().join("\n")
+    })
+}

@@ -1,0 +1,228 @@
+//! `nordlicht status`.
+
+use std::time::{Duration, Instant};
+
+use nordlicht_api::client::{Client, Error};
+use nordlicht_api::moment;
+use nordlicht_api::reply::{Node, Region, SiteLoss, Status};
+use nordlicht_core::{NodeState, Role};
+
+/// Long enough for a cluster that has just been started to publish its first window.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+pub fn fetch(client: &Client) -> Result<Status, Error> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match client.status() {
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => std::thread::sleep(PATIENCE / 20),
+            outcome => return outcome,
+        }
+    }
+}
+
+pub fn render(status: &Status) -> String {
+    let mut lines = vec![format!("API     {}", status.api)];
+    if let Some(Region { window, .. }) = status.regions.first() {
+        lines.push(format!(
+            "Window  {} to {}",
+            moment::text(window.window_start),
+            moment::text(window.window_end)
+        ));
+    }
+    lines.push(
+        "\nregion   frequency          power  coverage  following   revision   epoch  control".to_owned(),
+    );
+    lines.extend(status.regions.iter().map(region));
+    lines.push("\nregion  reserve up  reserve down       asked   delivered  with headroom".to_owned());
+    lines.extend(status.regions.iter().map(megawatts));
+    lines.extend(status.regions.iter().flat_map(remarks));
+    lines.push("\nnode            state         pid  work".to_owned());
+    lines.extend(status.nodes.iter().map(node));
+    lines.extend(copies(status));
+    lines.extend(sites(&status.site_losses));
+    lines.extend(status.restored_to.map(|time| {
+        format!(
+            "RESTORED FROM A BACKUP that ends at {}. Later orders, enrolments, revocations of devices and tokens, \
+             and changes of nodes are undone. Repeat them before you resume.",
+            nordlicht_api::moment::text(time)
+        )
+    }));
+    if status.emergency_stop {
+        lines.push("EMERGENCY STOP is set; `nordlicht resume` lifts it.".to_owned());
+    }
+    lines.join("\n")
+}
+
+fn copies(status: &Status) -> Vec<String> {
+    let mut lines = vec![String::new()];
+    let one_copy: Vec<u16> =
+        status.one_copy.iter().copied().filter(|it| status.no_copy.binary_search(it).is_err()).collect();
+    match (status.one_copy.is_empty(), status.losses.is_empty()) {
+        (true, true) => lines.push("Every feeder has two copies.".to_owned()),
+        (true, false) => lines.push("What is left of every feeder has two copies.".to_owned()),
+        (false, _) => {}
+    }
+    if !one_copy.is_empty() {
+        lines.push(format!("ONE COPY ONLY: feeders {}", list(&one_copy)));
+    }
+    if !status.no_copy.is_empty() {
+        lines.push(format!(
+            "NO COPY IN REACH: some readings of feeders {} are lost unless a gateway returns",
+            list(&status.no_copy)
+        ));
+    }
+    if status.one_copy_bytes > 0 {
+        lines.push(format!(
+            "{} MB of sealed readings lack a copy.",
+            status.one_copy_bytes.div_ceil(1_000_000)
+        ));
+        let full = status
+            .nodes
+            .iter()
+            .filter(|node| node.gauges.get("gateway_spare_bytes").is_some_and(|bytes| *bytes < 1e9));
+        let full: Vec<_> = full.map(|node| node.id).collect();
+        lines.extend((!full.is_empty()).then(|| {
+            format!("NO ROOM FOR COPIES on gateways {}: free some disk, or add a gateway", list(&full))
+        }));
+    }
+    lines.extend(status.losses.iter().map(|loss| {
+        let [at, from, until] = [loss.at, loss.from, loss.until].map(moment::text);
+        format!(
+            "BOTH COPIES LOST at {at}: readings of feeders {} from {from} to {until}",
+            list(&loss.feeders)
+        )
+    }));
+    lines
+}
+
+fn sites(losses: &[SiteLoss]) -> Vec<String> {
+    let cost = |loss: &SiteLoss| {
+        let parts = [
+            ("readings", loss.readings_survive),
+            ("leases", loss.leases_survive),
+            ("relays", loss.relays_survive),
+            ("history", loss.history_survives),
+        ];
+        let lost: Vec<_> =
+            parts.into_iter().filter(|(_, survives)| !survives).map(|(name, _)| name).collect();
+        (!lost.is_empty()).then(|| format!("LOSING SITE {} would cost: {}", loss.site, lost.join(", ")))
+    };
+    let lines: Vec<_> = losses.iter().filter_map(cost).collect();
+    match losses.len() {
+        0 | 1 => vec!["All nodes are in one site, whose loss nothing would survive.".to_owned()],
+        _ if lines.is_empty() => {
+            vec!["Readings, leases, relays and history would survive the loss of any one site.".to_owned()]
+        }
+        _ => lines,
+    }
+}
+
+fn region(region: &Region) -> String {
+    let window = &region.window;
+    let frequency = window.median_hz.map_or("-".to_owned(), |hertz| format!("{hertz:.3} Hz"));
+    let control = match (region.controller, region.activation, region.basis) {
+        (None, ..) => "NO CONTROLLER".to_owned(),
+        (Some(id), ..) if !region.armed => format!("controller:{id}, DISARMED"),
+        (Some(id), Some(activation), Some(basis)) => {
+            format!("controller:{id}, {} {activation:+.3}", basis.name())
+        }
+        (Some(id), ..) => format!("controller:{id}"),
+    };
+    let marks = [
+        (region.not_following, "  NOT FOLLOWING"),
+        (!region.limited_feeders.is_empty(), "  LIMITED"),
+        (region.unreachable, "  NO AGGREGATOR"),
+        (window.partial, "  PARTIAL"),
+        (window.stale, "  STALE"),
+    ];
+    let marks: String = marks.into_iter().filter_map(|(set, mark)| set.then_some(mark)).collect();
+    format!(
+        "{:>6}  {frequency:>10}  {:>10.3} MW  {:>8}  {:>9}  {:>9}  {:>6}  {control}{marks}",
+        window.id,
+        window.power_w / 1e6,
+        percent(Some(window.coverage)),
+        percent(window.following),
+        window.revision,
+        region.epoch,
+    )
+}
+
+fn megawatts(Region { window, .. }: &Region) -> String {
+    let [up, down, asked, delivered] =
+        [window.reserve_up_w, window.reserve_down_w, window.asked_w, window.delivered_w].map(|watts| {
+            watts.map_or("-".to_owned(), |watts| format!("{:.3} MW", (watts / 1e3).round() / 1e3 + 0.0))
+        });
+    format!(
+        "{:>6} {up:>11} {down:>13} {asked:>11} {delivered:>11} {:>14}",
+        window.id,
+        percent(window.headroom_coverage)
+    )
+}
+
+/// Rounded down.
+fn percent(share: Option<f64>) -> String {
+    let permille = share.map(|share| (share * 1e6).round() as u64 / 1000);
+    permille.map_or("-".to_owned(), |permille| format!("{}.{}%", permille / 10, permille % 10))
+}
+
+/// What a region's row has no room for.
+fn remarks(region: &Region) -> Vec<String> {
+    let counts = [
+        (region.window.overruling_devices, "overrule their command"),
+        (region.window.faulty_devices, "report a fault"),
+    ];
+    let counts =
+        counts.into_iter().filter_map(|(count, what)| Some((count.filter(|count| *count > 0.0)?, what)));
+    let counts = counts.map(|(count, what)| format!("{} devices {what}", count.ceil()));
+    let limited = region.limited_feeders.iter().map(|it| format!("{} told {:+.3}", it.feeder, it.activation));
+    let apart =
+        region.disagreeing_feeders.iter().map(|it| format!("{} at {:.3} Hz", it.feeder, it.median_hz));
+    let dispatch =
+        region.dispatch.map(|it| format!("{} MW until {}", it.power_w as f64 / 1e6, moment::text(it.until)));
+    let remarks = [
+        ("dispatch of ", dispatch.unwrap_or_default()),
+        ("", some_of(counts)),
+        ("LIMITED feeders ", some_of(limited)),
+        ("DISAGREEING feeders ", some_of(apart)),
+    ];
+    let remarks = remarks.into_iter().filter(|(_, list)| !list.is_empty());
+    remarks.map(|(title, list)| format!("Region {}: {title}{list}", region.window.id)).collect()
+}
+
+fn some_of(items: impl Iterator<Item = String>) -> String {
+    const SHOWN: usize = 8;
+    let items: Vec<_> = items.collect();
+    match items.split_at_checked(SHOWN) {
+        Some((shown, rest @ [_, ..])) => {
+            format!("{}, and {} more (see --json)", shown.join(", "), rest.len())
+        }
+        _ => items.join(", "),
+    }
+}
+
+fn node(node: &Node) -> String {
+    let state = match node.state {
+        NodeState::Up => "up",
+        NodeState::Down => "DOWN",
+        NodeState::Draining => "draining",
+    };
+    let work = match node.role {
+        Role::Gateway | Role::Relay => format!("{} feeders", node.feeders),
+        Role::Aggregator if !node.history_of.is_empty() => format!("regions {}", list(&node.history_of)),
+        Role::Controller if node.regions.is_empty() => "standby".to_owned(),
+        Role::Controller => format!("regions {}", list(&node.regions)),
+        Role::Coordinator if node.leader => "leader".to_owned(),
+        Role::Coordinator | Role::Aggregator => String::new(),
+    };
+    let pid = node.pid.map_or("-".to_owned(), |pid| pid.to_string());
+    format!("{:<16}{state:<9}{pid:>8}  {work}", node.node_id().to_string()).trim_end().to_owned()
+}
+
+/// Rising numbers, with runs joined: `0-3, 7`.
+fn list(numbers: &[u16]) -> String {
+    let runs = numbers.chunk_by(|a, b| a.checked_add(1) == Some(*b)).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    });
+    runs.collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,198 @@
+//! Runs a relay: one thread for other nodes, one for what devices send, and a few that send commands.
+//!
+//! Each sender has a socket and send buffer of its own. They share the public address, because a device
+//! behind NAT hears only the address that it greeted.
+
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::thread::{self, Builder};
+use std::time::Duration;
+
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster, lock};
+use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
+use nordlicht_wire::Vote;
+
+use crate::{Dispatch, Found, Hearsay, Reception, Relay};
+
+const MAX_SENDERS: usize = 4;
+/// A wake-up costs as much as ten copies, so a sender sleeps until this many may leave.
+const COPIES_PER_SENDER: usize = 256;
+/// Votes and hellos come by the thousand each second. Taking them in rounds saves a wake-up for each. A vote that is
+/// news ends the round at once.
+const RECEPTION_ROUND: Duration = Duration::from_millis(4);
+/// Each of these has a socket of its own, so no storm of hellos holds up a vote.
+const LANES: &[u8] = &[Vote::NEWS, Vote::CALM];
+const RECEPTION_SLOTS: usize = 3 * 64;
+const IDLE: Duration = Duration::from_millis(10);
+const COUNTING: Duration = Duration::from_millis(200);
+
+/// What the main thread has learned from the coordinators.
+#[derive(Clone)]
+struct Membership {
+    map: Arc<ClusterMap>,
+    roster: Arc<Roster>,
+    /// One instant on both clocks, once the coordinators are sure of the time.
+    clocks: Option<(Mono, ClusterTime)>,
+}
+
+struct Shared {
+    node: Handle,
+    socket: DeviceSocket,
+    membership: Mutex<Option<Membership>>,
+    hearsay: Mutex<Hearsay>,
+    /// For the reception, which has asked for each.
+    found: Mutex<Vec<Found>>,
+    reception_counters: Mutex<Report>,
+    dispatch: Mutex<Dispatch>,
+    /// One for each sender.
+    calls: [Condvar; MAX_SENDERS],
+}
+
+pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
+    let key = config.secrets.control_key()?;
+    let mut node = Node::start(config)?;
+    let shared = Shared {
+        node: node.handle(),
+        socket: node.device_socket()?.sorted(LANES)?,
+        membership: Mutex::default(),
+        hearsay: Mutex::new(Hearsay::new(node.id, config.secrets.control_key()?)),
+        found: Mutex::default(),
+        reception_counters: Mutex::default(),
+        dispatch: Mutex::new(Dispatch::new(node.boot)),
+        calls: Default::default(),
+    };
+    let mut reception = Reception::new(node.id, node.boot, key);
+    reception.key_list = config.secrets.key_list()?;
+    let relay = Relay::new(node.id, config.coordinator_ids(), node.boot);
+    let senders = thread::available_parallelism().map_or(1, usize::from).min(MAX_SENDERS);
+    let senders = (0..senders).map(|_| shared.socket.sender()).collect::<Result<Vec<_>, _>>()?;
+    thread::scope(|scope| {
+        let started = senders
+            .iter()
+            .enumerate()
+            .try_for_each(|(index, socket)| {
+                let shared = &shared;
+                let send = move || shared.send(socket, index);
+                Builder::new().name("commands".into()).spawn_scoped(scope, send).map(drop)
+            })
+            .and_then(|()| {
+                Builder::new().name("reception".into()).spawn_scoped(scope, || shared.receive(reception))
+            });
+        if started.is_ok() {
+            shared.serve_nodes(&mut node, relay);
+        }
+        node.stop();
+        // Taking the lock first means that no sender is between its look at `stopping` and its wait.
+        drop(lock(&shared.dispatch));
+        shared.calls.iter().for_each(Condvar::notify_one);
+        started.map(drop)
+    })?;
+    Ok(())
+}
+
+impl Shared {
+    fn serve_nodes(&self, node: &mut Node, mut relay: Relay) {
+        let mut out = Outbox::default();
+        while !node.stopping() {
+            while let Some((from, message)) = node.try_recv() {
+                let now = node.now();
+                if relay.on_message(now, from, message, || lock(&self.dispatch), &mut out) {
+                    self.calls[0].notify_one();
+                }
+            }
+            let now = node.now();
+            relay.tick(now, &mut out);
+            let member = &mut relay.member;
+            if let (Some(map), Some(roster)) = (member.map(), member.roster()) {
+                node.set_peers(map);
+                let clocks = member.time_for_devices(now).map(|time| (now, time));
+                *lock(&self.membership) =
+                    Some(Membership { map: map.clone(), roster: roster.clone(), clocks });
+                if clocks.is_some() {
+                    lock(&self.found).append(&mut relay.found);
+                } else if member.has_its_tables() {
+                    let mut hearsay = lock(&self.hearsay);
+                    relay.found.drain(..).for_each(|found| hearsay.on_found(found));
+                    let word = hearsay.word(now, roster);
+                    hearsay.ask(now, map, &mut out);
+                    word.into_iter().for_each(|word| member.pass_on_hearsay(now, word));
+                }
+            }
+            if member.report_due(now) {
+                let mut report = lock(&self.reception_counters).clone();
+                lock(&self.dispatch).add_counters(&mut report);
+                self.socket.add_counters(&mut report);
+                node.add_counters(&mut report);
+                member.report(now, report, &mut out);
+            }
+            node.flush(&mut out);
+            node.wait(IDLE, &[]);
+        }
+        relay.member.leave(&mut out);
+        node.flush(&mut out);
+    }
+
+    /// The first sender keeps the pace. One that falls behind calls the next.
+    fn send(&self, socket: &DeviceSocket, index: usize) {
+        let call = &self.calls[index];
+        let mut dispatch = lock(&self.dispatch);
+        while !self.node.stopping() {
+            let now = self.node.now();
+            let Some(batch) = dispatch.next_batch(now) else {
+                dispatch = match dispatch.wait(now, COPIES_PER_SENDER).filter(|_| index == 0) {
+                    Some(rest) => call.wait_timeout(dispatch, rest).unwrap_or_else(PoisonError::into_inner).0,
+                    None => call.wait(dispatch).unwrap_or_else(PoisonError::into_inner),
+                };
+                continue;
+            };
+            let wants_help = index + 1 < dispatch.senders().min(MAX_SENDERS)
+                && dispatch.backlog() > COPIES_PER_SENDER
+                && dispatch.wait(now, 2 * COPIES_PER_SENDER) == Some(Duration::ZERO);
+            drop(dispatch);
+            if wants_help {
+                self.calls[index + 1].notify_one();
+            }
+            socket.send_to_many(&batch.signed, batch.addresses());
+            dispatch = lock(&self.dispatch);
+        }
+    }
+
+    fn receive(&self, mut reception: Reception) {
+        let (mut arrived, mut replies) = (RecvBatch::new(RECEPTION_SLOTS), SendBatch::default());
+        let (mut out, mut counted) = (Outbox::default(), Mono(0));
+        while !self.node.stopping() {
+            self.socket.recv(&mut arrived);
+            let membership = lock(&self.membership).clone();
+            if let Some(Membership { map, roster, clocks: Some(clocks) }) = membership {
+                let now = self.node.now();
+                let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
+                reception.configure(&map, &roster);
+                reception.on_batch(now, arrived.is_full());
+                for arrival in arrived.iter_with_age() {
+                    reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));
+                }
+                let found = std::mem::take(&mut *lock(&self.found));
+                for found in found {
+                    reception.on_found(now, time, found, |to, frame| replies.bundle(to, frame));
+                }
+                reception.tick(now, time, &mut out);
+                self.node.flush(&mut out);
+                self.socket.send(&mut replies);
+                if let Some((region, deliveries)) = reception.relist(now) {
+                    lock(&self.dispatch).set_deliveries(region, deliveries);
+                }
+                if now.since(counted) >= COUNTING {
+                    counted = now;
+                    reception.add_counters(&mut lock(&self.reception_counters));
+                }
+            } else {
+                let (now, mut hearsay) = (self.node.now(), lock(&self.hearsay));
+                arrived.iter().for_each(|(_, datagram)| hearsay.on_datagram(now, datagram));
+            }
+            if !arrived.is_full() {
+                let news = self.socket.fds().next().expect("it has the first lane");
+                wait_readable(&[news], reception.urgency(self.node.now()).unwrap_or(RECEPTION_ROUND));
+            }
+        }
+    }
+}

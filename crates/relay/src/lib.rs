@@ -1,0 +1,107 @@
+//! The relay, in three parts that share no queue, so that a driver can give each its own threads.
+//!
+//! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
+
+pub mod cli;
+pub mod digester;
+mod directory;
+mod dispatch;
+mod driver;
+mod handover;
+mod hearsay;
+mod hello_limiter;
+mod lookups;
+mod pacer;
+mod reception;
+mod slowest;
+mod subscriptions;
+mod throttle;
+
+use std::ops::DerefMut;
+
+pub use dispatch::{Batch, Dispatch};
+pub use hearsay::Hearsay;
+use nordlicht_core::member::Member;
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::roster::RosterAnswer;
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_wire::{DeviceId, Seat};
+pub use reception::Reception;
+
+use self::handover::Handover;
+
+/// A coordinator's word on where a device sits, if it is enrolled.
+pub type Found = (DeviceId, Option<Seat>);
+
+pub struct Relay {
+    me: NodeId,
+    boot: u64,
+    handover: Handover,
+    /// Pass its map and roster to [`Reception::configure`].
+    pub member: Member,
+    /// The driver drains this, for [`Reception::on_found`] or [`Hearsay::on_found`].
+    pub found: Vec<Found>,
+}
+
+impl Relay {
+    pub fn new(me: NodeId, coordinators: Vec<NodeId>, boot: u64) -> Self {
+        Self {
+            me,
+            boot,
+            handover: Handover::default(),
+            member: Member::new(me, coordinators, boot),
+            found: Vec::new(),
+        }
+    }
+
+    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        self.member.tick(now, out);
+        if let Some(map) = self.member.map() {
+            self.handover.ask(now, self.me, map, out);
+        }
+    }
+
+    /// Says whether there is a new command to send. `dispatch` is called only for messages that need it, since
+    /// a driver has to take it from its senders.
+    pub fn on_message<D: DerefMut<Target = Dispatch>>(
+        &mut self,
+        now: Mono,
+        from: NodeId,
+        message: Message,
+        dispatch: impl FnOnce() -> D,
+        out: &mut Outbox,
+    ) -> bool {
+        match (from.role, message) {
+            (
+                Role::Coordinator,
+                Message::Member(MemberMessage::Roster { answer: RosterAnswer::Seats(found), .. }),
+            ) => self.found.extend(found),
+            (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
+            (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent })) => {
+                let clock = ControlMessage::Clock {
+                    probe_boot: boot,
+                    probe_sent: sent,
+                    relay_boot: self.boot,
+                    clock: now,
+                };
+                out.send(from, Message::Control(clock));
+            }
+            (Role::Controller, Message::Control(ControlMessage::Command { signed, purpose })) => {
+                dispatch().push(now, signed, purpose);
+                return true;
+            }
+            (Role::Relay, Message::Control(ControlMessage::AskListeners(feeders))) => {
+                handover::answer(from, &feeders, dispatch().deliveries(now), out);
+            }
+            (Role::Relay, Message::Control(ControlMessage::Listeners { region, listeners })) => {
+                self.handover.on_answer(from);
+                if !listeners.is_empty() {
+                    dispatch().borrow(now, region, &listeners);
+                }
+            }
+            _ => {}
+        }
+        false
+    }
+}

@@ -1,0 +1,449 @@
+//! Everything that comes up to a relay from devices: hellos and votes.
+
+use std::collections::hash_map::Entry;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::message::control::{ControlMessage, Listener};
+use nordlicht_core::message::digest;
+use nordlicht_core::message::member::Report;
+use nordlicht_core::panel::{Panel, region_sizes};
+use nordlicht_core::roster::SeatTable;
+use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
+use nordlicht_wire::{
+    FeederId, Hello, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Values, Vote, Welcome,
+    Window, frames,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::Found;
+use crate::digester::Digester;
+use crate::directory::Directory;
+use crate::hello_limiter::HelloLimiter;
+use crate::lookups::Lookups;
+use crate::subscriptions::{Greeting, LIFETIME, Subscriptions};
+
+/// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
+const RELIST: Duration = Duration::from_secs(1);
+/// Hellos of devices that are not enrolled leave no state, so they can be replayed. This bounds the answers.
+const REFUSALS_PER_S: u32 = 10_000;
+
+/// The seats of other relays' feeders for which it remembers hellos. Beyond these, it answers and forgets.
+const MAX_GUEST_SEATS: u32 = 1 << 20;
+
+/// Gateways, then relays.
+type Addresses = ([SocketAddr; 2], [SocketAddr; 2]);
+
+/// A feeder from which a hello has come lately.
+#[derive(Default)]
+struct Feeder {
+    addresses: Option<Addresses>,
+    subscriptions: Subscriptions,
+    greeted: Mono,
+    /// What it counts towards [`MAX_GUEST_SEATS`].
+    guest_seats: u32,
+}
+
+impl Feeder {
+    fn follow(&mut self, me: NodeId, id: FeederId, map: &ClusterMap) {
+        let rank =
+            map.placement(id).and_then(|placed| placed.relays.iter().position(|&relay| relay == me.index));
+        self.subscriptions.set_rank(rank.map(|rank| rank as u8));
+        self.addresses = addresses(id, map);
+    }
+}
+
+fn addresses(feeder: FeederId, map: &ClusterMap) -> Option<Addresses> {
+    map.gateway_addresses(feeder).zip(map.relay_addresses(feeder))
+}
+
+#[derive(Default)]
+struct Region {
+    /// Those in `Reception::feeders`.
+    feeders: Vec<FeederId>,
+    panel: Panel,
+    listed_at: Mono,
+    listed: usize,
+    changed: bool,
+}
+
+#[derive(Default)]
+struct Counters {
+    hellos: u64,
+    shed_hellos: u64,
+    lookups: u64,
+    old_key_hellos: u64,
+    fixed_key_hellos: u64,
+    votes: u64,
+    malformed: u64,
+    forged: u64,
+    replayed: u64,
+    not_enrolled: u64,
+    stray_votes: u64,
+}
+
+/// How many recent hellos stated each round trip, in milliseconds.
+struct RoundTrips([u16; 256]);
+
+impl RoundTrips {
+    fn add(&mut self, ms: u8) {
+        self.0[usize::from(ms)] += 1;
+        if self.0[usize::from(ms)] == u16::MAX {
+            self.0.iter_mut().for_each(|count| *count /= 2);
+        }
+    }
+
+    /// A round trip of 0 is unknown.
+    fn p99_ms(&self) -> Option<u8> {
+        let mut beyond = self.0[1..].iter().map(|&count| i64::from(count)).sum::<i64>() / 100;
+        (1..=u8::MAX).rev().find(|&ms| {
+            beyond -= i64::from(self.0[usize::from(ms)]);
+            beyond < 0
+        })
+    }
+}
+
+pub struct Reception {
+    me: NodeId,
+    boot: u64,
+    key: MasterKey,
+    /// For devices that hold an older one.
+    pub key_list: Option<KeyList>,
+    roster: Arc<Roster>,
+    map: Option<Arc<ClusterMap>>,
+    directory: Directory,
+    lookups: Lookups<(Hello, SocketAddr)>,
+    feeders: FxHashMap<FeederId, Feeder>,
+    guest_seats: u32,
+    regions: Vec<Region>,
+    /// The seats that have voted in each window that can be fresh. Few are due, so it stays in the cache.
+    voted: [(Window, FxHashSet<Seat>); 3],
+    digester: Digester,
+    digest_due: Mono,
+    /// The next welcome's nonce.
+    unique: u128,
+    /// The current second, and the refusals sent in it.
+    refusals: (u64, u32),
+    counters: Counters,
+    round_trips: RoundTrips,
+    hello_limiter: HelloLimiter,
+}
+
+impl Reception {
+    pub fn new(me: NodeId, boot: u64, key: MasterKey) -> Self {
+        Self {
+            me,
+            boot,
+            key,
+            key_list: None,
+            roster: Arc::default(),
+            map: None,
+            directory: Directory::default(),
+            lookups: Lookups::new(me),
+            feeders: FxHashMap::default(),
+            guest_seats: 0,
+            regions: Vec::new(),
+            voted: Default::default(),
+            digester: Digester::default(),
+            digest_due: Mono(0),
+            unique: u128::from(boot) << 16,
+            refusals: (0, 0),
+            counters: Counters::default(),
+            round_trips: RoundTrips([0; 256]),
+            hello_limiter: HelloLimiter::default(),
+        }
+    }
+
+    /// Cheap if neither has changed. Until the first call, every frame is ignored.
+    pub fn configure(&mut self, map: &Arc<ClusterMap>, roster: &Arc<Roster>) {
+        if self.map.as_ref().is_some_and(|old| Arc::ptr_eq(old, map)) && Arc::ptr_eq(&self.roster, roster) {
+            return;
+        }
+        if !Arc::ptr_eq(&self.roster, roster) {
+            self.directory.on_new_roster();
+        }
+        (self.map, self.roster) = (Some(Arc::clone(map)), Arc::clone(roster));
+        let sizes = region_sizes(roster);
+        let (homes, ids) = (Homes::of(map), (0..=RegionId::MAX).take(sizes.len()));
+        let mut serves = vec![false; sizes.len()];
+        self.regions.resize_with(sizes.len(), Region::default);
+        for (region, panel) in self.regions.iter_mut().zip(sizes.into_iter().map(Panel::of)) {
+            region.panel = panel;
+            region.changed = true;
+        }
+        for (&id, feeder) in &mut self.feeders {
+            feeder.follow(self.me, id, map);
+        }
+        for (placement, roll) in map.placements.iter().zip(roster.feeders()) {
+            serves[usize::from(roll.region)] |= placement.relays.contains(&self.me.index);
+        }
+        self.digester.configure(&ids.map(|region| homes.controllers(region)).collect::<Vec<_>>());
+        self.digester.serve(&serves);
+    }
+
+    /// Says whether more datagrams wait behind those that come next.
+    pub fn on_batch(&mut self, now: Mono, more_waiting: bool) {
+        self.hello_limiter.on_batch(now, more_waiting);
+    }
+
+    /// `now` must be read after the datagram arrived, which was `age` ago. `reply` gets each frame that goes back to
+    /// `from`.
+    pub fn on_datagram(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        (from, age, datagram): (SocketAddr, Duration, &[u8]),
+        mut reply: impl FnMut(&[u8]),
+    ) {
+        if self.map.is_none() {
+            return;
+        }
+        let sheds = !self.hello_limiter.admits(now);
+        for frame in frames(datagram) {
+            let outcome = frame.and_then(|(kind, frame)| match kind {
+                Kind::Hello if sheds => {
+                    self.counters.shed_hellos += 1;
+                    Ok(())
+                }
+                Kind::Hello => self.on_hello(now, time, from, frame, &mut reply),
+                Kind::Vote => self.on_vote(ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame),
+                _ => Err(Rejected::Malformed),
+            });
+            match outcome {
+                Ok(()) => {}
+                Err(Rejected::Malformed) => self.counters.malformed += 1,
+                Err(Rejected::Forged) => self.counters.forged += 1,
+            }
+        }
+    }
+
+    /// Answers the hello that waited for this. `reply` gets each frame, and where it goes.
+    pub fn on_found(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        (device, seat): Found,
+        mut reply: impl FnMut(SocketAddr, &[u8]),
+    ) {
+        if let Some((arrived, (hello, from))) = self.lookups.take(device) {
+            // The device takes the time for that in the middle of its round trip.
+            let time = ClusterTime(time.0.saturating_sub(now.since(arrived).as_micros() as u64 / 2));
+            seat.into_iter().for_each(|seat| self.directory.note(device, seat, &self.roster));
+            let key_and_lot = self.key.key_and_lot(device);
+            self.welcome(now, time, (hello, from), key_and_lot, seat, &mut |frame| reply(from, frame));
+        }
+    }
+
+    /// Sends the digest that is due. Call it after each batch of datagrams.
+    pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
+        self.directory.sweep(&self.roster);
+        self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
+        self.digest_due = now + self.digester.due_in(time);
+    }
+
+    /// How soon the next digest is due, unless that has passed.
+    pub fn urgency(&self, now: Mono) -> Option<Duration> {
+        (now < self.digest_due + Duration::from_millis(1)).then(|| self.digest_due.since(now))
+    }
+
+    /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].
+    pub fn relist(&mut self, now: Mono) -> Option<(RegionId, Arc<[Listener]>)> {
+        let (id, region) = (0..=RegionId::MAX).zip(&mut self.regions).find(|(_, region)| {
+            // Listing holds up votes, so a long list is made less often.
+            let pause = Duration::from_millis(10) + Duration::from_micros(2) * region.listed as u32;
+            now.since(region.listed_at) >= if region.changed { pause } else { RELIST + pause }
+        })?;
+        let mut deliveries = Vec::with_capacity(region.listed);
+        region.feeders.retain(|id| {
+            let feeder = &self.feeders[id];
+            feeder.subscriptions.deliveries(now, *id, &mut deliveries);
+            let stays = self.roster.table(*id).is_some() || now.since(feeder.greeted) < LIFETIME;
+            if !stays {
+                self.guest_seats -= feeder.guest_seats;
+                self.feeders.remove(id);
+            }
+            stays
+        });
+        deliveries.sort_by_key(|delivery| std::cmp::Reverse(delivery.urgency));
+        (region.listed_at, region.listed, region.changed) = (now, deliveries.len(), false);
+        Some((id, deliveries.into()))
+    }
+
+    pub fn add_counters(&self, report: &mut Report) {
+        let Counters {
+            hellos,
+            shed_hellos,
+            lookups,
+            old_key_hellos,
+            fixed_key_hellos,
+            votes,
+            malformed,
+            forged,
+            replayed,
+            not_enrolled,
+            stray_votes,
+        } = self.counters;
+        let counters = [
+            ("relay_hellos", hellos),
+            ("relay_shed_hellos", shed_hellos),
+            ("relay_lookups", lookups),
+            ("relay_hellos_with_old_keys", old_key_hellos),
+            ("relay_hellos_with_fixed_key", fixed_key_hellos),
+            ("relay_votes", votes),
+            ("relay_refused_malformed", malformed),
+            ("relay_refused_forged", forged),
+            ("relay_refused_replayed", replayed),
+            ("relay_refused_not_enrolled", not_enrolled),
+            ("relay_refused_stray_votes", stray_votes),
+            ("votes_dropped", self.digester.dropped),
+        ];
+        report.counters.extend(counters.map(|(name, count)| (name.into(), count)));
+        if let Some(ms) = self.round_trips.p99_ms() {
+            report.gauges.insert("loop_downlink_seconds".into(), f64::from(ms) / 2000.0);
+        }
+        let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
+        let outdated: u32 = self.feeders.values().map(|feeder| feeder.subscriptions.outdated()).sum();
+        report.gauges.insert("devices_with_old_firmware".into(), outdated.into());
+        report.gauges.insert("relay_listeners".into(), listeners as f64);
+    }
+
+    fn on_hello(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        from: SocketAddr,
+        frame: &[u8],
+        reply: &mut impl FnMut(&[u8]),
+    ) -> Result<(), Rejected> {
+        let (key, lot) = self.key.key_and_lot(Hello::peek(frame)?.device);
+        let hello = Hello::open(frame, &key)?;
+        match self.directory.seat(hello.device, &self.roster) {
+            Some(seat) => self.welcome(now, time, (hello, from), (key, lot), Some(seat), reply),
+            None if self.lookups.add(now, hello.device, (hello, from)) => self.counters.lookups += 1,
+            None => self.counters.shed_hellos += 1,
+        }
+        Ok(())
+    }
+
+    /// Answers a genuine hello.
+    fn welcome(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        (hello, from): (Hello, SocketAddr),
+        (key, lot): (Key, u32),
+        seat: Option<Seat>,
+        reply: &mut impl FnMut(&[u8]),
+    ) {
+        let place = if let Some(seat) = seat {
+            // A feeder that this relay doesn't know yet gets no answer: "not enrolled" would be wrong.
+            let (Some(map), Some(roll)) = (&self.map, self.roster.roll(seat.feeder)) else { return };
+            let region = &mut self.regions[usize::from(roll.region)];
+            let guest_seats = if roll.table().is_some() { 0 } else { roll.seats() };
+            let (addresses, greeting) = match self.feeders.entry(seat.feeder) {
+                Entry::Vacant(_) if self.guest_seats + guest_seats > MAX_GUEST_SEATS => {
+                    (addresses(seat.feeder, map), Greeting::Refreshed)
+                }
+                entry => {
+                    let feeder = entry.or_insert_with(|| {
+                        let mut feeder = Feeder { guest_seats, ..Feeder::default() };
+                        feeder.follow(self.me, seat.feeder, map);
+                        region.feeders.push(seat.feeder);
+                        self.guest_seats += guest_seats;
+                        feeder
+                    });
+                    feeder.greeted = now;
+                    (feeder.addresses, feeder.subscriptions.on_hello(now, seat.index, &hello, from))
+                }
+            };
+            let Some((gateways, relays)) = addresses else { return };
+            if greeting == Greeting::Replayed {
+                self.counters.replayed += 1;
+                return;
+            }
+            region.changed |= greeting == Greeting::Subscribed;
+            self.counters.hellos += 1;
+            self.round_trips.add(hello.round_trip_ms);
+            Some(Place {
+                seat,
+                region: roll.region,
+                rank: region.panel.rank(lot, time),
+                version: map.version,
+                gateways,
+                relays,
+            })
+        } else {
+            self.counters.not_enrolled += 1;
+            let second = now.0 / 1_000_000;
+            self.refusals =
+                (second, if self.refusals.0 == second { self.refusals.1.saturating_add(1) } else { 1 });
+            if self.refusals.1 > REFUSALS_PER_S {
+                return;
+            }
+            None
+        };
+        let Hello { device, boot, counter, .. } = hello;
+        let welcome = Welcome {
+            device,
+            boot,
+            counter,
+            relay_boot: self.boot,
+            relay_clock: now,
+            cluster_time: time,
+            place,
+        };
+        self.unique += 1;
+        self.hello_limiter.on_welcome(now);
+        reply(&welcome.seal(&key, self.unique));
+        if hello.key_list == 0 {
+            self.counters.fixed_key_hellos += u64::from(place.is_some());
+        } else if let Some(list) =
+            self.key_list.filter(|list| place.is_some() && list.number() > hello.key_list)
+        {
+            self.counters.old_key_hellos += 1;
+            reply(&list.frame(device));
+        }
+    }
+
+    fn on_vote(&mut self, arrived: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
+        let seat = Vote::peek(frame)?;
+        let roll = self.roster.roll(seat.feeder);
+        if roll.is_some_and(|roll| roll.table().is_none()) {
+            self.counters.stray_votes += 1;
+            return Ok(());
+        }
+        let is_enrolled = |table: &&Arc<SeatTable>| {
+            table.term(seat.index).is_some_and(|term| term.covers(arrived.window()))
+        };
+        let voter =
+            roll.and_then(|roll| Some((roll.region, roll.table().filter(is_enrolled)?.device(seat.index)?)));
+        let Some((region, device)) = voter else {
+            self.counters.not_enrolled += 1;
+            return Ok(());
+        };
+        let (key, lot) = self.key.key_and_lot(device);
+        let Vote { window, frequency_mhz, is_news, .. } = Vote::open(frame, &key)?;
+        if !Values::FREQUENCY_MHZ.contains(&frequency_mhz) {
+            return Err(Rejected::Malformed);
+        }
+        // A meter that voted unasked would count for more than the others, so controllers are told its rank.
+        let rank = self.regions[usize::from(region)].panel.rank(lot, arrived);
+        if rank == u8::MAX || !digest::Vote::is_fresh(seat, window, arrived) {
+            self.counters.stray_votes += 1;
+            return Ok(());
+        }
+        let (held, voted) = &mut self.voted[(window.0 % 3) as usize];
+        if std::mem::replace(held, window) != window {
+            voted.clear();
+        }
+        if voted.insert(seat) {
+            self.counters.votes += 1;
+            self.digester.vote(region, digest::Vote { seat, rank, window, frequency_mhz, arrived }, is_news);
+        } else {
+            self.counters.replayed += 1;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,384 @@
+//! A relay's reception and dispatch, frame by frame.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use nordlicht_core::message::control::{ControlMessage, Listener, Purpose};
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{
+    ClusterMap, ClusterTime, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
+};
+use nordlicht_relay::{Dispatch, Reception};
+use nordlicht_wire::{
+    Anchor, Command, CommandHead, Epoch, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat, SigningKey, VERSION,
+    Vote, Welcome, phase_ms,
+};
+use proptest::prelude::*;
+
+const KEY: MasterKey = MasterKey([3; 32]);
+const BOOT: u64 = 77;
+const TIME: ClusterTime = ClusterTime(1_800_000_000_100_000);
+
+fn address(port: u16) -> SocketAddr {
+    ([127, 0, 0, 1], port).into()
+}
+
+fn at(ms: u64) -> Mono {
+    Mono(10_000_000 + ms * 1000)
+}
+
+/// Relay `index` of three. Relays 0 and 1 serve the one feeder.
+fn reception(index: u16) -> Reception {
+    let mut reception = Reception::new(Role::Relay.node(index), BOOT, KEY);
+    place(&mut reception, 1, [0, 1], 6000);
+    reception
+}
+
+fn place(reception: &mut Reception, version: u64, relays: [u16; 2], meters: u32) {
+    let nodes = [Role::Gateway, Role::Relay, Role::Controller, Role::Coordinator]
+        .into_iter()
+        .flat_map(|role| (0..3).map(move |n| role.node(n)));
+    let info =
+        NodeInfo { peer: address(1), public: Some(address(2)), site: String::new(), state: NodeState::Up };
+    let map = ClusterMap {
+        version,
+        nodes: nodes.map(|node| (node, info.clone())).collect(),
+        placements: vec![Placement { epoch: 1, owner: 0, copy: 1, relays }],
+        owners: Vec::new(),
+        roster_version: 1,
+        settings: Settings::new(1, Droop::default()),
+    };
+    reception.configure(&Arc::new(map), &Arc::new(Roster::numbered(&[meters], 1)));
+}
+
+fn greet(
+    reception: &mut Reception,
+    device: u32,
+    counter: u32,
+    port: u16,
+    round_trip_ms: u8,
+) -> Option<Welcome> {
+    let (key, mut welcome) = (KEY.device_key(device), None);
+    let hello =
+        Hello { device, boot: 1, counter, version: VERSION, bundled: false, round_trip_ms, key_list: 0 }
+            .seal(&key);
+    reception.on_datagram(at(0), TIME, (address(port), Duration::ZERO, &hello), |frame| {
+        welcome = Welcome::open(frame, &key).ok()
+    });
+    let seat = (device != 6000).then_some(Seat { feeder: 0, index: device });
+    reception.on_found(at(0), TIME, (device, seat), |_, frame| welcome = Welcome::open(frame, &key).ok());
+    welcome
+}
+
+fn listeners(reception: &mut Reception, ms: u64) -> Vec<u16> {
+    reception.relist(at(ms)).unwrap().1.iter().map(|delivery| delivery.address.port()).collect()
+}
+
+#[test]
+fn only_a_rising_hello_is_answered_and_it_moves_only_its_own_device() {
+    let mut relay = reception(0);
+    assert_eq!(greet(&mut relay, 5, 2, 100, 0).unwrap().place.unwrap().seat, Seat { feeder: 0, index: 5 });
+    greet(&mut relay, 6, 2, 100, 0).unwrap();
+    assert_eq!(greet(&mut relay, 5, 2, 666, 0), None);
+    assert_eq!(greet(&mut relay, 6000, 2, 666, 0).unwrap().place, None);
+    assert_eq!(listeners(&mut relay, 0), [100]);
+
+    for counter in 3..1000 {
+        greet(&mut relay, 6, counter, 1000 + counter as u16, 0).unwrap();
+    }
+    let mut ports = listeners(&mut relay, 2000);
+    ports.sort_unstable();
+    assert_eq!(ports, [100, 1999]);
+    assert_eq!(listeners(&mut relay, 99_000).len(), 2);
+    assert!(listeners(&mut relay, 101_000).is_empty());
+}
+
+#[test]
+fn coordinators_are_asked_in_turn_about_a_first_hello_and_not_about_the_next() {
+    let (mut relay, key) = (reception(0), KEY.device_key(5));
+    let hello = |counter, key: &nordlicht_wire::Key| {
+        Hello { device: 5, boot: 1, counter, version: VERSION, bundled: false, round_trip_ms: 0, key_list: 0 }
+            .seal(key)
+    };
+    let asked = |relay: &mut Reception, ms| {
+        let mut out = Outbox::default();
+        relay.tick(at(ms), TIME, &mut out);
+        out.0
+            .iter()
+            .filter(|(to, _)| to.role == Role::Coordinator)
+            .map(|(to, _)| to.index)
+            .collect::<Vec<_>>()
+    };
+    relay.on_datagram(at(0), TIME, (address(6), Duration::ZERO, &hello(2, &KEY.device_key(6))), |_| panic!());
+    assert!(asked(&mut relay, 0).is_empty(), "it is forged");
+    relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello(2, &key)), |_| panic!());
+    assert_eq!([0, 50, 110].map(|ms| asked(&mut relay, ms)), [vec![0], vec![], vec![1]]);
+
+    let mut told = Vec::new();
+    for _ in 0..2 {
+        relay.on_found(at(120), TIME, (5, Some(Seat { feeder: 0, index: 5 })), |to, frame| {
+            told.push((to.port(), Welcome::open(frame, &key).unwrap().cluster_time.0))
+        });
+    }
+    assert_eq!(told, [(9, TIME.0 - 60_000)]);
+    let mut welcomes = 0;
+    relay.on_datagram(at(200), TIME, (address(9), Duration::ZERO, &hello(4, &key)), |_| welcomes += 1);
+    assert_eq!((welcomes, asked(&mut relay, 400)), (1, vec![]));
+}
+
+#[test]
+fn hellos_are_shed_only_while_a_backlog_lasts() {
+    let mut relay = reception(0);
+    relay.on_batch(Mono(at(0).0 - 39_000), true);
+    assert!(greet(&mut relay, 5, 2, 100, 0).is_some());
+    relay.on_batch(at(0), false);
+    relay.on_batch(Mono(at(0).0 - 40_000), true);
+    assert!(greet(&mut relay, 5, 3, 100, 0).is_none());
+    relay.on_batch(at(0), false);
+    assert!(greet(&mut relay, 5, 3, 100, 0).is_some());
+}
+
+#[test]
+fn a_relay_soon_forgets_devices_that_it_only_pointed_the_way() {
+    let mut relay = reception(2);
+    greet(&mut relay, 5, 2, 100, 0).unwrap();
+    assert_eq!(listeners(&mut relay, 0), [100]);
+    assert!(listeners(&mut relay, 4000).is_empty());
+}
+
+#[test]
+fn a_device_that_greeted_just_before_its_feeder_moved_stays_subscribed_and_so_does_one_that_was_early() {
+    for index in [0, 2] {
+        let mut relay = reception(index);
+        greet(&mut relay, 5, 2, 5, 10);
+        place(&mut relay, 2, [2, 1], 6000);
+        assert_eq!(listeners(&mut relay, 31_000), [5]);
+    }
+}
+
+#[test]
+fn both_relays_serve_slow_links_first_and_start_on_different_ones() {
+    let [first, second] = [0, 1].map(|index| {
+        let mut relay = reception(index);
+        for device in 0..40 {
+            greet(&mut relay, device, 2, device as u16, if device < 32 { 10 } else { 64 });
+        }
+        listeners(&mut relay, 0)
+    });
+    assert!(first[..8].iter().chain(&second[..8]).all(|port| *port >= 32));
+    assert!(first[..4].iter().all(|port| !second[..4].contains(port)));
+}
+
+/// The seats and ranks of the votes that controller 0 gets.
+fn passed_on(relay: &mut Reception) -> Vec<(Seat, u8)> {
+    let mut out = Outbox::default();
+    relay.tick(at(0), TIME, &mut out);
+    let digests =
+        out.0.iter().filter(|(to, _)| *to == Role::Controller.node(0)).map(|(_, message)| match message {
+            Message::Control(ControlMessage::Digest(digest)) => digest,
+            _ => panic!("not a digest"),
+        });
+    digests.flat_map(|digest| digest.votes()).map(|vote| (vote.seat, vote.rank)).collect()
+}
+
+#[test]
+fn a_genuine_vote_is_passed_on_once_with_the_rank_that_its_meter_was_told() {
+    let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
+    place(&mut relay, 1, [0, 1], 200_000);
+    let mut ranked = Vec::new();
+    for seat in (0..10_001)
+        .map(|index| Seat { feeder: 0, index })
+        .filter(|it| it.index != 6000)
+        .filter(|it| phase_ms(*it) < 100)
+    {
+        let rank = greet(&mut relay, seat.index, 1, 100, 0).unwrap().place.unwrap().rank;
+        ranked.extend((rank < u8::MAX).then_some((seat, rank)));
+        let vote =
+            Vote { seat, boot: 1, counter: 1, is_news: true, window: TIME.window(), frequency_mhz: 49_000 };
+        for signer in [seat.index + 1, seat.index, seat.index] {
+            let frame = vote.seal(&KEY.device_key(signer));
+            relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &frame), |_| {
+                panic!("votes get no answer")
+            });
+        }
+    }
+    assert_eq!(passed_on(&mut relay), ranked);
+    let asked = ranked.iter().filter(|(_, rank)| *rank < Vote::NOMINAL_QUOTA).count();
+    assert!((95..155).contains(&asked), "a fortieth of 5,000, not {asked}");
+}
+
+#[test]
+fn old_firmware_is_welcomed_and_counted_until_it_is_replaced() {
+    let (mut relay, key) = (reception(0), KEY.device_key(5));
+    let counted = [(1, 1), (2, 1), (3, VERSION)].map(|(boot, version)| {
+        let hello =
+            Hello { device: 5, boot, counter: 2, version, bundled: false, round_trip_ms: 0, key_list: 0 };
+        let (mut report, mut welcomes) = (Default::default(), 0);
+        relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &hello.seal(&key)), |_| welcomes += 1);
+        relay.on_found(at(0), TIME, (5, Some(Seat { feeder: 0, index: 5 })), |_, _| welcomes += 1);
+        relay.add_counters(&mut report);
+        (welcomes, report.gauges["devices_with_old_firmware"])
+    });
+    assert_eq!(counted, [(1, 1.0), (1, 1.0), (1, 0.0)]);
+}
+
+fn command(region: u16, epoch: u64, seq: u64, issued: Mono) -> Bytes {
+    activating(0, region, Fence { epoch: Epoch(epoch), seq }, issued)
+}
+
+fn activating(activation: i16, region: u16, fence: Fence, issued: Mono) -> Bytes {
+    let head = CommandHead {
+        region,
+        last_feeder: 9,
+        fence,
+        response: activation,
+        accept_us: 400_000,
+        ..Default::default()
+    };
+    let anchor = Anchor { clock: BOOT, issued, slack_us: 0 };
+    Bytes::copy_from_slice(Command::sign(
+        &head,
+        &[anchor],
+        &[],
+        &SigningKey::from_bytes(&[1; 32]),
+        &mut [0; MAX_DATAGRAM],
+    ))
+}
+
+/// Two regions of 320 listeners.
+fn dispatch() -> Dispatch {
+    let mut dispatch = Dispatch::new(BOOT);
+    for region in 0..2 {
+        dispatch.set_deliveries(
+            region,
+            (0..320).map(|port| Listener { address: address(port), feeder: 0, urgency: 1 }).collect(),
+        );
+    }
+    dispatch
+}
+
+/// The next batch's sequence number and first port.
+fn next(dispatch: &mut Dispatch, ms: u64) -> Option<(u64, u16)> {
+    let batch = dispatch.next_batch(at(ms))?;
+    Some((Command::parse(&batch.signed).unwrap().head.fence.seq, batch.addresses().next().unwrap().port()))
+}
+
+#[test]
+fn a_changed_order_overtakes_renewals_and_replaces_its_own() {
+    let mut dispatch = dispatch();
+    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Renewal);
+    dispatch.push(at(0), command(1, 1, 2, at(0)), Purpose::Renewal);
+    assert_eq!(next(&mut dispatch, 0), Some((1, 0)));
+    dispatch.push(at(1), command(1, 1, 3, at(1)), Purpose::Change);
+    let sent: Vec<u64> = (1..).map_while(|ms| next(&mut dispatch, ms)).map(|(seq, _)| seq).collect();
+    assert_eq!(sent, [[3; 10].as_slice(), &[1; 9]].concat());
+}
+
+#[test]
+fn borrowed_listeners_get_one_copy_each_until_the_loan_ends() {
+    let mut dispatch = dispatch();
+    let listener = |port| Listener { address: address(port), feeder: 0, urgency: 9 };
+    dispatch.borrow(at(0), 0, &[5, 900, 900].map(listener));
+    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change);
+    assert_eq!((dispatch.backlog(), next(&mut dispatch, 0)), (321, Some((1, 900))));
+    dispatch.push(at(23_000), command(0, 1, 2, at(23_000)), Purpose::Change);
+    assert_eq!(dispatch.backlog(), 320);
+}
+
+#[test]
+fn a_relay_lends_what_it_has_borrowed_and_whoever_has_greeted_it_since() {
+    let mut dispatch = Dispatch::new(BOOT);
+    let lent = |dispatch: &mut Dispatch, ms| -> Vec<u16> {
+        dispatch.deliveries(at(ms)).flat_map(|(_, all)| all.to_vec()).map(|it| it.address.port()).collect()
+    };
+    dispatch.borrow(at(0), 0, &[Listener { address: address(1), feeder: 0, urgency: 9 }]);
+    assert_eq!(lent(&mut dispatch, 0), [1]);
+    dispatch.set_deliveries(0, [Listener { address: address(2), feeder: 0, urgency: 5 }].into());
+    assert_eq!([1, 23_000].map(|ms| lent(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
+}
+
+#[test]
+fn a_small_correction_goes_on_where_its_step_stopped_and_a_large_change_starts_again() {
+    let mut dispatch = dispatch();
+    let first_ports = [(1, -533), (2, -561), (3, -500), (4, 0)].map(|(seq, activation)| {
+        let command = activating(activation, 0, Fence { epoch: Epoch(1), seq }, at(seq * 40));
+        dispatch.push(at(seq * 40), command, Purpose::Change);
+        assert_eq!(dispatch.backlog(), 320);
+        next(&mut dispatch, seq * 40).unwrap().1
+    });
+    assert_eq!(first_ports, [0, 32, 64, 0]);
+}
+
+#[test]
+fn stale_commands_are_not_sent() {
+    let mut dispatch = dispatch();
+    dispatch.push(at(0), command(0, 2, 5, at(0)), Purpose::Change);
+    dispatch.push(at(0), command(0, 2, 4, at(0)), Purpose::Change);
+    dispatch.push(at(0), command(0, 1, 9, at(0)), Purpose::Change);
+    assert_eq!(dispatch.backlog(), 320);
+    assert_eq!(next(&mut dispatch, 399), Some((5, 0)));
+    assert_eq!(next(&mut dispatch, 400), None);
+}
+
+#[test]
+fn commands_that_come_faster_than_they_can_be_sent_still_reach_everyone() {
+    for batches_per_command in [2, 4, 6, 9] {
+        let (mut dispatch, mut last_served) = (dispatch(), [0; 10]);
+        for seq in 1..200 {
+            let ms = seq * 40;
+            dispatch.push(at(ms), command(0, 1, seq, at(ms)), Purpose::Change);
+            for _ in 0..batches_per_command {
+                last_served[usize::from(next(&mut dispatch, ms).unwrap().1 / 32)] = ms;
+            }
+            assert!(
+                last_served.iter().all(|served| ms - served < 900),
+                "{batches_per_command}: {last_served:?}"
+            );
+        }
+    }
+}
+
+/// Sends a change to so many listeners as fast as the dispatch allows. Returns when half and all had left, in
+/// ms, and the longest queue at an interface that passes a copy each `interface_ns`.
+fn fan_out(listeners: u16, interface_ns: u64) -> (u64, u64, u64) {
+    let mut dispatch = Dispatch::new(BOOT);
+    let delivery = |port| Listener { address: address(port), feeder: 0, urgency: 1 };
+    dispatch.set_deliveries(0, (0..listeners).map(delivery).collect());
+    assert_eq!(dispatch.senders(), usize::from(listeners).div_ceil(12_000));
+    dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change);
+    let (mut now, mut left_us, mut drained_ns, mut longest) = (at(0), Vec::new(), 0, 0);
+    while let Some(wait) = dispatch.wait(now, 256) {
+        now = now + wait;
+        while let Some(batch) = dispatch.next_batch(now) {
+            let (us, copies) = (now.0 - at(0).0, batch.addresses().count());
+            left_us.extend(std::iter::repeat_n(us, copies));
+            drained_ns = drained_ns.max(us * 1000) + copies as u64 * interface_ns;
+            longest = longest.max((drained_ns - us * 1000) / interface_ns);
+        }
+    }
+    assert_eq!(left_us.len(), usize::from(listeners));
+    (left_us[left_us.len() / 2] / 1000, left_us[left_us.len() - 1] / 1000, longest)
+}
+
+#[test]
+fn a_change_is_spread_over_its_deadline_and_overruns_no_interface_that_could_meet_it() {
+    assert_eq!(fan_out(700, 4000), (0, 0, 700));
+    for (listeners, interface_ns) in [(5000, 4000), (20_000, 2400), (60_000, 800)] {
+        let (half_ms, all_ms, longest_queue) = fan_out(listeners, interface_ns);
+        assert!(half_ms <= 24 && all_ms <= 48, "{listeners}: {half_ms}, {all_ms}");
+        assert!(longest_queue < 1000, "{listeners}: {longest_queue}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn garbage_changes_nothing(kind in 0u8..16, rest in proptest::collection::vec(any::<u8>(), 0..200)) {
+        let bytes = [&[kind << 4], &rest[..]].concat();
+        let (mut relay, mut dispatch) = (reception(0), dispatch());
+        relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &bytes), |_| panic!("garbage was answered"));
+        dispatch.push(at(0), bytes.into(), Purpose::Change);
+        prop_assert!(passed_on(&mut relay).is_empty() && listeners(&mut relay, 0).is_empty() && dispatch.backlog() == 0);
+    }
+}

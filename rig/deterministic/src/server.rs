@@ -1,0 +1,338 @@
+//! One node: its disk, and while it has power its state machine, driven as the real driver drives it.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use nordlicht_aggregator::Aggregator;
+use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention};
+use nordlicht_controller::Controller;
+use nordlicht_coordinator::state::Founding;
+use nordlicht_coordinator::timekeeper::{MARK_EVERY, Mark};
+use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
+use nordlicht_core::disk::{MemoryDisk, Snapshot};
+use nordlicht_core::message::member::Report;
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
+use nordlicht_gateway::sealed::{Task, Worker, upload};
+use nordlicht_gateway::storage::{Done, Stored, Write, Writer};
+use nordlicht_gateway::{Gateway, Ledgers, Replies};
+use nordlicht_relay::{Dispatch, Hearsay, Reception, Relay};
+use nordlicht_store::{Archive, Block, Sealed, Store};
+use nordlicht_wire::{MasterKey, SigningKey};
+use rand::Rng;
+
+use crate::clock::Clock;
+use crate::copies::Tail;
+use crate::network::{End, Network, Packet, Payload};
+use crate::plan::Fault;
+use crate::{MS, Micros};
+
+pub const TELEMETRY: MasterKey = MasterKey([1; 32]);
+pub const CONTROL: MasterKey = MasterKey([2; 32]);
+pub const COMMAND_SEED: [u8; 32] = [3; 32];
+pub const WALL_AT_START_US: u64 = 1_800_000_000_000_000;
+/// What a paused process's sockets hold.
+const MOST_QUEUED: usize = 4000;
+
+pub enum Machine {
+    Gateway(Box<GatewayProcess>),
+    Aggregator(Box<Aggregator>),
+    Controller(Box<Controller>),
+    Relay(Box<(Relay, Reception, Dispatch, Hearsay)>),
+    Coordinator(Box<Coordinator>),
+}
+
+pub struct GatewayProcess {
+    gateway: Gateway,
+    writer: Writer,
+    stored: Stored,
+    worker: Worker,
+    /// Writes that wait for the disk, and when it gets to them.
+    queued: Vec<Write>,
+    disk_free: Micros,
+}
+
+pub struct Server {
+    pub id: NodeId,
+    pub machine: Option<Machine>,
+    /// A running aggregator's, and when it next follows a view.
+    pub history: Option<(Arc<HistoryStore>, HistoryWriter, Micros)>,
+    pub disk: MemoryDisk,
+    pub old_disk: Snapshot,
+    pub tail: Tail,
+    /// What a coordinator keeps on disk: its time mark, and how much of the log it has applied.
+    pub mark: Mark,
+    pub applied: usize,
+    /// The length of log that the running coordinator has been told of.
+    pub told: Option<usize>,
+    pub has_power: bool,
+    pub paused: bool,
+    pub inbox: VecDeque<Packet>,
+    pub out: Outbox,
+    clock: Clock,
+    pub wall_us: u64,
+    next_tick: Micros,
+    next_mark: Micros,
+}
+
+struct Datagrams<'a>(End, &'a mut Network);
+
+impl Replies for Datagrams<'_> {
+    fn reply(&mut self, to: SocketAddr, frame: &[u8]) {
+        self.1.send(self.0, End::at(to), Payload::Datagram(frame.to_vec()));
+    }
+}
+
+impl Server {
+    pub fn new(id: NodeId, rng: &mut impl Rng) -> Self {
+        let (machine, disk, old_disk, mark, applied, told) = Default::default();
+        let (has_power, paused, inbox, out, next_tick, next_mark) = Default::default();
+        // One coordinator's wall clock may be an hour out.
+        let worst_us = if id.index == 1 && rng.random() { 3_600_000_000 } else { 20 * MS };
+        let error_us = rng.random_range(0..worst_us);
+        let (clock, wall_us) = (Clock::draw(rng), WALL_AT_START_US + error_us);
+        Self {
+            id,
+            machine,
+            history: None,
+            disk,
+            old_disk,
+            tail: Tail::default(),
+            mark,
+            applied,
+            told,
+            has_power,
+            paused,
+            inbox,
+            out,
+            clock,
+            wall_us,
+            next_tick,
+            next_mark,
+        }
+    }
+
+    pub fn now(&self, now: Micros) -> Mono {
+        Mono(self.clock.read(now))
+    }
+
+    /// The blocks that a power cut would leave.
+    pub fn durable_blocks(&mut self) -> Vec<Block> {
+        self.tail.all_blocks(&self.disk)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.machine.is_some() && !self.paused
+    }
+
+    /// A gateway whose log can't be opened stays down, and is started again later.
+    pub fn start(&mut self, founding: &Arc<Founding>, thresholds: Thresholds, network: &mut Network) {
+        (self.clock, self.told) = (Clock::draw(&mut network.rng), None);
+        let (me, random): (NodeId, u128) = (self.id, network.rng.random());
+        let boot = random as u64;
+        let coordinators = founding.nodes.keys().copied().filter(|it| it.role == Role::Coordinator).collect();
+        self.machine = Some(match me.role {
+            Role::Gateway => {
+                let Ok(store) = Store::open(Arc::new(self.disk.clone())) else { return };
+                let (reader, writer) = (store.reader(), Writer::new(store));
+                let Ok(ledgers) = Ledgers::load(&reader) else { return };
+                let gateway = Gateway::new(me, coordinators, TELEMETRY, random, ledgers, writer.state());
+                let (queued, disk_free) = Default::default();
+                let stored = Stored { log: reader.clone(), sealed: Sealed::new(Arc::new(self.disk.clone())) };
+                let worker = Worker::new(
+                    Arc::new(self.disk.clone()),
+                    stored.sealed.clone(),
+                    reader,
+                    Some(Archive(Arc::new(network.archive.clone()))),
+                );
+                Machine::Gateway(Box::new(GatewayProcess {
+                    gateway,
+                    writer,
+                    stored,
+                    worker,
+                    queued,
+                    disk_free,
+                }))
+            }
+            Role::Aggregator => {
+                let store = Arc::new(HistoryStore::new(Arc::new(self.disk.clone())));
+                self.history =
+                    Some((store.clone(), HistoryWriter::new(store, Retention::default(), boot), 0));
+                Machine::Aggregator(Box::new(Aggregator::new(me, coordinators, boot)))
+            }
+            Role::Controller => {
+                let key = SigningKey::from_bytes(&COMMAND_SEED);
+                Machine::Controller(Box::new(Controller::new(me, coordinators, boot, key)))
+            }
+            Role::Relay => {
+                let reception = Reception::new(me, boot, CONTROL);
+                Machine::Relay(Box::new((
+                    Relay::new(me, coordinators, boot),
+                    reception,
+                    Dispatch::new(boot),
+                    Hearsay::new(me, CONTROL),
+                )))
+            }
+            Role::Coordinator => {
+                let (founding, wall) = (Some(founding.clone()), WallTime(self.wall_us + network.now));
+                let token_key = SigningKey::from_bytes(&[4; 32]).verifying_key();
+                let setup =
+                    Setup { me, boot, coordinators, founding, token_key, wall, mark: self.mark, thresholds };
+                Machine::Coordinator(Box::new(Coordinator::new(self.now(network.now), setup)))
+            }
+        });
+    }
+
+    pub fn receive(&mut self, packet: Packet, network: &mut Network) {
+        let (now, out) = (self.now(network.now), &mut self.out);
+        let Some(machine) = &mut self.machine else { return };
+        if self.paused {
+            self.inbox.extend((self.inbox.len() < MOST_QUEUED).then_some(packet));
+            return;
+        }
+        let replies = &mut Datagrams(End::Node(self.id), network);
+        match (packet.from, packet.payload, machine) {
+            (End::Node(from), Payload::Message(message), machine) => match machine {
+                Machine::Gateway(process) => process.gateway.on_message(now, from, *message, out),
+                Machine::Aggregator(aggregator) => match (*message, &mut self.history) {
+                    (Message::History(message), Some((_, writer, _))) => {
+                        writer.on_message(now, from, message, out)
+                    }
+                    (message, _) => aggregator.on_message(now, from, message, out),
+                },
+                Machine::Controller(controller) => controller.on_message(now, from, *message, out),
+                Machine::Coordinator(coordinator) => coordinator.on_message(now, from, *message, out),
+                Machine::Relay(parts) => {
+                    let (relay, _, dispatch, _) = &mut **parts;
+                    relay.on_message(now, from, *message, || dispatch, out);
+                }
+            },
+            (from, Payload::Datagram(bytes), Machine::Gateway(process)) => {
+                process.gateway.on_datagrams(now, [(from.address(), bytes.as_slice())].into_iter(), replies);
+            }
+            (from, Payload::Datagram(bytes), Machine::Relay(parts)) => {
+                let (relay, reception, _, hearsay) = &mut **parts;
+                if let (Some(map), Some(roster), Some(time)) =
+                    (relay.member.map(), relay.member.roster(), relay.member.time_for_devices(now))
+                {
+                    reception.configure(map, roster);
+                    let from = from.address();
+                    reception.on_datagram(now, time, (from, Default::default(), &bytes), |frame| {
+                        replies.reply(from, frame)
+                    });
+                } else {
+                    hearsay.on_datagram(now, &bytes);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, network: &mut Network) {
+        if self.paused || network.now < self.next_tick {
+            return;
+        }
+        self.next_tick = network.now + if self.id.role == Role::Aggregator { 16 * MS } else { 4 * MS };
+        let (now, out) = (self.now(network.now), &mut self.out);
+        match &mut self.machine {
+            None => {}
+            Some(Machine::Gateway(process)) => process.tick(self.id, now, network, out),
+            Some(Machine::Aggregator(aggregator)) => {
+                aggregator.tick(now, out);
+                let Some((store, writer, next_view)) = &mut self.history else { return };
+                aggregator.take_chunks().into_iter().for_each(|(region, chunk)| writer.save(region, chunk));
+                if network.now >= *next_view {
+                    *next_view = network.now + 200 * MS;
+                    aggregator.take_logs().into_iter().for_each(|(region, log)| writer.save_log(region, log));
+                    aggregator.view(now).into_iter().for_each(|view| writer.follow(view.assignment()));
+                }
+                writer.tick(now, out);
+                if aggregator.member().report_due(now) {
+                    let mut report = Report::default();
+                    store.add_to(&mut report);
+                    aggregator.report(now, report, out);
+                }
+            }
+            Some(Machine::Controller(controller)) => controller.tick(now, out, |_| {}),
+            Some(Machine::Relay(parts)) => {
+                let (relay, reception, dispatch, hearsay) = &mut **parts;
+                relay.tick(now, out);
+                let member = &mut relay.member;
+                if member.time_for_devices(now).is_none()
+                    && let Some((map, roster)) =
+                        member.map().zip(member.roster()).filter(|_| member.has_its_tables())
+                {
+                    relay.found.drain(..).for_each(|found| hearsay.on_found(found));
+                    let word = hearsay.word(now, roster);
+                    hearsay.ask(now, map, out);
+                    word.into_iter().for_each(|word| member.pass_on_hearsay(now, word));
+                }
+                if member.report_due(now) {
+                    member.report(now, Report::default(), out);
+                }
+                if let (Some(map), Some(roster), Some(time)) =
+                    (member.map(), member.roster(), member.time_for_devices(now))
+                {
+                    reception.configure(map, roster);
+                    let mut replies = Datagrams(End::Node(self.id), network);
+                    for found in relay.found.drain(..) {
+                        reception.on_found(now, time, found, |to, frame| replies.reply(to, frame));
+                    }
+                    reception.tick(now, time, out);
+                    if let Some((region, deliveries)) = reception.relist(now) {
+                        dispatch.set_deliveries(region, deliveries);
+                    }
+                }
+                while let Some(batch) = dispatch.next_batch(now) {
+                    batch
+                        .addresses()
+                        .for_each(|to| Datagrams(End::Node(self.id), network).reply(to, &batch.signed));
+                }
+            }
+            Some(Machine::Coordinator(coordinator)) => {
+                coordinator.on_wall_clock(now, WallTime(self.wall_us + network.now));
+                coordinator.tick(now, out);
+                if network.now >= self.next_mark
+                    && let Some(mark) = coordinator.mark(now, WallTime(self.wall_us + network.now))
+                {
+                    (self.mark, self.next_mark) = (mark, network.now + MARK_EVERY.as_micros() as u64);
+                }
+            }
+        }
+    }
+}
+
+impl GatewayProcess {
+    fn tick(&mut self, id: NodeId, now: Mono, network: &mut Network, out: &mut Outbox) {
+        self.gateway.rested(std::time::Duration::from_millis(4));
+        self.gateway.tick(now, |_| {}, out);
+        while self.gateway.work(now, &mut Datagrams(End::Node(id), network), out) {}
+        let (writes, reads, tasks) = self.gateway.take_disk_work();
+        if self.queued.is_empty() && !writes.is_empty() {
+            let slow = |fault: &Fault| match *fault {
+                Fault::SlowDisk(gateway, delay) if gateway == id.index => Some(delay),
+                _ => None,
+            };
+            self.disk_free = network.now + network.faults.iter().find_map(slow).unwrap_or(MS);
+        }
+        self.queued.extend(writes);
+        if !self.queued.is_empty() && network.now >= self.disk_free {
+            let done = self.writer.write(self.queued.drain(..));
+            self.gateway.on_done(now, done, out);
+        }
+        let mut outcomes: Vec<_> = tasks
+            .into_iter()
+            .filter_map(|task| match task {
+                Task::Upload(file) => {
+                    Some(upload(Some(&Archive(Arc::new(network.archive.clone()))), &self.stored.sealed, file))
+                }
+                task => self.worker.perform(task),
+            })
+            .collect();
+        outcomes.extend(self.worker.step());
+        let reads = reads.into_iter().filter_map(|read| read.perform(&self.stored));
+        for done in reads.chain(outcomes.into_iter().map(Done::Files)) {
+            self.gateway.on_done(now, done, out);
+        }
+    }
+}

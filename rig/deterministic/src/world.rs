@@ -1,0 +1,319 @@
+//! The loop that moves time, and the demands at the end of a run.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use nordlicht_api::reply::Aggregate;
+use nordlicht_coordinator::state::Founding;
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{Message, NodeId, NodeInfo, NodeState, Role, Roster, Settings};
+use nordlicht_scenario::Meter;
+use nordlicht_store::Block;
+use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::fleet::{Home, Surroundings, factory_id};
+use crate::log::Log;
+use crate::network::{End, Network, Packet, Payload};
+use crate::oracle::{Oracle, Tally};
+use crate::past::is_past;
+use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
+use crate::server::{COMMAND_SEED, Machine, Server, WALL_AT_START_US};
+use crate::substation::Substation;
+use crate::timeliness::Owed;
+use crate::totals::{Told, shown};
+use crate::{MS, Micros, SECOND, STEP};
+
+/// From the last fault's end until every device must obey. Sampling stops then.
+const TO_OBEY: Micros = 4 * SECOND;
+/// From then until every reading must be acked, on two disks and published.
+const TO_DRAIN: Micros = 6 * SECOND;
+
+pub struct World {
+    pub plan: Plan,
+    pub network: Network,
+    pub servers: Vec<Server>,
+    pub homes: Vec<Home>,
+    /// Those that have power.
+    pub substations: BTreeMap<FeederId, Substation>,
+    pub founding: Arc<Founding>,
+    pub log: Log,
+    pub oracle: Oracle,
+    pub owed: VecDeque<Owed>,
+    pub told: Told,
+    /// The feeders that some aggregator has found short of a copy at every look since the faults ended.
+    pub short: BTreeSet<FeederId>,
+    command_key: VerifyingKey,
+    verified: BTreeSet<Vec<u8>>,
+}
+
+impl World {
+    pub fn new(plan: Plan, seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(!seed);
+        let info = |id: NodeId| {
+            let peer = End::Node(id).address();
+            (id, NodeInfo { peer, public: Some(peer), site: id.to_string(), state: NodeState::Up })
+        };
+        let (roster, settings) = (
+            Roster::named(&FEEDER_SIZES, REGIONS, |numbers| numbers.map(factory_id).collect()),
+            Settings::new(REGIONS, Droop::default()),
+        );
+        let feeders = (0..).zip(FEEDER_SIZES).flat_map(|(feeder, size)| (0..size).map(move |_| feeder));
+        let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator).count();
+        let mut oracle = Oracle::default();
+        oracle.majority = coordinators / 2 + 1;
+        (oracle.loses_time, oracle.misdates) = (plan.loses_time, plan.misdates);
+        Self {
+            servers: plan.nodes.iter().map(|id| Server::new(*id, &mut rng)).collect(),
+            homes: feeders
+                .zip(0..)
+                .map(|(feeder, id)| {
+                    Home::new(feeder, id, Meter::drawn(&plan.meters, seed, id.into()), &mut rng)
+                })
+                .collect(),
+            founding: Arc::new(Founding {
+                archived: None,
+                nodes: plan.nodes.iter().copied().map(info).collect(),
+                roster,
+                settings,
+            }),
+            log: Log::new(coordinators as u16),
+            network: Network::new(rng),
+            command_key: SigningKey::from_bytes(&COMMAND_SEED).verifying_key(),
+            verified: BTreeSet::new(),
+            oracle,
+            substations: BTreeMap::new(),
+            owed: VecDeque::new(),
+            told: Told::default(),
+            short: BTreeSet::new(),
+            plan,
+        }
+    }
+
+    pub fn run(mut self) -> Result<Tally, String> {
+        let changes = self.plan.faults.iter().flat_map(|(during, _)| [during.start, during.end]);
+        let changes: BTreeSet<Micros> = changes.chain([0]).map(|at| at.next_multiple_of(STEP)).collect();
+        let obeying = self.plan.healed + TO_OBEY;
+        if self.plan.thresholds.is_some() {
+            self.write_past();
+        }
+        for now in (0..=obeying + TO_DRAIN).step_by(STEP as usize) {
+            while let Some(packet) = self.network.next(now) {
+                self.deliver(packet);
+            }
+            self.network.now = now;
+            if changes.contains(&now) {
+                self.follow_faults();
+            }
+            if now == 2 * SECOND {
+                self.servers.iter_mut().for_each(|server| server.old_disk = server.disk.snapshot());
+            }
+            self.step(now <= obeying);
+            self.oracle.heard.count(now, &self.network.faults);
+            if now <= obeying {
+                self.demand_right_way();
+                self.demand_no_needless_overruling();
+            }
+            if now.is_multiple_of(SECOND / 2) {
+                self.demand_true_time();
+                self.demand_true_claims();
+                self.shown(|current| current.minus(4))
+                    .iter()
+                    .flat_map(|(_, all)| all)
+                    .for_each(|it| self.oracle.on_shown(now, it));
+            }
+            self.demand_caught_up();
+            if let Some(struck) = self.plan.lone.filter(|_| now < obeying) {
+                self.demand_timeliness(struck);
+            }
+            if now == obeying {
+                self.demand_obedience();
+            }
+            self.oracle.failure.take().map_or(Ok(()), Err)?;
+        }
+        self.demand_recovery();
+        self.demand_command_logs();
+        self.demand_two_copies();
+        self.oracle.failure.map_or(Ok(self.oracle.tally), Err)
+    }
+
+    fn with_homes(&mut self, sampling: bool, act: impl FnOnce(&mut [Home], &mut Surroundings<'_>)) {
+        let Self { network, oracle, command_key, verified, homes, plan, .. } = self;
+        act(homes, &mut Surroundings { network, oracle, plan, sampling, command_key, verified });
+    }
+
+    fn deliver(&mut self, packet: Packet) {
+        match (packet.to, &packet.payload) {
+            (End::Device(_, id), Payload::Datagram(bytes)) => {
+                self.with_homes(false, |homes, around| homes[id as usize].receive(bytes, around));
+            }
+            (End::Concentrator(feeder), payload) => {
+                if let Some(substation) = self.substations.get_mut(&feeder) {
+                    substation.receive(feeder, packet.from, payload, &mut self.network);
+                }
+            }
+            (to, _) => {
+                if let Some(index) = self.servers.iter().position(|server| End::Node(server.id) == to) {
+                    if let (Payload::Datagram(bytes), true) =
+                        (&packet.payload, self.servers[index].is_running())
+                    {
+                        self.oracle.heard.on_datagram(self.network.now, bytes, &self.network.faults);
+                    }
+                    self.servers[index].receive(packet, &mut self.network);
+                    self.flush(index);
+                }
+            }
+        }
+    }
+
+    fn step(&mut self, sampling: bool) {
+        if self.network.now.is_multiple_of(10 * MS) {
+            self.replicate();
+        }
+        let now = self.network.now;
+        for index in 0..self.servers.len() {
+            let server = &mut self.servers[index];
+            if server.has_power && server.machine.is_none() {
+                server.start(&self.founding, self.plan.thresholds.unwrap_or_default(), &mut self.network);
+                if let Some(Machine::Gateway(_)) = server.machine {
+                    self.oracle.on_disk(now, server.id.index, &server.durable_blocks(), now);
+                }
+            }
+            while let Some(packet) = server.inbox.pop_front_if(|_| !server.paused) {
+                server.receive(packet, &mut self.network);
+            }
+            server.tick(&mut self.network);
+            server
+                .tail
+                .new_blocks(&server.disk)
+                .iter()
+                .for_each(|it| self.oracle.on_synced(now, server.id.index, it));
+            self.flush(index);
+        }
+        self.substations.iter_mut().for_each(|(feeder, it)| it.tick(*feeder, &mut self.network));
+        self.with_homes(sampling, |homes, around| homes.iter_mut().for_each(|home| home.tick(around)));
+    }
+
+    fn flush(&mut self, index: usize) {
+        let (server, now) = (&mut self.servers[index], self.network.now);
+        let clock = server.now(now);
+        if let Some(Machine::Coordinator(coordinator)) = &mut server.machine {
+            coordinator.grants.drain(..).for_each(|grant| self.oracle.on_grant(now, server.id.index, &grant));
+            if let Some(time) = coordinator.time(clock) {
+                self.log.take_orders(server.id.index, time);
+            }
+            coordinator.proposals.drain(..).for_each(|command| self.log.propose(server.id.index, &command));
+        }
+        for (to, message) in server.out.0.drain(..) {
+            if let Message::Control(ControlMessage::Command { signed, .. }) = &message {
+                let head = Command::parse(signed).expect("a command").head;
+                self.oracle.on_issued(now, &head, &self.plan);
+                self.owed.extend(Owed::of(now, &head, &self.plan));
+            }
+            if self.plan.hides_uptime && matches!(message, Message::Member(MemberMessage::Rebooted { .. })) {
+                continue;
+            }
+            self.told.on_sent(&message);
+            self.network.send(End::Node(server.id), End::Node(to), Payload::Message(Box::new(message)));
+        }
+    }
+
+    /// Elects a leader, and gives the log to the coordinators that it reaches.
+    fn replicate(&mut self) {
+        let running = |server: &&Server| server.id.role == Role::Coordinator && server.is_running();
+        let running: Vec<u16> = self.servers.iter().filter(running).map(|server| server.id.index).collect();
+        let network = &self.network;
+        let hears = |a: u16, b: u16| {
+            let [a, b] = [a, b].map(|index| End::Node(Role::Coordinator.node(index)));
+            a == b
+                || [network.cut(a, b), network.cut(b, a)]
+                    .iter()
+                    .all(|cut| cut.is_some_and(|it| it < 100 * MS))
+        };
+        let reached = |from: u16| running.iter().copied().filter(|to| hears(from, *to)).collect::<Vec<u16>>();
+        let can_lead: Vec<u16> =
+            running.iter().copied().filter(|it| reached(*it).len() >= self.oracle.majority).collect();
+        let followers =
+            self.log.leader.filter(|leader| can_lead.contains(leader)).map(reached).unwrap_or_default();
+        self.log.elect(network.now, &can_lead, &mut self.network.rng);
+        for server in self.servers.iter_mut().filter(|server| server.is_running()) {
+            let (now, follows) = (server.now(self.network.now), followers.contains(&server.id.index));
+            let Some(Machine::Coordinator(coordinator)) = &mut server.machine else { continue };
+            coordinator.on_leader(self.log.term, self.log.leader.filter(|_| follows));
+            if follows {
+                server.applied = self.log.states.len() - 1;
+            }
+            if server.told.replace(server.applied) != Some(server.applied) {
+                coordinator.on_state(now, self.log.states[server.applied].clone(), &mut server.out);
+            }
+        }
+    }
+
+    /// What [`shown`] gives for each running aggregator.
+    fn shown(&self, first: impl Fn(Window) -> Window) -> Vec<(RegionId, Vec<Aggregate>)> {
+        let views = self.servers.iter().filter(|server| server.is_running()).filter_map(|server| {
+            let Some(Machine::Aggregator(aggregator)) = &server.machine else { return None };
+            aggregator.view(server.now(self.network.now))
+        });
+        views.flat_map(|view| shown(&view, &first)).collect()
+    }
+
+    /// A tentative time may be behind. Otherwise the error is that of the devices' links, and drift.
+    fn demand_true_time(&mut self) {
+        let now = self.network.now;
+        let most_us = (400 * MS + now / 500) as i64;
+        let least_us = -most_us - self.plan.hearsay_delay() as i64;
+        for server in self.servers.iter().filter(|_| !self.plan.loses_time) {
+            let (Some(Machine::Coordinator(coordinator)), clock) = (&server.machine, server.now(now)) else {
+                continue;
+            };
+            let Some(time) = coordinator.time(clock) else { continue };
+            let error_us = time.0.wrapping_sub(WALL_AT_START_US + now).cast_signed();
+            let is_true = error_us <= most_us && (error_us >= least_us || coordinator.is_tentative(clock));
+            self.oracle.require(is_true, now, || format!("{} is {error_us} µs ahead", server.id));
+        }
+    }
+
+    fn demand_obedience(&mut self) {
+        let now = self.network.now;
+        let idle = self
+            .homes
+            .iter()
+            .find(|home| home.order(now).is_none_or(|it| it.activation() != FULL_ACTIVATION));
+        self.oracle.require(idle.is_none(), now, || {
+            format!("a device has {:?}", idle.map(|it| (it.id, it.order(now))))
+        });
+    }
+
+    fn demand_recovery(&mut self) {
+        let now = self.network.now;
+        let unacked = self.homes.iter().find_map(|home| home.device.as_ref()?.unacked().next());
+        self.oracle.require(unacked.is_none(), now, || format!("still unacked: {unacked:?}"));
+        let shown = self.shown(|current| current.minus(200));
+        let gateways = self.servers.iter_mut().filter(|server| server.id.role == Role::Gateway);
+        let mut logs: Vec<Vec<Block>> = gateways.map(Server::durable_blocks).collect();
+        // The archive counts as two.
+        logs.extend(vec![Vec::from_iter(self.archived_blocks().into_iter().filter(|it| !is_past(it))); 2]);
+        let stored = self.oracle.on_stored(now, &logs);
+        let is_whole = |all: &[Aggregate]| all.len() == 201 * FEEDER_SIZES.len() / usize::from(REGIONS);
+        let owners = |region| shown.iter().filter(|(of, _)| *of == region).count();
+        let whole =
+            (0..REGIONS).all(|region| owners(region) >= 2) && shown.iter().all(|(_, all)| is_whole(all));
+        self.oracle.require(whole, now, || {
+            format!(
+                "owners show only {:?} windows",
+                Vec::from_iter(shown.iter().map(|(region, all)| (region, all.len())))
+            )
+        });
+        for shown in shown.iter().flat_map(|(_, all)| all) {
+            let it = stored.get(&(shown.id, shown.window())).copied().unwrap_or_default();
+            let exact = (shown.revision, shown.devices, shown.watt_eighths, shown.frequency_sum_mhz)
+                == (it.readings.into(), it.devices.into(), it.watt_eighths, it.frequency_sum_mhz);
+            self.oracle
+                .require(exact && !shown.stale, now, || format!("{it:?} is stored, but it shows {shown:?}"));
+        }
+    }
+}
