@@ -17,12 +17,12 @@ use nordlicht_wire::{RegionId, Window};
 
 use crate::access::Access;
 use crate::chunk::Chunk;
-use crate::cluster::Cluster;
 use crate::feed::Head;
 use crate::headcount::Headcount;
 use crate::layout::Layout;
 use crate::loads::LoadMerger;
 use crate::region::{OwnedRegion, SETTLE_MS, ended_before};
+use crate::reports::Cluster;
 use crate::touch::Touch;
 use crate::view::View;
 

@@ -1,34 +1,19 @@
 //! The thread that looks after the archive, and what it reports.
 
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_archive::Upkeep;
-use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Role, Roster, lock};
 use nordlicht_runtime::Handle;
 
 use crate::View;
+use crate::archive_gauges::Gauges;
 use crate::http::{Api, Views};
 
 const EVERY: Duration = Duration::from_secs(2);
-
-const NAMES: [&str; 4] =
-    ["archive_bytes", "archive_awaited_bytes", "archive_behind_seconds", "archive_unlisted_files"];
-
-/// In the order of [`NAMES`]. Without an archive they stay 0.
-#[derive(Clone, Default)]
-pub struct Gauges(Arc<Mutex<[u64; 4]>>);
-
-impl Gauges {
-    pub fn add_to(&self, report: &mut Report) {
-        report
-            .gauges
-            .extend(NAMES.map(str::to_owned).into_iter().zip(lock(&self.0).map(|value| value as f64)));
-    }
-}
 
 pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;

@@ -7,6 +7,7 @@
 mod access;
 mod aggregator;
 mod archive;
+mod archive_gauges;
 pub mod balance;
 mod balancer;
 pub mod chunk;
@@ -28,16 +29,19 @@ mod recall;
 mod recent;
 mod region;
 mod region_view;
+mod reports;
 mod response;
 mod sources;
 mod survival;
 mod touch;
 mod unheard;
+mod unknown;
 mod view;
 
 pub use aggregator::Aggregator;
 pub use copies::Copies;
 pub use layout::Layout;
-pub use reader::{Reader, Unknown};
+pub use reader::Reader;
 pub use region_view::RegionView;
+pub use unknown::Unknown;
 pub use view::{Selection, View};

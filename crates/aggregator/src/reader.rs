@@ -9,26 +9,12 @@ use nordlicht_wire::Window;
 use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
 use crate::history::{FileError, RegionFiles};
 use crate::region_view::{Found, Group, RegionView};
+use crate::unknown::Unknown;
 
 /// A page covers at most this many windows.
 pub const MAX_PAGE_WINDOWS: usize = 1500;
 /// How long after its start an aggregator has asked the others for the commands that it missed.
 const COMMANDS_REPAIRED_WINDOWS: u64 = 125;
-
-/// Why this aggregator can't answer, where another may.
-#[derive(Debug, thiserror::Error)]
-pub enum Unknown {
-    #[error(
-        "this aggregator has just started or taken the region, and the gateways have not yet published these windows again"
-    )]
-    Refilling,
-    #[error("this aggregator has not caught up with the region")]
-    Behind,
-    #[error("this aggregator is still fetching the history that it lacks from the others")]
-    Repairing,
-    #[error("this aggregator can't read its history: {0}")]
-    Unreadable(#[from] FileError),
-}
 
 pub struct Reader<'a> {
     files: &'a RegionFiles,

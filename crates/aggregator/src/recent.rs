@@ -11,7 +11,6 @@ use nordlicht_wire::{HORIZON_WINDOWS, Window};
 use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 use crate::packed::{Column, HeldChunk};
-use crate::region_view::LIVE_WINDOWS;
 use crate::touch::Touch;
 
 /// A window is final this long after its start: the horizon for late readings, and 30 s to save and publish them.
@@ -228,3 +227,6 @@ fn graded(chunk: &Chunk, touch: Touch, now: Window) -> Chunk {
     });
     Chunk { rows: rows.collect(), ..*chunk }
 }
+
+/// A live stream repeats the revisions of this many windows: 10 seconds.
+pub const LIVE_WINDOWS: u64 = 50;

@@ -6,22 +6,19 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, Step};
+use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, Step};
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
+use serde::{Deserialize, Serialize};
 
 use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
 use crate::copies::Copies;
 use crate::packed::HeldChunk;
-use crate::reader::Unknown;
 use crate::recent::grade;
-use crate::response::Response;
 use crate::touch::{Touch, Touches};
-
-/// A live stream repeats the revisions of this many windows: 10 seconds.
-pub const LIVE_WINDOWS: u64 = 50;
+use crate::unknown::Unknown;
 
 pub fn is_partial(devices: u64, enrolled: u64) -> bool {
     enrolled == 0 || devices * 10 < enrolled * 9
@@ -265,4 +262,18 @@ fn add_balance(aggregate: &mut Aggregate, balance: &Balance) {
 /// Rounded down to millionths. 0 of nothing.
 fn share(part: u64, whole: u64) -> f64 {
     (part.min(whole) * 1_000_000).checked_div(whole).unwrap_or(0) as f64 / 1e6
+}
+
+/// What only a region's owners know of its state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Response {
+    /// That of the newest command.
+    pub epoch: u64,
+    /// The newest, unless there has been none for a while.
+    pub command: Option<Command>,
+    pub not_following: bool,
+    pub disagreeing_feeders: Vec<FeederFrequency>,
+    pub limited_feeders: Vec<FeederOrder>,
+    /// Feeders with devices whose coverage is below 90%.
+    pub partial_feeders: usize,
 }

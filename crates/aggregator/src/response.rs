@@ -2,32 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_api::reply::{Command, FeederFrequency, FeederOrder, activation};
+use nordlicht_api::reply::{FeederFrequency, FeederOrder, activation};
 use nordlicht_core::frequency::{AGREE_MHZ, Spread};
 use nordlicht_core::lock;
 use nordlicht_wire::Window;
-use serde::{Deserialize, Serialize};
 
 use crate::chunk::{Logged, Row};
-use crate::cluster::FRESH;
-use crate::region_view::{RegionView, is_partial};
+use crate::region_view::{RegionView, Response, is_partial};
+use crate::reports::FRESH;
 
 /// A state must last this many windows, or a second, to be shown. A step or an arming reaches devices unevenly.
 const LASTING: u64 = 5;
-
-/// What only a region's owners know of its state.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Response {
-    /// That of the newest command.
-    pub epoch: u64,
-    /// The newest, unless there has been none for a while.
-    pub command: Option<Command>,
-    pub not_following: bool,
-    pub disagreeing_feeders: Vec<FeederFrequency>,
-    pub limited_feeders: Vec<FeederOrder>,
-    /// Feeders with devices whose coverage is below 90%.
-    pub partial_feeders: usize,
-}
 
 impl RegionView {
     pub fn response(&self, window: Window) -> Response {

@@ -8,10 +8,10 @@ use nordlicht_api::reply::Aggregate;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
 use nordlicht_wire::{RegionId, Window};
 
-use crate::cluster::Cluster;
 use crate::copies::Copies;
 use crate::layout::Layout;
 use crate::region_view::RegionView;
+use crate::reports::Cluster;
 
 pub struct View {
     pub me: NodeId,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::message::control::{ControlMessage, Reach};
-use nordlicht_core::{ClusterMap, Homes, Message, Mono, NodeId, NodeState, Outbox};
+use nordlicht_core::{Message, Mono, NodeId, NodeState, Outbox};
 use nordlicht_lease::{Contact, Holder};
 use nordlicht_wire::RegionId;
 
@@ -28,28 +28,6 @@ fn points([one, other]: [Contact; 2]) -> u32 {
         Contact::None => 0,
         Contact::Slow => 2 + spare,
         Contact::Prompt => 8 + spare,
-    }
-}
-
-/// A controller's place among those of one region.
-#[derive(Default)]
-pub struct Line {
-    pub is_member: bool,
-    rivals: Vec<NodeId>,
-    /// The rivals in sites that the region prefers.
-    nearer_home: Vec<NodeId>,
-}
-
-impl Line {
-    pub fn of(me: NodeId, region: RegionId, map: &ClusterMap, homes: &Homes<'_>) -> Self {
-        let mut rivals = homes.controllers(region);
-        if !rivals.contains(&me) {
-            return Self::default();
-        }
-        rivals.retain(|node| *node != me);
-        let rank = |node: &NodeId| homes.site_rank(region, &map.nodes[node].site);
-        let nearer_home = rivals.iter().copied().filter(|rival| rank(rival) < rank(&me)).collect();
-        Self { is_member: true, rivals, nearer_home }
     }
 }
 

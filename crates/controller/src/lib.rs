@@ -7,6 +7,7 @@ mod driver;
 pub mod estimator;
 mod fitness;
 pub mod limits;
+mod line;
 mod logbook;
 pub mod pace;
 mod region;
@@ -27,7 +28,8 @@ use nordlicht_lease::Holder;
 use nordlicht_wire::{FeederId, RegionId, SigningKey};
 
 use self::clocks::Clocks;
-use self::fitness::{Fitness, Line};
+use self::fitness::Fitness;
+use self::line::Line;
 pub use self::logbook::Logbook;
 use self::region::{Context, Region};
 use self::relays::Relays;

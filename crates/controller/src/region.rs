@@ -14,8 +14,8 @@ use nordlicht_wire::{
 use crate::clocks::Clocks;
 use crate::dispatch::Dispatcher;
 use crate::estimator::Estimator;
-use crate::fitness::Line;
 use crate::limits::Limiter;
+use crate::line::Line;
 use crate::logbook::Logbook;
 use crate::pace::{self, Content, Pace, Reason};
 use crate::relays::Relays;

@@ -7,12 +7,10 @@ use std::net::SocketAddr;
 use std::sync::{Mutex, PoisonError};
 
 use nordlicht_store::Encoder;
-use nordlicht_wire::{Ack, FeederId};
+use nordlicht_wire::Ack;
 
 use crate::counters::Counters;
-use crate::ledger::Ledger;
 use crate::live::Tally;
-use crate::owned::Owned;
 
 /// The most threads that work on feeders, the caller included. The others come from rayon's global pool.
 pub const MOST_HANDS: usize = 4;
@@ -27,21 +25,6 @@ pub struct Hand {
     pub tallies: Vec<Tally>,
 
     pub refusals: Vec<(SocketAddr, [u8; Ack::LEN])>,
-}
-
-/// The owned feeders among `wanted`, which is sorted by feeder, each with its ledger and its part of `wanted`.
-pub fn jobs<'a, T>(
-    owned: &'a mut [Option<Box<Owned>>],
-    ledgers: &'a mut [Ledger],
-    wanted: impl Iterator<Item = (FeederId, T)>,
-) -> Vec<(&'a mut Owned, &'a mut Ledger, T)> {
-    let (mut owned, mut ledgers, mut next) = (owned.iter_mut(), ledgers.iter_mut(), 0);
-    let job = |(feeder, part): (FeederId, T)| {
-        let skipped = usize::from(feeder) - std::mem::replace(&mut next, usize::from(feeder) + 1);
-        let (owned, ledger) = (owned.nth(skipped)?, ledgers.nth(skipped)?);
-        Some((owned.as_deref_mut()?, ledger, part))
-    };
-    wanted.filter_map(job).collect()
 }
 
 /// Gives each hand a few jobs at a time, until none is left.

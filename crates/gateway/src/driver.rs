@@ -11,13 +11,13 @@ use nordlicht_core::catalogue::FileId;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Outbox, Role};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time};
-use nordlicht_store::Sealed;
-use nordlicht_store::{Archive, Store};
+use nordlicht_store::{Archive, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
 use crate::crew::MOST_HANDS;
 use crate::sealed::{Task, Worker, upload};
-use crate::storage::{Done, Read, Stored, Write, Writer};
+use crate::storage::{Done, Read, Write, Writer};
+use crate::stored::Stored;
 use crate::{Gateway, Ledgers, Replies};
 
 /// A wake-up costs as much as 200 readings. So while they flow, the gateway sleeps and takes them in batches:

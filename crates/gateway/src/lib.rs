@@ -27,6 +27,7 @@ mod receipts;
 mod recount;
 pub mod sealed;
 pub mod storage;
+pub mod stored;
 mod strays;
 mod unshared;
 mod vetting;

@@ -128,6 +128,21 @@ impl Owned {
     }
 }
 
+/// The owned feeders among `wanted`, which is sorted by feeder, each with its ledger and its part of `wanted`.
+pub fn jobs<'a, T>(
+    owned: &'a mut [Option<Box<Owned>>],
+    ledgers: &'a mut [Ledger],
+    wanted: impl Iterator<Item = (FeederId, T)>,
+) -> Vec<(&'a mut Owned, &'a mut Ledger, T)> {
+    let (mut owned, mut ledgers, mut next) = (owned.iter_mut(), ledgers.iter_mut(), 0);
+    let job = |(feeder, part): (FeederId, T)| {
+        let skipped = usize::from(feeder) - std::mem::replace(&mut next, usize::from(feeder) + 1);
+        let (owned, ledger) = (owned.nth(skipped)?, ledgers.nth(skipped)?);
+        Some((owned.as_deref_mut()?, ledger, part))
+    };
+    wanted.filter_map(job).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

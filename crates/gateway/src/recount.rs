@@ -9,7 +9,7 @@ use nordlicht_store::{Block, Span};
 use nordlicht_wire::FeederId;
 
 use crate::ledger::Ledger;
-use crate::storage::Stored;
+use crate::stored::Stored;
 
 const PAGE_BYTES: usize = 8 << 20;
 

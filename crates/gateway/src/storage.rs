@@ -9,12 +9,12 @@ use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, NodeId, Role};
-use nordlicht_store::{Block, Reader, Span, Store};
-use nordlicht_store::{RawPage, Sealed};
+use nordlicht_store::{Block, RawPage, Reader, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::recount::recount;
 use crate::sealed::Outcome;
+use crate::stored::Stored;
 use crate::vetting::{Suspect, vet};
 
 const QUERY_PAGE_BYTES: usize = 2 << 20;
@@ -34,20 +34,6 @@ pub enum Write {
     Maintain(Window),
     /// Everything before this window is sealed.
     Trim(Window),
-}
-
-/// All that a gateway has on its disk, for any thread to read.
-#[derive(Clone)]
-pub struct Stored {
-    pub log: Reader,
-    pub sealed: Sealed,
-}
-
-impl Stored {
-    /// The blocks of the log and the sealed files that have been found damaged since the start.
-    pub fn damaged(&self) -> u64 {
-        self.log.damaged() + self.sealed.damaged()
-    }
 }
 
 pub enum Read {

@@ -8,7 +8,7 @@ use nordlicht_store::{Block, Sealed, Store, Union};
 use nordlicht_wire::Window;
 
 use crate::Micros;
-use crate::past::is_past;
+use crate::reached::is_past;
 
 /// The copies of one reading.
 #[derive(Clone, Copy, Debug, Default)]

@@ -10,10 +10,12 @@ use nordlicht_wire::{Class, Command, DeviceId, FeederId, Interval, State, Values
 use rand::Rng;
 
 use crate::clock::Clock;
-use crate::network::{End, Network, Payload};
+use crate::constants::{CONTROL, TELEMETRY};
+use crate::fault::Fault;
+use crate::network::{Network, Payload};
 use crate::oracle::Oracle;
-use crate::plan::{Fault, Plan};
-use crate::server::{CONTROL, TELEMETRY};
+use crate::party::End;
+use crate::plan::Plan;
 use crate::{MS, Micros};
 
 const COMMANDS_REMEMBERED: usize = 24;

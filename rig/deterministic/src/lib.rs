@@ -4,24 +4,25 @@
 //! everything, so it replays a failure exactly. Only Raft is a model: see `log`.
 
 mod clock;
+mod constants;
 mod copies;
-mod faults;
+mod fault;
 mod fleet;
+mod heard;
 mod log;
-mod meters;
 mod network;
 mod oracle;
-mod past;
+mod party;
 mod plan;
+mod reached;
 mod server;
 mod substation;
-mod timeliness;
-mod totals;
 mod world;
 
-pub use network::Party;
+pub use fault::{Damage, Fault, Ways};
 pub use oracle::Tally;
-pub use plan::{Damage, Fault, Plan, Ways};
+pub use party::Party;
+pub use plan::Plan;
 
 /// Microseconds of true time since the run began.
 type Micros = u64;

@@ -13,11 +13,11 @@ use nordlicht_wire::{
     CommandHead, DeviceId, Epoch, FeederId, Fence, MAX_HOLD_MS, Reading, Refusal, RegionId, SeatId, Window,
 };
 
+use crate::constants::{FEEDER_SIZES, REGIONS};
 use crate::copies::Copies;
-use crate::meters::{ALLOWED, Heard};
-use crate::past::Reached;
-use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
-use crate::timeliness::Reigns;
+use crate::heard::{ALLOWED, Heard};
+use crate::plan::Plan;
+use crate::reached::Reached;
 use crate::{MS, Micros};
 
 type Identity = (FeederId, Window, SeatId, u8);
@@ -277,3 +277,6 @@ impl Oracle {
         totals
     }
 }
+
+/// The leases of one region that devices have obeyed: each epoch's holder, and its first application.
+pub type Reigns = BTreeMap<u64, (NodeId, Micros)>;

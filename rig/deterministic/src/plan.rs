@@ -6,8 +6,10 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
-use nordlicht_coordinator::Thresholds;
+use nordlicht_coordinator::{Limits, Thresholds};
+use nordlicht_core::catalogue::SPAN_WINDOWS;
 use nordlicht_core::{NodeId, Role};
 use nordlicht_scenario::MeterKind;
 use nordlicht_wire::{FeederId, Interval};
@@ -15,11 +17,11 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::network::Party;
+use crate::constants::FEEDER_SIZES;
+use crate::fault::{Damage, Fault, Ways};
+use crate::party::Party;
 use crate::{MS, Micros, SECOND, STEP};
 
-pub const REGIONS: u16 = 2;
-pub const FEEDER_SIZES: [u32; 6] = [24, 30, 20, 12, 16, 18];
 const FAULTY_FOR: Micros = 10 * SECOND;
 /// Time for two gateways to compare all that they share.
 const REPAIR: Micros = SECOND;
@@ -32,60 +34,6 @@ const LONE_ONE_IN: u64 = 8;
 const REPLACES_ONE_IN: u64 = 4;
 /// One seed in this many cuts the power of servers and devices together.
 const ALL_DARK_ONE_IN: u64 = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Damage {
-    Intact,
-    Empty,
-    Old,
-    Torn,
-    Corrupt,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    PowerCut(NodeId, Damage),
-    Blackout,
-    Pause(NodeId),
-    /// One way. `None` is everybody. With a delay, what is sent arrives late instead of never.
-    Cut {
-        from: Option<Party>,
-        to: Option<Party>,
-        delay: Option<Micros>,
-    },
-    /// Everywhere: this percentage of datagrams is lost, and as many are repeated or held back.
-    BadWeather(u32),
-    SlowDisk(u16, Micros),
-    FullDisk(u16),
-    FailingSyncs(u16),
-    DevicesOff(FeederId),
-    Rate(FeederId, Interval),
-    Stuck(FeederId),
-    /// From its end, the feeder's devices get all their recent commands again.
-    ReplayCommands(FeederId),
-    /// An operator drains the node, and at the end takes it back.
-    Drain(NodeId),
-    /// At its start, every wall clock steps by this many seconds.
-    Leap(i64),
-    ConcentratorOff(FeederId),
-}
-
-/// Which of a node's messages a cut affects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ways {
-    Out,
-    In,
-    Both,
-}
-
-impl Ways {
-    pub const ALL: [Self; 3] = [Self::Out, Self::In, Self::Both];
-
-    fn cuts(self, one: Option<Party>, other: Option<Party>, delay: Option<Micros>) -> Vec<Fault> {
-        let ways = [Fault::Cut { from: one, to: other, delay }, Fault::Cut { from: other, to: one, delay }];
-        ways[[0..1, 1..2, 0..2][self as usize].clone()].to_vec()
-    }
-}
 
 pub struct Plan {
     pub nodes: Vec<NodeId>,
@@ -116,7 +64,7 @@ impl Plan {
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(32) ^ 0x5eed);
         let mut plan = Self::overlapping(seed);
         if seed % PAST_ONE_IN == 1 && seed % LONG_ONE_IN != LONG_ONE_IN - 1 {
-            plan.thresholds = Some(crate::past::draw_thresholds(&mut SmallRng::seed_from_u64(seed ^ 0x9a57)));
+            plan.thresholds = Some(draw_thresholds(&mut SmallRng::seed_from_u64(seed ^ 0x9a57)));
         }
         if rng.random() {
             plan.bundled = (0..FEEDER_SIZES.len() as FeederId).filter(|_| rng.random_ratio(2, 3)).collect();
@@ -353,7 +301,7 @@ impl Plan {
         Self {
             nodes,
             steps,
-            meters: crate::meters::draw_kinds(&mut SmallRng::seed_from_u64(seed ^ 0x3e7e5)),
+            meters: draw_kinds(&mut SmallRng::seed_from_u64(seed ^ 0x3e7e5)),
             bundled: Vec::new(),
             faults,
             healed,
@@ -430,4 +378,25 @@ impl fmt::Display for Plan {
         }
         write!(f, "steps: {:?}", self.steps.iter().map(|(at, mhz)| (at / MS, *mhz)).collect::<Vec<_>>())
     }
+}
+
+pub fn draw_thresholds(rng: &mut impl Rng) -> Thresholds {
+    Thresholds {
+        repair_after: Duration::from_millis(rng.random_range(300..3000)),
+        period_windows: SPAN_WINDOWS * rng.random_range(1..=3),
+        limits: Limits {
+            archive_after: rng.random_ratio(1, 3).then_some(Duration::ZERO),
+            ..Limits::default()
+        },
+    }
+}
+
+/// Most meters are quick in each, even in a region of 60.
+pub fn draw_kinds(rng: &mut impl Rng) -> Vec<(f64, MeterKind)> {
+    let alike = |step_mhz, noise_mhz, bias_mhz| {
+        vec![(1.0, MeterKind { step_mhz, noise_mhz, bias_mhz, ..MeterKind::DEFAULT })]
+    };
+    let fleets =
+        [alike(1.0, 5.0, 0.0), alike(10.0, 5.0, 10.0), alike(10.0, 0.0, 0.0), MeterKind::FIELD.to_vec()];
+    fleets.choose(rng).expect("not empty").clone()
 }

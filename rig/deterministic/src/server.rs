@@ -14,23 +14,22 @@ use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_gateway::sealed::{Task, Worker, upload};
-use nordlicht_gateway::storage::{Done, Stored, Write, Writer};
+use nordlicht_gateway::storage::{Done, Write, Writer};
+use nordlicht_gateway::stored::Stored;
 use nordlicht_gateway::{Gateway, Ledgers, Replies};
 use nordlicht_relay::{Dispatch, Hearsay, Reception, Relay};
 use nordlicht_store::{Archive, Block, Sealed, Store};
-use nordlicht_wire::{MasterKey, SigningKey};
+use nordlicht_wire::SigningKey;
 use rand::Rng;
 
 use crate::clock::Clock;
+use crate::constants::{COMMAND_SEED, CONTROL, TELEMETRY, WALL_AT_START_US};
 use crate::copies::Tail;
-use crate::network::{End, Network, Packet, Payload};
-use crate::plan::Fault;
+use crate::fault::Fault;
+use crate::network::{Network, Packet, Payload};
+use crate::party::End;
 use crate::{MS, Micros};
 
-pub const TELEMETRY: MasterKey = MasterKey([1; 32]);
-pub const CONTROL: MasterKey = MasterKey([2; 32]);
-pub const COMMAND_SEED: [u8; 32] = [3; 32];
-pub const WALL_AT_START_US: u64 = 1_800_000_000_000_000;
 /// What a paused process's sockets hold.
 const MOST_QUEUED: usize = 4000;
 

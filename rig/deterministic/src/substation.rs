@@ -6,7 +6,8 @@ use nordlicht_concentrator::{Bundler, CommandQueue, Copies, Directory};
 use nordlicht_core::Mono;
 use nordlicht_wire::{FeederId, Kind, frames};
 
-use crate::network::{End, Network, Payload};
+use crate::network::{Network, Payload};
+use crate::party::End;
 
 #[derive(Default)]
 pub struct Substation {

@@ -9,21 +9,10 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::history::FilesMessage;
 
 use super::format;
-use super::region::RegionHistory;
+use super::region::{Handover, RegionHistory};
 use super::repair::FILES_AT_ONCE;
-use crate::chunk::ChunkKey;
 
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-
-/// Files on their way. Any write to the region's files, or a change of its owners, voids it.
-pub struct Handover {
-    id: u64,
-    keys: Vec<ChunkKey>,
-    owners: Vec<u16>,
-    /// Those that have yet to save them.
-    awaited: Vec<u16>,
-    retry: Mono,
-}
 
 impl RegionHistory {
     /// Returns what to send to whom. `id` is one that this aggregator has never used.

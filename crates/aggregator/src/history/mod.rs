@@ -22,7 +22,7 @@ use nordlicht_core::message::history::{AggregatorReport, RegionReport};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, lock};
 use nordlicht_wire::{RegionId, Window};
 use region::RegionHistory;
-pub use retention::Retention;
+pub use region::Retention;
 
 use crate::chunk::{Chunk, ChunkKey};
 use crate::{Copies, Layout, View};

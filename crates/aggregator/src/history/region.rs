@@ -15,10 +15,9 @@ use nordlicht_core::{Message, Mono, NodeState, Outbox, Role, lock};
 use nordlicht_wire::Window;
 
 use super::files::{Entry, FileError, RegionFiles};
-use super::handover::Handover;
 use super::recount::Recount;
 use super::repair::{FILES_AT_ONCE, Repair};
-use super::{Assignment, Retention, format};
+use super::{Assignment, format};
 use crate::chunk::{Chunk, ChunkKey, Series};
 use crate::reader::Reader;
 use crate::recent::KEPT_WINDOWS;
@@ -387,4 +386,23 @@ fn hold(unsaved: &mut BTreeMap<ChunkKey, Chunk>, chunk: Chunk, files: &RegionFil
         unsaved.pop_first();
         files.counters.dropped.fetch_add(1, Relaxed);
     }
+}
+
+/// What the operator lets history take. `None` sets no limit.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Retention {
+    /// In the order of [`Series::ALL`].
+    pub age: [Option<Duration>; 4],
+    /// Regions share it by their feeders. Over its share, the oldest chunks go, of the first series that has any.
+    pub bytes: Option<u64>,
+}
+
+/// Files on their way. Any write to the region's files, or a change of its owners, voids it.
+pub struct Handover {
+    pub id: u64,
+    pub keys: Vec<ChunkKey>,
+    pub owners: Vec<u16>,
+    /// Those that have yet to save them.
+    pub awaited: Vec<u16>,
+    pub retry: Mono,
 }

@@ -15,15 +15,6 @@ use crate::chunk::{Chunk, ChunkKey, Grade, Series};
 const AGEING_EVERY: Duration = Duration::from_secs(5);
 const FINEST: Series = Series::Windows(Step::Window);
 
-/// What the operator lets history take. `None` sets no limit.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Retention {
-    /// In the order of [`Series::ALL`].
-    pub age: [Option<Duration>; 4],
-    /// Regions share it by their feeders. Over its share, the oldest chunks go, of the first series that has any.
-    pub bytes: Option<u64>,
-}
-
 impl RegionHistory {
     /// Returns whether more is waiting to be removed.
     pub(super) fn retain(&mut self, now: Mono) -> bool {

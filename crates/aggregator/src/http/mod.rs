@@ -64,7 +64,7 @@ pub struct Api {
     sources: Mutex<BTreeMap<RegionId, Sources>>,
     pub peers: peers::Peers,
     pub archive: Option<nordlicht_store::Archive>,
-    pub archive_gauges: crate::archive::Gauges,
+    pub archive_gauges: crate::archive_gauges::Gauges,
     pub calls: calls::Calls,
     pub admission: Arc<admission::Admission>,
     pub requests: AtomicU64,

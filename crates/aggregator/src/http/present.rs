@@ -14,8 +14,8 @@ use super::owners::{self, Answer};
 use super::{Api, Failure, params};
 use crate::View;
 use crate::query::{Question, sort};
-use crate::region_view::LIVE_WINDOWS;
-use crate::response::Response;
+use crate::recent::LIVE_WINDOWS;
+use crate::region_view::Response;
 
 /// For a window of which nothing has been given yet.
 const NEXT_WINDOW_PATIENCE: Duration = Duration::from_secs(2);

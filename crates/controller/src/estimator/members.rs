@@ -7,8 +7,8 @@ use nordlicht_core::panel::MEMBERS;
 use nordlicht_wire::{FeederId, Seat, phase_ms};
 use rustc_hash::FxHashMap;
 
+use super::record::{FeederRecord, Record, Suspects};
 use super::rule::{Direction, WHOLE_VOTE, weight};
-use super::suspects::{FeederRecord, Record, Suspects};
 use super::{NOMINAL_MHZ, WINDOW_US};
 
 /// More than the highest quota admits. Votes of any more members are dropped and counted.

@@ -5,6 +5,7 @@
 //! calm, no poll is taken. `docs/control.md` explains it.
 
 mod members;
+mod record;
 mod rule;
 mod schedule;
 mod suspects;
@@ -17,9 +18,9 @@ use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
 use nordlicht_wire::{FeederId, WINDOW_MS};
 
 use self::members::{Member, Members};
+use self::record::Suspects;
 use self::rule::{Direction, Poll};
 use self::schedule::{Schedule, Voters};
-use self::suspects::Suspects;
 
 const NOMINAL_MHZ: u16 = 50_000;
 /// A vote further from the estimate disagrees with it.

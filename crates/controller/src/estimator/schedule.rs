@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 
 use super::members::Members;
+use super::record::Suspects;
 use super::rule::Poll;
-use super::suspects::Suspects;
 use super::{HEARD_US, STALL_US, WINDOW_US};
 
 /// A vote is missing once it is this much later than usual.

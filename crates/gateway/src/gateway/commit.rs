@@ -22,7 +22,7 @@ impl Gateway {
         self.commits += 1;
         let number = self.commits;
         let mut jobs =
-            crew::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
+            crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
         crew::share(&mut self.hands[..hands], &mut jobs, 1, |hand, jobs| {
             for (owned, ledger, packed) in jobs {
                 let receipts = owned.desk.close(time.window(), credit);

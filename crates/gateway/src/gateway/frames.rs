@@ -89,7 +89,7 @@ impl Gateway {
         let steady_since = self.member.steady_since();
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
-        let mut jobs = crew::jobs(&mut self.owned, self.ledgers.all_mut(), by_feeder);
+        let mut jobs = crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), by_feeder);
         let at_a_time = if hands == 1 { usize::MAX } else { FEEDERS_AT_A_TIME };
         crew::share(&mut self.hands[..hands], &mut jobs, at_a_time, |hand, jobs| {
             for turn in 0..jobs.len() + Desk::WARMING_STEPS {

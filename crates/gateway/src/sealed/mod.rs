@@ -16,7 +16,7 @@ use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
 pub use sealing::Sealing;
 use uploading::Uploading;
-pub use uploading::upload;
+pub use worker::upload;
 pub use worker::{Damaged, Outcome, Task, Tidy, Worker};
 
 use crate::log::Log;

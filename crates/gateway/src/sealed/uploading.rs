@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::catalogue::FileId;
-use nordlicht_store::{Archive, Sealed};
 
-use super::{Outcome, Task, Turn};
+use super::{Task, Turn};
 
 const PAUSE: Duration = Duration::from_secs(5);
 
@@ -37,14 +36,4 @@ impl Uploading {
         self.uploaded.extend(worked.then_some(file));
         self.last_failed = (!worked).then_some(file);
     }
-}
-
-/// Does [`Task::Upload`]. An archive that is down makes it wait, so its driver gives it a thread of its own.
-pub fn upload(archive: Option<&Archive>, sealed: &Sealed, file: FileId) -> Outcome {
-    let missing = || std::io::Error::other("this gateway's config has no [archive]");
-    let outcome = archive.ok_or_else(missing).and_then(|archive| archive.upload(sealed, file));
-    Outcome::Uploaded(
-        file,
-        outcome.inspect_err(|error| tracing::warn!(%file, "can't archive: {error}")).is_ok(),
-    )
 }

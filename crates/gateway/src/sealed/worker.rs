@@ -11,8 +11,9 @@ use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{File, FileId, Seal};
 use nordlicht_core::disk::{Disk, Space};
 use nordlicht_core::message::sealed::{FileJob, Survey};
-use nordlicht_store::{Archive, Check, Incoming, Scrub, Sealed, SealedFile, Sealer, Verifier, is_damage};
-use nordlicht_store::{Reader, Span};
+use nordlicht_store::{
+    Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
+};
 use nordlicht_wire::Window;
 
 const UNLISTED_IN_A_SURVEY: usize = 500;
@@ -261,4 +262,14 @@ impl Worker {
 
 fn logged<T>(verb: &str, outcome: io::Result<T>) -> Option<T> {
     outcome.inspect_err(|error| tracing::warn!("can't {verb} sealed files: {error}")).ok()
+}
+
+/// Does [`Task::Upload`]. An archive that is down makes it wait, so its driver gives it a thread of its own.
+pub fn upload(archive: Option<&Archive>, sealed: &Sealed, file: FileId) -> Outcome {
+    let missing = || std::io::Error::other("this gateway's config has no [archive]");
+    let outcome = archive.ok_or_else(missing).and_then(|archive| archive.upload(sealed, file));
+    Outcome::Uploaded(
+        file,
+        outcome.inspect_err(|error| tracing::warn!(%file, "can't archive: {error}")).is_ok(),
+    )
 }

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use super::tls::Incoming;
 use super::{Links, Tls, encode};
 use crate::ClusterDir;
-pub use crate::config::OPERATOR;
+use crate::config::OPERATOR;
 
 const MAX_BYTES: u32 = 1 << 16;
 const VISIT: Duration = Duration::from_secs(10);

@@ -8,8 +8,8 @@ use nordlicht_wire::{Hello, Kind, Reading, frames};
 
 use super::concentrator::{Concentrator, Fate, Packet, Peer, fate};
 use super::inflow::Queued;
+use super::offered::is_for_gateway;
 use super::ports::Ports;
-use super::up::is_for_gateway;
 use super::{Frame, Network, Offered, UP_BYTES};
 use crate::wheel::{TICK_US, Tick};
 

@@ -8,6 +8,7 @@ mod down;
 mod inflow;
 mod line;
 mod mailbox;
+mod offered;
 mod ports;
 mod up;
 
@@ -17,6 +18,7 @@ use std::ops::Range;
 
 use anyhow::ensure;
 use nordlicht_wire::{Ack, Vote, Welcome};
+pub use offered::Offered;
 
 pub use self::commands::{CommandId, Commands, Parsed, Verifier};
 use self::concentrator::{Concentrator, Fate, MAX_PARKED, Packet};
@@ -26,7 +28,7 @@ pub use self::line::{Line, NO_CONCENTRATOR, Trips, WayDown, fault};
 pub use self::mailbox::Mailbox;
 pub use self::ports::{ADDRESSES, socket_budget};
 use self::ports::{MAX_DEVICES, Ports};
-pub use self::up::{Offered, Uplinks};
+pub use self::up::Uplinks;
 use crate::protocol::ConcentratorFault;
 
 /// The longest frame on the way up, and down.

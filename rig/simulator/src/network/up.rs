@@ -9,32 +9,10 @@ use nordlicht_wire::{Key, Kind, Reading, frames};
 use super::bundling::{Bench, leaves_us};
 use super::concentrator::{Fate, Packet, Peer, fate};
 use super::inflow::Queued;
+use super::offered::is_for_gateway;
 use super::ports::Ports;
 use super::{Exchange, Frame, NO_CONCENTRATOR, Network, UP_BYTES, fault};
 use crate::wheel::{Tick, Wheel};
-
-/// What has been sent to gateways.
-#[derive(Default)]
-pub struct Offered {
-    pub frames: u64,
-    pub datagrams: u64,
-}
-
-impl Offered {
-    #[inline]
-    pub(super) fn count(&mut self, datagram: &[u8]) {
-        if datagram.first().is_some_and(|&first| is_for_gateway(first)) {
-            let readings = Reading::run(datagram).len();
-            self.frames += (readings + frames(&datagram[readings * Reading::LEN..]).count()) as u64;
-            self.datagrams += 1;
-        }
-    }
-}
-
-#[inline]
-pub(super) fn is_for_gateway(first_byte: u8) -> bool {
-    [Kind::Reading as u8, Kind::Headroom as u8, Kind::Join as u8].contains(&(first_byte & 0xF0))
-}
 
 pub struct Uplinks {
     /// When bundles were last closed.

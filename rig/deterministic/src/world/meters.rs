@@ -1,65 +1,11 @@
 //! What the meters let a controller know, and what each device's own meter must keep it from doing.
 
-use std::collections::BTreeMap;
-
 use nordlicht_record::Law;
-use nordlicht_scenario::MeterKind;
-use nordlicht_wire::{Kind, RegionId, Seat, frames};
-use rand::Rng;
-use rand::seq::IndexedRandom;
 
-use crate::plan::{Fault, REGIONS};
-use crate::world::World;
+use super::World;
+use crate::fault::Fault;
+use crate::heard::ALLOWED;
 use crate::{MS, Micros};
-
-/// A meter that is heard at all is heard again within this.
-const HEARD_FOR: Micros = 250 * MS;
-/// How long an order may outlast what called for it, beside the time that a meter takes to show a change.
-pub const ALLOWED: Micros = 300 * MS;
-
-/// Most meters are quick in each, even in a region of 60.
-pub fn draw_kinds(rng: &mut impl Rng) -> Vec<(f64, MeterKind)> {
-    let alike = |step_mhz, noise_mhz, bias_mhz| {
-        vec![(1.0, MeterKind { step_mhz, noise_mhz, bias_mhz, ..MeterKind::DEFAULT })]
-    };
-    let fleets =
-        [alike(1.0, 5.0, 0.0), alike(10.0, 5.0, 10.0), alike(10.0, 0.0, 0.0), MeterKind::FIELD.to_vec()];
-    fleets.choose(rng).expect("not empty").clone()
-}
-
-#[derive(Default)]
-pub struct Heard {
-    /// When a running server last got a meter's value, and whether the meter was stuck.
-    meters: BTreeMap<Seat, (Micros, bool)>,
-    /// When stuck meters were last most of those that are heard.
-    misled: BTreeMap<RegionId, Micros>,
-}
-
-impl Heard {
-    pub fn on_datagram(&mut self, now: Micros, datagram: &[u8], faults: &[Fault]) {
-        let values = frames(datagram).flatten().filter(|(kind, _)| *kind != Kind::Join);
-        for seat in values.filter_map(|(kind, frame)| kind.seat(frame)) {
-            self.meters.insert(seat, (now, faults.contains(&Fault::Stuck(seat.feeder))));
-        }
-    }
-
-    /// A meter that has just stuck counts as such before it is heard again.
-    pub fn count(&mut self, now: Micros, faults: &[Fault]) {
-        self.meters.retain(|_, (at, _)| now < *at + HEARD_FOR);
-        for region in 0..REGIONS {
-            let heard = self.meters.iter().filter(|(seat, _)| seat.feeder % REGIONS == region);
-            let lies = heard.map(|(seat, &(_, stuck))| stuck || faults.contains(&Fault::Stuck(seat.feeder)));
-            if lies.map(|lies| if lies { 1 } else { -1 }).sum::<i32>() > 0 {
-                self.misled.insert(region, now);
-            }
-        }
-    }
-
-    /// Then no controller can know the frequency, and only [`World::demand_right_way`] holds.
-    pub fn is_misled(&self, region: RegionId, now: Micros) -> bool {
-        self.misled.get(&region).is_some_and(|at| now <= at + ALLOWED)
-    }
-}
 
 impl World {
     /// No device with an honest meter keeps dropping a response that is right at every frequency that its meter may

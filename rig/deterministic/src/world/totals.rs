@@ -10,9 +10,9 @@ use nordlicht_core::message::windows::{Publish, WindowsMessage};
 use nordlicht_core::{Message, NodeId};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
-use crate::plan::REGIONS;
+use super::World;
+use crate::constants::REGIONS;
 use crate::server::Machine;
-use crate::world::World;
 use crate::{MS, Micros};
 
 const LOOK_EVERY: Micros = 40 * MS;

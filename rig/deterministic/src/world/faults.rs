@@ -6,9 +6,10 @@ use nordlicht_core::{NodeId, Role};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::network::{End, Packet, Payload};
-use crate::plan::{Damage, Fault};
-use crate::world::World;
+use super::World;
+use crate::fault::{Damage, Fault};
+use crate::network::{Packet, Payload};
+use crate::party::End;
 
 impl World {
     /// Brings power, pauses and disks in line with the faults in force.

@@ -5,69 +5,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use nordlicht_coordinator::state::Command;
-use nordlicht_coordinator::{Limits, Thresholds};
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, SPAN_WINDOWS, settled_before};
+use nordlicht_core::catalogue::{ARCHIVE, File, FileId, SPAN_WINDOWS, settled_before};
 use nordlicht_core::disk::Disk;
 use nordlicht_core::{ClusterTime, Role};
 use nordlicht_store::{Archive, Block, Encoder, Row, Store, Union};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
-use rand::Rng;
 
-use crate::plan::{Damage, FEEDER_SIZES, Fault};
-use crate::server::{Machine, WALL_AT_START_US};
-use crate::world::World;
+use super::World;
+use crate::constants::FEEDER_SIZES;
+use crate::fault::{Damage, Fault};
+use crate::reached::{START, is_past};
+use crate::server::Machine;
 use crate::{Micros, SECOND};
 
-const START: Window = ClusterTime(WALL_AT_START_US).window();
 const PERIOD: u64 = 3000;
 /// Spans in the logs that can be sealed at once, and those that can later.
 const LOGGED_SPANS: Range<i64> = -6..3;
 /// How long a claim of two copies may outlive one of them.
 const TO_SHOW: Micros = 1200 * SECOND / 1000;
 const TO_RESTORE: Micros = 7 * SECOND;
-
-/// Which parts of the history's upkeep a run has come to.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Reached {
-    pub sealed: bool,
-    /// A period was sealed while one of its holders was away.
-    pub awaited: bool,
-    /// A gateway had readings that a sealed period lacked.
-    pub supplemented: bool,
-    pub copied: bool,
-    pub archived: bool,
-}
-
-impl Reached {
-    fn note(&mut self, before: &Catalogue, after: &Catalogue) {
-        self.sealed |= before.attempt.is_some() && after.periods.len() > before.periods.len();
-        self.awaited |= after.files().any(|file| after.awaits(&file.id.windows()));
-        self.supplemented |= after.periods.values().any(|period| period.is_supplemented());
-        let gateways = |file: &File| file.holders.iter().filter(|holder| **holder != ARCHIVE).count();
-        self.copied |=
-            after.files().any(|new| before.file(new.id).is_some_and(|old| gateways(new) > gateways(old)));
-        self.archived |= after.files().any(File::is_archived);
-    }
-}
-
-/// No reading of the run itself is this old.
-pub fn is_past(block: &Block) -> bool {
-    block.windows().end <= START.minus(HORIZON_WINDOWS)
-}
-
-pub fn draw_thresholds(rng: &mut impl Rng) -> Thresholds {
-    Thresholds {
-        repair_after: Duration::from_millis(rng.random_range(300..3000)),
-        period_windows: SPAN_WINDOWS * rng.random_range(1..=3),
-        limits: Limits {
-            archive_after: rng.random_ratio(1, 3).then_some(Duration::ZERO),
-            ..Limits::default()
-        },
-    }
-}
 
 fn span_at(offset: i64) -> Window {
     Window(settled_before(START).0.wrapping_add_signed(offset * SPAN_WINDOWS as i64))

@@ -1,14 +1,13 @@
 //! What one fault alone may cost control: one takeover, within 500 ms, a return home that costs no command, and
 //! nothing else.
 
-use std::collections::BTreeMap;
-
 use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{CommandHead, Fence, RegionId};
 
-use crate::network::End;
-use crate::plan::{Plan, REGIONS};
-use crate::world::World;
+use super::World;
+use crate::constants::REGIONS;
+use crate::party::End;
+use crate::plan::Plan;
 use crate::{MS, Micros};
 
 const TAKEOVER: Micros = 500 * MS;
@@ -30,9 +29,6 @@ impl Owed {
         (issued >= plan.lone? + TAKEOVER).then_some(Self { issued, region: head.region, fence: head.fence })
     }
 }
-
-/// The leases of one region that devices have obeyed: each epoch's holder, and its first application.
-pub type Reigns = BTreeMap<u64, (NodeId, Micros)>;
 
 impl World {
     /// Call it at every step of a plan with a lone fault, which begins at `struck`.

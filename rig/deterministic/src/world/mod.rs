@@ -1,5 +1,11 @@
 //! The loop that moves time, and the demands at the end of a run.
 
+mod faults;
+mod meters;
+mod past;
+mod timeliness;
+mod totals;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -14,17 +20,19 @@ use nordlicht_store::Block;
 use nordlicht_wire::{Command, FULL_ACTIVATION, FeederId, RegionId, SigningKey, VerifyingKey, Window};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use timeliness::Owed;
+use totals::{Told, shown};
 
+use crate::constants::{COMMAND_SEED, FEEDER_SIZES, REGIONS, WALL_AT_START_US};
 use crate::fleet::{Home, Surroundings, factory_id};
 use crate::log::Log;
-use crate::network::{End, Network, Packet, Payload};
+use crate::network::{Network, Packet, Payload};
 use crate::oracle::{Oracle, Tally};
-use crate::past::is_past;
-use crate::plan::{FEEDER_SIZES, Plan, REGIONS};
-use crate::server::{COMMAND_SEED, Machine, Server, WALL_AT_START_US};
+use crate::party::End;
+use crate::plan::Plan;
+use crate::reached::is_past;
+use crate::server::{Machine, Server};
 use crate::substation::Substation;
-use crate::timeliness::Owed;
-use crate::totals::{Told, shown};
 use crate::{MS, Micros, SECOND, STEP};
 
 /// From the last fault's end until every device must obey. Sampling stops then.

@@ -1,0 +1,95 @@
+//! What the other nodes have last said of themselves.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_core::catalogue::{Catalogue, Replica, Update};
+use nordlicht_core::message::admin::Overview;
+use nordlicht_core::message::member::Report;
+use nordlicht_core::message::sealed::SealedMessage;
+use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
+use nordlicht_wire::RegionId;
+
+use crate::copies::Copies;
+
+/// What a node said longer ago than this is no longer believed.
+pub const FRESH: Duration = Duration::from_secs(2);
+
+const FRESH_OVERVIEW: Duration = Duration::from_millis(700);
+
+/// For how long the copies of a gateway count after its last report.
+const FRESH_COPIES: Duration = Duration::from_secs(1);
+
+const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Default)]
+pub struct Cluster {
+    pub reports: BTreeMap<NodeId, (Mono, Arc<Report>)>,
+    /// Those with a gateway's part, which has no counters.
+    pub gateways: BTreeMap<NodeId, (Mono, Arc<Report>)>,
+    pub overviews: BTreeMap<NodeId, (Mono, Arc<Overview>)>,
+    pub catalogue: Replica,
+    /// No page of it is asked for before this.
+    pub next_fetch: Mono,
+}
+
+impl Cluster {
+    pub fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
+        let kind = if report.gateway.is_some() { &mut self.gateways } else { &mut self.reports };
+        kind.insert(from, (now, Arc::new(report)));
+    }
+
+    pub fn on_overview(&mut self, now: Mono, from: NodeId, overview: Overview, out: &mut Outbox) {
+        if now >= self.next_fetch && self.catalogue().is_none_or(|it| it.version < overview.catalogue_version)
+        {
+            self.fetch_catalogue(now, from, out);
+        }
+        self.overviews.insert(from, (now, Arc::new(overview)));
+    }
+
+    pub fn on_catalogue(&mut self, now: Mono, from: NodeId, update: Update, out: &mut Outbox) {
+        let is_last = update.is_last();
+        match (self.catalogue.on_update(update), is_last) {
+            (true, true) => self.next_fetch = now,
+            (true, false) => self.fetch_catalogue(now, from, out),
+            (false, _) => {}
+        }
+    }
+
+    fn fetch_catalogue(&mut self, now: Mono, from: NodeId, out: &mut Outbox) {
+        self.next_fetch = now + FETCH_AGAIN_AFTER;
+        out.send(from, Message::Sealed(SealedMessage::FetchCatalogue(self.catalogue.cursor())));
+    }
+
+    pub fn catalogue(&self) -> Option<&Catalogue> {
+        self.catalogue.catalogue()
+    }
+
+    pub fn copies(&self, now: Mono, map: &Arc<ClusterMap>) -> Copies {
+        let running = map.with_role(Role::Gateway).filter(|(_, info)| info.state != NodeState::Down);
+        let reports = running.filter_map(|(node, _)| {
+            let (heard, report) = self.gateways.get(&node)?;
+            (now.since(*heard) < FRESH_COPIES).then(|| (node.index, report.clone()))
+        });
+        Copies::new(map.clone(), self.catalogue.clone(), reports)
+    }
+
+    /// Whoever may hold a region's lease, if a majority of coordinators has just named all holders.
+    pub fn lease_holders(&self, now: Mono, region: RegionId, map: &ClusterMap) -> Option<Vec<NodeId>> {
+        let leases = self.fresh_overviews(now).flat_map(|(_, overview)| &overview.leases);
+        (self.fresh_overviews(now).count() * 2 > map.with_role(Role::Coordinator).count())
+            .then(|| leases.filter(|lease| lease.region == region).map(|lease| lease.holder).collect())
+    }
+
+    pub fn fresh_overviews(&self, now: Mono) -> impl Iterator<Item = (NodeId, &Overview)> {
+        let fresh = self.overviews.iter().filter(move |(_, (at, _))| now.since(*at) < FRESH_OVERVIEW);
+        fresh.map(|(node, (_, overview))| (*node, &**overview))
+    }
+
+    pub fn forget_strangers(&mut self, map: &ClusterMap) {
+        self.reports.retain(|node, _| map.nodes.contains_key(node));
+        self.gateways.retain(|node, _| map.nodes.contains_key(node));
+        self.overviews.retain(|node, _| map.nodes.contains_key(node));
+    }
+}

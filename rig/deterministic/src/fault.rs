@@ -1,0 +1,61 @@
+//! What can go wrong.
+
+use nordlicht_core::NodeId;
+use nordlicht_wire::{FeederId, Interval};
+
+use crate::Micros;
+use crate::party::Party;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    Intact,
+    Empty,
+    Old,
+    Torn,
+    Corrupt,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    PowerCut(NodeId, Damage),
+    Blackout,
+    Pause(NodeId),
+    /// One way. `None` is everybody. With a delay, what is sent arrives late instead of never.
+    Cut {
+        from: Option<Party>,
+        to: Option<Party>,
+        delay: Option<Micros>,
+    },
+    /// Everywhere: this percentage of datagrams is lost, and as many are repeated or held back.
+    BadWeather(u32),
+    SlowDisk(u16, Micros),
+    FullDisk(u16),
+    FailingSyncs(u16),
+    DevicesOff(FeederId),
+    Rate(FeederId, Interval),
+    Stuck(FeederId),
+    /// From its end, the feeder's devices get all their recent commands again.
+    ReplayCommands(FeederId),
+    /// An operator drains the node, and at the end takes it back.
+    Drain(NodeId),
+    /// At its start, every wall clock steps by this many seconds.
+    Leap(i64),
+    ConcentratorOff(FeederId),
+}
+
+/// Which of a node's messages a cut affects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ways {
+    Out,
+    In,
+    Both,
+}
+
+impl Ways {
+    pub const ALL: [Self; 3] = [Self::Out, Self::In, Self::Both];
+
+    pub(crate) fn cuts(self, one: Option<Party>, other: Option<Party>, delay: Option<Micros>) -> Vec<Fault> {
+        let ways = [Fault::Cut { from: one, to: other, delay }, Fault::Cut { from: other, to: one, delay }];
+        ways[[0..1, 1..2, 0..2][self as usize].clone()].to_vec()
+    }
+}
