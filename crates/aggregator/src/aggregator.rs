@@ -17,13 +17,13 @@ use nordlicht_wire::{RegionId, Window};
 
 use crate::access::Access;
 use crate::chunk::Chunk;
+use crate::completeness::Completeness;
 use crate::feed::Head;
 use crate::headcount::Headcount;
 use crate::layout::Layout;
 use crate::loads::LoadMerger;
 use crate::region::{OwnedRegion, SETTLE_MS, ended_before};
 use crate::reports::Cluster;
-use crate::touch::Touch;
 use crate::view::View;
 
 const CHORES_EVERY: Duration = Duration::from_millis(180);
@@ -200,13 +200,16 @@ impl Aggregator {
 
     /// Whether it may have missed an enrolment that counts by now.
     pub fn doubts_roster(&self, now: Mono) -> bool {
-        self.member.time(now).is_some_and(|time| self.headcount.touch(time.window()) != Touch::ALL)
+        self.member
+            .time(now)
+            .is_some_and(|time| self.headcount.completeness(time.window()) != Completeness::ALL)
     }
 
     /// A snapshot of all that it knows, once the coordinators have been heard. It copies no totals.
     pub fn view(&self, now: Mono) -> Option<View> {
         let (fleet, time) = (self.fleet.as_ref()?, self.member.time(now)?);
-        let (counted, copies) = (self.headcount.touch(time.window()), self.cluster.copies(now, &fleet.map));
+        let (counted, copies) =
+            (self.headcount.completeness(time.window()), self.cluster.copies(now, &fleet.map));
         let shared = Arc::new(copies.clone());
         let view =
             |region: &OwnedRegion| region.view((now, time), counted, fleet.roster.clone(), shared.clone());
@@ -261,9 +264,9 @@ impl Aggregator {
     }
 
     /// What comes for a region before this aggregator has taken it shows as a gap, and is asked for again.
-    fn on_publish(&mut self, now: Mono, from: NodeId, Publish { boot, seq, regions, standing }: Publish) {
+    fn on_publish(&mut self, now: Mono, from: NodeId, Publish { boot, seq, regions, watermark }: Publish) {
         let (Some(time), Some(fleet)) = (self.follow(now), &self.fleet) else { return };
-        let (standing, mut has_gap) = (Arc::new(standing), false);
+        let (watermark, mut has_gap) = (Arc::new(watermark), false);
         self.seen.insert(from, (boot, seq));
         for part in regions {
             let Some(region) = self.regions.get_mut(&part.region) else { continue };
@@ -281,7 +284,7 @@ impl Aggregator {
             }
             region.recent.close_column();
             let head = Head { boot, seq, refilled: part.refilled };
-            has_gap |= region.feeds.on_publish(now, time, from.index, head, standing.clone(), all_kept);
+            has_gap |= region.feeds.on_publish(now, time, from.index, head, watermark.clone(), all_kept);
             if let Some(catalogue) = self.cluster.catalogue() {
                 region.feeds.settle(from.index, catalogue, now, time.window());
             }

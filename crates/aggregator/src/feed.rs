@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::windows::Standing;
+use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, WINDOW_MS, Window};
 
-use crate::touch::Touch;
+use crate::completeness::Completeness;
 
 /// A gateway speaks ten times a second, so this is three missed in a row.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
@@ -40,7 +40,7 @@ pub struct Feed {
     newest: Option<(u64, u64)>,
     /// When the gateway sent it.
     heard: Mono,
-    standing: Option<Arc<Standing>>,
+    watermark: Option<Arc<Watermark>>,
     /// The last time at which nothing was missing.
     whole_at: Window,
     whole_from: Window,
@@ -56,7 +56,7 @@ impl Feed {
         Self {
             newest: None,
             heard: Mono(0),
-            standing: None,
+            watermark: None,
             whole_at: Window(0),
             whole_from: Window::NEVER,
             lost_until: Window(0),
@@ -91,24 +91,24 @@ impl Feed {
     }
 
     /// A message speaks for the time when it was sent, and not for owners that only a newer map names.
-    pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, standing: Arc<Standing>) {
-        if standing.map_version <= map_version {
-            let age_us = time.0.saturating_sub(standing.time.0);
+    pub fn hear(&mut self, now: Mono, time: ClusterTime, map_version: u64, watermark: Arc<Watermark>) {
+        if watermark.map_version <= map_version {
+            let age_us = time.0.saturating_sub(watermark.time.0);
             self.heard = self.heard.max(Mono(now.0.saturating_sub(age_us)));
         }
-        self.standing = Some(standing);
+        self.watermark = Some(watermark);
     }
 
     /// The time of its newest word, if that says that it has nothing of a feeder left to compare or pass on.
     pub fn has_cleared(&self, feeder: FeederId, now: Mono, map_version: u64) -> Option<ClusterTime> {
-        let word = self.pause(now).and(self.standing.as_ref())?;
+        let word = self.pause(now).and(self.watermark.as_ref())?;
         (word.map_version == map_version && word.uncompared.binary_search(&feeder).is_err())
             .then_some(word.time)
     }
 
     /// Whether it is heard, and may yet publish a feeder that it lost with the map of version `epoch`.
     pub fn is_parting(&self, feeder: FeederId, epoch: u64, now: Mono) -> bool {
-        let word = self.pause(now).and(self.standing.as_ref());
+        let word = self.pause(now).and(self.watermark.as_ref());
         word.is_some_and(|word| word.map_version < epoch || word.parting.binary_search(&feeder).is_ok())
     }
 
@@ -120,8 +120,8 @@ impl Feed {
 
     /// The first window within the horizon that may be incomplete.
     pub fn lacks_from(&self, now: Mono, window: Window) -> Window {
-        let (touch, horizon) = (self.touch(now, window), window.minus(HORIZON_WINDOWS));
-        if touch.from > horizon { horizon } else { touch.until }
+        let (completeness, horizon) = (self.completeness(now, window), window.minus(HORIZON_WINDOWS));
+        if completeness.from > horizon { horizon } else { completeness.until }
     }
 
     /// Something that the gateway published is missing. It may have revised any window within the horizon.
@@ -147,9 +147,9 @@ impl Feed {
         Some(now.since(self.heard)).filter(|pause| *pause < SILENT_AFTER)
     }
 
-    pub fn touch(&self, now: Mono, window: Window) -> Touch {
+    pub fn completeness(&self, now: Mono, window: Window) -> Completeness {
         let until = if self.pause(now).is_some() { Window::NEVER } else { self.unsettled(now, window) };
-        Touch { from: self.whole_from, until, ..Touch::ALL }
+        Completeness { from: self.whole_from, until, ..Completeness::ALL }
     }
 
     /// The first window that was still being published when it last spoke.

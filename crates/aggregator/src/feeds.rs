@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::catalogue::Catalogue;
-use nordlicht_core::message::windows::{Copied, Standing, WindowsMessage};
+use nordlicht_core::message::windows::{Copied, Watermark, WindowsMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeState, Outbox, Placement, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
+use crate::completeness::{Completeness, CompletenessByFeeder};
 use crate::feed::{Feed, Head};
 use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
-use crate::touch::{Touch, Touches};
 use crate::unheard::Unheard;
 
 /// Windows of one feeder, from before it changed hands, that this aggregator may lack.
@@ -146,7 +146,7 @@ impl Feeds {
         time: ClusterTime,
         gateway: u16,
         head: Head,
-        standing: Arc<Standing>,
+        watermark: Arc<Watermark>,
         all_kept: bool,
     ) -> bool {
         let window = time.window();
@@ -156,14 +156,14 @@ impl Feeds {
             self.map.placement(it.feeder).is_some_and(|by| by.owner != it.sender)
                 && self.feeders.binary_search(&it.feeder).is_ok()
         };
-        let strays: Vec<_> = standing.copied.iter().copied().filter(is_stray).collect();
+        let strays: Vec<_> = watermark.copied.iter().copied().filter(is_stray).collect();
         let feed = self.streams.entry(gateway).or_insert_with(|| Feed::new(self.first_refill));
         let (broken_off, was_heard) = (feed.broken_off_by(head, now, window), feed.pause(now).is_some());
         let gap = feed.on_publish(window, head);
         if !all_kept {
             feed.lose(window);
         }
-        feed.hear(now, time, self.map.version, standing);
+        feed.hear(now, time, self.map.version, watermark);
         self.unheard.on_word(now, gateway, feed, was_heard, &strays);
         // A former owner that isn't heard may still be publishing. Only its copy can tell.
         strays.iter().for_each(|it| self.open_gap_from(it.feeder, it.newest, it.sender, gateway));
@@ -199,10 +199,15 @@ impl Feeds {
         }
     }
 
-    /// No gateway's touch reaches beyond `limit`.
-    pub fn touches(&self, now: Mono, window: Window, limit: Touch) -> Touches {
+    /// No gateway's completeness reaches beyond `limit`.
+    pub fn completeness_by_feeder(
+        &self,
+        now: Mono,
+        window: Window,
+        limit: Completeness,
+    ) -> CompletenessByFeeder {
         let gateways =
-            self.streams.iter().map(|(gateway, feed)| (*gateway, feed.touch(now, window).and(limit)));
+            self.streams.iter().map(|(gateway, feed)| (*gateway, feed.completeness(now, window).and(limit)));
         let lacking = |former| {
             self.streams
                 .get(former)
@@ -211,7 +216,7 @@ impl Feeds {
         let mut feeders: BTreeMap<_, _> = self
             .unfilled
             .iter()
-            .map(|(feeder, until)| (*feeder, Touch { from: *until, ..Touch::ALL }))
+            .map(|(feeder, until)| (*feeder, Completeness { from: *until, ..Completeness::ALL }))
             .collect();
         let gaps = self.gaps.iter().map(|(feeder, it)| (feeder, &it.formers, it.from, it.until));
         let partings =
@@ -219,20 +224,22 @@ impl Feeds {
         for (feeder, formers, from, until) in gaps.chain(partings) {
             let from = formers.iter().map(lacking).fold(from, Window::min);
             if from < until {
-                let touch = feeders.entry(*feeder).or_insert(Touch::ALL);
-                *touch = touch.and(Touch { hole: Some((from, until)), ..Touch::ALL });
+                let completeness = feeders.entry(*feeder).or_insert(Completeness::ALL);
+                *completeness =
+                    completeness.and(Completeness { hole: Some((from, until)), ..Completeness::ALL });
             }
         }
         let stranded = self.stranded.iter().filter(|(_, it)| it.end > window.minus(KEPT_WINDOWS));
         for (feeder, windows) in stranded.clone() {
-            let touch = feeders.entry(*feeder).or_insert(Touch::ALL);
-            *touch = touch.and(Touch { hole: Some((windows.start, windows.end)), ..Touch::ALL });
+            let completeness = feeders.entry(*feeder).or_insert(Completeness::ALL);
+            *completeness = completeness
+                .and(Completeness { hole: Some((windows.start, windows.end)), ..Completeness::ALL });
         }
         for (pair, unheard_from) in self.unheard.silent(&self.streams, now, window) {
-            let touch = feeders.entry(pair.feeder).or_insert(Touch::ALL);
-            *touch = touch.and(Touch { unheard_from, ..Touch::ALL });
+            let completeness = feeders.entry(pair.feeder).or_insert(Completeness::ALL);
+            *completeness = completeness.and(Completeness { unheard_from, ..Completeness::ALL });
         }
-        Touches {
+        CompletenessByFeeder {
             gateways: gateways.collect(),
             feeders,
             stranded: stranded.map(|(feeder, _)| *feeder).collect(),
@@ -316,7 +323,7 @@ impl Feeds {
         let compared = |feeder| {
             map.placement(feeder).filter(|it| it.owner == owner).and_then(|_| cleared(&owner, feeder))
         };
-        let whole_from = streams[&owner].touch(now, window).from;
+        let whole_from = streams[&owner].completeness(now, window).from;
         let is_refilled = whole_from <= window.minus(HORIZON_WINDOWS);
         // Gateways keep a window until it is final.
         let kept_from = window.minus(FINAL_WINDOWS);
@@ -393,9 +400,9 @@ mod tests {
                         (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
                     let map_version = if gateway == 0 { 1 } else { self.feeds.map.version };
                     let (uncompared, parting, copied) = Default::default();
-                    let standing = Standing { time, map_version, uncompared, parting, copied };
+                    let watermark = Watermark { time, map_version, uncompared, parting, copied };
                     head.seq += 1;
-                    self.feeds.on_publish(self.now, time, gateway, *head, standing.into(), true);
+                    self.feeds.on_publish(self.now, time, gateway, *head, watermark.into(), true);
                     let catalogue = Catalogue { version: self.feeds.map.version, ..Catalogue::default() };
                     self.feeds.settle(gateway, &catalogue, self.now, time.window());
                     let asked = self.feeds.streams.get_mut(&gateway).and_then(|it| it.refill_due(self.now));
@@ -409,7 +416,7 @@ mod tests {
         fn is_stale(&self, window: Window) -> bool {
             !self
                 .feeds
-                .touches(self.now, self.window(), Touch::ALL)
+                .completeness_by_feeder(self.now, self.window(), Completeness::ALL)
                 .of_all(&[0], &self.feeds.map)
                 .covers(window, window)
         }
@@ -443,8 +450,12 @@ mod tests {
             (0..copy_heard_s).for_each(|_| bench.run_for_a_second(&[1, 2]));
             (0..2).for_each(|_| bench.run_for_a_second(&[1]));
             let (now, window) = (bench.now, bench.window());
-            let touch = bench.feeds.touches(now, window, Touch::ALL).of(0, &bench.feeds.map);
-            assert_eq!((touch.unheard_from < window, bench.is_stale(window.minus(2))), (is_doubted, false));
+            let completeness =
+                bench.feeds.completeness_by_feeder(now, window, Completeness::ALL).of(0, &bench.feeds.map);
+            assert_eq!(
+                (completeness.unheard_from < window, bench.is_stale(window.minus(2))),
+                (is_doubted, false)
+            );
         }
     }
 }

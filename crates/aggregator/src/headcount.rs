@@ -8,7 +8,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_wire::Window;
 
-use crate::touch::Touch;
+use crate::completeness::Completeness;
 
 const RIGHT_FOR_WINDOWS: u64 = 5;
 /// Longer than the time between a node's reports.
@@ -32,9 +32,12 @@ impl Headcount {
         }
     }
 
-    pub fn touch(&self, now: Window) -> Touch {
+    pub fn completeness(&self, now: Window) -> Completeness {
         let until = self.confirmed.map(|window| window.plus(RIGHT_FOR_WINDOWS));
-        Touch { until: until.filter(|until| *until <= now).unwrap_or(Window::NEVER), ..Touch::ALL }
+        Completeness {
+            until: until.filter(|until| *until <= now).unwrap_or(Window::NEVER),
+            ..Completeness::ALL
+        }
     }
 }
 
@@ -46,14 +49,18 @@ mod tests {
     fn reports_that_queued_during_a_pause_vouch_only_for_their_own_time() {
         let (mut headcount, woken) = (Headcount::default(), Mono(9_000_000));
         headcount.on_report(Mono(0), 1, (1, Window(100)));
-        assert_eq!(headcount.touch(Window(101)), Touch::ALL);
+        assert_eq!(headcount.completeness(Window(101)), Completeness::ALL);
 
         headcount.on_report(woken, 1, (1, Window(102)));
         headcount.on_report(woken, 1, (2, Window(103)));
         headcount.on_report(woken, 1, (1, Window(144)));
-        assert_eq!(headcount.touch(Window(145)).until, Window(107), "a node that lags too proves nothing");
+        assert_eq!(
+            headcount.completeness(Window(145)).until,
+            Window(107),
+            "a node that lags too proves nothing"
+        );
 
         headcount.on_report(woken, 2, (2, Window(145)));
-        assert_eq!(headcount.touch(Window(145)), Touch::ALL);
+        assert_eq!(headcount.completeness(Window(145)), Completeness::ALL);
     }
 }

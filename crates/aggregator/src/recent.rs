@@ -10,8 +10,8 @@ use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
+use crate::completeness::Completeness;
 use crate::packed::{Column, HeldChunk};
-use crate::touch::Touch;
 
 /// A window is final this long after its start: the horizon for late readings, and 30 s to save and publish them.
 pub const FINAL_WINDOWS: u64 = HORIZON_WINDOWS + 150;
@@ -29,11 +29,11 @@ const OVERDUE_EVERY: Duration = Duration::from_secs(5);
 /// More than one horizon's worth. What finds no room is counted, and left to the other aggregators.
 const MAX_OVERDUE: usize = 100;
 
-/// The grade, at `now`, of the windows from `first` to `last` in memory, whose gateways have this `touch`.
-pub fn grade(touch: Touch, (first, last): (Window, Window), now: Window) -> Grade {
-    if !touch.covers(first, last) {
+/// The grade, at `now`, of the windows from `first` to `last` in memory, whose gateways have this `completeness`.
+pub fn grade(completeness: Completeness, (first, last): (Window, Window), now: Window) -> Grade {
+    if !completeness.covers(first, last) {
         Grade::Stale
-    } else if touch.is_unbroken() && last.plus(FINAL_WINDOWS) <= now {
+    } else if completeness.is_unbroken() && last.plus(FINAL_WINDOWS) <= now {
         Grade::Final
     } else {
         Grade::Open
@@ -182,7 +182,7 @@ impl Recent {
     }
 
     /// Adds to `due` the chunks that history should have now, and forgets those that it has had for good.
-    pub fn pass_on(&mut self, now: Mono, window: Window, touch: Touch, due: &mut Vec<Chunk>) {
+    pub fn pass_on(&mut self, now: Mono, window: Window, completeness: Completeness, due: &mut Vec<Chunk>) {
         if now >= self.next_overdue {
             self.next_overdue = now + OVERDUE_EVERY;
             due.extend(std::mem::take(&mut self.overdue).into_values());
@@ -190,14 +190,14 @@ impl Recent {
         self.held.retain(|_, held| {
             let windows = held.stored.chunk.key.windows();
             let last_chance = windows.end.plus(KEPT_WINDOWS) <= window.plus(WRITE_AFTER_WINDOWS);
-            let is_final = grade(touch, (windows.end, windows.end), window) == Grade::Final;
+            let is_final = grade(completeness, (windows.end, windows.end), window) == Grade::Final;
             let settled = windows.end.plus(WRITE_AFTER_WINDOWS) <= window;
             // A chunk is kept for a while after its last write, so that no reader finds it in neither place.
             let gone = windows.end.plus(KEPT_WINDOWS) <= window;
             let closing = (is_final || last_chance) && held.rewrite != Mono(u64::MAX);
-            let refilled = touch.from <= windows.end || windows.end.plus(FINAL_WINDOWS) <= window;
+            let refilled = completeness.from <= windows.end || windows.end.plus(FINAL_WINDOWS) <= window;
             if closing || (held.changed && (gone || (settled && refilled && now >= held.rewrite))) {
-                due.push(graded(&held.stored.unpacked(), touch, window));
+                due.push(graded(&held.stored.unpacked(), completeness, window));
                 held.changed = false;
                 held.rewrite = if is_final || last_chance { Mono(u64::MAX) } else { now + REWRITE_EVERY };
             }
@@ -209,21 +209,21 @@ impl Recent {
     }
 
     /// Every chunk that has changed since history last had it, for an orderly stop.
-    pub fn changed(&self, window: Window, touch: Touch) -> Vec<Chunk> {
-        let touch = touch.and(Touch { until: window, ..Touch::ALL });
+    pub fn changed(&self, window: Window, completeness: Completeness) -> Vec<Chunk> {
+        let completeness = completeness.and(Completeness { until: window, ..Completeness::ALL });
         let begun =
             self.held.values().filter(|held| held.changed && held.stored.chunk.key.windows().start <= window);
         begun
-            .map(|held| graded(&held.stored.unpacked(), touch, window))
+            .map(|held| graded(&held.stored.unpacked(), completeness, window))
             .chain(self.overdue.values().cloned())
             .collect()
     }
 }
 
-fn graded(chunk: &Chunk, touch: Touch, now: Window) -> Chunk {
+fn graded(chunk: &Chunk, completeness: Completeness, now: Window) -> Chunk {
     let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (_, row))| {
-        let unknown = **row == Row::default() && (window < touch.from || window > now);
-        (if unknown { Grade::Missing } else { grade(touch, (window, window), now) }, row.clone())
+        let unknown = **row == Row::default() && (window < completeness.from || window > now);
+        (if unknown { Grade::Missing } else { grade(completeness, (window, window), now) }, row.clone())
     });
     Chunk { rows: rows.collect(), ..*chunk }
 }

@@ -9,13 +9,13 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 
 use crate::balancer::Balancer;
 use crate::chunk::{Chunk, Logged};
+use crate::completeness::Completeness;
 use crate::copies::Copies;
 use crate::feed::LAST_PIECE_MS;
 use crate::feeds::Feeds;
 use crate::recall::Recall;
 use crate::recent::Recent;
 use crate::region_view::{RegionView, is_partial};
-use crate::touch::Touch;
 
 /// A window becomes the current one this long after its end, however little has arrived.
 pub const SETTLE_MS: u64 = 700;
@@ -94,22 +94,22 @@ impl OwnedRegion {
     pub fn pass_on(&mut self, now: Mono, window: Window) -> Vec<Chunk> {
         self.feeds.forget(window);
         let mut due = Vec::new();
-        self.recent.pass_on(now, window, self.touch(now, window), &mut due);
+        self.recent.pass_on(now, window, self.completeness(now, window), &mut due);
         due
     }
 
     /// Every chunk that history doesn't have yet.
     pub fn close(mut self, now: Mono, window: Window) -> Vec<Chunk> {
-        let mut due = self.recent.changed(window, self.touch(now, window));
+        let mut due = self.recent.changed(window, self.completeness(now, window));
         due.extend(self.recent.take_logs());
         due
     }
 
-    /// No feeder's touch reaches beyond `limit`.
+    /// No feeder's completeness reaches beyond `limit`.
     pub fn view(
         &self,
         (now, time): (Mono, ClusterTime),
-        limit: Touch,
+        limit: Completeness,
         roster: Arc<Roster>,
         copies: Arc<Copies>,
     ) -> RegionView {
@@ -122,7 +122,7 @@ impl OwnedRegion {
             roster,
             copies,
             chunks: self.recent.snapshot(),
-            touches: self.feeds.touches(now, time.window(), limit),
+            completeness_by_feeder: self.feeds.completeness_by_feeder(now, time.window(), limit),
             cache: Default::default(),
             started: self.started,
             known_from: self.known_from,
@@ -131,9 +131,12 @@ impl OwnedRegion {
     }
 
     /// What history may be told of all feeders together.
-    fn touch(&self, now: Mono, window: Window) -> Touch {
-        let known = Touch { from: self.known_from, ..Touch::ALL };
-        self.feeds.touches(now, window, known).of_all(self.feeds.feeders(), self.feeds.map()).and(known)
+    fn completeness(&self, now: Mono, window: Window) -> Completeness {
+        let known = Completeness { from: self.known_from, ..Completeness::ALL };
+        self.feeds
+            .completeness_by_feeder(now, window, known)
+            .of_all(self.feeds.feeders(), self.feeds.map())
+            .and(known)
     }
 
     /// Whether a window has settled early: no feeder is partial, and 99% of the region is counted.

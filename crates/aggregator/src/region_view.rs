@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row};
+use crate::completeness::{Completeness, CompletenessByFeeder};
 use crate::copies::Copies;
 use crate::packed::HeldChunk;
 use crate::recent::grade;
-use crate::touch::{Touch, Touches};
 use crate::unknown::Unknown;
 
 pub fn is_partial(devices: u64, enrolled: u64) -> bool {
@@ -34,7 +34,7 @@ pub struct RegionView {
     pub(crate) roster: Arc<Roster>,
     pub(crate) copies: Arc<Copies>,
     pub(crate) chunks: BTreeMap<u64, HeldChunk>,
-    pub(crate) touches: Touches,
+    pub(crate) completeness_by_feeder: CompletenessByFeeder,
     pub(crate) started: Window,
     pub(crate) known_from: Window,
     /// The command with the highest fence, and how long ago it came.
@@ -45,7 +45,7 @@ pub struct RegionView {
 /// What is said of the region as a whole. Every aggregator with a client asks for the same.
 #[derive(Default)]
 pub(crate) struct Cache {
-    touch: OnceLock<Touch>,
+    completeness: OnceLock<Completeness>,
     is_in_touch: OnceLock<bool>,
     windows: Mutex<BTreeMap<Window, Aggregate>>,
     pub responses: Mutex<BTreeMap<Window, Response>>,
@@ -56,7 +56,7 @@ pub struct Group {
     id: u16,
     scope: Scope,
     places: Range<usize>,
-    touch: Touch,
+    completeness: Completeness,
 }
 
 /// One row, from memory, from disk, or added up from both.
@@ -73,23 +73,24 @@ impl RegionView {
     /// The region as a whole, or those of `ids` that are its feeders.
     pub fn groups(&self, scope: Scope, ids: &[u16]) -> Vec<Group> {
         let recent = self.memory_from()..self.started;
-        let touch_of = |&feeder: &FeederId| {
+        let completeness_of = |&feeder: &FeederId| {
             let is_doubted = self.copies.may_have_forgotten(feeder, &recent, self.started);
             let from = if is_doubted { self.started } else { Window(0) };
-            self.touches.of(feeder, &self.map).and(Touch { from, ..Touch::ALL })
+            self.completeness_by_feeder.of(feeder, &self.map).and(Completeness { from, ..Completeness::ALL })
         };
         let one = |&id: &u16| {
             let place = self.feeders.binary_search(&id).ok()?;
-            Some(Group { id, scope, places: place..place + 1, touch: touch_of(&id) })
+            Some(Group { id, scope, places: place..place + 1, completeness: completeness_of(&id) })
         };
         match scope {
             Scope::Regions => {
-                let all = || self.feeders.iter().map(touch_of).fold(Touch::ALL, Touch::and);
+                let all =
+                    || self.feeders.iter().map(completeness_of).fold(Completeness::ALL, Completeness::and);
                 vec![Group {
                     id: self.id,
                     scope,
                     places: 0..self.feeders.len(),
-                    touch: *self.cache.touch.get_or_init(all),
+                    completeness: *self.cache.completeness.get_or_init(all),
                 }]
             }
             Scope::Feeders => ids.iter().filter_map(one).collect(),
@@ -98,10 +99,11 @@ impl RegionView {
 
     /// Whether it has been sent all that the running gateways have published, so that no other owner can know more.
     pub fn is_in_touch(&self) -> bool {
-        let mut heard = self.feeders.iter().filter(|feeder| !self.touches.stranded.contains(feeder));
+        let mut heard =
+            self.feeders.iter().filter(|feeder| !self.completeness_by_feeder.stranded.contains(feeder));
         let is_whole = |feeder: &FeederId| {
-            let touch = self.touches.of(*feeder, &self.map);
-            touch.is_unbroken() && touch.from <= self.time.window().minus(HORIZON_WINDOWS)
+            let completeness = self.completeness_by_feeder.of(*feeder, &self.map);
+            completeness.is_unbroken() && completeness.from <= self.time.window().minus(HORIZON_WINDOWS)
         };
         *self.cache.is_in_touch.get_or_init(|| heard.all(is_whole))
     }
@@ -161,12 +163,13 @@ impl RegionView {
         windows: Range<Window>,
         before: Option<(&Self, &[Group], Window)>,
     ) -> Vec<Aggregate> {
-        let same_touch = before.is_some_and(|(old, ..)| old.touches == self.touches);
+        let same_completeness =
+            before.is_some_and(|(old, ..)| old.completeness_by_feeder == self.completeness_by_feeder);
         let mut news = Vec::new();
         for window in (windows.start.0..windows.end.0).map(Window) {
             let old = before.filter(|(.., told)| window <= *told);
             let same = |old: &Self| {
-                same_touch && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
+                same_completeness && old.held(window).map(Arc::as_ptr) == self.held(window).map(Arc::as_ptr)
             };
             if old.is_some_and(|(old, ..)| same(old) || window < old.known_from) {
                 continue;
@@ -199,9 +202,9 @@ impl RegionView {
                 enrolled += self.roster.feeders()[usize::from(feeder)].device_windows(windows.clone());
             }
             let partial = is_partial(devices, enrolled);
-            let live = found.live.map(|live| match partial && live.1 >= group.touch.unheard_from {
+            let live = found.live.map(|live| match partial && live.1 >= group.completeness.unheard_from {
                 true => Grade::Stale,
-                false => grade(group.touch, live, self.time.window()),
+                false => grade(group.completeness, live, self.time.window()),
             });
             let grade = live.into_iter().fold(found.stored, Grade::and);
             // More devices than are enrolled means that the gateway has a newer roster than this node.

@@ -9,7 +9,7 @@ use nordlicht_wire::Epoch;
 /// A device gets six tries before its hold ends. A fleet's mobile links lose five in a row every few hours.
 const RENEWAL: Duration = Duration::from_millis(315);
 /// Each region renews at its own point of that period, so that the fleet's deliveries don't come in bursts.
-/// A turn that comes sooner than this after a command is skipped,
+/// A slot that comes sooner than this after a command is skipped,
 const TOO_SOON: Duration = Duration::from_millis(150);
 /// and the renewal then goes at this age. With a takeover, it is within the 900 ms after which devices greet.
 const OVERDUE: Duration = Duration::from_millis(345);
@@ -75,8 +75,8 @@ pub struct Pace {
     changed: (Mono, u16),
 }
 
-/// When a region's last turn to renew began. `place` is its point in the period, from 0 to 1.
-pub fn last_turn(now: Mono, time: ClusterTime, place: f32) -> Mono {
+/// When a region's last slot for a renewal began. `place` is its point in the period, from 0 to 1.
+pub fn last_slot(now: Mono, time: ClusterTime, place: f32) -> Mono {
     let shifted = time.0 + RENEWAL.mul_f32(place).as_micros() as u64;
     Mono(now.0.saturating_sub(shifted % RENEWAL.as_micros() as u64))
 }
@@ -86,8 +86,8 @@ impl Pace {
         self.is_small = enrolled < FEW_DEVICES;
     }
 
-    /// `binds` says whether a limit would bind now. `turn` is from [`last_turn`].
-    pub fn due(&self, now: Mono, lease: Lease, content: Content, binds: bool, turn: Mono) -> Option<Reason> {
+    /// `binds` says whether a limit would bind now. `slot` is from [`last_slot`].
+    pub fn due(&self, now: Mono, lease: Lease, content: Content, binds: bool, slot: Mono) -> Option<Reason> {
         let Some(last) = self.last.as_ref().filter(|last| last.epoch == lease.epoch) else {
             return Some(Reason::Change);
         };
@@ -107,7 +107,7 @@ impl Pace {
         let is_renewal_due = if binds || last.is_limited {
             age >= LIMITED_RENEWAL
         } else {
-            age >= OVERDUE || turn.since(last.at) >= TOO_SOON
+            age >= OVERDUE || slot.since(last.at) >= TOO_SOON
         };
         is_renewal_due.then_some(Reason::Renewal)
     }
@@ -137,9 +137,9 @@ mod tests {
         pace.configure(devices);
         let sends = |&ms: &u64| {
             let now = Mono(1_000_000 + ms * 1000);
-            let (lease, turn) =
-                (Lease { epoch: Epoch(1), until: now + TERM }, last_turn(now, ClusterTime(ms * 1000), 0.0));
-            pace.due(now, lease, content(ms), false, turn)
+            let (lease, slot) =
+                (Lease { epoch: Epoch(1), until: now + TERM }, last_slot(now, ClusterTime(ms * 1000), 0.0));
+            pace.due(now, lease, content(ms), false, slot)
                 .map(|_| pace.on_sent(now, lease, content(ms), false))
                 .is_some()
         };

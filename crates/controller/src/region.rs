@@ -127,10 +127,10 @@ impl Region {
         let wanted = parts.activation();
         let quota = self.estimator.quota();
         let content = Content { activation: wanted, frequency_mhz, quota };
-        let turn = pace::last_turn(now, time, f32::from(self.id) / map.settings.regions.len().max(1) as f32);
+        let slot = pace::last_slot(now, time, f32::from(self.id) / map.settings.regions.len().max(1) as f32);
         // A handover begins with a renewal, since one near its end would expire on its way.
-        let turn = if self.is_handing_over { now + pace::AMPLE_LEASE / 2 } else { turn };
-        let Some(reason) = self.pace.due(now, lease, content, self.binds, turn) else { return };
+        let slot = if self.is_handing_over { now + pace::AMPLE_LEASE / 2 } else { slot };
+        let Some(reason) = self.pace.due(now, lease, content, self.binds, slot) else { return };
         if reason == Reason::Renewal && self.is_handing_over && lease.until.since(now) < pace::AMPLE_LEASE {
             return;
         }

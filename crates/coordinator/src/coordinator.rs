@@ -12,14 +12,14 @@ use nordlicht_lease::{Grant, Grantor, Terms};
 use nordlicht_wire::{Epoch, RegionId, VerifyingKey};
 
 use crate::background::{Background, Job, Worker};
-use crate::duties::{Pace, Succession, agreed_changes};
+use crate::duties::{ProposalGate, Succession, agreed_changes};
 use crate::history::Thresholds;
 use crate::partings::Partings;
 use crate::peers::{Gossip, PeerMessage, Peers};
 use crate::planner::{Input, Round};
 use crate::requests::{Context, Requests};
 use crate::state::{Cluster, Command, Founding, State};
-use crate::timekeeper::{Mark, Timekeeper};
+use crate::timekeeper::{TimeMark, Timekeeper};
 use crate::watch::Liveness;
 
 /// How often [`Coordinator::tick`] should be called.
@@ -36,7 +36,7 @@ pub struct Setup {
     pub token_key: VerifyingKey,
     pub wall: WallTime,
     /// The last that was saved, or the default.
-    pub mark: Mark,
+    pub mark: TimeMark,
     pub thresholds: Thresholds,
 }
 
@@ -70,11 +70,11 @@ pub struct Coordinator<B = Worker> {
     peers: Peers,
     requests: Requests,
     succession: Succession,
-    start_pace: Pace,
-    reserve_pace: Pace,
-    adoption_pace: Pace,
-    voters_pace: Pace,
-    enrolment_pace: Pace,
+    start_pace: ProposalGate,
+    reserve_pace: ProposalGate,
+    adoption_pace: ProposalGate,
+    voters_pace: ProposalGate,
+    enrolment_pace: ProposalGate,
     next_gossip: Mono,
     overview: (Mono, Overview),
 }
@@ -114,11 +114,11 @@ impl<B: Background> Coordinator<B> {
             peers: Peers::default(),
             requests: Requests::new(setup.token_key),
             succession: Succession::default(),
-            start_pace: Pace::default(),
-            reserve_pace: Pace::default(),
-            adoption_pace: Pace::default(),
-            voters_pace: Pace::default(),
-            enrolment_pace: Pace::default(),
+            start_pace: ProposalGate::default(),
+            reserve_pace: ProposalGate::default(),
+            adoption_pace: ProposalGate::default(),
+            voters_pace: ProposalGate::default(),
+            enrolment_pace: ProposalGate::default(),
             next_gossip: now,
             overview: (now, Overview::default()),
         }
@@ -231,7 +231,7 @@ impl<B: Background> Coordinator<B> {
     }
 
     /// What to save, every [`crate::timekeeper::MARK_EVERY`], for the next start.
-    pub fn mark(&self, now: Mono, wall: WallTime) -> Option<Mark> {
+    pub fn mark(&self, now: Mono, wall: WallTime) -> Option<TimeMark> {
         self.timekeeper.mark(now, wall)
     }
 
@@ -252,7 +252,7 @@ impl<B: Background> Coordinator<B> {
     fn keep_time(&mut self, now: Mono, voters: &Voters) {
         let serving = self.state.cluster.as_ref().filter(|_| self.leader.is_some());
         if serving.is_some_and(|cluster| cluster.stocked.is_empty()) {
-            self.timekeeper.expect_no_hearsay(now);
+            self.timekeeper.expect_no_device_clocks(now);
         }
         self.timekeeper.tick(now, voters, serving);
         let is_tentative = self.is_tentative(now);
@@ -319,13 +319,13 @@ impl<B: Background> Coordinator<B> {
                     self.echo(now, from, beat.boot, beat.sent, out);
                 }
             }
-            (MemberMessage::Time { stamp, time, hearsay }, _) if stamp.boot == self.boot => {
-                self.timekeeper.on_told(from, stamp.clock, now, time, hearsay);
+            (MemberMessage::Time { stamp, time, device_clocks }, _) if stamp.boot == self.boot => {
+                self.timekeeper.on_told(from, stamp.clock, now, time, device_clocks);
             }
-            (MemberMessage::NoHearsay { stamp }, _)
+            (MemberMessage::NoDeviceClocks { stamp }, _)
                 if stamp.boot == self.boot && from.role == Role::Relay =>
             {
-                self.timekeeper.expect_no_hearsay(now);
+                self.timekeeper.expect_no_device_clocks(now);
             }
             (MemberMessage::Rebooted { stamp, waiting }, _)
                 if stamp.boot == self.boot && from.role == Role::Relay =>

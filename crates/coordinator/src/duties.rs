@@ -13,9 +13,9 @@ const RETRY: Duration = Duration::from_millis(200);
 
 /// Holds back one kind of proposal while the last may still be on its way.
 #[derive(Debug, Default)]
-pub struct Pace(Option<(Mono, u64)>);
+pub struct ProposalGate(Option<(Mono, u64)>);
 
-impl Pace {
+impl ProposalGate {
     /// `basis` names the state that the proposal is for. A new one needs no wait.
     pub fn allows(&self, now: Mono, basis: u64) -> bool {
         self.0.is_none_or(|(at, old)| old != basis || now.since(at) >= RETRY)

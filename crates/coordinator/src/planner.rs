@@ -6,7 +6,7 @@ use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Outbox, Role};
 
-use crate::duties::Pace;
+use crate::duties::ProposalGate;
 use crate::history::{History, Thresholds};
 use crate::state::{Command, State};
 use crate::watch::Watch;
@@ -33,14 +33,19 @@ pub struct Planner {
     state: Arc<State>,
     watch: Watch,
     history: History,
-    pace: Pace,
+    pace: ProposalGate,
 }
 
 impl Planner {
     pub fn new(thresholds: Thresholds) -> Self {
         let mut watch = Watch::default();
         watch.aggregators.replace_after = thresholds.repair_after;
-        Self { state: Arc::default(), watch, history: History::new(thresholds), pace: Pace::default() }
+        Self {
+            state: Arc::default(),
+            watch,
+            history: History::new(thresholds),
+            pace: ProposalGate::default(),
+        }
     }
 
     pub fn take(&mut self, now: Mono, input: Input, out: &mut Outbox, proposals: &mut Vec<Command>) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::admin::{
-    AdminMessage, MAX_AUDIT_PAGE, MAX_ROWS_PER_PART, Order, Proviso, Refusal, Reply, Request,
+    AdminMessage, MAX_AUDIT_PAGE, MAX_ROWS_PER_PART, Order, Precondition, Refusal, Reply, Request,
 };
 use nordlicht_core::token::Token;
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
@@ -82,17 +82,20 @@ impl Requests {
         context: Option<Context>,
         out: &mut Outbox,
     ) -> Option<Command> {
-        let AdminMessage::Request { id, token, request, proviso } = message else { return None };
+        let AdminMessage::Request { id, token, request, precondition } = message else { return None };
         if from.role != Role::Aggregator {
             return None;
         }
         self.waiting.retain(|_, waiting| now.since(waiting.since) < WAIT);
-        let order =
-            if let Request::Order(order) = &request { Some((order.clone(), proviso.seen)) } else { None };
+        let order = if let Request::Order(order) = &request {
+            Some((order.clone(), precondition.seen))
+        } else {
+            None
+        };
         let state = context.as_ref().map(|context| context.state);
         let step = context
             .ok_or(Refusal::Unavailable)
-            .and_then(|context| self.judge(id, &token, request, proviso, context));
+            .and_then(|context| self.judge(id, &token, request, precondition, context));
         let reply = match step {
             Ok(Step::Answer(reply)) => Ok(reply),
             Err(refusal) => Err(refusal),
@@ -127,7 +130,7 @@ impl Requests {
         id: u64,
         token: &str,
         request: Request,
-        proviso: Proviso,
+        precondition: Precondition,
         context: Context,
     ) -> Result<Step, Refusal> {
         let Context { state, time: at, .. } = context;
@@ -151,8 +154,8 @@ impl Requests {
             }
             _ if self.waiting.len() >= MAX_WAITING * if is_stop { 2 } else { 1 } => Err(Refusal::Unavailable),
             _ if state.outcome(id).is_some() => Ok(Step::Wait),
-            Request::Order(order) if state.supersedes(&order, proviso.seen) => Ok(Step::Wait),
-            _ if !context.has_leader || at > proviso.until => Err(Refusal::Unavailable),
+            Request::Order(order) if state.supersedes(&order, precondition.seen) => Ok(Step::Wait),
+            _ if !context.has_leader || at > precondition.until => Err(Refusal::Unavailable),
             Request::Stage { rows, .. } if rows.len() > MAX_ROWS_PER_PART => {
                 Err(Refusal::Invalid(format!("a part of an enrolment has at most {MAX_ROWS_PER_PART} rows")))
             }
@@ -165,9 +168,14 @@ impl Requests {
             Request::Order(Order::RemoveNode { node }) if context.parting_relays.contains(&node) => {
                 Err(Refusal::Conflict(format!("devices still use {node}; try again in half a minute")))
             }
-            Request::Order(order) => {
-                Ok(Step::Propose(Command::Order { id, at, token: token.id, who: token.name, order, proviso }))
-            }
+            Request::Order(order) => Ok(Step::Propose(Command::Order {
+                id,
+                at,
+                token: token.id,
+                who: token.name,
+                order,
+                precondition,
+            })),
         }
     }
 }

@@ -27,7 +27,7 @@ use self::wall_clocks::WallClocks;
 use crate::reboots::{BOOT_SLACK_US, Reboots};
 use crate::state::Cluster;
 
-/// How often a [`Mark`] is saved.
+/// How often a [`TimeMark`] is saved.
 pub const MARK_EVERY: Duration = Duration::from_millis(500);
 const MARK_AHEAD_US: u64 = 700_000;
 /// Long enough for every running node's heartbeat.
@@ -41,11 +41,11 @@ const PATIENCE: Duration = Duration::from_millis(1000);
 const DEVICES_WAIT: Duration = Duration::from_millis(1000);
 /// Once devices without the time are heard, how long those that have it may take. If the wall clocks say that
 /// the blackout was shorter than devices have waited, or lasted over a minute, relays listen for longer.
-const HEARSAY_WAIT: Duration = Duration::from_millis(200);
+const DEVICE_CLOCKS_WAIT: Duration = Duration::from_millis(200);
 const SUSPICIOUS_WAIT: Duration = Duration::from_millis(1000);
 const LIKELY_BLACKOUT_US: u64 = 60_000_000;
 /// Devices' time arrives late by a link's delay. Within this, and their drift, the wall clocks are the better.
-const HEARSAY_ERROR_US: u64 = 150_000;
+const DEVICE_CLOCKS_ERROR_US: u64 = 150_000;
 /// A device keeps no older readings, so a longer wait is no reason to move the time.
 const LONGEST_WAIT: Duration = Duration::from_millis((HORIZON_WINDOWS + 10) * WINDOW_MS);
 /// A mark is out of date at once when the wall clock has stepped by more.
@@ -53,7 +53,7 @@ const STEP_US: u64 = 50_000;
 
 /// What a coordinator saves about the time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct TimeMark {
     /// Cluster time will not have passed this before the next mark is saved.
     not_before: ClusterTime,
     /// Cluster time minus the wall clock, which cancels the steps that the wall clock has made.
@@ -62,7 +62,7 @@ pub struct Mark {
     pub in_majority: ClusterTime,
 }
 
-impl Mark {
+impl TimeMark {
     /// Whether it should be saved without waiting: the wall clock has stepped, or a majority has just been joined.
     pub fn outdates(&self, saved: &Self) -> bool {
         self.offset_us.abs_diff(saved.offset_us) > STEP_US
@@ -81,9 +81,9 @@ pub struct Guess {
 
 /// A time that was right at some moment.
 #[derive(Clone, Copy, Debug)]
-struct Reading(ClusterTime, Mono);
+struct ClockSample(ClusterTime, Mono);
 
-impl Reading {
+impl ClockSample {
     fn at(self, now: Mono) -> ClusterTime {
         ClusterTime(self.0.0.saturating_add(now.since(self.1).as_micros() as u64))
     }
@@ -94,16 +94,16 @@ pub struct Timekeeper {
     me: u16,
     started: Mono,
     clock: Clock,
-    own: Reading,
+    own: ClockSample,
     not_before: ClusterTime,
     pub in_majority: ClusterTime,
     /// Each with the boot that made it.
-    guesses: BTreeMap<u16, (u64, Reading)>,
-    survivors: BTreeMap<NodeId, Reading>,
-    hearsay: BTreeMap<NodeId, Reading>,
+    guesses: BTreeMap<u16, (u64, ClockSample)>,
+    survivors: BTreeMap<NodeId, ClockSample>,
+    device_clocks: BTreeMap<NodeId, ClockSample>,
     serving_since: Option<Mono>,
     /// When it became clear that the devices may be unable to tell the time.
-    no_hearsay_since: Option<Mono>,
+    no_device_clocks_since: Option<Mono>,
     /// Each relay's last word on its rebooted devices, and when it came.
     rebooted: BTreeMap<NodeId, (Waiting, Mono)>,
     /// For each gateway, where the readings in its log end.
@@ -115,8 +115,8 @@ pub struct Timekeeper {
 }
 
 impl Timekeeper {
-    pub fn new(me: u16, now: Mono, wall: WallTime, mark: Mark) -> Self {
-        let own = Reading(ClusterTime(wall.0.saturating_add_signed(mark.offset_us)), now);
+    pub fn new(me: u16, now: Mono, wall: WallTime, mark: TimeMark) -> Self {
+        let own = ClockSample(ClusterTime(wall.0.saturating_add_signed(mark.offset_us)), now);
         Self {
             me,
             started: now,
@@ -126,9 +126,9 @@ impl Timekeeper {
             in_majority: mark.in_majority,
             guesses: BTreeMap::from([(me, (0, own))]),
             survivors: BTreeMap::new(),
-            hearsay: BTreeMap::new(),
+            device_clocks: BTreeMap::new(),
             serving_since: None,
-            no_hearsay_since: None,
+            no_device_clocks_since: None,
             rebooted: BTreeMap::new(),
             saved: BTreeMap::new(),
             reboots: Reboots::default(),
@@ -145,9 +145,9 @@ impl Timekeeper {
         self.clock.sure_time(now)
     }
 
-    pub fn mark(&self, now: Mono, wall: WallTime) -> Option<Mark> {
+    pub fn mark(&self, now: Mono, wall: WallTime) -> Option<TimeMark> {
         let time = self.time(now)?.0;
-        Some(Mark {
+        Some(TimeMark {
             not_before: ClusterTime(time + MARK_AHEAD_US),
             in_majority: self.in_majority,
             // A tentative time says nothing about the wall clock.
@@ -177,7 +177,7 @@ impl Timekeeper {
     pub fn on_guess(&mut self, now: Mono, from: u16, boot: u64, guess: Guess) {
         // A delay on the way makes a guess earlier, so the latest is the best.
         if self.guesses.get(&from).is_none_or(|known| known.0 != boot || known.1.at(now) < guess.time) {
-            self.guesses.insert(from, (boot, Reading(guess.time, now)));
+            self.guesses.insert(from, (boot, ClockSample(guess.time, now)));
         }
         self.not_before = self.not_before.max(guess.not_before);
         if let Some(offset_us) = guess.offset_us {
@@ -192,8 +192,8 @@ impl Timekeeper {
     }
 
     /// Relays hear devices that can't tell the time, or the cluster has never had any.
-    pub fn expect_no_hearsay(&mut self, now: Mono) {
-        self.no_hearsay_since.get_or_insert(now);
+    pub fn expect_no_device_clocks(&mut self, now: Mono) {
+        self.no_device_clocks_since.get_or_insert(now);
     }
 
     pub fn on_rebooted(&mut self, now: Mono, relay: NodeId, waiting: Waiting) {
@@ -205,11 +205,11 @@ impl Timekeeper {
     }
 
     /// A node read `time` between `asked` and `now`. One that was long on its way would set the time back.
-    pub fn on_told(&mut self, from: NodeId, asked: Mono, now: Mono, time: ClusterTime, hearsay: bool) {
+    pub fn on_told(&mut self, from: NodeId, asked: Mono, now: Mono, time: ClusterTime, device_clocks: bool) {
         let round_trip = now.since(asked);
-        if round_trip < LONGEST_ROUND_TRIP && (!hearsay || from.role == Role::Relay) {
-            let told = if hearsay { &mut self.hearsay } else { &mut self.survivors };
-            told.insert(from, Reading(time, asked + round_trip / 2));
+        if round_trip < LONGEST_ROUND_TRIP && (!device_clocks || from.role == Role::Relay) {
+            let told = if device_clocks { &mut self.device_clocks } else { &mut self.survivors };
+            told.insert(from, ClockSample(time, asked + round_trip / 2));
         }
     }
 
@@ -229,7 +229,7 @@ impl Timekeeper {
             median(&sorted(now, self.survivors.values())).or_else(|| self.after_blackout(now, voters, served))
         {
             self.clock.start(now, time);
-        } else if self.no_hearsay_since.is_none()
+        } else if self.no_device_clocks_since.is_none()
             && self.serving_since.is_some_and(|since| now.since(since) >= DEVICES_WAIT)
         {
             self.clock.start_tentatively(now, self.floor());
@@ -243,14 +243,15 @@ impl Timekeeper {
         let proven = proven.unwrap_or_default().min(clear);
         let walls = self.wall_clocks(now, voters);
         let by_walls = walls.as_deref().and_then(|walls| median(possible(walls, floor.max(proven))));
-        let hearsay = sorted(now, self.hearsay.values());
+        let device_clocks = sorted(now, self.device_clocks.values());
         let dark_us = |time: ClusterTime| time.0.saturating_sub(floor.0);
-        let time = match median(possible(&hearsay, floor)) {
+        let time = match median(possible(&device_clocks, floor)) {
             Some(heard) => {
-                let error_us = HEARSAY_ERROR_US + dark_us(heard) / 1_000_000 * drift::MAX_PPM;
+                let error_us = DEVICE_CLOCKS_ERROR_US + dark_us(heard) / 1_000_000 * drift::MAX_PPM;
                 // One relay's devices may be late by far more than another's.
-                let agrees =
-                    |time: &ClusterTime| hearsay.iter().any(|heard| time.0.abs_diff(heard.0) <= error_us);
+                let agrees = |time: &ClusterTime| {
+                    device_clocks.iter().any(|heard| time.0.abs_diff(heard.0) <= error_us)
+                };
                 by_walls.filter(agrees).unwrap_or(heard)
             }
             None => {
@@ -260,8 +261,8 @@ impl Timekeeper {
                     !is_well_behind(time, clear) && dark_us(time) < LIKELY_BLACKOUT_US + awake_us
                 });
                 let heard_for = self.longest(now, |waiting| waiting.heard_for);
-                let waited = self.no_hearsay_since.map(|since| now.since(since)).is_some_and(|wait| {
-                    wait >= HEARSAY_WAIT && (likely || wait.max(heard_for) >= SUSPICIOUS_WAIT)
+                let waited = self.no_device_clocks_since.map(|since| now.since(since)).is_some_and(|wait| {
+                    wait >= DEVICE_CLOCKS_WAIT && (likely || wait.max(heard_for) >= SUSPICIOUS_WAIT)
                 });
                 let time = by_walls.map_or(floor.max(clear), |time| time.max(proven));
                 // A new cluster has no devices to ask.
@@ -314,7 +315,7 @@ fn is_well_behind(time: ClusterTime, other: ClusterTime) -> bool {
     time.0.saturating_add(MARK_AHEAD_US) < other.0
 }
 
-fn sorted<'a>(now: Mono, readings: impl Iterator<Item = &'a Reading>) -> Vec<ClusterTime> {
+fn sorted<'a>(now: Mono, readings: impl Iterator<Item = &'a ClockSample>) -> Vec<ClusterTime> {
     let mut times: Vec<_> = readings.map(|reading| reading.at(now)).collect();
     times.sort_unstable();
     times

@@ -17,7 +17,7 @@ use crate::{ClusterMap, ClusterTime, Message, Mono, NodeId, NodeState, Outbox, R
 
 /// What a relay without a sure time has learnt from its devices.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Word {
+pub enum ClockReport {
     /// The time by their clocks.
     Time(ClusterTime),
     /// They are there, and can't tell the time.
@@ -46,7 +46,7 @@ pub struct Member {
     asked: Option<NodeId>,
     /// How many more it asks before devices are told the time. 0 for good once they have been.
     first_asks: u8,
-    hearsay: Clock,
+    device_clocks: Clock,
     hears_devices: bool,
     waiting: Option<(Waiting, Arc<Witnesses>)>,
     saved_until: Option<ClusterTime>,
@@ -68,7 +68,7 @@ impl Member {
             clock: Clock::default(),
             asked: None,
             first_asks: 4,
-            hearsay: Clock::default(),
+            device_clocks: Clock::default(),
             hears_devices: false,
             waiting: None,
             saved_until: None,
@@ -178,12 +178,12 @@ impl Member {
     }
 
     /// For coordinators that have no sure time.
-    pub fn pass_on_hearsay(&mut self, now: Mono, word: Word) {
+    pub fn pass_on_device_clocks(&mut self, now: Mono, clock_report: ClockReport) {
         self.hears_devices = true;
-        match word {
-            Word::Time(time) => self.hearsay.start(now, time),
-            Word::NoTime => self.waiting = None,
-            Word::Rebooted(waiting, witnesses) => self.waiting = Some((waiting, witnesses)),
+        match clock_report {
+            ClockReport::Time(time) => self.device_clocks.start(now, time),
+            ClockReport::NoTime => self.waiting = None,
+            ClockReport::Rebooted(waiting, witnesses) => self.waiting = Some((waiting, witnesses)),
         }
     }
 
@@ -271,8 +271,8 @@ impl Member {
     /// Tells a coordinator that has no sure time all that this node knows about it.
     fn testify(&self, now: Mono, stamp: Stamp, mut tell: impl FnMut(MemberMessage)) {
         let own = self.sure_time(now);
-        if let Some(time) = own.or(self.hearsay.time(now)) {
-            tell(MemberMessage::Time { stamp, time, hearsay: own.is_none() });
+        if let Some(time) = own.or(self.device_clocks.time(now)) {
+            tell(MemberMessage::Time { stamp, time, device_clocks: own.is_none() });
         } else if let Some(until) = self.saved_until {
             self.last_saved.pages(0).for_each(|page| tell(MemberMessage::LastSaved(page)));
             tell(MemberMessage::Saved { until });
@@ -282,7 +282,7 @@ impl Member {
                 uptimes.for_each(|page| tell(MemberMessage::Uptimes { stamp, page }));
                 tell(MemberMessage::Rebooted { stamp, waiting: *waiting });
             }
-            tell(MemberMessage::NoHearsay { stamp });
+            tell(MemberMessage::NoDeviceClocks { stamp });
         }
     }
 

@@ -12,7 +12,7 @@ const MOST_UNSETTLED_MARKS: usize = 512;
 enum FullComparison {
     #[default]
     Due,
-    /// In the parcel with this number.
+    /// In the batch with this number.
     InFlight(u64),
     Done,
     /// It is the next owner's task, and says nothing of this ledger.
@@ -52,7 +52,7 @@ impl Agreement {
         *self = Self { full: FullComparison::Left, ..Self::default() };
     }
 
-    /// Adds the windows that parcel `number` is to compare again. True if it is to compare all from `floor` on.
+    /// Adds the windows that batch `number` is to compare again. True if it is to compare all from `floor` on.
     pub fn on_packed(&mut self, number: u64, floor: Window, windows: &mut Vec<Window>) -> bool {
         self.unsettled = self.unsettled.split_off(&floor);
         windows.extend(self.unsettled.iter().rev().take(MOST_UNSETTLED_MARKS));
@@ -63,19 +63,19 @@ impl Agreement {
         compares_all
     }
 
-    /// The copy has answered a parcel.
-    pub fn on_landed(&mut self, parcel: u64) {
+    /// The copy has answered a batch.
+    pub fn on_saved(&mut self, batch: u64) {
         self.full = match self.full {
-            FullComparison::InFlight(number) if number == parcel => FullComparison::Done,
-            // Parcels land in order, so that one was lost.
-            FullComparison::InFlight(number) if number < parcel => FullComparison::Due,
+            FullComparison::InFlight(number) if number == batch => FullComparison::Done,
+            // Batches are answered in order, so that one was lost.
+            FullComparison::InFlight(number) if number < batch => FullComparison::Due,
             other => other,
         };
     }
 
-    /// A parcel has been given up, so what it compared has to be compared again.
-    pub fn on_lost(&mut self, parcel: u64, windows: impl IntoIterator<Item = Window>) {
-        if self.full == FullComparison::InFlight(parcel) {
+    /// A batch has been given up, so what it compared has to be compared again.
+    pub fn on_lost(&mut self, batch: u64, windows: impl IntoIterator<Item = Window>) {
+        if self.full == FullComparison::InFlight(batch) {
             self.compare_all();
         } else {
             self.unsettle(windows);

@@ -14,7 +14,7 @@ use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendB
 use nordlicht_store::{Archive, Sealed, Store};
 use nordlicht_wire::{Ack, Reading};
 
-use crate::crew::MOST_HANDS;
+use crate::pool::MOST_WORKERS;
 use crate::sealed::{Task, Worker, upload};
 use crate::storage::{Done, Read, Write, Writer};
 use crate::stored::Stored;
@@ -34,7 +34,7 @@ const SOCKETS: usize = 8;
 const RECEIVE_SLOTS: usize = 32 * SOCKETS;
 /// Beyond this, reads are dropped, and whoever asked asks again.
 const QUEUED_READS: usize = 2048;
-/// Time for the last commits to land and be acked after an orderly stop.
+/// Time for the last commits to be saved and acked after an orderly stop.
 const LEAVING: Duration = Duration::from_millis(1000);
 
 impl Replies for SendBatch {
@@ -52,10 +52,10 @@ impl Replies for SendBatch {
 pub fn run(config: &NodeConfig) -> Result<()> {
     let mut node = Node::start(config)?;
     let archive = nordlicht_archive::of_node(config)?;
-    let threads = (thread::available_parallelism()?.get() / 2).clamp(1, MOST_HANDS);
+    let threads = (thread::available_parallelism()?.get() / 2).clamp(1, MOST_WORKERS);
     rayon::ThreadPoolBuilder::new()
         .num_threads(threads.max(2) - 1)
-        .thread_name(|_| "crew".into())
+        .thread_name(|_| "intake".into())
         .build_global()?;
     let socket = node.device_socket()?.divided(SOCKETS)?;
     while let Some((ledgers, store)) = open_log(&node) {

@@ -1,6 +1,6 @@
 //! The gateway role, which checks, saves, copies and acknowledges readings.
 //!
-//! A reading passes through `intake` (checked), `ledger` (counted once), `flights` (fsynced here and on the
+//! A reading passes through `intake` (checked), `ledger` (counted once), `replication` (fsynced here and on the
 //! copy), and then leaves as a receipt to its device and a total from `publisher`. `fetcher` and `offers`
 //! restore a missing copy of recent readings, and `sealed` keeps the older ones.
 
@@ -9,11 +9,9 @@ mod agreement;
 pub mod cli;
 mod counters;
 mod credit;
-mod crew;
 mod doubt;
 mod driver;
 mod fetcher;
-mod flights;
 mod gateway;
 mod headroom;
 mod intake;
@@ -22,9 +20,11 @@ mod live;
 mod log;
 mod offers;
 mod owned;
+mod pool;
 mod publisher;
 mod receipts;
 mod recount;
+mod replication;
 pub mod sealed;
 pub mod storage;
 pub mod stored;

@@ -21,12 +21,12 @@ struct Sums {
 
 /// The load that some live readings of one feeder show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Tally {
+pub struct LoadSums {
     feeder: FeederId,
     sums: Sums,
 }
 
-impl Tally {
+impl LoadSums {
     pub fn new(feeder: FeederId) -> Self {
         Self { feeder, sums: Sums::default() }
     }
@@ -74,7 +74,7 @@ impl LiveView {
     }
 
     #[inline]
-    pub fn add(&mut self, tally: &Tally) {
+    pub fn add(&mut self, tally: &LoadSums) {
         let Some(sums) = self.feeders.get_mut(usize::from(tally.feeder)) else { return };
         sums.watt_eighths += tally.sums.watt_eighths;
         sums.eighths += tally.sums.eighths;

@@ -1,18 +1,18 @@
-//! A feeder that this gateway owns: its desk, and the parcels that go to its copy.
+//! A feeder that this gateway owns: its intake, and the batches that go to its copy.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use nordlicht_core::message::copy::Parcel;
+use nordlicht_core::message::copy::Batch;
 use nordlicht_core::{ClusterTime, Placement};
 use nordlicht_store::{Block, Encoder, Span};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::agreement::Agreement;
-use crate::flights::Cargo;
-use crate::intake::Desk;
+use crate::intake::Intake;
 use crate::ledger::Ledger;
 use crate::receipts::Receipts;
+use crate::replication::PendingAcks;
 use crate::vetting::Trust;
 
 /// About two seconds, which is as far back as devices on working links resend.
@@ -21,14 +21,14 @@ const RECENT_BLOCKS: usize = 6;
 pub struct Owned {
     pub feeder: FeederId,
     pub placement: Placement,
-    pub desk: Desk,
-    /// The revision of the table that the desk has its seats from.
+    pub intake: Intake,
+    /// The revision of the table that the intake has its seats from.
     pub table_revision: Option<u64>,
     /// The tick, of each round of commits, on which this feeder commits.
-    pub turn: u64,
-    /// The tick of its last turn.
-    pub last_turn: u64,
-    /// The tick on which it got another owner. The desk goes on saving until its devices have left.
+    pub commit_phase: u64,
+    /// The tick of its last commit.
+    pub last_commit: u64,
+    /// The tick on which it got another owner. The intake goes on saving until its devices have left.
     pub handed_over: Option<u64>,
     pub agreement: Agreement,
     /// The newest blocks. A new copy gets them unasked, so that no ack or total waits for its repair.
@@ -43,10 +43,10 @@ impl Owned {
         Self {
             feeder,
             placement,
-            desk: Desk::new(feeder, now),
+            intake: Intake::new(feeder, now),
             table_revision: None,
-            turn: 0,
-            last_turn: tick,
+            commit_phase: 0,
+            last_commit: tick,
             handed_over: None,
             agreement: Agreement::default(),
             recent: VecDeque::new(),
@@ -70,24 +70,24 @@ impl Owned {
         self.agreement.is_settled()
     }
 
-    /// The desk, and how far it can go by the ledger.
-    pub fn desk_with_trust(&mut self, steady_since: Option<ClusterTime>) -> (&mut Desk, Trust<'_>) {
-        (&mut self.desk, Trust::new(steady_since, self.agreement.unsettled()))
+    /// The intake, and how far it can go by the ledger.
+    pub fn intake_with_trust(&mut self, steady_since: Option<ClusterTime>) -> (&mut Intake, Trust<'_>) {
+        (&mut self.intake, Trust::new(steady_since, self.agreement.unsettled()))
     }
 
-    /// Turns the desk's readings into blocks, one for each span.
+    /// Turns the intake's readings into blocks, one for each span.
     pub fn encode(&mut self, encoder: &mut Encoder) -> Vec<Block> {
-        let (mut rows, mut blocks) = (&mut self.desk.rows[..], Vec::new());
+        let (mut rows, mut blocks) = (&mut self.intake.rows[..], Vec::new());
         while let Some(windows) = rows.last().map(|row| Span::of(row.window).windows()) {
             let others = itertools::partition(&mut *rows, |row| !windows.contains(&row.window));
             blocks.push(encoder.encode(self.feeder, &rows[others..]));
             rows = &mut rows[..others];
         }
-        self.desk.rows.clear();
+        self.intake.rows.clear();
         blocks
     }
 
-    /// Makes a commit into parcel `number`. `ledger` must have counted `blocks`.
+    /// Makes a commit into batch `number`. `ledger` must have counted `blocks`.
     pub fn pack(
         &mut self,
         number: u64,
@@ -95,7 +95,7 @@ impl Owned {
         ledger: &Ledger,
         floor: Window,
         receipts: Receipts,
-    ) -> (Parcel, Cargo) {
+    ) -> (Batch, PendingAcks) {
         let mut windows: Vec<Window> =
             blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
         let oldest = windows.iter().copied().min().unwrap_or(Window::NEVER);
@@ -106,7 +106,7 @@ impl Owned {
         }
         windows.sort_unstable();
         windows.dedup();
-        let parcel = Parcel {
+        let batch = Batch {
             feeder: self.feeder,
             epoch: self.placement.epoch,
             blocks: self.for_the_copy(blocks),
@@ -116,7 +116,7 @@ impl Owned {
         let totals =
             |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());
         let totals = windows.into_iter().map(totals).collect();
-        (parcel, Cargo { feeder: self.feeder, receipts, totals, oldest, number })
+        (batch, PendingAcks { feeder: self.feeder, receipts, totals, oldest, number })
     }
 
     fn for_the_copy(&mut self, blocks: &[Block]) -> Vec<Bytes> {
@@ -153,7 +153,7 @@ mod tests {
             (Window(9_000_000_000), Placement { epoch: 1, owner: 0, copy: 1, relays: [0, 1] });
         let (mut owned, started) = (Owned::new(0, placement, now, 0), ClusterTime(now.start_ms() * 1000));
         owned.hand_over(1);
-        let (_, trust) = owned.desk_with_trust(Some(started));
+        let (_, trust) = owned.intake_with_trust(Some(started));
         assert!(!trust.covers_free(now.minus(10)) && trust.covers_free(now.plus(10)));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Standing, WindowsMessage};
+use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
@@ -83,7 +83,7 @@ impl Publisher {
         }
     }
 
-    pub fn tick(&mut self, now: Mono, ledgers: &Ledgers, standing: &Standing, out: &mut Outbox) {
+    pub fn tick(&mut self, now: Mono, ledgers: &Ledgers, watermark: &Watermark, out: &mut Outbox) {
         if now < self.due {
             return;
         }
@@ -102,14 +102,14 @@ impl Publisher {
                     .get(usize::from(*feeder))
                     .is_some_and(|region| subscriber.regions.contains_key(region))
             };
-            let standing = Standing {
-                uncompared: standing.uncompared.iter().copied().filter(is_its).collect(),
-                parting: standing.parting.iter().copied().filter(is_its).collect(),
-                copied: standing.copied.iter().copied().filter(|it| is_its(&it.feeder)).collect(),
-                ..*standing
+            let watermark = Watermark {
+                uncompared: watermark.uncompared.iter().copied().filter(is_its).collect(),
+                parting: watermark.parting.iter().copied().filter(is_its).collect(),
+                copied: watermark.copied.iter().copied().filter(|it| is_its(&it.feeder)).collect(),
+                ..*watermark
             };
             subscriber.seq += 1;
-            let publish = Publish { boot: self.boot, seq: subscriber.seq, regions, standing };
+            let publish = Publish { boot: self.boot, seq: subscriber.seq, regions, watermark };
             out.send(*id, Message::Windows(WindowsMessage::Publish(publish)));
         }
         self.fresh.values_mut().for_each(Vec::clear);

@@ -108,19 +108,19 @@ fn windows(first: Window, slots: u32) -> impl Iterator<Item = Window> {
 
 /// Confirmed acks, sent a few at a time so that readings are not kept waiting.
 #[derive(Default)]
-pub struct Postbox {
+pub struct AckQueue {
     queue: VecDeque<Receipts>,
     /// How many runs of the first have been sent.
     sent: usize,
     waiting: usize,
 }
 
-impl Postbox {
+impl AckQueue {
     /// Beyond this the oldest acks are dropped, and their devices send again.
     const MOST_WAITING: usize = 4_000_000;
     /// Whole datagrams, and as many as one segmented send takes.
-    const BUNDLED_TURN: usize = 54 * (nordlicht_wire::MAX_DATAGRAM / Ack::LEN);
-    const DIRECT_TURN: usize = 128;
+    const BUNDLED_BURST: usize = 54 * (nordlicht_wire::MAX_DATAGRAM / Ack::LEN);
+    const DIRECT_BURST: usize = 128;
 
     pub fn push(&mut self, receipts: Receipts) {
         self.waiting += receipts.count();
@@ -133,7 +133,7 @@ impl Postbox {
     /// False if there was nothing to send.
     pub fn send_some(&mut self, replies: &mut impl Replies) -> bool {
         let Some(receipts) = self.queue.front_mut() else { return false };
-        let mut left = if receipts.are_bundled() { Self::BUNDLED_TURN } else { Self::DIRECT_TURN };
+        let mut left = if receipts.are_bundled() { Self::BUNDLED_BURST } else { Self::DIRECT_BURST };
         let Acks { frames, runs } = &mut receipts.fresh;
         while let Some((source, run)) = runs.get_mut(self.sent).filter(|_| left > 0) {
             let count = run.len().min(left);

@@ -1,6 +1,6 @@
 //! Windows in which a copy has saved readings that the feeder's owner may not know of.
 //!
-//! A former owner's last commits still land, and are acked. The owner of the day compares only the windows
+//! A former owner's last commits are still saved, and are acked. The owner of the day compares only the windows
 //! that it has touched, so its copy names these until the two agree on them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ const NAMED_FOR: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 pub struct Unshared {
-    /// For each feeder, the newest placement epoch that a parcel has named, and who sent it.
+    /// For each feeder, the newest placement epoch that a batch has named, and who sent it.
     owners: BTreeMap<FeederId, (u64, u16)>,
     windows: BTreeSet<(FeederId, Window)>,
     /// When each sender last committed a feeder here, and up to which window. This gateway's map may be too old
@@ -25,7 +25,7 @@ pub struct Unshared {
 
 impl Unshared {
     /// Whether `sender` is the newest owner that has been heard from.
-    pub fn on_parcel(&mut self, feeder: FeederId, epoch: u64, sender: u16) -> bool {
+    pub fn on_batch(&mut self, feeder: FeederId, epoch: u64, sender: u16) -> bool {
         let newest = self.owners.entry(feeder).or_insert((epoch, sender));
         *newest = (epoch, sender).max(*newest);
         newest.1 == sender

@@ -52,7 +52,7 @@ struct Promise {
 
 /// A request, as it concerns one region.
 #[derive(Clone, Copy)]
-struct Petition {
+struct RegionRequest {
     /// The controller's index and boot.
     from: (u16, u64),
     sent: Mono,
@@ -119,9 +119,9 @@ impl Grantor {
         let answer = |&(id, ask): &(RegionId, Ask)| {
             let region = self.regions.entry(id).or_default();
             let (to, before) = ((from.index, request.boot), region.promise);
-            let petition = Petition { from: to, sent: request.sent, settings: request.settings, ask };
-            region.release(petition);
-            let granted = if fresh { region.promise(now..until, petition, terms) } else { None };
+            let asked = RegionRequest { from: to, sent: request.sent, settings: request.settings, ask };
+            region.release(asked);
+            let granted = if fresh { region.promise(now..until, asked, terms) } else { None };
             if let Some(epoch) = granted
                 && before.is_none_or(|before| (before.to, before.epoch) != (to, epoch))
             {
@@ -187,7 +187,7 @@ impl Grantor {
 }
 
 impl Region {
-    fn release(&mut self, Petition { from: by, sent, ask, .. }: Petition) {
+    fn release(&mut self, RegionRequest { from: by, sent, ask, .. }: RegionRequest) {
         if let Some(promise) = self.promise.as_mut().filter(|promise| promise.to == by && sent > promise.sent)
         {
             promise.released |= match ask {
@@ -199,8 +199,8 @@ impl Region {
     }
 
     /// Returns the epoch, if it is granted.
-    fn promise(&mut self, span: Range<Mono>, petition: Petition, terms: &Terms) -> Option<Epoch> {
-        let Petition { from: to, sent, ask, .. } = petition;
+    fn promise(&mut self, span: Range<Mono>, asked: RegionRequest, terms: &Terms) -> Option<Epoch> {
+        let RegionRequest { from: to, sent, ask, .. } = asked;
         let (Ask::Claim(epoch) | Ask::Renew(epoch)) = ask else { return None };
         let same = self.promise.filter(|promise| (promise.to, promise.epoch) == (to, epoch));
         let standing = self.promise.filter(|promise| span.start < promise.until);
@@ -219,7 +219,7 @@ impl Region {
         };
         // Only a promise that stands is extended on old settings, since only that one holds `settings_in_force` back.
         let extended = same.and(standing);
-        let settings = same.map_or(0, |same| same.settings).max(petition.settings);
+        let settings = same.map_or(0, |same| same.settings).max(asked.settings);
         let owed = extended.and_then(|promise| promise.owes).filter(|(version, _)| settings < *version);
         let owes = owed.or((settings < terms.settings).then_some((terms.settings, span.start)));
         let in_grace = |(_, since)| extended.is_some() && span.start.since(since) < SETTINGS_GRACE;

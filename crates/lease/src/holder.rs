@@ -15,9 +15,9 @@ const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(32);
 /// If the newest answered request is older, commands get too little of the lease to reach slow devices.
 const USABLE_AGE: Duration = Duration::from_millis(100);
 /// How long each standby gives the one before it in line.
-const TURN: Duration = Duration::from_millis(20);
+const STAGGER: Duration = Duration::from_millis(20);
 /// The same where no coordinator remembers a holder: controllers that start together become able a little apart.
-const FIRST_TURN: Duration = Duration::from_millis(200);
+const FIRST_STAGGER: Duration = Duration::from_millis(200);
 /// How long a controller waits after it has had to take its leases back, and for how long a draining one keeps doing so.
 const CALM: Duration = Duration::from_millis(50);
 const MOST_POSTPONED: Duration = Duration::from_secs(4);
@@ -190,6 +190,6 @@ fn wait_in_line(me: NodeId, map: &ClusterMap, region: RegionId, last_holder: Opt
     let line = Homes::of(map).controllers(region).into_iter();
     let line = line.filter(|node| map.nodes[node].state == NodeState::Up && Some(node.index) != last_holder);
     let place = line.take_while(|node| *node != me).count();
-    let head_start = if last_holder.is_none() && place > 0 { FIRST_TURN } else { Duration::ZERO };
-    head_start + TURN * place as u32
+    let head_start = if last_holder.is_none() && place > 0 { FIRST_STAGGER } else { Duration::ZERO };
+    head_start + STAGGER * place as u32
 }

@@ -12,7 +12,7 @@ const IN_ORDER: &str = "no order is carried out after a later one";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
-    NoProviso,
+    NoPrecondition,
     /// The aggregator doesn't look whether the client still waits.
     NoLookAtTheClient,
     /// It looks first, and reads the version afterwards.
@@ -84,7 +84,7 @@ impl Model for Orders {
                     world.waits_for == order || self.0 == Some(Flaw::NoLookAtTheClient);
             }
             Step::Commit { order, seen } => {
-                let is_current = seen == world.log.len() || self.0 == Some(Flaw::NoProviso);
+                let is_current = seen == world.log.len() || self.0 == Some(Flaw::NoPrecondition);
                 (is_current && !world.log.contains(&order)).then(|| world.log.push(order))?;
             }
         }
@@ -112,7 +112,7 @@ fn an_abandoned_order_undoes_no_later_one() {
 
 #[test]
 fn every_rule_is_needed() {
-    for flaw in [Flaw::NoProviso, Flaw::NoLookAtTheClient, Flaw::LooksTooEarly] {
+    for flaw in [Flaw::NoPrecondition, Flaw::NoLookAtTheClient, Flaw::LooksTooEarly] {
         let found = Orders(Some(flaw)).checker().spawn_bfs().join().discovery(IN_ORDER);
         println!("{flaw:?}: {:?}", found.unwrap_or_else(|| panic!("{flaw:?} did no harm")).into_actions());
     }

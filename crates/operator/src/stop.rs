@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow, bail};
 use nordlicht_api::Target;
 use nordlicht_api::client::{local_user, mint};
 use nordlicht_api::reply::Done;
-use nordlicht_core::message::admin::{AdminMessage, Order, Proviso, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply, Request};
 use nordlicht_core::token::TokenRole;
 use nordlicht_core::{Message, Role};
 use nordlicht_runtime::{ClusterDir, ask_coordinator};
@@ -48,13 +48,13 @@ pub fn emergency_stop(cluster: Target) -> Result<u64> {
 fn by_coordinators(dir: &Path) -> Result<u64> {
     let dir = ClusterDir::open(dir)?;
     let (id, token) = (rand::random(), mint(&dir, TokenRole::Operator, local_user())?);
-    let (mut proviso, began) = (Proviso { seen: 0, ..Proviso::default() }, Instant::now());
+    let (mut precondition, began) = (Precondition { seen: 0, ..Precondition::default() }, Instant::now());
     let coordinators: Vec<_> = dir.spec.with_role(Role::Coordinator).map(|node| node.id).collect();
-    let (mut turn, mut cause) = (0, String::new());
+    let (mut rotation, mut cause) = (0, String::new());
     while began.elapsed() < PATIENCE {
-        let coordinator = coordinators[turn % coordinators.len()];
+        let coordinator = coordinators[rotation % coordinators.len()];
         let request = Request::Order(Order::EmergencyStop { stop: true });
-        let request = AdminMessage::Request { id, token: token.clone(), request, proviso };
+        let request = AdminMessage::Request { id, token: token.clone(), request, precondition };
         let is_reply = |message| match message {
             Message::Admin(AdminMessage::Reply { id: answered, reply }) if answered == id => Some(reply),
             _ => None,
@@ -62,14 +62,14 @@ fn by_coordinators(dir: &Path) -> Result<u64> {
         cause = match ask_coordinator(&dir, coordinator, request, COORDINATOR_PATIENCE, is_reply) {
             Ok(Ok(Reply::Done { map_version })) => return Ok(map_version),
             Ok(Err(Refusal::Superseded { map_version })) => {
-                proviso.seen = proviso.seen.max(map_version);
+                precondition.seen = precondition.seen.max(map_version);
                 continue;
             }
             Ok(Ok(other)) => format!("{coordinator} answered {other:?}"),
             Ok(Err(refusal)) => format!("{coordinator}: {refusal}"),
             Err(error) => format!("{coordinator}: {error:#}"),
         };
-        turn += 1;
+        rotation += 1;
         std::thread::sleep(ELECTION_PAUSE);
     }
     bail!("no majority of coordinators confirmed it either ({cause})")

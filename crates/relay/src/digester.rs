@@ -17,7 +17,7 @@ const NEWS_OF_16: u32 = 5;
 const MAX_WAITING: usize = 1 << 16;
 
 /// A controller.
-struct Hearer {
+struct Recipient {
     /// By region: whether it is in that region's line.
     hears: Vec<bool>,
     /// This relay serves one of those, so the controller waits for its word even when there are no votes.
@@ -27,7 +27,7 @@ struct Hearer {
 #[derive(Default)]
 pub struct Digester {
     waiting: Vec<(RegionId, Vote)>,
-    audience: BTreeMap<NodeId, Hearer>,
+    audience: BTreeMap<NodeId, Recipient>,
     /// For each region, a bit for each of its latest votes: whether it was news.
     news: Vec<u16>,
     is_urgent: bool,
@@ -40,15 +40,18 @@ impl Digester {
     pub fn configure(&mut self, controllers: &[Vec<NodeId>]) {
         let nodes: BTreeSet<NodeId> = controllers.iter().flatten().copied().collect();
         let hears = |node| controllers.iter().map(|nodes| nodes.contains(&node)).collect();
-        self.audience =
-            nodes.into_iter().map(|node| (node, Hearer { hears: hears(node), is_waiting: true })).collect();
+        self.audience = nodes
+            .into_iter()
+            .map(|node| (node, Recipient { hears: hears(node), is_waiting: true }))
+            .collect();
         self.news.resize(controllers.len(), 0);
     }
 
     /// Takes, by region, whether this relay has any of its feeders. Controllers of the others get no empty digests.
     pub fn serve(&mut self, serves: &[bool]) {
-        for hearer in self.audience.values_mut() {
-            hearer.is_waiting = hearer.hears.iter().zip(serves).any(|(hears, serves)| *hears && *serves);
+        for recipient in self.audience.values_mut() {
+            recipient.is_waiting =
+                recipient.hears.iter().zip(serves).any(|(hears, serves)| *hears && *serves);
         }
     }
 
@@ -79,7 +82,7 @@ impl Digester {
             return;
         }
         let mut votes = Vec::with_capacity(Digest::MAX_VOTES);
-        for (&controller, Hearer { hears, is_waiting }) in &self.audience {
+        for (&controller, Recipient { hears, is_waiting }) in &self.audience {
             for (_, vote) in
                 self.waiting.iter().filter(|(region, _)| hears.get(usize::from(*region)) == Some(&true))
             {

@@ -12,7 +12,7 @@ use nordlicht_core::{ClusterMap, ClusterTime, Mono, Outbox, Roster, lock};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, wait_readable};
 use nordlicht_wire::Vote;
 
-use crate::{Dispatch, Found, Hearsay, Reception, Relay};
+use crate::{DeviceClocks, Dispatch, Found, Reception, Relay};
 
 const MAX_SENDERS: usize = 4;
 /// A wake-up costs as much as ten copies, so a sender sleeps until this many may leave.
@@ -39,7 +39,7 @@ struct Shared {
     node: Handle,
     socket: DeviceSocket,
     membership: Mutex<Option<Membership>>,
-    hearsay: Mutex<Hearsay>,
+    device_clocks: Mutex<DeviceClocks>,
     /// For the reception, which has asked for each.
     found: Mutex<Vec<Found>>,
     reception_counters: Mutex<Report>,
@@ -55,7 +55,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         node: node.handle(),
         socket: node.device_socket()?.sorted(LANES)?,
         membership: Mutex::default(),
-        hearsay: Mutex::new(Hearsay::new(node.id, config.secrets.control_key()?)),
+        device_clocks: Mutex::new(DeviceClocks::new(node.id, config.secrets.control_key()?)),
         found: Mutex::default(),
         reception_counters: Mutex::default(),
         dispatch: Mutex::new(Dispatch::new(node.boot)),
@@ -111,11 +111,13 @@ impl Shared {
                 if clocks.is_some() {
                     lock(&self.found).append(&mut relay.found);
                 } else if member.has_its_tables() {
-                    let mut hearsay = lock(&self.hearsay);
-                    relay.found.drain(..).for_each(|found| hearsay.on_found(found));
-                    let word = hearsay.word(now, roster);
-                    hearsay.ask(now, map, &mut out);
-                    word.into_iter().for_each(|word| member.pass_on_hearsay(now, word));
+                    let mut device_clocks = lock(&self.device_clocks);
+                    relay.found.drain(..).for_each(|found| device_clocks.on_found(found));
+                    let clock_report = device_clocks.clock_report(now, roster);
+                    device_clocks.ask(now, map, &mut out);
+                    clock_report
+                        .into_iter()
+                        .for_each(|clock_report| member.pass_on_device_clocks(now, clock_report));
                 }
             }
             if member.report_due(now) {
@@ -186,8 +188,8 @@ impl Shared {
                     reception.add_counters(&mut lock(&self.reception_counters));
                 }
             } else {
-                let (now, mut hearsay) = (self.node.now(), lock(&self.hearsay));
-                arrived.iter().for_each(|(_, datagram)| hearsay.on_datagram(now, datagram));
+                let (now, mut device_clocks) = (self.node.now(), lock(&self.device_clocks));
+                arrived.iter().for_each(|(_, datagram)| device_clocks.on_datagram(now, datagram));
             }
             if !arrived.is_full() {
                 let news = self.socket.fds().next().expect("it has the first lane");

@@ -3,12 +3,12 @@
 //! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
 
 pub mod cli;
+mod device_clocks;
 pub mod digester;
 mod directory;
 mod dispatch;
 mod driver;
 mod handover;
-mod hearsay;
 mod hello_limiter;
 mod lookups;
 mod pacer;
@@ -19,8 +19,8 @@ mod throttle;
 
 use std::ops::DerefMut;
 
+pub use device_clocks::DeviceClocks;
 pub use dispatch::{Batch, Dispatch};
-pub use hearsay::Hearsay;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
@@ -40,7 +40,7 @@ pub struct Relay {
     handover: Handover,
     /// Pass its map and roster to [`Reception::configure`].
     pub member: Member,
-    /// The driver drains this, for [`Reception::on_found`] or [`Hearsay::on_found`].
+    /// The driver drains this, for [`Reception::on_found`] or [`DeviceClocks::on_found`].
     pub found: Vec<Found>,
 }
 

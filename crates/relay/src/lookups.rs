@@ -20,12 +20,12 @@ pub struct Lookups<T> {
     waiting: FxHashMap<DeviceId, (Mono, T)>,
     unasked: Vec<DeviceId>,
     next_retry: Mono,
-    turn: usize,
+    rotation: usize,
 }
 
 impl<T> Lookups<T> {
     pub fn new(me: NodeId) -> Self {
-        Self { me, waiting: FxHashMap::default(), unasked: Vec::new(), next_retry: Mono(0), turn: 0 }
+        Self { me, waiting: FxHashMap::default(), unasked: Vec::new(), next_retry: Mono(0), rotation: 0 }
     }
 
     /// False if there is no room, or if something waits for that device already.
@@ -49,7 +49,7 @@ impl<T> Lookups<T> {
             let overdue = self.waiting.iter().filter(|(_, (arrived, _))| now.since(*arrived) >= RETRY);
             let before = self.unasked.len();
             self.unasked.extend(overdue.map(|(device, _)| *device));
-            self.turn += usize::from(self.unasked.len() > before);
+            self.rotation += usize::from(self.unasked.len() > before);
         }
         if self.unasked.is_empty() {
             return;
@@ -69,6 +69,6 @@ impl<T> Lookups<T> {
         let (count, site) = (all.len().max(1), map.nodes.get(&self.me).map(|info| &info.site));
         all.rotate_left(usize::from(self.me.index) % count);
         all.sort_by_key(|(_, info)| (info.state == NodeState::Down, Some(&info.site) != site));
-        all.get(self.turn % count).map(|(node, _)| *node)
+        all.get(self.rotation % count).map(|(node, _)| *node)
     }
 }

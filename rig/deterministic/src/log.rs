@@ -52,7 +52,7 @@ impl Log {
                         token: 0,
                         who: String::new(),
                         order,
-                        proviso: Default::default(),
+                        precondition: Default::default(),
                     },
                 );
             }

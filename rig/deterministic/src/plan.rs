@@ -211,7 +211,7 @@ impl Plan {
     }
 
     /// The most that the faults add to a device's way to a relay.
-    pub fn hearsay_delay(&self) -> Micros {
+    pub fn device_clocks_delay(&self) -> Micros {
         let delay = |(_, fault): &(Range<Micros>, Fault)| match *fault {
             Fault::Cut { from: None | Some(Party::Devices | Party::Feeder(_)), to, delay } => match to {
                 None | Some(Party::Role(Role::Relay) | Party::Node(NodeId { role: Role::Relay, .. })) => {

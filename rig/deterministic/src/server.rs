@@ -8,7 +8,7 @@ use nordlicht_aggregator::Aggregator;
 use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention};
 use nordlicht_controller::Controller;
 use nordlicht_coordinator::state::Founding;
-use nordlicht_coordinator::timekeeper::{MARK_EVERY, Mark};
+use nordlicht_coordinator::timekeeper::{MARK_EVERY, TimeMark};
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::disk::{MemoryDisk, Snapshot};
 use nordlicht_core::message::member::Report;
@@ -17,7 +17,7 @@ use nordlicht_gateway::sealed::{Task, Worker, upload};
 use nordlicht_gateway::storage::{Done, Write, Writer};
 use nordlicht_gateway::stored::Stored;
 use nordlicht_gateway::{Gateway, Ledgers, Replies};
-use nordlicht_relay::{Dispatch, Hearsay, Reception, Relay};
+use nordlicht_relay::{DeviceClocks, Dispatch, Reception, Relay};
 use nordlicht_store::{Archive, Block, Sealed, Store};
 use nordlicht_wire::SigningKey;
 use rand::Rng;
@@ -37,7 +37,7 @@ pub enum Machine {
     Gateway(Box<GatewayProcess>),
     Aggregator(Box<Aggregator>),
     Controller(Box<Controller>),
-    Relay(Box<(Relay, Reception, Dispatch, Hearsay)>),
+    Relay(Box<(Relay, Reception, Dispatch, DeviceClocks)>),
     Coordinator(Box<Coordinator>),
 }
 
@@ -60,7 +60,7 @@ pub struct Server {
     pub old_disk: Snapshot,
     pub tail: Tail,
     /// What a coordinator keeps on disk: its time mark, and how much of the log it has applied.
-    pub mark: Mark,
+    pub mark: TimeMark,
     pub applied: usize,
     /// The length of log that the running coordinator has been told of.
     pub told: Option<usize>,
@@ -169,7 +169,7 @@ impl Server {
                     Relay::new(me, coordinators, boot),
                     reception,
                     Dispatch::new(boot),
-                    Hearsay::new(me, CONTROL),
+                    DeviceClocks::new(me, CONTROL),
                 )))
             }
             Role::Coordinator => {
@@ -210,7 +210,7 @@ impl Server {
                 process.gateway.on_datagrams(now, [(from.address(), bytes.as_slice())].into_iter(), replies);
             }
             (from, Payload::Datagram(bytes), Machine::Relay(parts)) => {
-                let (relay, reception, _, hearsay) = &mut **parts;
+                let (relay, reception, _, device_clocks) = &mut **parts;
                 if let (Some(map), Some(roster), Some(time)) =
                     (relay.member.map(), relay.member.roster(), relay.member.time_for_devices(now))
                 {
@@ -220,7 +220,7 @@ impl Server {
                         replies.reply(from, frame)
                     });
                 } else {
-                    hearsay.on_datagram(now, &bytes);
+                    device_clocks.on_datagram(now, &bytes);
                 }
             }
             _ => {}
@@ -254,17 +254,19 @@ impl Server {
             }
             Some(Machine::Controller(controller)) => controller.tick(now, out, |_| {}),
             Some(Machine::Relay(parts)) => {
-                let (relay, reception, dispatch, hearsay) = &mut **parts;
+                let (relay, reception, dispatch, device_clocks) = &mut **parts;
                 relay.tick(now, out);
                 let member = &mut relay.member;
                 if member.time_for_devices(now).is_none()
                     && let Some((map, roster)) =
                         member.map().zip(member.roster()).filter(|_| member.has_its_tables())
                 {
-                    relay.found.drain(..).for_each(|found| hearsay.on_found(found));
-                    let word = hearsay.word(now, roster);
-                    hearsay.ask(now, map, out);
-                    word.into_iter().for_each(|word| member.pass_on_hearsay(now, word));
+                    relay.found.drain(..).for_each(|found| device_clocks.on_found(found));
+                    let clock_report = device_clocks.clock_report(now, roster);
+                    device_clocks.ask(now, map, out);
+                    clock_report
+                        .into_iter()
+                        .for_each(|clock_report| member.pass_on_device_clocks(now, clock_report));
                 }
                 if member.report_due(now) {
                     member.report(now, Report::default(), out);

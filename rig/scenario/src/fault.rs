@@ -144,7 +144,7 @@ impl Fault {
         // Rounding keeps 0.1 + 0.2 equal to another fault's 0.3, so that file order decides between them.
         let round = |seconds: f64| (seconds * 1e6).round() / 1e6;
         let end = self.until.unwrap_or(duration_s);
-        let starts = (0u32..).map(|turn| round(self.at + f64::from(turn) * every_s));
+        let starts = (0u32..).map(|repeat| round(self.at + f64::from(repeat) * every_s));
         let occurrence = |at| {
             let until = self.for_s.map(|for_s| round(at + for_s).min(end));
             Occurrence { fault: self.index, at, until }

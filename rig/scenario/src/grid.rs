@@ -156,9 +156,9 @@ impl Grid {
                 Shape::Step { .. } | Shape::Island { .. } => {}
                 Shape::Ramp { ramp_s, .. } => probe(entry.at + ramp_s),
                 Shape::Swing { period_s, .. } => {
-                    let turns = ((from - entry.at) / period_s).floor().max(0.0);
+                    let periods = ((from - entry.at) / period_s).floor().max(0.0);
                     for crest in [0.25, 0.75, 1.25, 1.75] {
-                        probe(entry.at + (turns + crest) * period_s);
+                        probe(entry.at + (periods + crest) * period_s);
                     }
                 }
                 Shape::Recording(trace) => {

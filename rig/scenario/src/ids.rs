@@ -47,9 +47,9 @@ impl FeederIds {
         }
         let draws = self.draws.fork(self.feeder.into());
         let block = seat * self.blocks_each + draws.below(seat.into(), self.blocks_each.into()) as u32;
-        let (feeders, turn) =
+        let (feeders, shift) =
             (u32::from(self.feeders), self.draws.below(block.into(), self.feeders.into()) as u32);
-        block * feeders + (u32::from(self.feeder) + turn) % feeders
+        block * feeders + (u32::from(self.feeder) + shift) % feeders
     }
 
     /// Undoes [`Self::id`]. An id that is not the feeder's gives `None`, or a seat beyond its last.

@@ -40,7 +40,7 @@ tokio::task_local! {
 #[derive(Default)]
 pub struct Admission {
     clients: Mutex<Clients>,
-    turn: tokio::sync::Mutex<()>,
+    serial: tokio::sync::Mutex<()>,
     refused: AtomicU64,
 }
 
@@ -74,7 +74,7 @@ impl Admission {
         lock(&self.clients).identify(CLIENT.get(), token);
         self.enter(room)?;
         if room == READS {
-            let _turn = self.turn.lock().await;
+            let _serial = self.serial.lock().await;
             tokio::task::yield_now().await;
         }
         Ok(())

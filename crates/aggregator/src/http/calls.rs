@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::thread::Thread;
 use std::time::Duration;
 
-use nordlicht_core::message::admin::{AdminMessage, Proviso, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{AdminMessage, Precondition, Refusal, Reply, Request};
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{ClusterTime, Message, NodeId, Role, lock};
@@ -166,9 +166,10 @@ impl<const ROLE: usize> Caller<ROLE> {
                 return Err(Failure::unavailable("the client has stopped waiting"));
             }
             let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
-            let (token, proviso) = (self.bearer.clone(), Proviso { seen, until, force: self.force });
+            let (token, precondition) =
+                (self.bearer.clone(), Precondition { seen, until, force: self.force });
             let message =
-                Message::Admin(AdminMessage::Request { id, token, request: request.clone(), proviso });
+                Message::Admin(AdminMessage::Request { id, token, request: request.clone(), precondition });
             let reply = match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await {
                 Some(Message::Admin(AdminMessage::Reply { reply, .. })) => Some(reply),
                 _ => None,

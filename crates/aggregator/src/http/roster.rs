@@ -36,7 +36,7 @@ impl Api {
 
     /// One version of the roster with the tables that are `wanted`, no older than the present view's.
     pub(crate) async fn roster(&self, wanted: impl Fn(FeederId) -> bool) -> Result<Roster, Failure> {
-        let (mut whole, mut turn, deadline) = (Roster::default(), 0, Instant::now() + WHOLE_PATIENCE);
+        let (mut whole, mut rotation, deadline) = (Roster::default(), 0, Instant::now() + WHOLE_PATIENCE);
         while Instant::now() < deadline {
             let view = self.view()?;
             let counts = &view.roster;
@@ -59,7 +59,7 @@ impl Api {
                 // Some are newer than the view.
                 sleep(VIEW_PAUSE).await;
             } else if let RosterAnswer::Tables(tables) =
-                self.ask_roster(&view, RosterQuestion::Tables(feeders), &mut turn).await?
+                self.ask_roster(&view, RosterQuestion::Tables(feeders), &mut rotation).await?
             {
                 tables.into_iter().for_each(|(feeder, table)| whole.set_table(feeder, Some(table)));
             }
@@ -67,23 +67,23 @@ impl Api {
         Err(Failure::unavailable("the coordinators did not send the roster within a minute"))
     }
 
-    /// `turn` is left at the coordinator that answered.
+    /// `rotation` is left at the coordinator that answered.
     async fn ask_roster(
         &self,
         view: &View,
         question: RosterQuestion,
-        turn: &mut usize,
+        rotation: &mut usize,
     ) -> Result<RosterAnswer, Failure> {
         let (id, version, coordinators) =
             (rand::random::<u64>() | 1, view.roster.version, view.coordinators());
         let (mut call, message) =
             (self.calls.open(id), Message::Member(MemberMessage::AskRoster { id, version, question }));
         for _ in 0..2 * coordinators.len() {
-            let asked = call.ask(coordinators[*turn % coordinators.len()], &message, PATIENCE).await;
+            let asked = call.ask(coordinators[*rotation % coordinators.len()], &message, PATIENCE).await;
             if let Some(Message::Member(MemberMessage::Roster { answer, .. })) = asked {
                 return Ok(answer);
             }
-            *turn += 1;
+            *rotation += 1;
         }
         Err(unanswered())
     }

@@ -8,7 +8,7 @@ use nordlicht_aggregator::query::Question;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Step;
 use nordlicht_core::catalogue::Tenure;
-use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Standing, WindowsMessage};
+use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
 use nordlicht_core::{ClusterTime, Message, Role, Totals};
 
 use crate::world::World;
@@ -95,9 +95,9 @@ fn only_gateways_publish() {
     let windows = vec![FeederWindow { feeder: 0, window, totals }];
     let (uncompared, parting, copied) = Default::default();
     let time = ClusterTime(world.window().start_ms() * 1_000);
-    let standing = Standing { time, map_version: 1, uncompared, parting, copied };
+    let watermark = Watermark { time, map_version: 1, uncompared, parting, copied };
     let regions = vec![RegionWindows { region: 0, refilled: 0, windows }];
-    let publish = WindowsMessage::Publish(Publish { boot: 1, seq: 1, regions, standing });
+    let publish = WindowsMessage::Publish(Publish { boot: 1, seq: 1, regions, watermark });
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
     world.assert_exact(0, Step::Window, window..window.plus(1));
 }

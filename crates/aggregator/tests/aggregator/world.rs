@@ -22,7 +22,7 @@ use nordlicht_core::message::lease::Stamp;
 use nordlicht_core::message::member::{Echo, GatewayReport, MemberMessage, Report};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Standing, WindowsMessage};
+use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::*;
 use nordlicht_wire::{Epoch, Fence, HORIZON_WINDOWS, Window};
@@ -357,7 +357,7 @@ impl World {
             windows: windows.iter().copied().filter(|it| it.feeder % 2 == region).collect(),
         });
         let regions = regions.collect();
-        let standing = Standing {
+        let watermark = Watermark {
             time: ClusterTime(EPOCH_US + self.now.0),
             map_version: self.map.version,
             uncompared,
@@ -368,7 +368,7 @@ impl World {
         report.set_roster(1, self.window());
         let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
-            let publish = WindowsMessage::Publish(Publish { boot: 1, seq, regions, standing });
+            let publish = WindowsMessage::Publish(Publish { boot: 1, seq, regions, watermark });
             self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));
             self.deliver(Role::Gateway.node(gateway), index, Message::Member(report));
         }

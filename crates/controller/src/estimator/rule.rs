@@ -15,7 +15,7 @@ pub enum Direction {
 }
 
 /// The votes since some time.
-pub struct Span {
+pub struct VoteSpan {
     votes: usize,
     /// The lead that they need.
     bar: f32,
@@ -29,7 +29,7 @@ pub struct Poll {
     meters: f32,
     votes: Vec<u16>,
     missing: u32,
-    spans: Vec<Span>,
+    spans: Vec<VoteSpan>,
 }
 
 impl Poll {
@@ -61,7 +61,7 @@ impl Poll {
         let unanimous = (2.0 * self.meters.log2() + 3.0).min(UNANIMOUS);
         // The more of all meters have voted, the less is left to chance.
         let margin = (unanimous * fair * (1.0 - fair / self.meters).max(0.0)).sqrt();
-        self.spans.push(Span {
+        self.spans.push(VoteSpan {
             votes: self.votes.len(),
             bar: margin + self.missing as f32 + (due - fair).abs(),
             since_us,
@@ -69,7 +69,7 @@ impl Poll {
     }
 
     /// The shortest span that proves the frequency to have reached `mhz`, if it starts at `oldest_us` or later.
-    pub fn proof(&self, mhz: i32, direction: Direction, oldest_us: u64) -> Option<&Span> {
+    pub fn proof(&self, mhz: i32, direction: Direction, oldest_us: u64) -> Option<&VoteSpan> {
         let (mut lead, mut counted) = (0, 0);
         self.spans.iter().take_while(|span| span.since_us >= oldest_us).find(|span| {
             let votes = &self.votes[std::mem::replace(&mut counted, span.votes)..span.votes];

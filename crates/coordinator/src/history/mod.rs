@@ -23,7 +23,7 @@ use retention::Retention;
 use sealing::Sealing;
 use supplement::Supplements;
 
-use crate::duties::Pace;
+use crate::duties::ProposalGate;
 use crate::state::Cluster;
 
 /// Of one gateway's unlisted files at a time.
@@ -60,7 +60,7 @@ pub struct History {
     repair: Repair,
     retention: Retention,
     next_round: Mono,
-    pace: Pace,
+    pace: ProposalGate,
 }
 
 impl History {

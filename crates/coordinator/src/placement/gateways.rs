@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use nordlicht_core::{ClusterMap, NodeId, NodeInfo, Placement, Role};
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, Fitness, GatewayCondition, has_several_sites, moves_at_once, worth_moving};
+use super::{Conditions, GatewayCondition, Readiness, has_several_sites, moves_at_once, worth_moving};
 
 /// A gateway less busy than this has time to spare.
 pub const COOL: f32 = 0.6;
@@ -61,8 +61,8 @@ impl<'a> Holders<'a> {
 
     /// An owner and a copy for a new feeder: the best there are, even if they are down.
     pub fn place(&mut self, feeder: usize) -> [u16; 2] {
-        let owner = self.best_owner(Fitness::Gone).unwrap_or(0);
-        let pair = [owner, self.best_copy(owner, Fitness::Gone, |_| true).unwrap_or(owner)];
+        let owner = self.best_owner(Readiness::Gone).unwrap_or(0);
+        let pair = [owner, self.best_copy(owner, Readiness::Gone, |_| true).unwrap_or(owner)];
         self.count(feeder, pair, 1);
         pair
     }
@@ -81,13 +81,13 @@ impl<'a> Holders<'a> {
         let (first, second) = (self.condition(owner), self.condition(copy));
 
         let in_reach =
-            |owner| self.best_copy(owner, Fitness::Draining, |other| !self.are_apart(owner, other));
+            |owner| self.best_copy(owner, Readiness::Draining, |other| !self.are_apart(owner, other));
         // One that was out of reach a while ago is still better than one that is gone.
-        let new_copy = |owner| self.best_copy(owner, Fitness::Draining, |_| true);
-        let promoted = (second.fitness <= Fitness::Draining).then_some(copy);
-        match (first.fitness == Fitness::Gone, second.fitness == Fitness::Gone) {
+        let new_copy = |owner| self.best_copy(owner, Readiness::Draining, |_| true);
+        let promoted = (second.readiness <= Readiness::Draining).then_some(copy);
+        match (first.readiness == Readiness::Gone, second.readiness == Readiness::Gone) {
             (true, true) => {
-                self.best_owner(Fitness::Draining).and_then(|owner| Some([owner, new_copy(owner)?]))
+                self.best_owner(Readiness::Draining).and_then(|owner| Some([owner, new_copy(owner)?]))
             }
             (true, false) => promoted.map(|heir| [heir, new_copy(heir).unwrap_or(owner)]),
             (false, true) => Some([owner, new_copy(owner)?]),
@@ -100,7 +100,7 @@ impl<'a> Holders<'a> {
             _ if first.cannot_own && !second.cannot_own => promoted.map(|heir| [heir, owner]),
             _ if first.cannot_own => Some([
                 owner,
-                self.best_copy(owner, Fitness::Fit, |other| {
+                self.best_copy(owner, Readiness::Fit, |other| {
                     !self.condition(other).cannot_own && !self.are_apart(owner, other)
                 })?,
             ]),
@@ -125,7 +125,7 @@ impl<'a> Holders<'a> {
         for feeder in hottest_first {
             let Placement { owner, copy, .. } = placements[feeder];
             // This spares a cluster at rest the search through every gateway for every feeder.
-            let misplaced = self.condition(copy).fitness == Fitness::Draining
+            let misplaced = self.condition(copy).readiness == Readiness::Draining
                 || relief.contains_key(&copy)
                 || worth_moving(self.load(copy).held, lightest, feeders[feeder].weight)
                 || several_sites && self.share_a_site(owner, copy);
@@ -165,8 +165,8 @@ impl<'a> Holders<'a> {
 
     fn should_swap(&self, feeder: usize, [owner, copy]: [u16; 2], relief: &mut FxHashMap<u16, u64>) -> bool {
         let (feeder, heir) = (self.conditions.feeders[feeder], self.condition(copy));
-        if self.condition(owner).fitness == Fitness::Draining {
-            return heir.fitness < Fitness::Draining && !heir.cannot_own;
+        if self.condition(owner).readiness == Readiness::Draining {
+            return heir.readiness < Readiness::Draining && !heir.cannot_own;
         }
         !feeder.new_owner
             && self.has_room(copy)
@@ -181,8 +181,8 @@ impl<'a> Holders<'a> {
         relief: &mut FxHashMap<u16, u64>,
     ) -> Option<u16> {
         let feeder = self.conditions.feeders[feeder];
-        if self.condition(copy).fitness == Fitness::Draining {
-            return self.best_copy(owner, Fitness::Wary, |other| !self.are_apart(owner, other));
+        if self.condition(copy).readiness == Readiness::Draining {
+            return self.best_copy(owner, Readiness::Wary, |other| !self.are_apart(owner, other));
         }
         if feeder.new_copy {
             return None;
@@ -196,34 +196,34 @@ impl<'a> Holders<'a> {
             (false, true) => false,
             _ => relieves || lighter(other),
         };
-        let new = self.best_copy(owner, Fitness::Fit, |other| {
+        let new = self.best_copy(owner, Readiness::Fit, |other| {
             other != copy && self.has_room(other) && !self.are_apart(owner, other) && better(other)
         })?;
         spend(relief, copy, feeder.weight / 2);
         Some(new)
     }
 
-    fn best_owner(&self, worst: Fitness) -> Option<u16> {
-        let able = self.conditions.gateways.iter().filter(|(_, condition)| condition.fitness <= worst);
+    fn best_owner(&self, worst: Readiness) -> Option<u16> {
+        let able = self.conditions.gateways.iter().filter(|(_, condition)| condition.readiness <= worst);
         let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
-            (condition.fitness, condition.cannot_own, self.load(gateway).owned, gateway)
+            (condition.readiness, condition.cannot_own, self.load(gateway).owned, gateway)
         };
         able.map(rank).min().map(|rank| rank.3)
     }
 
     /// Prefers another site, then a light load, and spreads one owner's copies so that its death does too.
-    fn best_copy(&self, owner: u16, worst: Fitness, allowed: impl Fn(u16) -> bool) -> Option<u16> {
+    fn best_copy(&self, owner: u16, worst: Readiness, allowed: impl Fn(u16) -> bool) -> Option<u16> {
         let able = self.conditions.gateways.iter().filter(|&(&gateway, condition)| {
             gateway != owner
                 && !self.share_a_machine(owner, gateway)
-                && condition.fitness <= worst
+                && condition.readiness <= worst
                 && allowed(gateway)
         });
         let has_enough_heirs = self.load(owner).heirs >= ENOUGH_HEIRS;
         let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
             let inherits = self.heirs.get(&[owner, gateway]).copied().unwrap_or(0);
             (
-                (self.are_apart(owner, gateway), condition.fitness),
+                (self.are_apart(owner, gateway), condition.readiness),
                 self.share_a_site(owner, gateway),
                 (inherits == 0 && has_enough_heirs, self.load(gateway).held + 2 * inherits),
                 gateway,
@@ -249,11 +249,11 @@ impl<'a> Holders<'a> {
 
     fn has_room(&self, gateway: u16) -> bool {
         let condition = self.condition(gateway);
-        condition.fitness == Fitness::Fit && !condition.cannot_own && condition.busy < COOL
+        condition.readiness == Readiness::Fit && !condition.cannot_own && condition.busy < COOL
     }
 
     fn condition(&self, gateway: u16) -> GatewayCondition {
-        let gone = GatewayCondition { fitness: Fitness::Gone, ..GatewayCondition::default() };
+        let gone = GatewayCondition { readiness: Readiness::Gone, ..GatewayCondition::default() };
         self.conditions.gateways.get(&gateway).copied().unwrap_or(gone)
     }
 

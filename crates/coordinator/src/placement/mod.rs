@@ -18,7 +18,7 @@ const FIRST_ROUNDS: usize = 50;
 
 /// How ready a node is for more work. The order is that of preference.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Fitness {
+pub enum Readiness {
     #[default]
     Fit,
     /// It failed lately, and is given only what nobody else can take.
@@ -33,7 +33,7 @@ pub enum Fitness {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GatewayCondition {
-    pub fitness: Fitness,
+    pub readiness: Readiness,
     /// It is cut off from devices or aggregators, but may still hold copies.
     pub cannot_own: bool,
     /// The share of time that it works, 0 to 1.
@@ -59,7 +59,7 @@ pub struct FeederCondition {
 pub struct Conditions {
     /// Every gateway and relay of the map, by index.
     pub gateways: BTreeMap<u16, GatewayCondition>,
-    pub relays: BTreeMap<u16, Fitness>,
+    pub relays: BTreeMap<u16, Readiness>,
     /// Gateways that can't reach each other, both ways round.
     pub apart: BTreeSet<(u16, u16)>,
     /// Indexed by feeder.
@@ -69,18 +69,19 @@ pub struct Conditions {
 impl Conditions {
     /// What the map and the roster alone suggest.
     pub fn nominal(map: &ClusterMap, roster: &Roster) -> Self {
-        let fitness = |role| {
+        let readiness = |role| {
             map.with_role(role).map(|(node, info)| match info.state {
-                NodeState::Up => (node.index, Fitness::Fit),
-                NodeState::Draining => (node.index, Fitness::Draining),
-                NodeState::Down => (node.index, Fitness::Gone),
+                NodeState::Up => (node.index, Readiness::Fit),
+                NodeState::Draining => (node.index, Readiness::Draining),
+                NodeState::Down => (node.index, Readiness::Gone),
             })
         };
-        let gateway = |(index, fitness)| (index, GatewayCondition { fitness, ..GatewayCondition::default() });
+        let gateway =
+            |(index, readiness)| (index, GatewayCondition { readiness, ..GatewayCondition::default() });
         let weights = roster.feeders().iter().map(|roll| u64::from(roll.seats().max(1)) * 1000 / WINDOW_MS);
         Self {
-            gateways: fitness(Role::Gateway).map(gateway).collect(),
-            relays: fitness(Role::Relay).collect(),
+            gateways: readiness(Role::Gateway).map(gateway).collect(),
+            relays: readiness(Role::Relay).collect(),
             apart: BTreeSet::new(),
             feeders: weights
                 .map(|weight| FeederCondition { weight, offered: weight, ..Default::default() })

@@ -7,7 +7,7 @@ use nordlicht_core::{ClusterMap, Homes, Placement, Role, Roster};
 use nordlicht_wire::RegionId;
 use rustc_hash::FxHashMap;
 
-use super::{Conditions, Fitness, has_several_sites, moves_at_once, same_site, worth_moving};
+use super::{Conditions, Readiness, has_several_sites, moves_at_once, same_site, worth_moving};
 
 /// A command carries an anchor for each relay of its region, and must leave room for those on their way out.
 const MAX_PER_REGION: usize = nordlicht_wire::MAX_ANCHORS / 2;
@@ -28,7 +28,8 @@ pub struct Relays<'a> {
 impl<'a> Relays<'a> {
     pub fn new(map: &'a ClusterMap, roster: &'a Roster, conditions: &'a Conditions) -> Self {
         let seats: u64 = roster.feeders().iter().map(|roll| u64::from(roll.seats().max(1))).sum();
-        let running = conditions.relays.values().filter(|fitness| **fitness != Fitness::Gone).count().max(1);
+        let running =
+            conditions.relays.values().filter(|readiness| **readiness != Readiness::Gone).count().max(1);
         // A quarter over the mean, since each seat has two relays.
         let (homes, most_for_a_home) = (Homes::of(map), 5 * seats / (2 * running as u64));
         let (loads, regions) = Default::default();
@@ -41,9 +42,9 @@ impl<'a> Relays<'a> {
 
     /// A pair for a new feeder: the best there are, even if they are down.
     pub fn place(&mut self, feeder: usize) -> [u16; 2] {
-        let first = self.best(feeder, None, Fitness::Gone).unwrap_or(0);
+        let first = self.best(feeder, None, Readiness::Gone).unwrap_or(0);
         self.count(feeder, first, 1);
-        let second = self.best(feeder, Some(first), Fitness::Gone).unwrap_or(first);
+        let second = self.best(feeder, Some(first), Readiness::Gone).unwrap_or(first);
         self.count(feeder, second, 1);
         [first, second]
     }
@@ -52,8 +53,8 @@ impl<'a> Relays<'a> {
         for &feeder in order {
             for side in 0..2 {
                 let pair = placements[feeder].relays;
-                if (self.fitness(pair[side]) == Fitness::Gone || pair[0] == pair[1])
-                    && let Some(new) = self.best(feeder, Some(pair[1 - side]), Fitness::Wary)
+                if (self.readiness(pair[side]) == Readiness::Gone || pair[0] == pair[1])
+                    && let Some(new) = self.best(feeder, Some(pair[1 - side]), Readiness::Wary)
                 {
                     self.assign(feeder, &mut placements[feeder].relays[side], new);
                 }
@@ -69,7 +70,7 @@ impl<'a> Relays<'a> {
         let rested = || order.iter().copied().filter(|&feeder| !self.conditions.feeders[feeder].new_relay);
         let change = |relays: &Self, feeder: usize, pair: [u16; 2]| {
             let burdens = |&relay: &u16| {
-                relays.fitness(relay) == Fitness::Draining
+                relays.readiness(relay) == Readiness::Draining
                     || worth_moving(relays.load(relay), lightest, relays.seats(feeder))
             };
             let [one, other] = pair.map(|relay| relays.site_rank(feeder, relay));
@@ -98,10 +99,10 @@ impl<'a> Relays<'a> {
     }
 
     fn better(&self, feeder: usize, old: u16, partner: u16) -> Option<u16> {
-        let new = self.best(feeder, Some(partner), Fitness::Fit);
-        match self.fitness(old) {
-            _ if self.fitness(partner) > Fitness::Draining => None,
-            Fitness::Draining => new,
+        let new = self.best(feeder, Some(partner), Readiness::Fit);
+        match self.readiness(old) {
+            _ if self.readiness(partner) > Readiness::Draining => None,
+            Readiness::Draining => new,
             _ => new.filter(|&new| {
                 let [here, there] =
                     [old, new].map(|relay| self.site_cost(feeder, Some(partner), relay, relay == new));
@@ -112,18 +113,18 @@ impl<'a> Relays<'a> {
         }
     }
 
-    fn best(&self, feeder: usize, partner: Option<u16>, worst: Fitness) -> Option<u16> {
+    fn best(&self, feeder: usize, partner: Option<u16>, worst: Readiness) -> Option<u16> {
         let used = self.regions.get(&self.roster.feeders()[feeder].region);
         let staying =
-            used.into_iter().flatten().filter(|(relay, _)| self.fitness(**relay) < Fitness::Draining);
+            used.into_iter().flatten().filter(|(relay, _)| self.readiness(**relay) < Readiness::Draining);
         let full = staying.count() >= MAX_PER_REGION;
-        let able = self.conditions.relays.iter().filter(|&(&relay, &fitness)| {
+        let able = self.conditions.relays.iter().filter(|&(&relay, &readiness)| {
             Some(relay) != partner
-                && fitness <= worst
+                && readiness <= worst
                 && (!full || used.is_some_and(|used| used.contains_key(&relay)))
         });
-        let rank = |(&relay, &fitness): (&u16, &Fitness)| {
-            (fitness, self.site_cost(feeder, partner, relay, true), self.load_for(feeder, relay), relay)
+        let rank = |(&relay, &readiness): (&u16, &Readiness)| {
+            (readiness, self.site_cost(feeder, partner, relay, true), self.load_for(feeder, relay), relay)
         };
         able.map(rank).min().map(|rank| rank.3)
     }
@@ -151,8 +152,8 @@ impl<'a> Relays<'a> {
         self.homes.site_rank(self.roster.feeders()[feeder].region, site)
     }
 
-    fn fitness(&self, relay: u16) -> Fitness {
-        self.conditions.relays.get(&relay).copied().unwrap_or(Fitness::Gone)
+    fn readiness(&self, relay: u16) -> Readiness {
+        self.conditions.relays.get(&relay).copied().unwrap_or(Readiness::Gone)
     }
 
     fn load(&self, relay: u16) -> u64 {

@@ -11,7 +11,7 @@ use openraft::entry::RaftEntry;
 
 use super::record::{HEAD, NAME, Origin, Record};
 use super::{Entry, LogId, SnapshotMeta, Vote, v1};
-use crate::timekeeper::Mark;
+use crate::timekeeper::TimeMark;
 
 const FORMAT: u32 = 2;
 
@@ -33,7 +33,7 @@ pub struct Contents {
     /// Consecutive.
     pub entries: VecDeque<Entry>,
     pub whole: bool,
-    pub mark: Mark,
+    pub mark: TimeMark,
     /// None in format 1, until the log has been adopted.
     pub cluster: Option<String>,
     pub origin: Option<Origin>,
@@ -66,7 +66,7 @@ impl Contents {
             Record::Origin(origin) => self.origin = Some(origin),
             Record::Written(at_us) => self.written_us = Some(at_us),
             Record::Copied => self.copied = true,
-            Record::Mark(mark) => self.mark = mark,
+            Record::TimeMark(mark) => self.mark = mark,
         }
     }
 
@@ -78,7 +78,7 @@ impl Contents {
             Some(Record::Format(FORMAT)),
             self.cluster.map(Record::Cluster),
             self.origin.map(Record::Origin),
-            Some(Record::Mark(self.mark)),
+            Some(Record::TimeMark(self.mark)),
             self.vote.map(Record::Vote),
         ];
         let snapshot = self.snapshot.map(|(meta, data)| Record::Snapshot(meta, data));

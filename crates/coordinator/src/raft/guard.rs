@@ -25,7 +25,7 @@ const TOGETHER_US: u64 = 1_200_000;
 
 /// What one coordinator has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
+pub struct LogStatus {
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
     /// By its log: one set, or two during a change.
@@ -43,7 +43,7 @@ pub struct Standing {
     pub copied: bool,
 }
 
-impl Standing {
+impl LogStatus {
     pub fn of(contents: &Contents, trusted: bool) -> Self {
         let in_log = contents.entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(members) => Some(members),
@@ -92,7 +92,7 @@ pub struct Guard {
     started: Mono,
     /// The voters to assume while no log names any.
     configured: BTreeSet<Index>,
-    answers: BTreeMap<Index, (Mono, Standing)>,
+    answers: BTreeMap<Index, (Mono, LogStatus)>,
 }
 
 impl Guard {
@@ -100,66 +100,69 @@ impl Guard {
         Self { me, started: now, configured, answers: BTreeMap::new() }
     }
 
-    /// `standing` must answer a question asked since this coordinator started.
-    pub fn on_answer(&mut self, now: Mono, from: Index, standing: Standing) {
-        self.answers.insert(from, (now, standing));
+    /// `log_status` must answer a question asked since this coordinator started.
+    pub fn on_answer(&mut self, now: Mono, from: Index, log_status: LogStatus) {
+        self.answers.insert(from, (now, log_status));
     }
 
-    pub fn to_ask(&self, own: &Standing) -> BTreeSet<Index> {
-        let standings = self.answers.values().map(|(_, standing)| standing).chain([own]);
-        let standings = standings.filter(|standing| !Origin::differ(own.origin, standing.origin));
-        let named = standings.flat_map(|standing| standing.voters.iter().flatten());
+    pub fn to_ask(&self, own: &LogStatus) -> BTreeSet<Index> {
+        let log_statuses = self.answers.values().map(|(_, log_status)| log_status).chain([own]);
+        let log_statuses = log_statuses.filter(|log_status| !Origin::differ(own.origin, log_status.origin));
+        let named = log_statuses.flat_map(|log_status| log_status.voters.iter().flatten());
         named.chain(&self.configured).copied().filter(|&other| other != self.me).collect()
     }
 
-    pub fn whose_log(&self, now: Mono, own: &Standing) -> Verdict {
+    pub fn whose_log(&self, now: Mono, own: &LogStatus) -> Verdict {
         judge(own, &self.recent(now).collect(), &self.configured, now.since(self.started) < PATIENCE)
     }
 
-    fn recent(&self, now: Mono) -> impl Iterator<Item = (Index, &Standing)> {
+    fn recent(&self, now: Mono) -> impl Iterator<Item = (Index, &LogStatus)> {
         let recent = self.answers.iter().filter(move |(_, (at, _))| now.since(*at) < ANSWER_LIFE);
-        recent.map(|(&other, (_, standing))| (other, standing))
+        recent.map(|(&other, (_, log_status))| (other, log_status))
     }
 
     /// None while too few have answered. `seen_version` is the newest map that any node has shown, or 0.
-    pub fn bar(&self, now: Mono, own: &Standing, seen_version: u64) -> Option<Bar> {
+    pub fn bar(&self, now: Mono, own: &LogStatus, seen_version: u64) -> Option<Bar> {
         // An empty coordinator can't tell which is the stranger, so it takes no log while they differ.
-        let differs = |(_, one): &(Index, &Standing)| {
+        let differs = |(_, one): &(Index, &LogStatus)| {
             let mut others = self.recent(now).map(|(_, other)| other).filter(|_| own.origin.is_none());
             Origin::differ(own.origin, one.origin)
                 || others.any(|other| Origin::differ(one.origin, other.origin))
         };
-        let known: BTreeMap<Index, &Standing> =
+        let known: BTreeMap<Index, &LogStatus> =
             self.recent(now).filter(|answer| !differs(answer)).chain([(self.me, own)]).collect();
-        let newest = known.values().max_by_key(|standing| standing.last_log)?;
+        let newest = known.values().max_by_key(|log_status| log_status.last_log)?;
         let sets =
             if newest.voters.is_empty() { std::slice::from_ref(&self.configured) } else { &newest.voters };
-        let last_majority = known.values().map(|standing| standing.in_majority).max()?;
+        let last_majority = known.values().map(|log_status| log_status.in_majority).max()?;
         let enough = |voters: &BTreeSet<Index>| {
-            let count = |holds: &dyn Fn(&Standing) -> bool| {
-                voters.iter().filter(|voter| known.get(voter).is_some_and(|standing| holds(standing))).count()
+            let count = |holds: &dyn Fn(&LogStatus) -> bool| {
+                voters
+                    .iter()
+                    .filter(|voter| known.get(voter).is_some_and(|log_status| holds(log_status)))
+                    .count()
             };
             let (answered, majority) = (count(&|_| true), voters.len() / 2 + 1);
             // Then every majority that this coordinator was part of has another member among those heard.
             let certain =
-                answered == voters.len() || count(&|standing| standing.trusted) + majority > voters.len();
+                answered == voters.len() || count(&|log_status| log_status.trusted) + majority > voters.len();
             // A bare majority must be able to serve, if running nodes vouch for its log or its disks stopped
             // together. One that stopped earlier may be a backup, of a time before entries that only it shared.
-            let vouched =
-                count(&|standing| standing.whole && standing.in_majority.0 + TOGETHER_US >= last_majority.0)
-                    >= majority
-                    || answered >= majority && seen_version > 0;
+            let vouched = count(&|log_status| {
+                log_status.whole && log_status.in_majority.0 + TOGETHER_US >= last_majority.0
+            }) >= majority
+                || answered >= majority && seen_version > 0;
             certain || vouched && now.since(self.started) >= PATIENCE
         };
-        let vote = known.values().filter_map(|standing| standing.vote).max_by_key(|vote| vote.leader_id);
+        let vote = known.values().filter_map(|log_status| log_status.vote).max_by_key(|vote| vote.leader_id);
         // Only a running cluster, or a majority of original disks, shows that nothing has been rolled back.
         let is_original =
             |voter: &&Index| known.get(voter).is_some_and(|it| !it.copied && it.last_log.is_some());
         let is_sound = seen_version > 0
-            || known.values().any(|standing| standing.trusted)
+            || known.values().any(|log_status| log_status.trusted)
             || sets.iter().all(|voters| 2 * voters.iter().filter(is_original).count() > voters.len());
         let restored_to =
-            (!is_sound && known.values().any(|standing| standing.copied)).then_some(newest.in_majority);
+            (!is_sound && known.values().any(|log_status| log_status.copied)).then_some(newest.in_majority);
         sets.iter().all(enough).then_some(Bar { vote, last_log: newest.last_log, seen_version, restored_to })
     }
 }
@@ -174,15 +177,15 @@ pub enum Verdict {
 
 /// Whose the log is, by the answers of the `others`. `patient` is true while more may still be expected.
 pub fn judge(
-    own: &Standing,
-    others: &BTreeMap<Index, &Standing>,
+    own: &LogStatus,
+    others: &BTreeMap<Index, &LogStatus>,
     configured: &BTreeSet<Index>,
     patient: bool,
 ) -> Verdict {
-    let (foreign, kin): (BTreeMap<Index, &Standing>, BTreeMap<Index, &Standing>) =
+    let (foreign, kin): (BTreeMap<Index, &LogStatus>, BTreeMap<Index, &LogStatus>) =
         others.iter().partition(|(_, other)| Origin::differ(own.origin, other.origin));
     let is_majority = |count: usize| 2 * count > configured.len();
-    let outranks = |other: &&Standing| other.trusted || other.named && !own.named;
+    let outranks = |other: &&LogStatus| other.trusted || other.named && !own.named;
     if foreign.values().any(outranks) || is_majority(foreign.len()) {
         return Verdict::Stranger(foreign.into_keys().collect());
     }

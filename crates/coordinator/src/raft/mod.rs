@@ -29,7 +29,7 @@ use store::Store;
 use tokio::sync::{mpsc, watch};
 
 use crate::state::{Command, State};
-use crate::timekeeper::Mark;
+use crate::timekeeper::TimeMark;
 
 openraft::declare_raft_types!(pub Types: D = Command, R = (), NodeId = Index, Node = ());
 
@@ -143,11 +143,11 @@ impl Replica {
         *self.leadership.borrow()
     }
 
-    pub fn mark(&self) -> Mark {
+    pub fn mark(&self) -> TimeMark {
         self.store.read(|contents| contents.mark)
     }
 
-    pub fn save_mark(&self, mark: Mark) {
+    pub fn save_mark(&self, mark: TimeMark) {
         self.store.save_mark(mark);
     }
 

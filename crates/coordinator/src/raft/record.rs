@@ -5,7 +5,7 @@ use nordlicht_core::ClusterTime;
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, SnapshotMeta, Vote};
-use crate::timekeeper::Mark;
+use crate::timekeeper::TimeMark;
 
 pub const NAME: &str = "raft.log";
 
@@ -23,7 +23,7 @@ pub enum Record {
     Truncate(u64),
     /// The coordinator had caught up, or had never taken part.
     Whole,
-    Mark(Mark),
+    TimeMark(TimeMark),
     /// The name of the cluster.
     Cluster(String),
     Origin(Origin),

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use super::guard::Standing;
+use super::guard::LogStatus;
 use super::machine::Snapshot;
 use super::record::Origin;
 use super::store::Store;
@@ -41,7 +41,7 @@ pub enum Packet {
 #[derive(Serialize, Deserialize)]
 pub enum Call {
     /// The guard's question. The call's id serves as its nonce.
-    Standing,
+    LogStatus,
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
@@ -61,7 +61,7 @@ pub enum Call {
 
 #[derive(Serialize, Deserialize)]
 pub enum Answer {
-    Standing(Standing),
+    LogStatus(LogStatus),
     Vote(VoteResponse<Types>),
     Append(StreamAppendResult<Types>),
     Chunk,

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::guard::{Bar, Guard, Standing, Verdict};
+use super::guard::{Bar, Guard, LogStatus, Verdict};
 use super::machine::{Machine, Snapshot};
 use super::origin::REMEDY;
 use super::record::{NAME, Origin, Record};
@@ -27,7 +27,7 @@ use crate::state::State;
 /// The pace of chores until the coordinator has caught up, and after.
 const STARTING: Duration = Duration::from_millis(25);
 const RUNNING: Duration = Duration::from_millis(100);
-const STANDING_TIMEOUT: Duration = Duration::from_millis(400);
+const LOG_STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long an election that is under way is left alone. It passed a pre-vote, so it most likely waits for an
 /// fsync, and each new one would queue another behind that.
 const BALLOT_PATIENCE: Duration = Duration::from_secs(2);
@@ -72,8 +72,8 @@ pub struct Task {
     /// None once the coordinator has caught up.
     guard: Option<Guard>,
     raft: Option<Raft>,
-    /// Each may end with another coordinator's standing.
-    jobs: JoinSet<Option<(Index, Standing)>>,
+    /// Each may end with another coordinator's log status.
+    jobs: JoinSet<Option<(Index, LogStatus)>>,
     member_change: JoinSet<()>,
     /// A snapshot that is arriving.
     transfer: (u64, Vec<u8>),
@@ -130,8 +130,8 @@ impl Task {
                     None => return,
                 },
                 Some(done) = self.jobs.join_next() => {
-                    if let Ok(Some((from, standing))) = done {
-                        self.on_standing(from, standing).await;
+                    if let Ok(Some((from, log_status))) = done {
+                        self.on_log_status(from, log_status).await;
                     }
                 }
                 _ = states.changed() => (self.wake)(),
@@ -148,14 +148,14 @@ impl Task {
         Mono(self.started.elapsed().as_micros() as u64)
     }
 
-    fn standing(&self) -> Standing {
-        self.store.read(|contents| Standing::of(contents, self.guard.is_none()))
+    fn log_status(&self) -> LogStatus {
+        self.store.read(|contents| LogStatus::of(contents, self.guard.is_none()))
     }
 
     fn bar(&self) -> Option<Bar> {
         self.guard.as_ref()?.bar(
             self.now(),
-            &self.standing(),
+            &self.log_status(),
             self.findings.seen_version.load(Ordering::Relaxed),
         )
     }
@@ -223,9 +223,9 @@ impl Task {
 
     async fn consult_guard(&mut self) {
         let Some(guard) = &self.guard else { return };
-        let own = self.standing();
+        let own = self.log_status();
         let verdict = guard.whose_log(self.now(), &own);
-        self.ask_standings(guard.to_ask(&own));
+        self.ask_log_statuses(guard.to_ask(&own));
         if let Verdict::Stranger(others) = &verdict {
             let cause = format!("its {NAME} is of another cluster than the logs of coordinators {others:?}");
             _ = self.findings.refusal.set(format!("{cause}. Its entries were not changed; {REMEDY}"));
@@ -256,24 +256,24 @@ impl Task {
         }
     }
 
-    fn ask_standings(&mut self, others: BTreeSet<Index>) {
+    fn ask_log_statuses(&mut self, others: BTreeSet<Index>) {
         for other in others.into_iter().take(MAX_JOBS.saturating_sub(self.jobs.len())) {
             let exchange = self.exchange.clone();
             self.jobs.spawn(async move {
-                match exchange.call(other, Call::Standing, STANDING_TIMEOUT).await? {
-                    Answer::Standing(standing) => Some((other, standing)),
+                match exchange.call(other, Call::LogStatus, LOG_STATUS_TIMEOUT).await? {
+                    Answer::LogStatus(log_status) => Some((other, log_status)),
                     _ => None,
                 }
             });
         }
     }
 
-    async fn on_standing(&mut self, from: Index, standing: Standing) {
-        let (now, own) = (self.now(), self.standing());
+    async fn on_log_status(&mut self, from: Index, log_status: LogStatus) {
+        let (now, own) = (self.now(), self.log_status());
         if let Some((entry, witnesses)) = &mut self.rival
-            && standing.trusted
-            && standing.origin == own.origin
-            && standing.last_log >= Some(*entry)
+            && log_status.trusted
+            && log_status.origin == own.origin
+            && log_status.last_log >= Some(*entry)
         {
             witnesses.insert(from);
             if own.voters.iter().all(|voters| 2 * voters.intersection(witnesses).count() > voters.len()) {
@@ -284,7 +284,7 @@ impl Task {
             }
         }
         if let Some(guard) = &mut self.guard {
-            guard.on_answer(now, from, standing);
+            guard.on_answer(now, from, log_status);
         }
     }
 
@@ -344,8 +344,8 @@ impl Task {
             }
             Input::Packet(from, bytes) => match postcard::from_bytes(&bytes) {
                 Ok(Packet::Answer(id, answer)) => self.exchange.on_answer(from, id, answer),
-                Ok(Packet::Call(id, _, Call::Standing)) => {
-                    self.exchange.answer(from, id, Answer::Standing(self.standing()))
+                Ok(Packet::Call(id, _, Call::LogStatus)) => {
+                    self.exchange.answer(from, id, Answer::LogStatus(self.log_status()))
                 }
                 Ok(Packet::Call(_, origin, _))
                     if self.store.read(|own| Origin::differ(own.origin, origin)) => {}
@@ -358,8 +358,8 @@ impl Task {
                             );
                             self.rival = Some((entry, BTreeSet::new()));
                         }
-                        let voters = self.standing().voters.into_iter().flatten();
-                        self.ask_standings(voters.filter(|voter| *voter != self.me).collect());
+                        let voters = self.log_status().voters.into_iter().flatten();
+                        self.ask_log_statuses(voters.filter(|voter| *voter != self.me).collect());
                     }
                     None => self.serve(from, id, call),
                 },
@@ -419,7 +419,7 @@ impl Task {
                     Answer::Install(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?)
                 }
                 Call::Transfer(request) => Answer::Transfer(raft.handle_transfer_leader(request).await.ok()?),
-                Call::Standing | Call::Chunk { .. } => return None,
+                Call::LogStatus | Call::Chunk { .. } => return None,
             };
             exchange.answer(from, id, answer);
             Some(())

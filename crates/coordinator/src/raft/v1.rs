@@ -61,8 +61,8 @@ macro_rules! frozen {
 
 #[rustfmt::skip]
 frozen! {
-    enum Record { Format(u32), Snapshot(SnapshotMeta, Bytes), Vote(Vote), Entry(Entry), Truncate(u64), Whole, Mark(Mark) }
-    struct Mark { not_before: u64, offset_us: i64, in_majority: u64 }
+    enum Record { Format(u32), Snapshot(SnapshotMeta, Bytes), Vote(Vote), Entry(Entry), Truncate(u64), Whole, TimeMark(TimeMark) }
+    struct TimeMark { not_before: u64, offset_us: i64, in_majority: u64 }
     struct Entry { log_id: LogId, payload: Payload }
     enum Payload { Blank, Normal(Command), Membership(Membership<Index, ()>) }
 

@@ -39,7 +39,7 @@ impl State {
     /// The id of the enrolment that is to be applied next, and whether that would take no time.
     pub fn next_enrolment(&self) -> Option<(u64, bool)> {
         let Queued { signed, draft, .. } = self.enrolments.front()?;
-        Some((signed.id, draft.get().is_some() || self.supersedes(&signed.order, signed.proviso.seen)))
+        Some((signed.id, draft.get().is_some() || self.supersedes(&signed.order, signed.precondition.seen)))
     }
 
     /// The slow part of the next enrolment. Its result is shared with this state's successors.
@@ -59,7 +59,7 @@ impl State {
         let is_new = self.enrolments.iter().all(|it| it.signed.id != signed.id);
         if is_new
             && self.enrolments.len() < MAX_QUEUED
-            && !self.supersedes(&signed.order, signed.proviso.seen)
+            && !self.supersedes(&signed.order, signed.precondition.seen)
         {
             let parts = self.uploads.parts(upload, parts);
             self.enrolments.push_back(Queued { signed, parts, draft: Arc::default() });

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 pub use epochs::Epochs;
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
-use nordlicht_core::message::admin::{AuditEntry, Order, Proviso, Refusal, Reply, Row};
+use nordlicht_core::message::admin::{AuditEntry, Order, Precondition, Refusal, Reply, Row};
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
 };
@@ -76,7 +76,7 @@ pub enum Command {
         who: String,
         order: Order,
         #[serde(default)]
-        proviso: Proviso,
+        precondition: Precondition,
     },
     Catalogue(Edit),
     /// The node has been heard since the upgrade, so its data folder has a name.
@@ -95,7 +95,7 @@ struct Signed {
     token: u64,
     who: String,
     order: Order,
-    proviso: Proviso,
+    precondition: Precondition,
 }
 
 /// What a new cluster starts with.
@@ -211,8 +211,8 @@ impl State {
                 let outcome = self.uploads.stage(at, upload, part, rows);
                 self.remember(id, outcome);
             }
-            Command::Order { id, at, token, ref who, ref order, proviso } => {
-                let signed = Signed { id, token, who: who.clone(), order: order.clone(), proviso };
+            Command::Order { id, at, token, ref who, ref order, precondition } => {
+                let signed = Signed { id, token, who: who.clone(), order: order.clone(), precondition };
                 let Order::Enrol { upload, parts } = *order else { return self.carry_out(index, at, signed) };
                 self.queue_enrolment(signed, upload, parts);
                 if !self.upgraded {
@@ -223,14 +223,19 @@ impl State {
         }
     }
 
-    fn carry_out(&mut self, index: u64, at: ClusterTime, Signed { id, token, who, order, proviso }: Signed) {
+    fn carry_out(
+        &mut self,
+        index: u64,
+        at: ClusterTime,
+        Signed { id, token, who, order, precondition }: Signed,
+    ) {
         // It is not remembered, since its sender may try again.
-        if self.supersedes(&order, proviso.seen) {
+        if self.supersedes(&order, precondition.seen) {
             return;
         }
-        let outcome = orders::obey(self, index, at, token, &order, proviso.force || !self.upgraded);
+        let outcome = orders::obey(self, index, at, token, &order, precondition.force || !self.upgraded);
         if let Ok((_, note)) = &outcome {
-            let note = [note.as_str(), if proviso.force { "forced" } else { "" }].join("; ");
+            let note = [note.as_str(), if precondition.force { "forced" } else { "" }].join("; ");
             let note = note.trim_matches([';', ' ']).to_owned();
             self.enter(AuditEntry { number: 0, at, token, who, order, version: index, note });
         }

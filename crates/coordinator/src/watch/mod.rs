@@ -17,7 +17,7 @@ use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::{ClusterTime, Mono, NodeId, NodeState, Role};
 use symptoms::Symptoms;
 
-use crate::placement::{self, Conditions, Fitness};
+use crate::placement::{self, Conditions, Readiness};
 use crate::state::{Cluster, Plan};
 
 /// How long a node that came up is given nothing.
@@ -108,22 +108,22 @@ impl Watch {
         unheard: &[NodeId],
     ) -> Conditions {
         let mut conditions = Conditions::nominal(&cluster.map, &cluster.roster);
-        let fitness = |node: NodeId, by_map: Fitness, absence: Duration| {
+        let readiness = |node: NodeId, by_map: Readiness, absence: Duration| {
             let change = changes.iter().find(|(changed, _)| *changed == node);
             let state = change.map(|&(_, running)| (running, Some(now))).or(self.running.get(&node).copied());
             match state {
-                Some((true, Some(since))) if now.since(since) < ARRIVAL => Fitness::Arriving,
-                Some((false, Some(since))) if now.since(since) < absence => Fitness::Arriving,
-                Some((false, _)) => Fitness::Gone,
-                _ if unheard.contains(&node) => Fitness::Arriving,
+                Some((true, Some(since))) if now.since(since) < ARRIVAL => Readiness::Arriving,
+                Some((false, Some(since))) if now.since(since) < absence => Readiness::Arriving,
+                Some((false, _)) => Readiness::Gone,
+                _ if unheard.contains(&node) => Readiness::Arriving,
                 _ => by_map,
             }
         };
         for (&index, condition) in &mut conditions.gateways {
-            condition.fitness = fitness(Role::Gateway.node(index), condition.fitness, Duration::ZERO);
+            condition.readiness = readiness(Role::Gateway.node(index), condition.readiness, Duration::ZERO);
         }
         for (&index, condition) in &mut conditions.relays {
-            *condition = fitness(Role::Relay.node(index), *condition, RELAY_ABSENCE);
+            *condition = readiness(Role::Relay.node(index), *condition, RELAY_ABSENCE);
         }
         self.feeders.describe(now, &mut conditions.feeders);
         self.symptoms.describe(now, &mut conditions);

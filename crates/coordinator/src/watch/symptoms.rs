@@ -10,7 +10,7 @@ use nordlicht_core::message::member::{FeederReport, GatewayReport};
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeState, Owners, Placement, Role};
 
 use super::feeders::{Feeders, REPORT_LIFE};
-use crate::placement::{COOL, Conditions, Fitness};
+use crate::placement::{COOL, Conditions, Readiness};
 
 const SLOW_COMMIT_MS: u32 = 250;
 /// With commits this slow, acks are about to stop.
@@ -164,11 +164,11 @@ impl Symptoms {
     }
 
     pub fn describe(&self, now: Mono, conditions: &mut Conditions) {
-        let well = |index: &u16, fitness| {
-            fitness == Fitness::Fit && self.0.get(index).is_some_and(|gateway| !gateway.has_bad_disk())
+        let well = |index: &u16, readiness| {
+            readiness == Readiness::Fit && self.0.get(index).is_some_and(|gateway| !gateway.has_bad_disk())
         };
         let able =
-            conditions.gateways.iter().filter(|(index, condition)| well(index, condition.fitness)).count();
+            conditions.gateways.iter().filter(|(index, condition)| well(index, condition.readiness)).count();
 
         // Late acks from one gateway are better than an overload of all the others.
         let busy: f32 =
@@ -185,9 +185,9 @@ impl Symptoms {
             let worth_leaving =
                 able >= 2 && (others_have_room || gateway.report.commit_ms >= STALLED_COMMIT_MS);
             if fresh && (gateway.failed_disk.confirmed || gateway.slow_disk.confirmed && worth_leaving) {
-                condition.fitness = Fitness::Gone;
+                condition.readiness = Readiness::Gone;
             } else if !fresh || gateway.failed_disk.lingers(now) || gateway.slow_disk.lingers(now) {
-                condition.fitness = condition.fitness.max(Fitness::Wary);
+                condition.readiness = condition.readiness.max(Readiness::Wary);
             }
             condition.cannot_own =
                 [gateway.no_aggregator, gateway.deaf, gateway.mute].iter().any(|cut| cut.lingers(now));
@@ -203,7 +203,7 @@ impl Symptoms {
             }
         }
         // If most can't own, the fault is not theirs, and the few others could not carry the fleet.
-        let running = conditions.gateways.values().filter(|condition| condition.fitness != Fitness::Gone);
+        let running = conditions.gateways.values().filter(|condition| condition.readiness != Readiness::Gone);
         if 2 * running.clone().filter(|condition| condition.cannot_own).count() > running.count() {
             conditions.gateways.values_mut().for_each(|condition| condition.cannot_own = false);
         }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use nordlicht_coordinator::driver::Driver;
 use nordlicht_core::member::Member;
-use nordlicht_core::message::admin::{AdminMessage, Order, Overview, Proviso, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{AdminMessage, Order, Overview, Precondition, Refusal, Reply, Request};
 use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role, Roster};
 use nordlicht_lease::Holder;
@@ -178,7 +178,7 @@ impl Cluster {
             id,
             token: token.into(),
             request,
-            proviso: Proviso { force: true, ..Proviso::default() },
+            precondition: Precondition { force: true, ..Precondition::default() },
         });
         let mut coordinators = self.running.keys().filter(|node| node.role == Role::Coordinator).cycle();
         let mut due = Instant::now();
@@ -210,7 +210,7 @@ impl Cluster {
             id,
             token,
             request: Request::Audit { after: 0, limit: 1000 },
-            proviso: Proviso::default(),
+            precondition: Precondition::default(),
         };
         self.running[&Role::Aggregator.node(0)]
             .0

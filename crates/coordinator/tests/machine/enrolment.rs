@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use nordlicht_coordinator::state::Command;
-use nordlicht_core::message::admin::{Order, Proviso, Refusal, Reply, Row};
+use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply, Row};
 use nordlicht_core::{ClusterTime, Mono, NodeId, Placement, Role, Roster};
 use nordlicht_wire::Seat;
 use rand::rngs::StdRng;
@@ -196,8 +196,8 @@ fn an_order_passes_an_enrolment_that_is_not_yet_drafted_and_a_late_enrolment_und
     let orders = [1, 2]
         .map(|feeder| stage(&mut world, feeder.into(), &[Row::Move { device: 0, feeder, region: None }]));
     for (id, order) in (1000..).zip(orders) {
-        let proviso = Proviso { seen, ..Proviso::default() };
-        world.commit(&Command::Order { id, at, token: 1, who: String::new(), order, proviso });
+        let precondition = Precondition { seen, ..Precondition::default() };
+        world.commit(&Command::Order { id, at, token: 1, who: String::new(), order, precondition });
     }
     world.order(Order::EmergencyStop { stop: true }).unwrap();
     assert!(world.map().settings.emergency_stop && world.state.outcome(1000).is_none());

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use nordlicht_core::catalogue::{Catalogue, FileId};
-use nordlicht_core::message::admin::{Order, Proviso};
+use nordlicht_core::message::admin::{Order, Precondition};
 use nordlicht_core::{NodeId, Role};
 
 use crate::placement::gateway;
@@ -46,10 +46,15 @@ fn show(world: &World) -> String {
 fn play(world: &mut World, line: &str) -> String {
     let words: Vec<_> = line.split(' ').collect();
     let node = || words[1].parse::<NodeId>().unwrap();
-    let proviso =
-        Proviso { seen: world.map().version, force: words.contains(&"--force"), ..Proviso::default() };
+    let precondition = Precondition {
+        seen: world.map().version,
+        force: words.contains(&"--force"),
+        ..Precondition::default()
+    };
     let mut order = |order| {
-        world.order_with(order, proviso).map_or_else(|it| format!("refused: {it}\n"), |_| "done\n".into())
+        world
+            .order_with(order, precondition)
+            .map_or_else(|it| format!("refused: {it}\n"), |_| "done\n".into())
     };
     match words[0] {
         "drain" => return order(Order::DrainNode { node: node() }),

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_coordinator::state::{Command, Founding, State};
-use nordlicht_coordinator::timekeeper::Mark;
+use nordlicht_coordinator::timekeeper::TimeMark;
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
-use nordlicht_core::member::{Member, Word};
-use nordlicht_core::message::admin::{Order, Proviso, Refusal, Reply};
+use nordlicht_core::member::{ClockReport, Member};
+use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Gathered, Report, Waiting};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::settings::Droop;
@@ -89,7 +89,7 @@ pub struct World {
     leader: Option<u16>,
     index: u64,
     founding: Arc<Founding>,
-    marks: [Mark; 3],
+    marks: [TimeMark; 3],
     pub disks: BTreeMap<u16, Disk>,
     pub thresholds: Thresholds,
     copied_at: Vec<u64>,
@@ -178,10 +178,10 @@ impl World {
     }
 
     pub fn order(&mut self, order: Order) -> Result<Reply, Refusal> {
-        self.order_with(order, Proviso { force: true, ..Proviso::default() })
+        self.order_with(order, Precondition { force: true, ..Precondition::default() })
     }
 
-    pub fn order_with(&mut self, order: Order, proviso: Proviso) -> Result<Reply, Refusal> {
+    pub fn order_with(&mut self, order: Order, precondition: Precondition) -> Result<Reply, Refusal> {
         let id = self.index;
         self.commit(&Command::Order {
             id,
@@ -189,7 +189,7 @@ impl World {
             token: 1,
             who: String::new(),
             order,
-            proviso,
+            precondition,
         });
         for _ in 0..10 {
             if self.state.outcome(id).is_none() {
@@ -226,18 +226,23 @@ impl World {
             let now = Mono(self.now);
             for node in self.members.keys().copied().collect::<Vec<_>>() {
                 let (mut out, mut member) = (Outbox::default(), self.members.remove(&node).unwrap());
-                let word = match self.devices {
+                let clock_report = match self.devices {
                     Devices::Silent => None,
-                    Devices::Few => Some(Word::NoTime),
+                    Devices::Few => Some(ClockReport::NoTime),
                     Devices::Rebooted(at) => self.now.checked_sub(at).map(|us| {
                         let waiting =
                             Waiting { uptime: Duration::from_micros(us), heard_for: Duration::ZERO };
-                        Word::Rebooted(waiting, Arc::new(witnesses(self.rebooted, -(at as i64) / 1000)))
+                        ClockReport::Rebooted(
+                            waiting,
+                            Arc::new(witnesses(self.rebooted, -(at as i64) / 1000)),
+                        )
                     }),
-                    Devices::Running => Some(Word::Time(ClusterTime(WALL_US + self.now - 8000))),
+                    Devices::Running => Some(ClockReport::Time(ClusterTime(WALL_US + self.now - 8000))),
                 };
-                if let Some(word) = word.filter(|_| node.role == Role::Relay && member.roster().is_some()) {
-                    member.pass_on_hearsay(now, word);
+                if let Some(clock_report) =
+                    clock_report.filter(|_| node.role == Role::Relay && member.roster().is_some())
+                {
+                    member.pass_on_device_clocks(now, clock_report);
                 }
                 member.tick(now, &mut out);
                 if let Some(map) =

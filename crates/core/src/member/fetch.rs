@@ -27,8 +27,8 @@ pub struct Fetcher {
     pub current: Option<Edition>,
     /// The map version that each coordinator last named, and when.
     offers: BTreeMap<NodeId, (u64, Mono)>,
-    /// Picks among the coordinators that offer. Nodes start at different turns, and so share out the work.
-    turn: usize,
+    /// Picks among the coordinators that offer. Nodes start at different places, and so share out the work.
+    rotation: usize,
     /// Until when the last fetch of each kind may still be answered.
     map_due: Option<Mono>,
     tables_due: Option<Mono>,
@@ -42,7 +42,17 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn new(me: NodeId) -> Self {
         let (current, offers, map_due, tables_due, guests, missing, last_tick) = Default::default();
-        Self { me, current, offers, turn: me.index.into(), map_due, tables_due, guests, missing, last_tick }
+        Self {
+            me,
+            current,
+            offers,
+            rotation: me.index.into(),
+            map_due,
+            tables_due,
+            guests,
+            missing,
+            last_tick,
+        }
     }
 
     pub fn on_offer(&mut self, now: Mono, from: NodeId, map_version: u64) {
@@ -141,8 +151,8 @@ impl Fetcher {
         let able =
             self.offers.iter().filter(|(_, offer)| offer.0 >= map_version && now.since(offer.1) < OFFER_LIFE);
         let count = Some(able.clone().count()).filter(|&count| count > 0)?;
-        self.turn += usize::from(due.is_some());
-        able.map(|(node, _)| *node).nth(self.turn % count)
+        self.rotation += usize::from(due.is_some());
+        able.map(|(node, _)| *node).nth(self.rotation % count)
     }
 
     fn map_version(&self) -> u64 {

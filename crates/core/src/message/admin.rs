@@ -15,7 +15,7 @@ pub enum AdminMessage {
         id: u64,
         token: String,
         request: Request,
-        proviso: Proviso,
+        precondition: Precondition,
     },
     Reply {
         id: u64,
@@ -56,7 +56,7 @@ impl Request {
 
 /// What keeps an order that its sender has given up on from undoing a later one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proviso {
+pub struct Precondition {
     /// A map version that existed while the sender was still waiting. The order is void if one that it
     /// [overlaps](Order::overlaps) has been carried out since.
     pub seen: u64,
@@ -66,7 +66,7 @@ pub struct Proviso {
     pub force: bool,
 }
 
-impl Default for Proviso {
+impl Default for Precondition {
     fn default() -> Self {
         Self { seen: u64::MAX, until: ClusterTime(u64::MAX), force: false }
     }
@@ -246,7 +246,7 @@ pub enum Refusal {
     BadRows { count: u32, first: Vec<(u32, String)> },
     #[error("this coordinator can't reach a majority of the others yet")]
     Unavailable,
-    /// Its [`Proviso`] has failed. A sender that still wants it may try again, having seen this version.
+    /// Its [`Precondition`] has failed. A sender that still wants it may try again, having seen this version.
     #[error("an order on the same subject has been given since, so nothing was changed")]
     Superseded { map_version: u64 },
     /// It looks like a mistake.

@@ -11,7 +11,7 @@ pub enum CopyMessage {
     /// Owner to copy: save these, and compare.
     Copy {
         id: u64,
-        parcels: Vec<Parcel>,
+        batches: Vec<Batch>,
     },
     /// Everything in that `Copy` is fsynced.
     Copied {
@@ -61,7 +61,7 @@ pub enum Purpose {
 
 /// One feeder's part of a `Copy`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct Batch {
     pub feeder: FeederId,
     /// The placement epoch by which the sender owns the feeder.
     pub epoch: u64,

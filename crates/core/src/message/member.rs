@@ -20,11 +20,11 @@ pub enum MemberMessage {
     /// Every node to every coordinator, ten times a second.
     Heartbeat(Heartbeat),
     Echo(Echo),
-    /// The answer to an echo without a sure time. `hearsay` is a relay's, by its devices' clocks.
+    /// The answer to an echo without a sure time. `device_clocks` is a relay's, by its devices' clocks.
     Time {
         stamp: Stamp,
         time: ClusterTime,
-        hearsay: bool,
+        device_clocks: bool,
     },
     /// The sender is stopping in order.
     Leave {
@@ -56,7 +56,7 @@ pub enum MemberMessage {
     /// An echo whose time may be far behind: no device has been heard since a blackout.
     TentativeEcho(Echo),
     /// A relay's answer to an echo without a sure time: it hears devices, but they can't tell it the time.
-    NoHearsay {
+    NoDeviceClocks {
         stamp: Stamp,
     },
     /// It goes with that, if enough of them have rebooted.

@@ -23,7 +23,7 @@ pub struct Publish {
     pub seq: u64,
     /// One for each region that the gateway's map gives the receiver. Of others it proves nothing.
     pub regions: Vec<RegionWindows>,
-    pub standing: Standing,
+    pub watermark: Watermark,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub struct RegionWindows {
 
 /// How far a gateway's stream is complete, with the message that carries this.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct Watermark {
     /// When it was sent.
     pub time: ClusterTime,
     /// The map by which the gateway owns its feeders.

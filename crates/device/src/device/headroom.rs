@@ -64,8 +64,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(never)]
     fn report_headroom(&mut self, now: DeviceTime, window: Window, host: &mut impl Host) {
         // Each seat has its own window in the period, so a fleet that starts together doesn't stay in step.
-        let turn = (window.0 + u64::from(self.seat.index) + u64::from(self.seat.feeder)) % u64::from(ROUTINE);
-        self.report_in = (u64::from(ROUTINE) - 1 - turn) as u8;
+        let place =
+            (window.0 + u64::from(self.seat.index) + u64::from(self.seat.feeder)) % u64::from(ROUTINE);
+        self.report_in = (u64::from(ROUTINE) - 1 - place) as u8;
         let synced = self.schedule.synced;
         let reporter = &mut self.contacts_mut().reporter;
         let Some(headroom) = reporter.current.filter(|_| synced) else { return };

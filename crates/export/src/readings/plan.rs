@@ -49,7 +49,7 @@ impl Plan {
         // Threads take neighbouring parts, which should be on different gateways.
         let mut groups: Vec<_> =
             by_gateways.into_values().flat_map(|groups| groups.into_iter().enumerate()).collect();
-        groups.sort_by_key(|(turn, _)| *turn);
+        groups.sort_by_key(|(rank, _)| *rank);
         let groups: Vec<_> = groups.into_iter().map(|(_, group)| group).collect();
         let seats = groups.iter().map(|group| group.seats).max().unwrap_or(1);
         let spans = (READINGS_PER_PART / (seats * Span::WINDOWS)).max(1);

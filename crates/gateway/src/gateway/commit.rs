@@ -1,4 +1,4 @@
-//! The owner's side of a commit: from the desk to two disks, then acks and totals.
+//! The owner's side of a commit: from the intake to two disks, then acks and totals.
 
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::{Comparison, Mark};
@@ -8,98 +8,103 @@ use nordlicht_store::Block;
 use nordlicht_wire::{FeederId, Window};
 
 use super::Gateway;
-use crate::crew;
-use crate::flights::Cargo;
+use crate::pool;
 use crate::receipts::Receipts;
+use crate::replication::PendingAcks;
 use crate::storage::Read;
 use crate::vetting::Suspect;
 
 impl Gateway {
     /// `feeders` are sorted.
     pub(super) fn commit(&mut self, feeders: &[FeederId], time: ClusterTime) {
-        let (floor, credit, hands) =
-            (self.ledgers.floor(), self.credit.per_reading, self.hands_for(feeders.len()));
+        let (floor, credit, workers) =
+            (self.ledgers.floor(), self.credit.per_reading, self.workers_for(feeders.len()));
         self.commits += 1;
         let number = self.commits;
         let mut jobs =
             crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
-        crew::share(&mut self.hands[..hands], &mut jobs, 1, |hand, jobs| {
+        pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, packed) in jobs {
-                let receipts = owned.desk.close(time.window(), credit);
-                let blocks = owned.encode(&mut hand.encoder);
+                let receipts = owned.intake.close(time.window(), credit);
+                let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
                 *packed = Some((owned.pack(number, &blocks, ledger, floor, receipts), blocks));
             }
         });
         for (owned, _, packed) in jobs {
-            let Some(((parcel, cargo), blocks)) = packed else { continue };
+            let Some(((batch, pending), blocks)) = packed else { continue };
             if owned.handed_over.is_some() {
                 let windows = blocks.iter().flat_map(Block::planes).map(|plane| plane.window);
                 self.unshared.note(owned.feeder, windows);
             }
-            if !owned.desk.suspects.is_empty() {
-                let suspects = std::mem::take(&mut owned.desk.suspects);
+            if !owned.intake.suspects.is_empty() {
+                let suspects = std::mem::take(&mut owned.intake.suspects);
                 self.reads.push(Read::Vet { feeder: owned.feeder, suspects });
             }
             blocks.into_iter().for_each(|block| self.log.append(block));
-            self.counters.readings_accepted += cargo.receipts.readings;
-            self.flights.board(owned.placement.copy, parcel, cargo);
+            self.counters.readings_accepted += pending.receipts.readings;
+            self.replication.add(owned.placement.copy, batch, pending);
         }
     }
 
     pub(super) fn on_vetted(&mut self, feeder: FeederId, findings: Vec<(Suspect, bool)>) {
         if let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) {
             for (suspect, same) in findings {
-                owned.desk.on_vetted(suspect, same, &mut self.counters);
+                owned.intake.on_vetted(suspect, same, &mut self.counters);
             }
         }
     }
 
-    pub(super) fn depart(&mut self, now: Mono, out: &mut Outbox) {
-        self.departure_due = false;
-        self.flights.depart(now, self.log.barrier(), out);
+    pub(super) fn send_batches(&mut self, now: Mono, out: &mut Outbox) {
+        self.batches_due = false;
+        self.replication.send_batches(now, self.log.barrier(), out);
         self.log.commit(now);
     }
 
     /// Finishes every commit that is now on both disks, and gives up those that are overdue.
-    pub(super) fn land(&mut self, now: Mono, out: &mut Outbox) {
-        self.flights.send_answers(self.log.state.committed, out);
-        while let Some(flight) = self.flights.landed(self.log.state.committed) {
-            let Comparison { boot, from: compared_from, mut differing } =
-                flight.comparison.unwrap_or_default();
-            if self.copy_boots.insert(flight.peer, boot).is_some_and(|known| known != boot) {
-                self.compare_again(flight.peer);
+    pub(super) fn release_acks(&mut self, now: Mono, out: &mut Outbox) {
+        self.replication.send_answers(self.log.state.committed, out);
+        while let Some(sent) = self.replication.take_saved(self.log.state.committed) {
+            let Comparison { boot, from: compared_from, mut differing } = sent.comparison.unwrap_or_default();
+            if self.copy_boots.insert(sent.peer, boot).is_some_and(|known| known != boot) {
+                self.compare_again(sent.peer);
             }
             // After a long pause, a commit may have come too late to be sealed.
             let settled = self.member.time(now).map_or(Window::NEVER, |time| settled_before(time.window()));
             differing.sort_unstable_by_key(|(feeder, mark)| (*feeder, mark.window));
-            for mut cargo in flight.cargo {
-                if cargo.oldest < settled {
-                    cargo.receipts = Receipts::default();
+            for mut pending in sent.pending {
+                if pending.oldest < settled {
+                    pending.receipts = Receipts::default();
                 }
-                let from = differing.partition_point(|(feeder, _)| *feeder < cargo.feeder);
-                let to = differing.partition_point(|(feeder, _)| *feeder <= cargo.feeder);
-                self.unload(flight.peer, cargo, compared_from, &differing[from..to]);
+                let from = differing.partition_point(|(feeder, _)| *feeder < pending.feeder);
+                let to = differing.partition_point(|(feeder, _)| *feeder <= pending.feeder);
+                self.complete_batch(sent.peer, pending, compared_from, &differing[from..to]);
             }
         }
-        while let Some(flight) = self.flights.overdue(now) {
+        while let Some(sent) = self.replication.overdue(now) {
             self.counters.copies_unconfirmed += 1;
-            for cargo in flight.cargo {
-                if let Some(owned) = self.owned_mut(cargo.feeder) {
-                    owned.agreement.on_lost(cargo.number, cargo.totals.iter().map(|(window, _)| *window));
+            for pending in sent.pending {
+                if let Some(owned) = self.owned_mut(pending.feeder) {
+                    owned.agreement.on_lost(pending.number, pending.totals.iter().map(|(window, _)| *window));
                 }
             }
         }
     }
 
-    fn unload(&mut self, peer: u16, mut cargo: Cargo, compared_from: Window, differing: &[(FeederId, Mark)]) {
-        let feeder = cargo.feeder;
+    fn complete_batch(
+        &mut self,
+        peer: u16,
+        mut pending: PendingAcks,
+        compared_from: Window,
+        differing: &[(FeederId, Mark)],
+    ) {
+        let feeder = pending.feeder;
         let differs =
             |window: Window| differing.binary_search_by_key(&window, |(_, mark)| mark.window).is_ok();
         let floor = self.ledgers.floor().max(compared_from);
         let ledger = self.ledgers.of(feeder);
         for &(window, totals) in
-            cargo.totals.iter().filter(|(window, _)| *window >= floor && !differs(*window))
+            pending.totals.iter().filter(|(window, _)| *window >= floor && !differs(*window))
         {
             let published = &mut ledger.entry(window).published;
             if totals.readings > published.readings {
@@ -110,23 +115,23 @@ impl Gateway {
         let owned = self.owned.get_mut(usize::from(feeder)).and_then(Option::as_mut);
         if let Some(owned) = owned.filter(|owned| owned.handed_over.is_none() && owned.placement.copy == peer)
         {
-            // A window that has grown since the parcel left stays unsettled, if it was.
-            for &(window, totals) in &cargo.totals {
+            // A window that has grown since the batch left stays unsettled, if it was.
+            for &(window, totals) in &pending.totals {
                 if window < floor || !differs(window) && ledger.mark(window).readings == totals.readings {
                     owned.agreement.settle(window);
                 }
             }
             for (_, theirs) in differing {
                 owned.agreement.unsettle([theirs.window]);
-                let sent = cargo.totals.binary_search_by_key(&theirs.window, |(window, _)| *window);
-                if theirs.readings >= sent.map_or(0, |index| cargo.totals[index].1.readings).max(1) {
+                let sent = pending.totals.binary_search_by_key(&theirs.window, |(window, _)| *window);
+                if theirs.readings >= sent.map_or(0, |index| pending.totals[index].1.readings).max(1) {
                     self.fetcher.want_window(peer, feeder, theirs.window);
                 }
             }
-            owned.agreement.on_landed(cargo.number);
+            owned.agreement.on_saved(pending.number);
         }
-        cargo.receipts.confirm(|window| window < floor || differs(window));
-        self.counters.readings_acked += cargo.receipts.readings;
-        self.postbox.push(cargo.receipts);
+        pending.receipts.confirm(|window| window < floor || differs(window));
+        self.counters.readings_acked += pending.receipts.readings;
+        self.ack_queue.push(pending.receipts);
     }
 }

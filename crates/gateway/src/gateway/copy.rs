@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::settled_before;
-use nordlicht_core::message::copy::{Comparison, CopyMessage, Parcel, Purpose, SpanMark};
+use nordlicht_core::message::copy::{Batch, Comparison, CopyMessage, Purpose, SpanMark};
 use nordlicht_core::message::member::Gathered;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::windows::Copied;
@@ -26,12 +26,12 @@ impl Gateway {
         out: &mut Outbox,
     ) {
         match message {
-            CopyMessage::Copy { id, parcels } => match self.save_parcels(now, from.index, parcels) {
-                Some(comparison) => self.flights.answer_after(self.log.barrier(), from, id, comparison),
+            CopyMessage::Copy { id, batches } => match self.save_batches(now, from.index, batches) {
+                Some(comparison) => self.replication.answer_after(self.log.barrier(), from, id, comparison),
                 None => self.counters.copies_rejected += 1,
             },
             CopyMessage::Copied { id, comparison } => {
-                self.flights.on_copied(from.index, id, comparison);
+                self.replication.on_copied(from.index, id, comparison);
             }
             CopyMessage::Summarize { id, boot, feeders, windows } => {
                 let settled =
@@ -63,10 +63,10 @@ impl Gateway {
     }
 
     /// `None` if it can't save everything.
-    fn save_parcels(&mut self, now: Mono, owner: u16, parcels: Vec<Parcel>) -> Option<Comparison> {
+    fn save_batches(&mut self, now: Mono, owner: u16, batches: Vec<Batch>) -> Option<Comparison> {
         let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
-        for Parcel { feeder, epoch, blocks, marks, complete_from } in parcels {
-            let newest_owner = self.unshared.on_parcel(feeder, epoch, owner);
+        for Batch { feeder, epoch, blocks, marks, complete_from } in batches {
+            let newest_owner = self.unshared.on_batch(feeder, epoch, owner);
             if let Some(newest) = marks.last().map(|mark| mark.window) {
                 self.unshared.on_commit(now, Copied { feeder, sender: owner, newest });
             }
@@ -110,8 +110,8 @@ impl Gateway {
                 self.log.append(block);
                 continue;
             }
-            // A reading on the desk has its bit in the ledger, and must be in the log before that is searched.
-            if matches!(self.owned.get(usize::from(feeder)), Some(Some(owned)) if !owned.desk.rows.is_empty())
+            // A reading in the intake has its bit in the ledger, and must be in the log before that is searched.
+            if matches!(self.owned.get(usize::from(feeder)), Some(Some(owned)) if !owned.intake.rows.is_empty())
             {
                 self.commit(&[feeder], time);
             }
@@ -154,7 +154,7 @@ impl Gateway {
                 let owned = self.owned.get(usize::from(feeder)).and_then(Option::as_ref);
                 let answer = match owned.zip(self.ledgers.all_mut().get_mut(usize::from(feeder))) {
                     Some((owned, ledger)) => {
-                        QueryMessage::Contact { id, contact: owned.desk.contacts.of(seat, ledger) }
+                        QueryMessage::Contact { id, contact: owned.intake.contacts.of(seat, ledger) }
                     }
                     None => {
                         QueryMessage::Failed { id, cause: format!("feeder {feeder} is moving; try again") }

@@ -1,4 +1,4 @@
-//! Hands each frame of a datagram to its feeder's desk, or answers it with a route.
+//! Hands each frame of a datagram to its feeder's intake, or answers it with a route.
 
 use std::net::SocketAddr;
 
@@ -7,16 +7,16 @@ use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
-use crate::crew;
-use crate::intake::{Context, Desk, Run};
+use crate::intake::{Context, Intake, Run};
+use crate::pool;
 use crate::receipts::Replies;
 
-/// Hands that share the work take this many feeders at a time. Each is warmed while those before it are taken.
+/// Workers that share the work take this many feeders at a time. Each is warmed while those before it are taken.
 const FEEDERS_AT_A_TIME: usize = 4;
 /// A large feeder has several concentrators, and so several runs.
 const RUNS_WARMED: usize = 3;
 /// Fewer frames are not worth another thread.
-const FRAMES_FOR_A_HAND: usize = 1500;
+const FRAMES_FOR_A_WORKER: usize = 1500;
 
 impl Gateway {
     /// Takes datagrams from devices and concentrators. Those of one source may be joined end to end.
@@ -52,7 +52,7 @@ impl Gateway {
                 rest = &rest[taken..];
             }
         }
-        runs.retain(|run| self.is_for_a_desk(run, replies));
+        runs.retain(|run| self.is_for_a_intake(run, replies));
         self.take_runs(time, runs, replies);
     }
 
@@ -62,7 +62,7 @@ impl Gateway {
     }
 
     #[inline]
-    fn is_for_a_desk(&mut self, run: &Run<'_>, replies: &mut impl Replies) -> bool {
+    fn is_for_a_intake(&mut self, run: &Run<'_>, replies: &mut impl Replies) -> bool {
         let owned = self.owned.get(usize::from(run.feeder)).and_then(Option::as_ref);
         if owned.is_none_or(|owned| owned.sends_devices_away(self.ticks)) {
             for frame in run.frames {
@@ -82,28 +82,29 @@ impl Gateway {
     }
 
     fn take_runs(&mut self, time: ClusterTime, mut runs: Vec<Run<'_>>, replies: &mut impl Replies) {
-        let hands =
-            self.hands_for(runs.iter().map(|run| run.frames.len()).sum::<usize>() / FRAMES_FOR_A_HAND);
+        let workers =
+            self.workers_for(runs.iter().map(|run| run.frames.len()).sum::<usize>() / FRAMES_FOR_A_WORKER);
         let (Some((_, roster)), credit) = (&self.view, self.credit.per_reading) else { return };
         let (time_is_sure, hurried) = (self.member.time_is_sure(), self.hurried);
         let steady_since = self.member.steady_since();
         runs.sort_by_key(|run| run.feeder);
         let by_feeder = runs.chunk_by(|a, b| a.feeder == b.feeder).map(|runs| (runs[0].feeder, runs));
         let mut jobs = crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), by_feeder);
-        let at_a_time = if hands == 1 { usize::MAX } else { FEEDERS_AT_A_TIME };
-        crew::share(&mut self.hands[..hands], &mut jobs, at_a_time, |hand, jobs| {
-            for turn in 0..jobs.len() + Desk::WARMING_STEPS {
-                for step in 0..Desk::WARMING_STEPS {
-                    if let Some((owned, ledger, runs)) = jobs.get(turn.wrapping_sub(step)) {
-                        runs.iter().take(RUNS_WARMED).for_each(|run| owned.desk.warm(step, run, ledger));
+        let at_a_time = if workers == 1 { usize::MAX } else { FEEDERS_AT_A_TIME };
+        pool::share(&mut self.workers[..workers], &mut jobs, at_a_time, |worker, jobs| {
+            for position in 0..jobs.len() + Intake::WARMING_STEPS {
+                for step in 0..Intake::WARMING_STEPS {
+                    if let Some((owned, ledger, runs)) = jobs.get(position.wrapping_sub(step)) {
+                        runs.iter().take(RUNS_WARMED).for_each(|run| owned.intake.warm(step, run, ledger));
                     }
                 }
-                let Some((owned, ledger, runs)) = jobs.get_mut(turn.wrapping_sub(Desk::WARMING_STEPS)) else {
+                let Some((owned, ledger, runs)) = jobs.get_mut(position.wrapping_sub(Intake::WARMING_STEPS))
+                else {
                     continue;
                 };
                 let Some(table) = roster.table(owned.feeder) else { continue };
-                let mut tally = crate::live::Tally::new(owned.feeder);
-                let (desk, trust) = owned.desk_with_trust(steady_since);
+                let mut tally = crate::live::LoadSums::new(owned.feeder);
+                let (intake, trust) = owned.intake_with_trust(steady_since);
                 let context = &mut Context {
                     time,
                     time_is_sure,
@@ -113,17 +114,17 @@ impl Gateway {
                     table,
                     ledger,
                     tally: &mut tally,
-                    hand,
+                    worker,
                 };
-                runs.iter().for_each(|run| desk.take(run, context));
-                hand.tallies.push(tally);
+                runs.iter().for_each(|run| intake.take(run, context));
+                worker.tallies.push(tally);
             }
         });
-        for hand in &mut self.hands[..hands] {
-            hand.tallies.drain(..).for_each(|tally| self.live.add(&tally));
+        for worker in &mut self.workers[..workers] {
+            worker.tallies.drain(..).for_each(|tally| self.live.add(&tally));
 
-            hand.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
-            self.credit.spent += std::mem::take(&mut hand.credit_spent);
+            worker.refusals.drain(..).for_each(|(to, frame)| replies.reply(to, &frame));
+            self.credit.spent += std::mem::take(&mut worker.credit_spent);
         }
     }
 
@@ -131,7 +132,7 @@ impl Gateway {
         let Some(seat) = Kind::Headroom.seat(frame) else { return self.malformed(frame) };
         match self.owned.get_mut(usize::from(seat.feeder)) {
             Some(Some(owned)) if owned.table_revision.is_some() => {
-                owned.desk.take_headroom(seat.index, frame, &mut self.counters);
+                owned.intake.take_headroom(seat.index, frame, &mut self.counters);
             }
             _ => self.counters.shed_headroom_reports += 1,
         }
@@ -144,7 +145,7 @@ impl Gateway {
         self.owned
             .iter_mut()
             .flatten()
-            .for_each(|owned| owned.desk.headrooms.send(owned.feeder, time, &mut due));
+            .for_each(|owned| owned.intake.headrooms.send(owned.feeder, time, &mut due));
         self.live.send_power(due, out);
     }
 
@@ -154,7 +155,7 @@ impl Gateway {
             Some(Some(owned)) if owned.table_revision.is_none() => self.counters.shed_not_ready += 1,
             Some(Some(owned)) => {
                 owned.offered += 1;
-                if let Some(key) = owned.desk.admit_join(seat.index, frame, &mut self.counters) {
+                if let Some(key) = owned.intake.admit_join(seat.index, frame, &mut self.counters) {
                     self.route(from, seat, Servers::of(frame), &key, replies);
                 }
             }

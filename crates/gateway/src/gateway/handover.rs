@@ -1,6 +1,6 @@
-//! A feeder that has got another owner keeps its desk here for a moment, so that a move costs no retry.
+//! A feeder that has got another owner keeps its intake here for a moment, so that a move costs no retry.
 //!
-//! The desk saves and acks as before, with its old copy, while each reading also earns a route. Two owners at
+//! The intake saves and acks as before, with its old copy, while each reading also earns a route. Two owners at
 //! once are harmless, since both only add to a set.
 
 use nordlicht_core::ClusterTime;
@@ -9,7 +9,7 @@ use nordlicht_wire::FeederId;
 use super::{Gateway, TICKS_A_SECOND};
 use crate::owned::Owned;
 
-/// Time for the new owner to get the same map and open its desk, before devices are sent to it.
+/// Time for the new owner to get the same map and open its intake, before devices are sent to it.
 const TICKS_BEFORE_ROUTES: u64 = 3;
 /// Enough for a device to lose several routes.
 const HANDOVER_TICKS: u64 = 2 * TICKS_A_SECOND;

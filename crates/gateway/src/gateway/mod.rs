@@ -20,17 +20,17 @@ use nordlicht_wire::{FeederId, MasterKey};
 
 use crate::counters::Counters;
 use crate::credit::Credit;
-use crate::crew::{Hand, MOST_HANDS};
 use crate::doubt::Doubt;
 use crate::fetcher::Fetcher;
-use crate::flights::Flights;
 use crate::ledger::Ledgers;
 use crate::live::LiveView;
 use crate::log::Log;
 use crate::offers::Offers;
 use crate::owned::Owned;
+use crate::pool::{MOST_WORKERS, Worker};
 use crate::publisher::Publisher;
-use crate::receipts::{Postbox, Replies};
+use crate::receipts::{AckQueue, Replies};
+use crate::replication::Replication;
 use crate::sealed::{Files, Task};
 use crate::storage::{Done, LogState, Read, Write};
 use crate::strays::Strays;
@@ -39,7 +39,7 @@ use crate::unshared::Unshared;
 /// The gateway fsyncs once a tick.
 const TICK: Duration = Duration::from_millis(50);
 /// Each feeder commits once in this many ticks, so that one ack covers two readings of a device.
-const TURNS: u64 = 8;
+const COMMIT_PHASES: u64 = 8;
 /// A gateway that works less than this share of the time wakes no other thread. Waiting for a core counts half, since
 /// more threads on a crowded machine mostly add their cost.
 const SHARE_FROM: f32 = 0.5;
@@ -55,11 +55,11 @@ pub struct Gateway {
     /// Indexed by feeder.
     owned: Vec<Option<Box<Owned>>>,
     ledgers: Ledgers,
-    hands: Vec<Hand>,
+    workers: Vec<Worker>,
     log: Log,
     reads: Vec<Read>,
-    flights: Flights,
-    postbox: Postbox,
+    replication: Replication,
+    ack_queue: AckQueue,
     publisher: Publisher,
     fetcher: Fetcher,
     offers: Offers,
@@ -75,7 +75,7 @@ pub struct Gateway {
     /// Work that is done a feeder at a time, between datagrams.
     to_enrol: VecDeque<FeederId>,
     to_commit: VecDeque<FeederId>,
-    departure_due: bool,
+    batches_due: bool,
     doubt: Doubt,
     /// Counts up from a random number: nonces of routes.
     unique: u128,
@@ -110,11 +110,11 @@ impl Gateway {
             view: None,
             owned: Vec::new(),
             ledgers,
-            hands: vec![Hand::default()],
+            workers: vec![Worker::default()],
             log: Log::new(log),
             reads: Vec::new(),
-            flights: Flights::new(boot),
-            postbox: Postbox::default(),
+            replication: Replication::new(boot),
+            ack_queue: AckQueue::default(),
             publisher: Publisher::new(boot),
             fetcher: Fetcher::new(boot),
             copy_boots: BTreeMap::new(),
@@ -127,7 +127,7 @@ impl Gateway {
             counters: Counters::default(),
             to_enrol: VecDeque::new(),
             to_commit: VecDeque::new(),
-            departure_due: false,
+            batches_due: false,
             doubt: Doubt::new(me, boot),
             unique: random,
             commits: 0,
@@ -144,7 +144,7 @@ impl Gateway {
 
     /// Lets it use up to four threads under load, the caller's and those of rayon's global pool.
     pub fn set_threads(&mut self, threads: usize) {
-        self.hands.resize_with(threads.clamp(1, MOST_HANDS), Hand::default);
+        self.workers.resize_with(threads.clamp(1, MOST_WORKERS), Worker::default);
     }
 
     pub fn map(&self) -> Option<&Arc<ClusterMap>> {
@@ -162,7 +162,7 @@ impl Gateway {
             }
             _ => {}
         }
-        self.land(now, out);
+        self.release_acks(now, out);
     }
 
     /// Takes the result of a write or read.
@@ -175,7 +175,7 @@ impl Gateway {
                     self.doubt.on_damage();
                 }
                 self.log.on_written(now, state);
-                self.land(now, out);
+                self.release_acks(now, out);
             }
             Done::Send(to, message) => out.send(to, message),
             Done::Files(outcome) => self.files.on_outcome(now, outcome, out),
@@ -210,16 +210,16 @@ impl Gateway {
     pub fn work(&mut self, now: Mono, replies: &mut impl Replies, out: &mut Outbox) -> bool {
         let Some(time) = self.member.time(now) else { return false };
         // Acks go out whatever else waits, or an overload would breed retries.
-        let acked = self.postbox.send_some(replies);
+        let acked = self.ack_queue.send_some(replies);
         // A large enrolment has seconds of keys to derive, so commits take turns with it.
         let enrolled = self.to_enrol.pop_front().map(|feeder| self.enrol(feeder)).is_some();
         if !self.to_commit.is_empty() {
-            let count = self.to_commit.len().min(2 * self.hands_for(MOST_HANDS));
+            let count = self.to_commit.len().min(2 * self.workers_for(MOST_WORKERS));
             let mut feeders: Vec<FeederId> = self.to_commit.drain(..count).collect();
             feeders.sort_unstable();
             self.commit(&feeders, time);
-        } else if self.departure_due {
-            self.depart(now, out);
+        } else if self.batches_due {
+            self.send_batches(now, out);
         } else {
             return acked || enrolled;
         }
@@ -266,25 +266,25 @@ impl Gateway {
         self.ticked = if elapsed < 2 * TICK { self.ticked + TICK } else { now };
         self.ticks += 1;
         // Commits that an overloaded gateway has not got round to must not hold back those that it has.
-        if self.departure_due {
-            self.depart(now, out);
+        if self.batches_due {
+            self.send_batches(now, out);
         }
         self.end_handovers(time);
         self.queue_commits();
-        self.departure_due = true;
+        self.batches_due = true;
 
         let share = |time: &mut Duration| std::mem::take(time).div_duration_f32(elapsed).min(1.0);
         self.busy += (1.0 - share(&mut self.idle) - self.busy) / 6.0;
         self.running += (share(&mut self.ran) - self.running) / 6.0;
-        self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.desk.seats()).sum(), self.busy);
+        self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.intake.seats()).sum(), self.busy);
         self.strays.tick();
         self.send_power(time, out);
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
         }
-        self.land(now, out);
-        let standing = self.standing(now, time);
-        self.publisher.tick(now, &self.ledgers, &standing, out);
+        self.release_acks(now, out);
+        let watermark = self.watermark(now, time);
+        self.publisher.tick(now, &self.ledgers, &watermark, out);
         if !self.log.is_behind() {
             self.fetcher.ask(now, out);
         }
@@ -298,10 +298,10 @@ impl Gateway {
 
     fn queue_commits(&mut self) {
         for owned in self.owned.iter_mut().flatten() {
-            // A change of turn must not make acks late, and a gateway that hands over may be about to stop.
-            let longest = if owned.handed_over.is_some() { TURNS / 4 } else { TURNS };
-            if owned.turn == self.ticks % TURNS || self.ticks >= owned.last_turn + longest {
-                owned.last_turn = self.ticks;
+            // A change of phase must not make acks late, and a gateway that hands over may be about to stop.
+            let longest = if owned.handed_over.is_some() { COMMIT_PHASES / 4 } else { COMMIT_PHASES };
+            if owned.commit_phase == self.ticks % COMMIT_PHASES || self.ticks >= owned.last_commit + longest {
+                owned.last_commit = self.ticks;
                 if !self.to_commit.contains(&owned.feeder) {
                     self.to_commit.push_back(owned.feeder);
                 }
@@ -318,8 +318,8 @@ impl Gateway {
     }
 
     /// How many threads to use for work that could keep `wanted` busy.
-    fn hands_for(&self, wanted: usize) -> usize {
-        if self.busy.midpoint(self.running) < SHARE_FROM { 1 } else { wanted.clamp(1, self.hands.len()) }
+    fn workers_for(&self, wanted: usize) -> usize {
+        if self.busy.midpoint(self.running) < SHARE_FROM { 1 } else { wanted.clamp(1, self.workers.len()) }
     }
 
     /// Not a feeder that is being handed over.

@@ -7,14 +7,14 @@ use nordlicht_core::message::copy::Purpose;
 use nordlicht_core::{ClusterTime, Mono, Placement, Role};
 use nordlicht_wire::{FeederId, Window};
 
-use super::{Gateway, TURNS};
+use super::{COMMIT_PHASES, Gateway};
 use crate::ledger::Ledgers;
 use crate::offers::Scope;
 use crate::owned::Owned;
 use crate::storage::Read;
 
 /// Feeders with the same copy commit together, this many at a time, so that they share a message.
-const FEEDERS_IN_A_TURN: u64 = 16;
+const FEEDERS_IN_A_PHASE: u64 = 16;
 
 /// The gateway that must hold whatever `me` holds of a feeder, and the scope of the offers that cover it.
 fn partner(me: u16, placement: &Placement) -> (u16, Scope) {
@@ -95,7 +95,7 @@ impl Gateway {
                 self.place(feeder, placement, time);
             }
         }
-        self.assign_turns();
+        self.assign_phases();
         let stale = self.owned.iter().flatten().filter(|owned| {
             roster.table(owned.feeder).is_some_and(|table| owned.table_revision != Some(table.revision()))
         });
@@ -109,20 +109,20 @@ impl Gateway {
             (Some(owned), false) => owned.hand_over(self.ticks),
             (vacant @ None, true) => {
                 *vacant = Some(Box::new(Owned::new(feeder, *placement, time.window(), self.ticks)));
-                // A desk gets work only if its ledger exists, and this creates it.
+                // An intake gets work only if its ledger exists, and this creates it.
                 self.ledgers.of(feeder);
             }
             (None, false) => {}
         }
     }
 
-    fn assign_turns(&mut self) {
+    fn assign_phases(&mut self) {
         let mut ranks: BTreeMap<u16, u64> = BTreeMap::new();
         for owned in self.owned.iter_mut().flatten() {
             let placement = owned.placement;
             *ranks.entry(placement.copy).or_default() += 1;
-            let groups_before = (ranks[&placement.copy] - 1) / FEEDERS_IN_A_TURN;
-            owned.turn = (3 * u64::from(placement.copy) + groups_before) % TURNS;
+            let groups_before = (ranks[&placement.copy] - 1) / FEEDERS_IN_A_PHASE;
+            owned.commit_phase = (3 * u64::from(placement.copy) + groups_before) % COMMIT_PHASES;
         }
     }
 
@@ -132,7 +132,7 @@ impl Gateway {
             return;
         };
         if let Some(table) = roster.table(feeder) {
-            owned.desk.enrol(table, &self.master);
+            owned.intake.enrol(table, &self.master);
             owned.table_revision = Some(table.revision());
         }
     }

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
-use nordlicht_core::message::windows::Standing;
+use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono, Role};
 use nordlicht_wire::FeederId;
 
@@ -10,8 +10,8 @@ use super::Gateway;
 use crate::offers::Scope;
 
 impl Gateway {
-    pub(super) fn standing(&mut self, now: Mono, time: ClusterTime) -> Standing {
-        let silent = self.flights.unreachable(now);
+    pub(super) fn watermark(&mut self, now: Mono, time: ClusterTime) -> Watermark {
+        let silent = self.replication.unreachable(now);
         let owned = self.owned.iter().flatten();
         let uncompared = owned.filter(|owned| !owned.is_agreed() || silent.contains(&owned.placement.copy));
         let uncompared = uncompared.map(|owned| owned.feeder).chain(self.on_offer());
@@ -22,13 +22,14 @@ impl Gateway {
         let copied = self.unshared.copied(now, |feeder| uncompared.binary_search(&feeder).is_ok());
         let map_version = self.view.as_ref().map_or(0, |(map, _)| map.version);
         let parting = self.owned.iter().flatten().filter(|it| it.handed_over.is_some()).map(|it| it.feeder);
-        Standing { time, map_version, uncompared, parting: parting.collect(), copied }
+        Watermark { time, map_version, uncompared, parting: parting.collect(), copied }
     }
 
     pub(super) fn report(&mut self, now: Mono) -> Report {
         let seconds = now.since(std::mem::replace(&mut self.reported, now)).as_secs_f32().max(0.001);
         let per_s = |count: u32| (count as f32 / seconds) as u32;
-        let (silent, mending) = (self.flights.unreachable(now), self.fetcher.feeders(self.ledgers.floor()));
+        let (silent, mending) =
+            (self.replication.unreachable(now), self.fetcher.feeders(self.ledgers.floor()));
         let owned =
             self.owned.iter_mut().flatten().filter(|owned| owned.handed_over.is_none()).map(|owned| {
                 let (feeder, copy) = (owned.feeder, owned.placement.copy);
@@ -37,7 +38,7 @@ impl Gateway {
                     feeder,
                     epoch: owned.placement.epoch,
                     offered_per_s: per_s(std::mem::take(&mut owned.offered)),
-                    accepted_per_s: per_s(std::mem::take(&mut owned.desk.accepted)),
+                    accepted_per_s: per_s(std::mem::take(&mut owned.intake.accepted)),
                     agreed: agreed
                         && !silent.contains(&copy)
                         && !self.doubt.awaits(copy)
@@ -75,7 +76,7 @@ impl Gateway {
         report.counters.insert("gateway_damaged_blocks".to_owned(), self.files.stamp.damaged);
         report.counters.insert("gateway_copied_bytes".to_owned(), self.files.copied_bytes());
         self.counters.add_to(&mut report);
-        self.hands.iter().for_each(|hand| hand.counters.add_to(&mut report));
+        self.workers.iter().for_each(|worker| worker.counters.add_to(&mut report));
         report
     }
 }

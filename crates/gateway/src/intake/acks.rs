@@ -1,17 +1,17 @@
-//! Turns what a desk has taken since its last commit into sealed acks.
+//! Turns what an intake has taken since its last commit into sealed acks.
 
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::prefetch_at;
 use nordlicht_wire::{Ack, Kind, Refusal, Seat, SeatId, Verdict, Window};
 
-use super::{Chair, Desk, LOOK_AHEAD};
+use super::{Intake, LOOK_AHEAD, SeatState};
 use crate::admission::Quota;
 use crate::receipts::{Acks, Receipt, Receipts};
 
 /// An ack is sealed once this many more have been drafted.
 const DRAFTS: usize = 4;
 
-/// An ack for readings outside the windows of `Chair::slots`.
+/// An ack for readings outside the windows of `SeatState::slots`.
 #[derive(Clone, Copy)]
 pub struct Note {
     seat: SeatId,
@@ -20,7 +20,7 @@ pub struct Note {
     slots: u32,
 }
 
-impl Desk {
+impl Intake {
     /// Seals the acks for everything taken since the last commit, and starts the next. The caller then takes the
     /// rows, which this has loaded into the cache while the cipher ran.
     #[inline(never)]
@@ -31,19 +31,19 @@ impl Desk {
             Receipt { source, frame: ack.draft() }
         };
         let draft = |note| answer(note, Verdict::Saved);
-        let seal = |chairs: &[Chair], frame: &mut [u8; Ack::LEN]| {
+        let seal = |seat_states: &[SeatState], frame: &mut [u8; Ack::LEN]| {
             let seat = Kind::Ack.seat(frame).expect("an ack names its seat");
-            Ack::seal_draft(frame, &chairs[seat.index as usize].key);
+            Ack::seal_draft(frame, &seat_states[seat.index as usize].key);
         };
         let (mut fresh, mut sealed) = (Acks::default(), 0);
         let stragglers = 2 * (self.late.len() + self.repeats.len());
-        fresh.frames.reserve(self.rows.len().min(self.chairs.len()) + stragglers);
-        self.contacts.on_commit(now, self.chairs.len());
-        for seat in 0..self.chairs.len() {
-            prefetch_at(&self.chairs, seat + LOOK_AHEAD);
-            let chair = &mut self.chairs[seat];
-            let Chair { source, slots, .. } = *chair;
-            (chair.slots, chair.quota) = (0, Quota::default());
+        fresh.frames.reserve(self.rows.len().min(self.seat_states.len()) + stragglers);
+        self.contacts.on_commit(now, self.seat_states.len());
+        for seat in 0..self.seat_states.len() {
+            prefetch_at(&self.seat_states, seat + LOOK_AHEAD);
+            let seat_state = &mut self.seat_states[seat];
+            let SeatState { source, slots, .. } = *seat_state;
+            (seat_state.slots, seat_state.quota) = (0, Quota::default());
             if slots == 0 {
                 continue;
             }
@@ -52,7 +52,7 @@ impl Desk {
             prefetch_at(&fresh.frames, sealed + DRAFTS + LOOK_AHEAD);
             fresh.push(draft(Note { seat: seat as SeatId, source, first: self.first, slots }));
             if fresh.frames.len() > DRAFTS {
-                seal(&self.chairs, &mut fresh.frames[sealed]);
+                seal(&self.seat_states, &mut fresh.frames[sealed]);
                 sealed += 1;
             }
         }
@@ -60,7 +60,7 @@ impl Desk {
         self.rivals.iter().for_each(|note| self.contacts.on_refused(note.seat, Cause::SlotTaken));
         // A retry's ack goes out twice while there are few, so that a second loss seldom costs another commit.
         for notes in [&mut self.late, &mut self.repeats] {
-            if notes.len() <= 8 + self.chairs.len() / 8 {
+            if notes.len() <= 8 + self.seat_states.len() / 8 {
                 notes.extend_from_within(..);
             }
         }
@@ -70,7 +70,7 @@ impl Desk {
             self.repeats.drain(..).map(|note| (draft(note), note.first, note.slots)).collect();
         let unsealed =
             fresh.frames[sealed..].iter_mut().chain(repeats.iter_mut().map(|(it, ..)| &mut it.frame));
-        unsealed.for_each(|frame| seal(&self.chairs, frame));
+        unsealed.for_each(|frame| seal(&self.seat_states, frame));
         let readings = self.rows.len() as u64;
         (self.first, self.joins) = (now.minus(1), 0);
         Receipts { sources: std::mem::take(&mut self.sources), fresh, repeats, readings }

@@ -1,4 +1,4 @@
-//! An owner's desk for one feeder: its seats, and what they have sent since the last commit.
+//! An owner's intake for one feeder: its seats, and what they have sent since the last commit.
 
 mod acks;
 mod contacts;
@@ -24,10 +24,10 @@ use self::contacts::Contacts;
 use self::sharing::LiveFrames;
 use crate::admission::{Quota, shed};
 use crate::counters::Counters;
-use crate::crew::Hand;
 use crate::headroom::Headrooms;
 use crate::ledger::Ledger;
-use crate::live::Tally;
+use crate::live::LoadSums;
+use crate::pool::Worker;
 use crate::vetting::{Suspect, Trust};
 
 /// How far back a bundle's source is looked for among those already noted.
@@ -38,9 +38,9 @@ const LOOK_AHEAD: usize = 12;
 /// One device's state. Its counts run from one commit to the next.
 #[derive(Clone, Copy)]
 #[repr(C, align(32))]
-struct Chair {
+struct SeatState {
     key: Key,
-    /// The slots to ack, from the desk's `first` window on.
+    /// The slots to ack, from the intake's `first` window on.
     slots: u32,
     source: u32,
     quota: Quota,
@@ -49,7 +49,7 @@ struct Chair {
     live: LiveFrames,
 }
 
-const _: () = assert!(size_of::<Chair>() == 32);
+const _: () = assert!(size_of::<SeatState>() == 32);
 
 /// Consecutive readings of one feeder in one train of datagrams, and the headroom reports among them.
 pub struct Run<'a> {
@@ -58,7 +58,7 @@ pub struct Run<'a> {
     pub frames: &'a [[u8; Reading::LEN]],
 }
 
-/// What a desk needs to take frames.
+/// What an intake needs to take frames.
 pub struct Context<'a> {
     pub time: ClusterTime,
     /// Otherwise the time may be far behind.
@@ -69,14 +69,14 @@ pub struct Context<'a> {
     pub credit: u8,
     /// Datagrams are queueing, so hardly anything but new readings is worth opening.
     pub hurried: bool,
-    pub tally: &'a mut Tally,
-    pub hand: &'a mut Hand,
+    pub tally: &'a mut LoadSums,
+    pub worker: &'a mut Worker,
 }
 
 /// One owned feeder: its seats, and the readings taken since its last commit.
-pub struct Desk {
+pub struct Intake {
     feeder: FeederId,
-    chairs: Vec<Chair>,
+    seat_states: Vec<SeatState>,
     /// The last start of an enrolment. Earlier readings have to be checked against their own.
     all_enrolled_from: Window,
     first: Window,
@@ -97,12 +97,13 @@ pub struct Desk {
     pub contacts: Contacts,
 }
 
-impl Desk {
+impl Intake {
     pub fn new(feeder: FeederId, now: Window) -> Self {
-        let (chairs, rows, accepted, sources, late, repeats, suspects, rivals, joins) = Default::default();
+        let (seat_states, rows, accepted, sources, late, repeats, suspects, rivals, joins) =
+            Default::default();
         Self {
             feeder,
-            chairs,
+            seat_states,
             all_enrolled_from: Window(0),
             first: now.minus(1),
             rows,
@@ -121,53 +122,53 @@ impl Desk {
 
     /// Adds the table's new seats, and notes when enrolments start and end.
     pub fn enrol(&mut self, table: &SeatTable, master: &MasterKey) {
-        self.chairs.reserve_exact((table.seats() as usize).saturating_sub(self.chairs.len()));
+        self.seat_states.reserve_exact((table.seats() as usize).saturating_sub(self.seat_states.len()));
         for (seats, term) in table.terms() {
             let ends = !term.is_open();
             self.all_enrolled_from = self.all_enrolled_from.max(term.from);
             for (seat, device) in seats.filter_map(|seat| Some((seat, table.device(seat)?))) {
-                if let Some(chair) = self.chairs.get_mut(seat as usize) {
-                    chair.ends = ends;
+                if let Some(seat_state) = self.seat_states.get_mut(seat as usize) {
+                    seat_state.ends = ends;
                     continue;
                 }
                 let key = master.device_key(device);
                 let (slots, source, quota, live) = Default::default();
-                self.chairs.push(Chair { key, slots, source, quota, ends, live });
+                self.seat_states.push(SeatState { key, slots, source, quota, ends, live });
             }
         }
     }
 
     pub fn seats(&self) -> usize {
-        self.chairs.len()
+        self.seat_states.len()
     }
 
     /// The key with which to answer a join, if it is genuine and the device has not found its owner anyway.
     pub fn admit_join(&mut self, seat: SeatId, frame: &[u8], counters: &mut Counters) -> Option<Key> {
         // More joins than seats are a flood. Devices that it crowds out learn their route from a relay.
         self.joins += 1;
-        if self.joins > self.chairs.len() + 16 {
+        if self.joins > self.seat_states.len() + 16 {
             return shed(&mut counters.shed_joins);
         }
-        let Some(chair) = self.chairs.get_mut(seat as usize) else {
+        let Some(seat_state) = self.seat_states.get_mut(seat as usize) else {
             return shed(&mut counters.rejected_unknown_seat);
         };
-        if chair.quota.answers > 0 || chair.slots != 0 {
+        if seat_state.quota.answers > 0 || seat_state.slots != 0 {
             return shed(&mut counters.shed_joins);
         }
-        if Join::open(frame, &chair.key).is_err() {
+        if Join::open(frame, &seat_state.key).is_err() {
             self.contacts.on_refused(seat, Cause::WrongKey);
             return shed(&mut counters.rejected_forged);
         }
-        chair.quota.answers = 1;
-        Some(chair.key)
+        seat_state.quota.answers = 1;
+        Some(seat_state.key)
     }
 
     pub fn take_headroom(&mut self, seat: SeatId, frame: &[u8], counters: &mut Counters) {
-        let seats = self.chairs.len();
-        *match self.chairs.get(seat as usize) {
+        let seats = self.seat_states.len();
+        *match self.seat_states.get(seat as usize) {
             None => &mut counters.rejected_unknown_seat,
             Some(_) if !self.headrooms.admit(seat as usize, seats) => &mut counters.shed_headroom_reports,
-            Some(chair) => match HeadroomReport::open(frame, &chair.key) {
+            Some(seat_state) => match HeadroomReport::open(frame, &seat_state.key) {
                 Ok(report) if self.headrooms.on_report(&report, seats) => &mut counters.headroom_reports,
                 Ok(_) => &mut counters.shed_headroom_reports,
                 Err(Rejected::Forged) => &mut counters.rejected_forged,

@@ -6,14 +6,14 @@ use nordlicht_store::Row;
 use nordlicht_wire::{Ack, Reading, ReadingHead, Values, Window};
 
 use super::acks::{bit, note};
-use super::{Context, Desk, LOOK_AHEAD, Run};
+use super::{Context, Intake, LOOK_AHEAD, Run};
 use crate::admission::{Admission, Sort};
 use crate::ledger::{Bit, Ledger};
 
 /// How far the sample times in one train of datagrams lie from the first.
 const SPREAD_MS: u64 = 40;
 
-/// Why a reading needs more than [`Desk::take_slot`] does.
+/// Why a reading needs more than [`Intake::take_slot`] does.
 enum Stop {
     /// It is the first of its slot. Only an authentic reading may make the ledger grow.
     NoRoom(Window, u8),
@@ -23,7 +23,7 @@ enum Stop {
     NotNew(Sort, Values),
 }
 
-impl Desk {
+impl Intake {
     /// How many calls of [`Self::warm`] prepare a run.
     pub const WARMING_STEPS: usize = 3;
 
@@ -48,16 +48,16 @@ impl Desk {
             1 => slots().into_iter().for_each(|(window, _)| ledger.warm_entry(window)),
             _ => {
                 slots().into_iter().for_each(|(window, slot)| ledger.warm_bits(window, slot));
-                run.frames.iter().take(LOOK_AHEAD).for_each(|frame| self.warm_chair(frame));
+                run.frames.iter().take(LOOK_AHEAD).for_each(|frame| self.warm_seat_state(frame));
                 (0..LOOK_AHEAD).step_by(2).for_each(|ahead| prefetch_at(&self.rows, self.rows.len() + ahead));
             }
         }
     }
 
     #[inline(always)]
-    fn warm_chair(&self, frame: &[u8; Reading::LEN]) {
+    fn warm_seat_state(&self, frame: &[u8; Reading::LEN]) {
         let seat = Reading::head_of(frame).seat.index as usize;
-        prefetch_at(&self.chairs, seat);
+        prefetch_at(&self.seat_states, seat);
         self.headrooms.warm(seat);
     }
 
@@ -77,7 +77,7 @@ impl Desk {
         let mut frames = run.frames;
         while let Some(frame) = frames.first() {
             if !Reading::is_one(frame) {
-                self.take_headroom(Reading::head_of(frame).seat.index, frame, &mut context.hand.counters);
+                self.take_headroom(Reading::head_of(frame).seat.index, frame, &mut context.worker.counters);
                 frames = &frames[1..];
                 continue;
             }
@@ -86,7 +86,7 @@ impl Desk {
             match stop {
                 None => continue,
                 Some(Stop::NoRoom(window, slot)) => {
-                    context.ledger.make_room(window, slot, self.chairs.len());
+                    context.ledger.make_room(window, slot, self.seat_states.len());
                     continue;
                 }
                 Some(Stop::Rival) => self.check_rival(&frames[0]),
@@ -113,7 +113,7 @@ impl Desk {
         frames: &[[u8; Reading::LEN]],
         admission: &Admission<'_>,
         source: u32,
-        Context { time, ledger, tally, hand, .. }: &mut Context<'_>,
+        Context { time, ledger, tally, worker, .. }: &mut Context<'_>,
     ) -> (usize, Option<Stop>) {
         let first = Reading::head_of(&frames[0]);
         let (window, slot, interval) = (first.window(), first.slot(), first.interval);
@@ -124,7 +124,7 @@ impl Desk {
         let is_acked_together = step < Ack::WINDOWS && self.shared.is_empty();
         let is_early = window < self.all_enrolled_from;
         let mut power = self.headrooms.counter(window, interval, time.window());
-        let chairs = &mut self.chairs[..];
+        let seat_states = &mut self.seat_states[..];
         for (index, frame) in frames.iter().enumerate() {
             let head = ReadingHead { interval, ..Reading::head_of(frame) };
             if frame[0] != frames[0][0] || head.time_ms.wrapping_sub(slot_ms) >= interval.ms().into() {
@@ -132,26 +132,31 @@ impl Desk {
             }
             if let Some(later) = frames.get(index + LOOK_AHEAD) {
                 let seat = Reading::head_of(later).seat.index as usize;
-                prefetch_at(chairs, seat);
+                prefetch_at(seat_states, seat);
                 power.warm(seat);
             }
             prefetch_at(&self.rows, self.rows.len() + LOOK_AHEAD);
             let seat = head.seat.index;
-            let Some(chair) = chairs.get_mut(seat as usize) else {
-                hand.counters.rejected_unknown_seat += 1;
+            let Some(seat_state) = seat_states.get_mut(seat as usize) else {
+                worker.counters.rejected_unknown_seat += 1;
                 continue;
             };
             let found = Bit::find(bits, seat);
             let held = found.as_ref().is_some_and(Bit::is_set);
-            let limited = || is_early || chair.ends;
-            let Some(sort) = admission.sort(&head, held, &chair.quota, limited, &mut hand.counters) else {
-                if held && slot == 0 && admission.is_live(&head) && chair.live.has_rival_of(window, frame) {
+            let limited = || is_early || seat_state.ends;
+            let Some(sort) = admission.sort(&head, held, &seat_state.quota, limited, &mut worker.counters)
+            else {
+                if held
+                    && slot == 0
+                    && admission.is_live(&head)
+                    && seat_state.live.has_rival_of(window, frame)
+                {
                     return (index, Some(Stop::Rival));
                 }
                 continue;
             };
-            let Ok(values) = Reading::open_values(frame, &chair.key) else {
-                hand.counters.rejected_forged += 1;
+            let Ok(values) = Reading::open_values(frame, &seat_state.key) else {
+                worker.counters.rejected_forged += 1;
                 self.contacts.on_refused(seat, Cause::WrongKey);
                 continue;
             };
@@ -170,17 +175,17 @@ impl Desk {
             });
             power.add(seat, &values);
             if is_acked_together || step < Ack::WINDOWS && !self.shared.contains(&seat) {
-                (chair.slots, chair.source) = (chair.slots | bit(step, slot), source);
+                (seat_state.slots, seat_state.source) = (seat_state.slots | bit(step, slot), source);
             } else {
                 note(&mut self.late, seat, source, window, slot);
             }
             if matches!(sort, Sort::Old) {
-                chair.quota.old = chair.quota.old.saturating_add(interval.eighths().into());
-                hand.credit_spent += 1;
+                seat_state.quota.old = seat_state.quota.old.saturating_add(interval.eighths().into());
+                worker.credit_spent += 1;
             } else {
                 tally.add(&head, &values);
                 if slot == 0 {
-                    chair.live.note(window, frame);
+                    seat_state.live.note(window, frame);
                 }
             }
         }

@@ -4,16 +4,16 @@ use nordlicht_core::message::query::Cause;
 use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict};
 
 use super::acks::{bit, note};
-use super::{Context, Desk, row};
+use super::{Context, Intake, row};
 use crate::admission::{MOST_REFUSALS, Repeats, Sort};
 use crate::counters::Counters;
 use crate::vetting::Suspect;
 
-impl Desk {
+impl Intake {
     /// The few duplicates that lost acks cause are answered even in a hurry, so that a quiet feeder doesn't pay for a
     /// flood by others.
     pub(super) fn repeats_wanted(&self, context: &Context<'_>) -> Repeats {
-        let few = self.repeats.len() + self.suspects.len() < 8 + self.chairs.len() / 16;
+        let few = self.repeats.len() + self.suspects.len() < 8 + self.seat_states.len() / 16;
         match (context.hurried, few) {
             (false, true) => Repeats::All,
             (false, false) | (true, true) => Repeats::Overdue,
@@ -43,18 +43,18 @@ impl Desk {
     pub(super) fn check_rival(&mut self, frame: &[u8; Reading::LEN]) {
         let seat = Reading::head_of(frame).seat.index;
         if !self.shared.contains(&seat)
-            && Reading::open_values(frame, &self.chairs[seat as usize].key).is_ok()
+            && Reading::open_values(frame, &self.seat_states[seat as usize].key).is_ok()
         {
             self.shared.insert(seat);
         }
     }
 
     fn repeat(&mut self, head: &ReadingHead, values: Values, source: u32, context: &mut Context<'_>) {
-        let quota = &mut self.chairs[head.seat.index as usize].quota;
+        let quota = &mut self.seat_states[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
-        context.hand.credit_spent += 1;
+        context.worker.credit_spent += 1;
         if context.trust.covers_held(head.window()) && !self.shared.contains(&head.seat.index) {
-            context.hand.counters.duplicates_accepted += 1;
+            context.worker.counters.duplicates_accepted += 1;
             note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
         } else {
             self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
@@ -69,8 +69,8 @@ impl Desk {
         } else {
             (&mut self.rivals, &mut counters.refused_slot_taken)
         };
-        // A desk that was opened since may have no seats yet.
-        if (row.seat as usize) < self.chairs.len() {
+        // An intake that was opened since may have no seats yet.
+        if (row.seat as usize) < self.seat_states.len() {
             note(notes, row.seat, source, row.window, row.slot());
             *counter += 1;
         }
@@ -78,7 +78,7 @@ impl Desk {
 
     #[cold]
     fn refuse(&mut self, head: &ReadingHead, verdict: Verdict, source: u32, context: &mut Context<'_>) {
-        let counters = &mut context.hand.counters;
+        let counters = &mut context.worker.counters;
         let (counter, cause) = match verdict {
             Verdict::Refused(Refusal::TooOld) => (&mut counters.refused_too_old, Cause::TooOld),
             Verdict::Refused(Refusal::FutureDated) => {
@@ -92,12 +92,12 @@ impl Desk {
         };
         *counter += 1;
         self.contacts.on_refused(head.seat.index, cause);
-        let chair = &mut self.chairs[head.seat.index as usize];
-        if chair.quota.answers < MOST_REFUSALS {
-            chair.quota.answers += 1;
+        let seat_state = &mut self.seat_states[head.seat.index as usize];
+        if seat_state.quota.answers < MOST_REFUSALS {
+            seat_state.quota.answers += 1;
             let (slots, credit) = (bit(0, head.slot()), context.credit);
             let ack = Ack { seat: head.seat, verdict, first: head.window(), slots, credit };
-            context.hand.refusals.push((self.sources[source as usize], ack.seal(&chair.key)));
+            context.worker.refusals.push((self.sources[source as usize], ack.seal(&seat_state.key)));
         }
     }
 }

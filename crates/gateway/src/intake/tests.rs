@@ -1,4 +1,4 @@
-//! What a desk does with each kind of frame.
+//! What an intake does with each kind of frame.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,10 +9,10 @@ use nordlicht_core::roster::{Run, SeatTable};
 use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
-use crate::crew::Hand;
-use crate::intake::{self, Context, Desk};
+use crate::intake::{self, Context, Intake};
 use crate::ledger::Ledger;
-use crate::live::Tally;
+use crate::live::LoadSums;
+use crate::pool::Worker;
 use crate::vetting::{Trust, vet};
 
 const MASTER: MasterKey = MasterKey([7; 32]);
@@ -21,10 +21,10 @@ const NOW: Window = Window::of_ms(NOW_MS);
 const CREDIT: u8 = 2;
 
 struct Bench {
-    desk: Desk,
+    intake: Intake,
     table: SeatTable,
     ledger: Ledger,
-    hand: Hand,
+    worker: Worker,
     hurried: bool,
     now_ms: u64,
     steady_since: ClusterTime,
@@ -46,10 +46,10 @@ fn bench() -> Bench {
         run(10, 1, NOW.minus(10), false),
         run(11, 1, NOW.minus(10), true),
     ];
-    let (mut desk, table) = (Desk::new(0, NOW), runs.into_iter().collect::<SeatTable>());
-    desk.enrol(&table, &MASTER);
-    let (ledger, hand, hurried, steady_since, unsettled) = Default::default();
-    Bench { desk, table, ledger, hand, hurried, now_ms: NOW_MS, steady_since, unsettled }
+    let (mut intake, table) = (Intake::new(0, NOW), runs.into_iter().collect::<SeatTable>());
+    intake.enrol(&table, &MASTER);
+    let (ledger, worker, hurried, steady_since, unsettled) = Default::default();
+    Bench { intake, table, ledger, worker, hurried, now_ms: NOW_MS, steady_since, unsettled }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -68,11 +68,11 @@ fn opened(frame: &[u8]) -> Ack {
 
 impl Bench {
     /// Returns the load that they add.
-    fn take(&mut self, frames: &[[u8; Reading::LEN]]) -> Tally {
-        let Self { desk, table, ledger, hand, hurried, now_ms, steady_since, unsettled } = self;
+    fn take(&mut self, frames: &[[u8; Reading::LEN]]) -> LoadSums {
+        let Self { intake, table, ledger, worker, hurried, now_ms, steady_since, unsettled } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], 1).into());
-        let tally = &mut Tally::new(0);
-        desk.take(
+        let tally = &mut LoadSums::new(0);
+        intake.take(
             &intake::Run { feeder: 0, from, frames },
             &mut Context {
                 time,
@@ -83,14 +83,14 @@ impl Bench {
                 table,
                 ledger,
                 tally,
-                hand,
+                worker,
             },
         );
         *tally
     }
 
     fn refusals(&self) -> Vec<Verdict> {
-        self.hand.refusals.iter().map(|(_, frame)| opened(frame).verdict).collect()
+        self.worker.refusals.iter().map(|(_, frame)| opened(frame).verdict).collect()
     }
 }
 
@@ -102,10 +102,14 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
     let refused =
         [Refusal::TooOld, Refusal::FutureDated, Refusal::Invalid, Refusal::NotEnrolled].map(Verdict::Refused);
     assert_eq!(bench.refusals(), [&refused[..], &[Verdict::Moved]].concat());
-    assert!(bench.desk.close(NOW, CREDIT).fresh.frames.is_empty());
+    assert!(bench.intake.close(NOW, CREDIT).fresh.frames.is_empty());
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
-    assert_eq!(bench.desk.rows.len(), 3, "a refusal doesn't take the slot, and older windows were enrolled");
+    assert_eq!(
+        bench.intake.rows.len(),
+        3,
+        "a refusal doesn't take the slot, and older windows were enrolled"
+    );
 }
 
 #[test]
@@ -115,8 +119,8 @@ fn a_reading_is_not_acked_as_the_duplicate_of_an_invalid_one() {
     bench
         .take(&[Reading { values: Values { frequency_mhz: 0, ..valid.values }, ..valid }, valid].map(sealed));
     assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)]);
-    assert!(bench.desk.close(NOW, CREDIT).repeats.is_empty());
-    assert_eq!(bench.desk.rows, [intake::row(&valid.head, valid.values)], "it is saved in its own right");
+    assert!(bench.intake.close(NOW, CREDIT).repeats.is_empty());
+    assert_eq!(bench.intake.rows, [intake::row(&valid.head, valid.values)], "it is saved in its own right");
 }
 
 #[test]
@@ -124,12 +128,12 @@ fn forged_unknown_and_early_frames_change_nothing() {
     let mut bench = bench();
     let forged = (0..20).map(|step| reading(0, 200 * step).seal(&MASTER.device_key(1)));
     bench.take(&forged.chain([reading(12, 0), reading(0, -1000)].map(sealed)).collect::<Vec<_>>());
-    let counters = &bench.hand.counters;
+    let counters = &bench.worker.counters;
     assert_eq!((counters.rejected_forged, counters.rejected_unknown_seat, counters.shed_early), (20, 1, 1));
-    assert!(bench.desk.rows.is_empty() && bench.refusals().is_empty());
+    assert!(bench.intake.rows.is_empty() && bench.refusals().is_empty());
 
     bench.take(&[reading(0, 0), reading(0, 1000)].map(sealed));
-    assert_eq!(bench.desk.rows.len(), 2, "neither the slots nor the quota were spent");
+    assert_eq!(bench.intake.rows.len(), 2, "neither the slots nor the quota were spent");
 }
 
 #[test]
@@ -137,11 +141,11 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
     let mut bench = bench();
     let frames = [reading(0, 2000), reading(0, 2000), reading(1, 3000), reading(2, 0)].map(sealed);
     bench.take(&frames);
-    assert_eq!(bench.desk.close(NOW, CREDIT).readings, 3);
-    bench.desk.rows.clear();
+    assert_eq!(bench.intake.close(NOW, CREDIT).readings, 3);
+    bench.intake.rows.clear();
 
-    assert_eq!(bench.take(&frames), Tally::new(0), "a replay adds no load");
-    let mut receipts = bench.desk.close(NOW, CREDIT);
+    assert_eq!(bench.take(&frames), LoadSums::new(0), "a replay adds no load");
+    let mut receipts = bench.intake.close(NOW, CREDIT);
     assert!(receipts.readings == 0 && receipts.fresh.frames.is_empty());
     receipts.confirm(|window| window == NOW.minus(15));
     assert!(!receipts.fresh.frames.is_empty());
@@ -156,18 +160,18 @@ fn a_slot_from_before_the_start_is_acked_only_to_the_reading_that_the_log_has() 
     let saved = [0, 1, 2, 3].map(|seat| reading(seat, 2000));
     bench.take(&saved.map(sealed));
     let mut store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
-    store.append(Encoder::default().encode(0, &bench.desk.rows[..3]));
+    store.append(Encoder::default().encode(0, &bench.intake.rows[..3]));
     store.commit().unwrap();
-    bench.desk.close(NOW, CREDIT);
+    bench.intake.close(NOW, CREDIT);
 
     bench.steady_since = ClusterTime(NOW_MS * 1000);
     let other_power = Reading { values: Values { power_w: 101, ..saved[1].values }, ..saved[1] };
     bench.take(&[saved[0], other_power, reading(2, 1999), saved[3]].map(sealed));
-    assert!(bench.desk.close(NOW, CREDIT).repeats.is_empty());
-    for (suspect, same) in vet(&store.reader(), 0, std::mem::take(&mut bench.desk.suspects)).unwrap() {
-        bench.desk.on_vetted(suspect, same, &mut bench.hand.counters);
+    assert!(bench.intake.close(NOW, CREDIT).repeats.is_empty());
+    for (suspect, same) in vet(&store.reader(), 0, std::mem::take(&mut bench.intake.suspects)).unwrap() {
+        bench.intake.on_vetted(suspect, same, &mut bench.worker.counters);
     }
-    let mut receipts = bench.desk.close(NOW, CREDIT);
+    let mut receipts = bench.intake.close(NOW, CREDIT);
     receipts.confirm(|_| false);
     let acks = receipts.fresh.frames.iter().map(|it| opened(it));
     let mut verdicts: Vec<_> = acks.map(|ack| (ack.seat.index, ack.verdict)).collect();
@@ -187,17 +191,17 @@ fn a_second_device_with_the_same_id_is_not_acked_for_the_readings_of_the_first()
     let second = first.map(|it| Reading { values: Values { power_w: 2000, ..it.values }, ..it });
     bench.take(&[first[0], first[1], first[2], second[0]].map(sealed));
     let mut store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
-    bench.desk.rows.iter().for_each(|row| store.append(Encoder::default().encode(0, &[*row])));
+    bench.intake.rows.iter().for_each(|row| store.append(Encoder::default().encode(0, &[*row])));
     store.commit().unwrap();
-    bench.desk.close(NOW, CREDIT);
+    bench.intake.close(NOW, CREDIT);
 
     bench.now_ms += 2000;
     for (retry, refused, acked) in [(second[0], 1, 0), (first[1], 1, 1), (second[2], 2, 1)] {
         bench.take(&[sealed(retry)]);
-        for (suspect, same) in vet(&store.reader(), 0, std::mem::take(&mut bench.desk.suspects)).unwrap() {
-            bench.desk.on_vetted(suspect, same, &mut bench.hand.counters);
+        for (suspect, same) in vet(&store.reader(), 0, std::mem::take(&mut bench.intake.suspects)).unwrap() {
+            bench.intake.on_vetted(suspect, same, &mut bench.worker.counters);
         }
-        let counters = &bench.hand.counters;
+        let counters = &bench.worker.counters;
         assert_eq!((counters.refused_slot_taken, counters.duplicates_accepted), (refused, acked));
     }
 }
@@ -209,11 +213,11 @@ fn replays_and_forgeries_of_live_readings_send_no_retry_to_the_log() {
     let frames = Vec::from_iter(readings.iter().copied().map(sealed));
     let forged = Vec::from_iter(readings.iter().map(|it| it.seal(&MASTER.device_key(99))));
     bench.take(&[&frames[..], &frames, &forged].concat());
-    bench.desk.close(NOW, CREDIT);
+    bench.intake.close(NOW, CREDIT);
 
     bench.now_ms += 2000;
     bench.take(&frames);
-    assert_eq!((bench.desk.suspects.len(), bench.hand.counters.duplicates_accepted), (0, 20));
+    assert_eq!((bench.intake.suspects.len(), bench.worker.counters.duplicates_accepted), (0, 20));
 }
 
 #[test]
@@ -224,20 +228,20 @@ fn a_free_slot_from_before_the_start_is_taken_only_once_the_copy_is_known_to_agr
     for (unsettled, taken) in [(None, 1), (Some([NOW.minus(10)].into()), 2), (Some([].into()), 3)] {
         bench.unsettled = unsettled;
         bench.take(&frames);
-        assert_eq!(bench.desk.rows.len(), taken);
+        assert_eq!(bench.intake.rows.len(), taken);
     }
 }
 
 #[test]
-fn a_hurried_desk_opens_new_readings_and_only_a_few_overdue_duplicates() {
+fn a_hurried_intake_opens_new_readings_and_only_a_few_overdue_duplicates() {
     let mut bench = bench();
     let overdue = Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 2000))));
     bench.take(&[&overdue[..], &[sealed(reading(0, 600))]].concat());
     bench.hurried = true;
     bench.take(&[reading(0, 600), reading(0, 0), reading(1, 3000)].map(sealed));
     overdue.iter().for_each(|frame| _ = bench.take(&[*frame]));
-    let counters = &bench.hand.counters;
-    assert_eq!((bench.desk.rows.len(), counters.duplicates_accepted, counters.shed_duplicates), (13, 8, 3));
+    let counters = &bench.worker.counters;
+    assert_eq!((bench.intake.rows.len(), counters.duplicates_accepted, counters.shed_duplicates), (13, 8, 3));
 }
 
 #[test]
@@ -246,11 +250,11 @@ fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
     let (recent, overdue) =
         (Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 600)))), sealed(reading(9, 1200)));
     bench.take(&[&recent[..], &[overdue]].concat());
-    bench.desk.close(NOW, CREDIT);
+    bench.intake.close(NOW, CREDIT);
 
     recent.iter().for_each(|frame| _ = bench.take(&[*frame; 4]));
     bench.take(&[overdue]);
-    let repeats = bench.desk.close(NOW, CREDIT).repeats;
+    let repeats = bench.intake.close(NOW, CREDIT).repeats;
     let acked = |seat| repeats.iter().map(|(it, ..)| opened(&it.frame)).find(|ack| ack.seat.index == seat);
     assert!(acked(0).is_some() && acked(8).is_none());
     assert_eq!(acked(9).map(|ack| (ack.first, ack.slots)), Some((NOW.minus(6), 1)));
@@ -262,9 +266,12 @@ fn a_device_that_ignores_its_credit_loses_only_its_own_old_readings() {
     (2..100).for_each(|step| _ = bench.take(&[sealed(reading(0, 200 * step))]));
     bench.take(&[reading(0, 0), reading(1, 5000)].map(sealed));
     let taken = usize::from(2 * CREDIT + 2);
-    assert_eq!((bench.desk.rows.len(), bench.hand.counters.shed_over_credit), (taken + 2, 98 - taken as u64));
+    assert_eq!(
+        (bench.intake.rows.len(), bench.worker.counters.shed_over_credit),
+        (taken + 2, 98 - taken as u64)
+    );
 
-    let acks: Vec<Ack> = bench.desk.close(NOW, CREDIT).fresh.frames.iter().map(|it| opened(it)).collect();
+    let acks: Vec<Ack> = bench.intake.close(NOW, CREDIT).fresh.frames.iter().map(|it| opened(it)).collect();
     let covered = |step: &u64| acks.iter().any(|ack| ack.seat.index == 0 && ack.covers(NOW.minus(*step), 0));
     assert_eq!((2..100).filter(covered).count(), taken, "nothing shed is acked");
 }

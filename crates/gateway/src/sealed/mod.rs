@@ -34,12 +34,12 @@ const MOST_RESERVE_BYTES: u64 = 64 << 30;
 
 /// Lets one task of a kind be with the worker at a time.
 #[derive(Default)]
-struct Turn {
+struct TaskGate {
     is_taken: bool,
     next: Mono,
 }
 
-impl Turn {
+impl TaskGate {
     fn take(&mut self, now: Mono) -> bool {
         let is_free = !self.is_taken && now >= self.next;
         self.is_taken |= is_free;
@@ -70,11 +70,11 @@ pub struct Files {
     /// When each file that is to go may go.
     doomed: BTreeMap<FileId, Mono>,
     deleted: BTreeSet<FileId>,
-    listing: Turn,
-    tidying: Turn,
-    deleting: Turn,
-    looking: Turn,
-    verifying: Turn,
+    listing: TaskGate,
+    tidying: TaskGate,
+    deleting: TaskGate,
+    looking: TaskGate,
+    verifying: TaskGate,
 }
 
 impl Files {

@@ -8,7 +8,7 @@ use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::message::sealed::SealJob;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 
-use super::{RETRY, Task, Turn};
+use super::{RETRY, Task, TaskGate};
 use crate::log::Log;
 use crate::storage::Ticket;
 
@@ -21,7 +21,7 @@ struct Attempt {
     after: Option<Ticket>,
     seals: BTreeMap<FileId, Option<Seal>>,
     failed: Option<FileId>,
-    writing: Turn,
+    writing: TaskGate,
 }
 
 #[derive(Default)]

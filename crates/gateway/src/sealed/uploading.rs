@@ -6,7 +6,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::catalogue::FileId;
 
-use super::{Task, Turn};
+use super::{Task, TaskGate};
 
 const PAUSE: Duration = Duration::from_secs(5);
 
@@ -14,7 +14,7 @@ const PAUSE: Duration = Duration::from_secs(5);
 pub struct Uploading {
     waiting: Vec<FileId>,
     pub uploaded: BTreeSet<FileId>,
-    turn: Turn,
+    gate: TaskGate,
     /// The next try starts after it, so that one bad file holds up no other.
     last_failed: Option<FileId>,
 }
@@ -28,11 +28,11 @@ impl Uploading {
     pub fn tick(&mut self, now: Mono, tasks: &mut Vec<Task>) {
         let mut open = self.waiting.iter().copied().filter(|id| !self.uploaded.contains(id));
         let next = open.clone().find(|id| Some(*id) > self.last_failed).or_else(|| open.next());
-        tasks.extend(next.filter(|_| self.turn.take(now)).map(Task::Upload));
+        tasks.extend(next.filter(|_| self.gate.take(now)).map(Task::Upload));
     }
 
     pub fn on_uploaded(&mut self, now: Mono, file: FileId, worked: bool) {
-        self.turn.end(if worked { now } else { now + PAUSE });
+        self.gate.end(if worked { now } else { now + PAUSE });
         self.uploaded.extend(worked.then_some(file));
         self.last_failed = (!worked).then_some(file);
     }

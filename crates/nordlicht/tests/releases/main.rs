@@ -9,7 +9,7 @@ use nordlicht_aggregator::history::{Assignment, HistoryStore, HistoryWriter, Ret
 use nordlicht_aggregator::{Copies, Layout};
 use nordlicht_api::reply::Step;
 use nordlicht_coordinator::raft::{Options, Replica};
-use nordlicht_coordinator::timekeeper::Mark;
+use nordlicht_coordinator::timekeeper::TimeMark;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::{ClusterMap, Mono, Outbox, Roster, Settings};
@@ -210,7 +210,7 @@ fn coordinators_recover_the_roster_the_settings_and_the_time() {
             .unwrap()
         };
         let mut replicas: Vec<_> = (0..).zip(release.disks("coordinator")).map(start).collect();
-        assert!(replicas.iter().all(|replica| replica.mark() != Mark::default()));
+        assert!(replicas.iter().all(|replica| replica.mark() != TimeMark::default()));
 
         // The enrolment is in a snapshot, and the limit in an entry after it.
         let (deadline, mut recovered) = (Instant::now() + Duration::from_secs(60), [false; 3]);

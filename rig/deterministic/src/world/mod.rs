@@ -273,7 +273,7 @@ impl World {
     fn demand_true_time(&mut self) {
         let now = self.network.now;
         let most_us = (400 * MS + now / 500) as i64;
-        let least_us = -most_us - self.plan.hearsay_delay() as i64;
+        let least_us = -most_us - self.plan.device_clocks_delay() as i64;
         for server in self.servers.iter().filter(|_| !self.plan.loses_time) {
             let (Some(Machine::Coordinator(coordinator)), clock) = (&server.machine, server.now(now)) else {
                 continue;

@@ -35,7 +35,7 @@ impl Told {
         if let Message::Control(ControlMessage::Issued(it)) = message {
             self.issued.insert((it.region, it.time.ms(), it.fence.epoch.0, it.fence.seq));
         }
-        let Message::Windows(WindowsMessage::Publish(Publish { regions, standing: sent, .. })) = message
+        let Message::Windows(WindowsMessage::Publish(Publish { regions, watermark: sent, .. })) = message
         else {
             return;
         };

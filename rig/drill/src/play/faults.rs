@@ -22,7 +22,7 @@ const LEAD: Micros = 100_000;
 
 /// At one time, faults end before others begin, and begin in file order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Turn {
+enum Transition {
     End(usize),
     Begin(usize),
 }
@@ -38,7 +38,7 @@ pub struct Faults<'a> {
     setup: &'a Setup<'a>,
     occurrences: Vec<Occurrence>,
     /// In scenario time.
-    turns: VecDeque<(Micros, Turn)>,
+    transitions: VecDeque<(Micros, Transition)>,
     /// The faults whose target depends on the cluster's state, by their start.
     unresolved: VecDeque<(Micros, usize)>,
     /// By fault, once its target is known.
@@ -53,22 +53,24 @@ impl<'a> Faults<'a> {
     pub fn new(setup: &'a Setup<'a>) -> Self {
         let scenario = &setup.script.scenario;
         let occurrences = scenario.occurrences();
-        let mut turns = Vec::new();
+        let mut transitions = Vec::new();
         for (index, occurrence) in occurrences.iter().enumerate() {
-            turns.push((micros(occurrence.at), Turn::Begin(index)));
+            transitions.push((micros(occurrence.at), Transition::Begin(index)));
             let until = occurrence.until.filter(|&until| until < scenario.duration_s + MAX_DRAIN_S);
-            turns.extend(until.map(|until| (micros(until).max(micros(occurrence.at) + 1), Turn::End(index))));
+            transitions.extend(
+                until.map(|until| (micros(until).max(micros(occurrence.at) + 1), Transition::End(index))),
+            );
         }
-        turns.sort();
+        transitions.sort();
         let (later, known): (Vec<_>, Vec<_>) = scenario.faults.iter().partition(|fault| needs_view(fault));
         let mut unresolved: Vec<_> = later.iter().map(|fault| (micros(fault.at), fault.index)).collect();
         unresolved.sort_unstable();
 
-        let (turns, unresolved) = (turns.into(), unresolved.into());
+        let (transitions, unresolved) = (transitions.into(), unresolved.into());
         let mut faults = Self {
             setup,
             occurrences,
-            turns,
+            transitions,
             unresolved,
             strikes: BTreeMap::new(),
             changed_at: 0,
@@ -85,7 +87,7 @@ impl<'a> Faults<'a> {
     /// outside fault that the host has just come back from.
     pub fn skip_to(&mut self, t: Micros) {
         let faults = &self.setup.script.scenario.faults;
-        self.turns.retain(|&(_, Turn::Begin(index) | Turn::End(index))| {
+        self.transitions.retain(|&(_, Transition::Begin(index) | Transition::End(index))| {
             let Occurrence { fault, at, until } = self.occurrences[index];
             until.is_none_or(|until| micros(until) > t) && !(faults[fault].outside && micros(at) <= t)
         });
@@ -93,7 +95,7 @@ impl<'a> Faults<'a> {
 
     /// The scenario time of the next start or end.
     pub fn next(&self) -> Option<Micros> {
-        self.turns.front().map(|turn| turn.0)
+        self.transitions.front().map(|transition| transition.0)
     }
 
     /// The scenario time at which the next selector is to be resolved.
@@ -116,10 +118,10 @@ impl<'a> Faults<'a> {
 
     /// Carries out all that is due at scenario time `t`, unless it waits for the first host to resolve it.
     pub fn carry_out(&mut self, t: Micros, stage: &mut Stage) -> Result<()> {
-        while let Some(&(_, turn)) = self.turns.front().filter(|turn| turn.0 <= t) {
-            match turn {
-                Turn::End(occurrence) => self.end(occurrence, stage)?,
-                Turn::Begin(occurrence) => {
+        while let Some(&(_, transition)) = self.transitions.front().filter(|transition| transition.0 <= t) {
+            match transition {
+                Transition::End(occurrence) => self.end(occurrence, stage)?,
+                Transition::Begin(occurrence) => {
                     let fault = self.occurrences[occurrence].fault;
                     if !self.strikes.contains_key(&fault) {
                         let Some(resolved) = self.setup.crew.resolved(fault) else { break };
@@ -128,9 +130,9 @@ impl<'a> Faults<'a> {
                     self.begin(occurrence, stage)?;
                 }
             }
-            self.turns.pop_front();
+            self.transitions.pop_front();
             self.changed_at = now();
-            let (Turn::Begin(occurrence) | Turn::End(occurrence)) = turn;
+            let (Transition::Begin(occurrence) | Transition::End(occurrence)) = transition;
             let struck = &self.strikes[&self.occurrences[occurrence].fault].on_servers;
             if struck.iter().any(|(node, _)| node.role == Role::Gateway) {
                 self.gateway_changed_at = now();
@@ -177,7 +179,7 @@ impl<'a> Faults<'a> {
         self.strikes.insert(index, strikes);
     }
 
-    /// The nodes that are under a fault at scenario time `t`, or between two turns of a repeating one.
+    /// The nodes that are under a fault at scenario time `t`, or between two occurrences of a repeating one.
     fn struck_at(&self, t: Micros) -> BTreeSet<NodeId> {
         let running = self.strikes.iter().filter(|(fault, _)| {
             let fault = &self.setup.script.scenario.faults[**fault];

@@ -119,7 +119,7 @@ impl Watch {
 
     /// All that decides how a command that it applies is counted.
     #[inline(always)]
-    fn standing(&self) -> impl PartialEq + use<> {
+    fn state_key(&self) -> impl PartialEq + use<> {
         (
             self.obedience,
             self.pending,
@@ -314,8 +314,8 @@ impl Recorder {
         self.part.summary.applied += devices.len() as u64;
         // Most have the same past too. One then stands for all.
         while let Some(&first) = devices.first() {
-            let standing = self.watches[first as usize].standing();
-            let alike = |&&device: &&u32| self.watches[device as usize].standing() == standing;
+            let state_key = self.watches[first as usize].state_key();
+            let alike = |&&device: &&u32| self.watches[device as usize].state_key() == state_key;
             let alone = !applied.was_following || self.watches[first as usize].traced;
             let others = if alone { 0 } else { devices[1..].iter().take_while(alike).count() };
             self.observe(first as usize, now, applied.was_following);

@@ -52,16 +52,16 @@ pub struct Appliance {
 
 impl Appliance {
     pub fn new(class: Class, rng: &mut Rng) -> Self {
-        let (size, turn) = (rng.f32(), rng.f32());
+        let (size, duty) = (rng.f32(), rng.f32());
         let (schedule_w, shed_w, take_w) = match class {
-            Class::Battery => (1000.0 * (turn - 0.5), 1500.0 + 3000.0 * size, 1500.0 + 3000.0 * size),
+            Class::Battery => (1000.0 * (duty - 0.5), 1500.0 + 3000.0 * size, 1500.0 + 3000.0 * size),
             Class::HeatPump => (1000.0 + 2500.0 * size * size, 500.0, 500.0),
-            Class::Charger if turn < 0.1 => {
+            Class::Charger if duty < 0.1 => {
                 let charging_w = CHARGER_LEAST_W + 6900.0 * size;
                 (charging_w, charging_w, (11_000.0 - charging_w).min(2000.0))
             }
             Class::Charger => (0.0, 0.0, 0.0),
-            Class::Solar => (-10_000.0 * size * turn, 0.0, 10_000.0 * size * turn),
+            Class::Solar => (-10_000.0 * size * duty, 0.0, 10_000.0 * size * duty),
         };
         Self {
             at_us: 0,

@@ -40,7 +40,7 @@ impl Outlet<'_> {
 
 /// Room for the readings of one bundle.
 #[derive(Default)]
-pub struct Bench {
+pub struct Scratch {
     arrived: Vec<Queued>,
     frames: Vec<[u8; Reading::LEN]>,
     /// Lent to a concentrator whose own is empty and would be so again at once. This one is in the cache.
@@ -92,10 +92,11 @@ impl Network {
         let now = now_us / TICK_US;
         let first = self.exchange.concentrators[usize::from(index)].inflow.first();
         let Some(first) = first.filter(|&first| first <= now) else { return 0 };
-        let (mut bench, servers) = (std::mem::take(&mut self.up.bench), std::mem::take(&mut self.up.servers));
+        let (mut scratch, servers) =
+            (std::mem::take(&mut self.up.scratch), std::mem::take(&mut self.up.servers));
         let mut count = 0;
         self.at_concentrator(now_us, index, |concentrator, outlet| {
-            let Bench { arrived, frames, bundler } = &mut bench;
+            let Scratch { arrived, frames, bundler } = &mut scratch;
             let arrived = concentrator.inflow.take(now, arrived);
             count = arrived.len();
             // The cipher would stall on bytes that have just been written.
@@ -129,7 +130,7 @@ impl Network {
                 std::mem::swap(bundler, &mut concentrator.bundler);
             }
         });
-        (self.up.bench, self.up.servers) = (bench, servers);
+        (self.up.scratch, self.up.servers) = (scratch, servers);
         count
     }
 

@@ -22,8 +22,8 @@ pub struct Downlinks {
     /// A tick at which the shard wakes, as it does at every second. The commands of the tick before come off
     /// the wheel with its own, so that neighbours in memory are served together.
     wakes_at: Tick,
-    /// Room for each link's turn in one fan-out.
-    turns: Vec<u16>,
+    /// Room for each link's place in one fan-out.
+    places: Vec<u16>,
 }
 
 impl Downlinks {
@@ -32,7 +32,7 @@ impl Downlinks {
         let commands = Wheel::new(now_us).with_room(2 * devices, (0, 0));
         let acks = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
         let notices = Wheel::new(now_us).with_room(devices / 4, Frame::new(0, &[]));
-        Self { known: Commands::default(), commands, acks, notices, wakes_at, turns: Vec::new() }
+        Self { known: Commands::default(), commands, acks, notices, wakes_at, places: Vec::new() }
     }
 
     pub fn overflows(&self) -> u64 {
@@ -194,13 +194,13 @@ impl Network {
             concentrator.busy_until_us = start_us + FAN_OUT_US * ways.len() as u64;
             let Some(sent_us) = leaves_at(start_us, concentrator) else { continue };
             // It goes through the lines in the order of memory, so their commands come off the wheel in it too.
-            down.turns.resize(ways.len(), 0);
+            down.places.resize(ways.len(), 0);
             (1..)
                 .zip(concentrator.fan_out.order())
-                .for_each(|(turn, &link)| down.turns[usize::from(link)] = turn);
+                .for_each(|(place, &link)| down.places[usize::from(link)] = place);
             for (link, (home, way)) in homes.zip(ways).enumerate().filter(|(_, (_, way))| way.open) {
-                let turn_us = sent_us + FAN_OUT_US * u64::from(down.turns[link]);
-                down.command(turn_us, home, way, id, &mut self.trips);
+                let copied_us = sent_us + FAN_OUT_US * u64::from(down.places[link]);
+                down.command(copied_us, home, way, id, &mut self.trips);
             }
         }
         false

@@ -6,7 +6,7 @@ use nordlicht_device::Path;
 use nordlicht_runtime::prefetch;
 use nordlicht_wire::{Key, Kind, Reading, frames};
 
-use super::bundling::{Bench, leaves_us};
+use super::bundling::{Scratch, leaves_us};
 use super::concentrator::{Fate, Packet, Peer, fate};
 use super::inflow::Queued;
 use super::offered::is_for_gateway;
@@ -21,7 +21,7 @@ pub struct Uplinks {
     wheel: Wheel<Frame<UP_BYTES>>,
     /// Room for the frames that have just come off the links.
     crossed: Vec<Frame<UP_BYTES>>,
-    pub(super) bench: Bench,
+    pub(super) scratch: Scratch,
     /// Every address that a device has sent to.
     pub(super) servers: Vec<SocketAddr>,
     /// Those of them that are gateways.
@@ -30,9 +30,9 @@ pub struct Uplinks {
 
 impl Uplinks {
     pub fn new(now_us: u64, devices: usize) -> Self {
-        let (crossed, bench, servers, gateways) = Default::default();
+        let (crossed, scratch, servers, gateways) = Default::default();
         let wheel = Wheel::new(now_us).with_room(devices / 2, Frame::new(0, &[]));
-        Self { now: 0, wheel, crossed, bench, servers, gateways }
+        Self { now: 0, wheel, crossed, scratch, servers, gateways }
     }
 
     pub(super) fn server(&self, frame: &Frame<UP_BYTES>) -> &SocketAddr {

@@ -311,8 +311,8 @@ impl Shard {
             let bursts = (due - fault.bursts)
                 .min(count - first)
                 .min((FLOOD_TURN / FLOOD_ROUND_WINDOWS / factor.max(1.0)).ceil() as u64);
-            let turn = &fault.homes[first as usize..(first + bursts) as usize];
-            visit(homes, world, turn, (|&home| home, FOR_ALL), |home, world, &index, now_us| {
+            let flooding = &fault.homes[first as usize..(first + bursts) as usize];
+            visit(homes, world, flooding, (|&home| home, FOR_ALL), |home, world, &index, now_us| {
                 let own = 8 / world.network.lines[index as usize].interval.eighths();
                 let frames = (FLOOD_ROUND_WINDOWS * (factor - f64::from(own)) + world.rng.f64()) as usize;
                 home.flood(world, index, now_us, frames, round);
@@ -320,7 +320,7 @@ impl Shard {
             world.late(
                 Work::Floods,
                 elapsed_us.saturating_sub((fault.bursts + bursts) * FLOOD_ROUND_US / count),
-                turn.len(),
+                flooding.len(),
             );
             fault.bursts += bursts;
             behind |= fault.bursts < due;

@@ -21,7 +21,7 @@ use super::origin::{Provenance, REMEDY};
 use super::record::{NAME, Origin, Record};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 use crate::state::Command;
-use crate::timekeeper::Mark;
+use crate::timekeeper::TimeMark;
 
 #[derive(Default)]
 pub struct Inner {
@@ -95,7 +95,7 @@ impl Store {
     }
 
     /// Only the newest is written, so a stalled disk piles up none.
-    pub fn save_mark(&self, mark: Mark) {
+    pub fn save_mark(&self, mark: TimeMark) {
         self.change(|inner| (inner.contents.mark, inner.new_mark) = (mark, true));
     }
 

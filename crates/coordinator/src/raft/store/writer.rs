@@ -66,7 +66,7 @@ impl Writer {
             waiting.append(&mut inner.waiting);
             let mut tail = std::mem::take(&mut inner.unwritten);
             if std::mem::take(&mut inner.new_mark) {
-                Record::Mark(inner.contents.mark).write(&mut tail);
+                Record::TimeMark(inner.contents.mark).write(&mut tail);
             }
             // After a failed fsync nothing says which pages were kept, so all are written again.
             let rewrite = std::mem::take(&mut inner.rewrite) || failing;

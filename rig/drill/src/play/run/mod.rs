@@ -25,8 +25,8 @@ use crate::rig::simulator::{self, Simulator};
 use crate::rig::view::View;
 use crate::{micros, now};
 
-const TURN: Micros = 5_000;
-const ISLAND_TURN: Micros = 1_000;
+const TICK: Micros = 5_000;
+const ISLAND_TICK: Micros = 1_000;
 /// How long the cluster's claims are watched closely after a gateway's fault has begun or ended.
 const ALERT: Micros = 3 * SECOND;
 /// How long a host goes on without the first, once it has heard from it.
@@ -152,18 +152,18 @@ impl Drill<'_> {
     /// Keeps the drill going until `done`, or until `limit`. Says whether it is done.
     fn wait(&mut self, limit: Micros, done: impl Fn(&Self) -> bool) -> Result<bool> {
         loop {
-            self.turn()?;
+            self.tick()?;
             if done(self) || now() >= limit {
                 return Ok(done(self));
             }
             let due = [self.faults.next(), self.faults.next_resolution()].into_iter().flatten().min();
-            let until_due = self.zero.zip(due).map_or(TURN, |(zero, due)| zero + due - now());
-            let turn = if self.islands.any() { ISLAND_TURN } else { TURN };
-            std::thread::sleep(Duration::from_micros(until_due.clamp(50, turn) as u64));
+            let until_due = self.zero.zip(due).map_or(TICK, |(zero, due)| zero + due - now());
+            let tick = if self.islands.any() { ISLAND_TICK } else { TICK };
+            std::thread::sleep(Duration::from_micros(until_due.clamp(50, tick) as u64));
         }
     }
 
-    fn turn(&mut self) -> Result<()> {
+    fn tick(&mut self) -> Result<()> {
         ensure!(self.setup.interrupt.signal().is_none(), "it was interrupted");
         if let Some(host) = (0..self.setup.parts.len()).find(|&host| self.crew.stage(host) == Stage::Failed) {
             bail!("host {} has given up", self.setup.parts[host].host);

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::member::Word;
+use nordlicht_core::member::ClockReport;
 use nordlicht_core::message::member::Waiting;
 use nordlicht_core::witnesses::quorum;
 use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster, Witnesses};
@@ -31,7 +31,7 @@ const BOOT_STEP_MS: i64 = 20;
 const KEPT_FOR: Duration = Duration::from_secs(1);
 const MAX_KEPT_BYTES: usize = 2 << 20;
 
-pub struct Hearsay {
+pub struct DeviceClocks {
     key: MasterKey,
     unread: VecDeque<(Mono, Box<[u8]>)>,
     unread_bytes: usize,
@@ -49,7 +49,7 @@ pub struct Hearsay {
     lookups: Lookups<Option<u64>>,
 }
 
-impl Hearsay {
+impl DeviceClocks {
     pub fn new(me: NodeId, key: MasterKey) -> Self {
         Self {
             key,
@@ -76,7 +76,7 @@ impl Hearsay {
         }
     }
 
-    /// Asks for the seats of the devices whose hellos [`Self::word`] has read. Most may be other relays'.
+    /// Asks for the seats of the devices whose hellos [`Self::clock_report`] has read. Most may be other relays'.
     pub fn ask(&mut self, now: Mono, map: &ClusterMap, out: &mut Outbox) {
         self.lookups.ask(now, map, out);
     }
@@ -94,20 +94,22 @@ impl Hearsay {
     }
 
     /// The median time, late by the usual delay of a link. None until enough devices have spoken.
-    pub fn word(&mut self, now: Mono, roster: &Roster) -> Option<Word> {
+    pub fn clock_report(&mut self, now: Mono, roster: &Roster) -> Option<ClockReport> {
         self.read(now, roster);
         let enough = quorum(roster);
         if self.offsets_us.len() < enough {
             let (many, heard_for) = (self.rebooted.len() >= enough, now.since(self.first_hello?));
             return match self.longest_wait(now).filter(|_| many) {
-                Some(uptime) => Some(Word::Rebooted(Waiting { uptime, heard_for }, self.witnesses.clone())),
-                None => (many || heard_for >= PATIENCE).then_some(Word::NoTime),
+                Some(uptime) => {
+                    Some(ClockReport::Rebooted(Waiting { uptime, heard_for }, self.witnesses.clone()))
+                }
+                None => (many || heard_for >= PATIENCE).then_some(ClockReport::NoTime),
             };
         }
         let mut offsets: Vec<i64> = self.offsets_us.values().copied().collect();
         let median = *offsets.select_nth_unstable(self.offsets_us.len() / 2).1;
         (now.since(self.first_vote?) >= LISTEN)
-            .then_some(Word::Time(ClusterTime(now.0.wrapping_add_signed(median))))
+            .then_some(ClockReport::Time(ClusterTime(now.0.wrapping_add_signed(median))))
     }
 
     fn read(&mut self, now: Mono, roster: &Roster) {
@@ -168,31 +170,35 @@ mod tests {
     const ME: NodeId = nordlicht_core::Role::Relay.node(0);
 
     /// Reads what has come, and has a coordinator's answer for every device.
-    fn look_up(hearsay: &mut Hearsay, now: Mono, roster: &Roster) {
-        hearsay.word(now, roster);
-        (0..300).for_each(|device| hearsay.on_found((device, roster.seat(device))));
+    fn look_up(device_clocks: &mut DeviceClocks, now: Mono, roster: &Roster) {
+        device_clocks.clock_report(now, roster);
+        (0..300).for_each(|device| device_clocks.on_found((device, roster.seat(device))));
     }
 
     #[test]
     fn neither_a_loud_few_nor_a_wrong_key_moves_the_time() {
         let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
-        let mut hearsay = Hearsay::new(ME, key.clone());
-        let vote = |hearsay: &mut Hearsay, index, time_ms, key: &MasterKey| {
+        let mut device_clocks = DeviceClocks::new(ME, key.clone());
+        let vote = |device_clocks: &mut DeviceClocks, index, time_ms, key: &MasterKey| {
             let (seat, window) = (Seat { feeder: 0, index }, Window::of_ms(time_ms));
             let vote = Vote { seat, boot: 1, counter: 1, is_news: false, window, frequency_mhz: 50_000 };
-            hearsay.on_datagram(Mono(u64::from(phase_ms(seat)) * 1000), &vote.seal(&key.device_key(index)));
+            device_clocks
+                .on_datagram(Mono(u64::from(phase_ms(seat)) * 1000), &vote.seal(&key.device_key(index)));
         };
-        (0..500).for_each(|repeat| vote(&mut hearsay, repeat % 10, 9_000_000, &key));
-        (50..200).for_each(|index| vote(&mut hearsay, index, 9_000_000, &MasterKey([2; 32])));
-        assert_eq!(hearsay.word(Mono(260_000), &roster), None);
-        (10..40).for_each(|index| vote(&mut hearsay, index, 5000, &key));
-        assert_eq!(hearsay.word(Mono(260_000), &roster), Some(Word::Time(ClusterTime(5_260_000))));
+        (0..500).for_each(|repeat| vote(&mut device_clocks, repeat % 10, 9_000_000, &key));
+        (50..200).for_each(|index| vote(&mut device_clocks, index, 9_000_000, &MasterKey([2; 32])));
+        assert_eq!(device_clocks.clock_report(Mono(260_000), &roster), None);
+        (10..40).for_each(|index| vote(&mut device_clocks, index, 5000, &key));
+        assert_eq!(
+            device_clocks.clock_report(Mono(260_000), &roster),
+            Some(ClockReport::Time(ClusterTime(5_260_000)))
+        );
     }
 
     #[test]
     fn the_longest_wait_is_that_of_a_group_and_not_of_a_loud_few() {
         let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
-        let mut hearsay = Hearsay::new(ME, key.clone());
+        let mut device_clocks = DeviceClocks::new(ME, key.clone());
         for (devices, uptime_ms) in [(0..2, 900_000), (0..2, 950_000), (2..10, 8000), (10..200, 400)] {
             for device in devices {
                 let counter = Hello::counter_after(uptime_ms) + device % 2;
@@ -205,12 +211,16 @@ mod tests {
                     round_trip_ms: 0,
                     key_list: 0,
                 };
-                hearsay.on_datagram(Mono(1_000_000), &hello.seal(&key.device_key(device)));
+                device_clocks.on_datagram(Mono(1_000_000), &hello.seal(&key.device_key(device)));
             }
         }
-        look_up(&mut hearsay, Mono(1_000_000), &roster);
+        look_up(&mut device_clocks, Mono(1_000_000), &roster);
         let waiting = Waiting { uptime: Duration::from_secs(9), heard_for: Duration::from_secs(1) };
-        let Some(Word::Rebooted(told, witnesses)) = hearsay.word(Mono(2_000_000), &roster) else { panic!() };
+        let Some(ClockReport::Rebooted(told, witnesses)) =
+            device_clocks.clock_report(Mono(2_000_000), &roster)
+        else {
+            panic!()
+        };
         assert_eq!(told, waiting);
         let leads_ms = [0, 2, 199].map(|index| witnesses.get(Seat { feeder: 0, index }));
         assert_eq!(leads_ms, [899_000, 7000, -600].map(Some));
@@ -219,8 +229,8 @@ mod tests {
     #[test]
     fn devices_have_no_time_if_many_have_rebooted_or_few_are_heard_for_long() {
         let (key, roster) = (MasterKey([1; 32]), Roster::numbered(&[200], 1));
-        let word = |devices: std::ops::Range<u32>, round_trip_ms, sealer: &MasterKey, now_s: u64| {
-            let mut hearsay = Hearsay::new(ME, key.clone());
+        let clock_report = |devices: std::ops::Range<u32>, round_trip_ms, sealer: &MasterKey, now_s: u64| {
+            let mut device_clocks = DeviceClocks::new(ME, key.clone());
             for device in devices {
                 let hello = Hello {
                     device,
@@ -231,15 +241,21 @@ mod tests {
                     round_trip_ms,
                     key_list: 0,
                 };
-                hearsay.on_datagram(Mono(0), &hello.seal(&sealer.device_key(device)));
+                device_clocks.on_datagram(Mono(0), &hello.seal(&sealer.device_key(device)));
             }
-            look_up(&mut hearsay, Mono(0), &roster);
-            hearsay.word(Mono(now_s * 1_000_000), &roster)
+            look_up(&mut device_clocks, Mono(0), &roster);
+            device_clocks.clock_report(Mono(now_s * 1_000_000), &roster)
         };
         let witnesses = Arc::new((0..25).map(|index| (Seat { feeder: 0, index }, 0)).collect());
-        assert_eq!(word(0..25, 0, &key, 0), Some(Word::Rebooted(Waiting::default(), witnesses)));
-        assert_eq!([word(0..24, 0, &key, 4), word(0..200, 9, &key, 4)], [None, None]);
-        assert_eq!(word(0..1, 9, &key, 5), Some(Word::NoTime));
-        assert_eq!([word(0..25, 0, &MasterKey([2; 32]), 9), word(200..225, 0, &key, 9)], [None, None]);
+        assert_eq!(
+            clock_report(0..25, 0, &key, 0),
+            Some(ClockReport::Rebooted(Waiting::default(), witnesses))
+        );
+        assert_eq!([clock_report(0..24, 0, &key, 4), clock_report(0..200, 9, &key, 4)], [None, None]);
+        assert_eq!(clock_report(0..1, 9, &key, 5), Some(ClockReport::NoTime));
+        assert_eq!(
+            [clock_report(0..25, 0, &MasterKey([2; 32]), 9), clock_report(200..225, 0, &key, 9)],
+            [None, None]
+        );
     }
 }

@@ -10,39 +10,39 @@ use nordlicht_store::Encoder;
 use nordlicht_wire::Ack;
 
 use crate::counters::Counters;
-use crate::live::Tally;
+use crate::live::LoadSums;
 
 /// The most threads that work on feeders, the caller included. The others come from rayon's global pool.
-pub const MOST_HANDS: usize = 4;
+pub const MOST_WORKERS: usize = 4;
 
 /// One thread's tools, and what it has produced for the gateway to collect.
 #[derive(Default)]
-pub struct Hand {
+pub struct Worker {
     pub encoder: Encoder,
     pub counters: Counters,
     /// Frames opened that were not live readings.
     pub credit_spent: u32,
-    pub tallies: Vec<Tally>,
+    pub tallies: Vec<LoadSums>,
 
     pub refusals: Vec<(SocketAddr, [u8; Ack::LEN])>,
 }
 
-/// Gives each hand a few jobs at a time, until none is left.
+/// Gives each worker a few jobs at a time, until none is left.
 pub fn share<J: Send>(
-    hands: &mut [Hand],
+    workers: &mut [Worker],
     jobs: &mut [J],
     at_a_time: usize,
-    work: impl Fn(&mut Hand, &mut [J]) + Sync,
+    work: impl Fn(&mut Worker, &mut [J]) + Sync,
 ) {
     let waiting = Mutex::new(jobs.chunks_mut(at_a_time));
     let next = || waiting.lock().unwrap_or_else(PoisonError::into_inner).next();
-    let toil = &|hand: &mut Hand| std::iter::from_fn(next).for_each(|jobs| work(hand, jobs));
-    match hands {
+    let run = &|worker: &mut Worker| std::iter::from_fn(next).for_each(|jobs| work(worker, jobs));
+    match workers {
         [] => {}
-        [own] => toil(own),
+        [own] => run(own),
         [own, others @ ..] => rayon::in_place_scope(|scope| {
-            others.iter_mut().for_each(|hand| scope.spawn(|_| toil(hand)));
-            toil(own);
+            others.iter_mut().for_each(|worker| scope.spawn(|_| run(worker)));
+            run(own);
         }),
     }
 }

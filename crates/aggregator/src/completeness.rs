@@ -6,7 +6,7 @@ use nordlicht_core::ClusterMap;
 use nordlicht_wire::{FeederId, Window};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Touch {
+pub struct Completeness {
     pub from: Window,
     /// [`Window::NEVER`] unless a gateway has fallen silent.
     pub until: Window,
@@ -16,7 +16,7 @@ pub struct Touch {
     pub unheard_from: Window,
 }
 
-impl Touch {
+impl Completeness {
     pub const NONE: Self = Self { from: Window::NEVER, until: Window(0), ..Self::ALL };
     pub const ALL: Self =
         Self { from: Window(0), until: Window::NEVER, hole: None, unheard_from: Window::NEVER };
@@ -40,24 +40,24 @@ impl Touch {
     }
 }
 
-/// The touch of every feeder of a region, at one moment.
+/// The completeness of every feeder of a region, at one moment.
 #[derive(PartialEq, Eq)]
-pub struct Touches {
-    pub gateways: BTreeMap<u16, Touch>,
+pub struct CompletenessByFeeder {
+    pub gateways: BTreeMap<u16, Completeness>,
     /// Only those that have changed hands.
-    pub feeders: BTreeMap<FeederId, Touch>,
+    pub feeders: BTreeMap<FeederId, Completeness>,
     /// Those of them with readings that no running gateway has.
     pub stranded: BTreeSet<FeederId>,
 }
 
-impl Touches {
-    pub fn of(&self, feeder: FeederId, map: &ClusterMap) -> Touch {
-        let touch =
-            *map.placement(feeder).and_then(|it| self.gateways.get(&it.owner)).unwrap_or(&Touch::NONE);
-        self.feeders.get(&feeder).map_or(touch, |own| touch.and(*own))
+impl CompletenessByFeeder {
+    pub fn of(&self, feeder: FeederId, map: &ClusterMap) -> Completeness {
+        let completeness =
+            *map.placement(feeder).and_then(|it| self.gateways.get(&it.owner)).unwrap_or(&Completeness::NONE);
+        self.feeders.get(&feeder).map_or(completeness, |own| completeness.and(*own))
     }
 
-    pub fn of_all(&self, feeders: &[FeederId], map: &ClusterMap) -> Touch {
-        feeders.iter().map(|feeder| self.of(*feeder, map)).fold(Touch::ALL, Touch::and)
+    pub fn of_all(&self, feeders: &[FeederId], map: &ClusterMap) -> Completeness {
+        feeders.iter().map(|feeder| self.of(*feeder, map)).fold(Completeness::ALL, Completeness::and)
     }
 }
