@@ -431,9 +431,7 @@ class Device:
         if self.has_read and self.rank < (self.command.quota if self.command else 16):
             is_news, self.voted_mhz = abs(self.frequency_mhz - self.voted_mhz) >= 25, self.frequency_mhz
             vote = self.window.to_bytes(5, "little") + self.frequency_mhz.to_bytes(2, "little")
-            frame = seal(self.control_key, self.counted(VOTE + is_news, seat), vote)
-            for relay in set(self.relays) if is_news else [self.relays[seat.index % 2]]:
-                self.send(frame, relay)
+            self.send(seal(self.control_key, self.counted(VOTE + is_news, seat), vote), self.relays[seat.index % 2])
 
     def take_reading(self, now: int, seat: Seat) -> None:
         time_ms, power_w = self.window * 200 + seat.phase_ms(), self.battery.power_w(self.order or 0)

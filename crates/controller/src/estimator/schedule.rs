@@ -128,8 +128,7 @@ impl Schedule {
             let feeder = &members.feeders[usize::from(member.feeder)];
             if has_voted || due_us + if is_resuming { 0 } else { LATE_US } <= newest_us {
                 listed += 1;
-                // Where a relay lags, each feeder has only the half of its members that use its other one. The
-                // other half's news comes that way too, but would count without their calm votes.
+                // Where a relay lags, each feeder has only the half of its members that use its other one.
                 let is_reported = due_us.min(newest_us) <= both_us || {
                     let [one, other] = feeder.relays.map(|relay| self.reported(relay));
                     member.seat.index & 1 == u32::from(one < other)

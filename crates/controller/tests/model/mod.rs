@@ -230,14 +230,11 @@ impl World {
             Some((Who::Early, true, _)) => arrives = stamp_ms as f64,
             _ => {}
         }
-        // Both copies of news cross the same link at the same moment.
-        if (device.goes_off && stamp_ms >= self.off.0) || rng.random_bool(device.loss) {
-            return;
+        let relay = self.relays_of(device.seat.feeder)[device.seat.index as usize % 2];
+        if relay == 1 {
+            arrives += (self.choked_ms - arrives.rem_euclid(37.0)).max(0.0);
         }
-        for copy in 0..=usize::from(is_news) {
-            let relay = self.relays_of(device.seat.feeder)[(device.seat.index as usize + copy) % 2];
-            let held_ms = if relay == 1 { (self.choked_ms - arrives.rem_euclid(37.0)).max(0.0) } else { 0.0 };
-            let arrives = arrives + held_ms;
+        if !((device.goes_off && stamp_ms >= self.off.0) || rng.random_bool(device.loss)) {
             let arrived = ClusterTime(START_MS * 1000 + (arrives.max(0.0) * 1000.0) as u64);
             let window = Window::of_ms(START_MS + stamp_ms);
             let vote = Vote { seat: device.seat, rank: device.rank, window, frequency_mhz, arrived };

@@ -42,8 +42,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         host.send_reading(self.path(&self.contacts().owner), &reading, &self.telemetry_key);
     }
 
-    /// Half of the voters use each relay, so the loss of one leaves the other half. News goes to both, so that a step
-    /// doesn't wait for the slower.
+    /// Half of the voters use each relay, so the loss of one leaves the other half.
     #[inline(never)]
     fn vote(&mut self, window: Window, frequency_mhz: u16, host: &mut impl Host) {
         let last_mhz = core::mem::replace(&mut self.contacts_mut().last_vote_mhz, frequency_mhz);
@@ -51,11 +50,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let counter = self.next_counter();
         let vote = Vote { seat: self.seat, boot: self.boot, counter, is_news, window, frequency_mhz };
         let Contacts { relays, control_key, .. } = self.contacts();
-        let (frame, own) = (vote.seal(control_key), (self.seat.index & 1) as usize);
-        host.send(self.path(&relays[own]), &frame);
-        if is_news && relays[0] != relays[1] {
-            host.send(self.path(&relays[1 - own]), &frame);
-        }
+        host.send(self.path(&relays[(self.seat.index & 1) as usize]), &vote.seal(control_key));
     }
 
     #[cold]
