@@ -17,6 +17,7 @@ test took its baseline while they came back. The product was right. The test now
 | Two cores, on a machine with a load of 40 to 200 | The Python device never took its new seat in 9 moves of 56. It waited for a verdict on its whole backlog, and a gateway answers only some of a moved device's readings at once. With the protocol's rule, 0 of 48 |
 | Stopping every process of a test for up to 0.4 s, about every 5 s | Nothing more |
 | The same for up to 1.2 s | Devices rightly reverted in a drill. Raft's leader moved between two faults. A stopping node ran out of its 200 ms |
+| Eight copies of the backup's test on one core | A moved log that heard only one other was taken for a backup, which is safe. Coordinators that started apart each entered a stop. Many runs never got control at all: no test bears that load |
 
 Stopping the whole tree of processes is what a busy virtual machine does, and it finds in minutes what load alone does not.
 

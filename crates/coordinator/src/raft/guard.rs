@@ -200,3 +200,24 @@ pub fn judge(
         Verdict::Undecided
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether coordinator 0 takes the cluster for restored, having heard logs that are copies or not.
+    fn seems_restored(copied: &[bool]) -> bool {
+        let last_log = Some(LogId::new(Vote::new(1, 0).leader_id, 9));
+        let status = |copied| LogStatus { last_log, whole: true, copied, ..LogStatus::default() };
+        let (mut guard, now) = (Guard::new(0, Mono(0), [0, 1, 2].into()), Mono(0) + PATIENCE);
+        (1..).zip(&copied[1..]).for_each(|(from, copied)| guard.on_answer(now, from, status(*copied)));
+        guard.bar(now, &status(copied[0]), 0).unwrap().restored_to.is_some()
+    }
+
+    #[test]
+    fn a_copy_is_no_backup_only_beside_a_majority_of_originals() {
+        assert!(!seems_restored(&[true, false, false]) && !seems_restored(&[false, false, true]));
+        assert!(!seems_restored(&[false, false]));
+        assert!(seems_restored(&[true, true, false]) && seems_restored(&[false, true]));
+    }
+}

@@ -39,7 +39,10 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     cluster.kill_all();
     std::thread::sleep(AGEING);
     cluster.put_files(coordinators[0], &cluster.files(coordinators[0]));
-    coordinators.iter().rev().for_each(|node| cluster.start_node(*node));
+    // It starts last. With only one other, it can't be told from a backup.
+    let others = cluster.nodes().into_iter().filter(|node| *node != coordinators[0]);
+    others.for_each(|node| cluster.start_node(node));
+    cluster.await_running();
     cluster.start_all();
     assert_eq!(cluster.audit(), ["default limit 3000 W for each device", "disarm region 1"]);
 
@@ -48,12 +51,14 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     everything.iter().for_each(|(node, files)| cluster.put_files(*node, files));
     assert_starts_stopped(&mut cluster);
     let audit = cluster.audit();
-    assert!(audit.len() == 2 && audit[1].starts_with("emergency stop (restored from a backup"), "{audit:?}");
+    // Coordinators that start apart may date the backup differently, and then each says so.
+    let is_stop = |order: &String| order.starts_with("emergency stop (restored from a backup");
+    assert!((2..=4).contains(&audit.len()) && audit[1..].iter().all(is_stop), "{audit:?}");
     cluster.run("resume");
     eventually("the notice to end", || (!cluster.run("status").contains("RESTORED")).then_some(()));
     cluster.kill_all();
     cluster.start_all();
-    assert_eq!(cluster.audit().len(), 3, "a restart stopped it again");
+    assert_eq!(cluster.audit().len(), audit.len() + 1, "a restart stopped it again");
 
     // As docs/backup.md says.
     cluster.kill_all();
