@@ -24,6 +24,8 @@ const SETTLE: Micros = 10 * SECOND;
 /// Readings, at a rate somewhat below the one that the judge demands.
 const REPAIRED_PER_US: u64 = 8;
 const READ_WITHIN_S: u64 = 120;
+/// How far a status's window may lag: it settles up to 900 ms after its end, and its owner may be slow to answer.
+const BEHIND_WINDOWS: u64 = 15;
 
 impl Drill<'_> {
     pub(super) fn lead(&mut self) -> Result<()> {
@@ -134,7 +136,7 @@ impl Drill<'_> {
 
         let watch = self.watch.as_mut().context("the first host watches")?;
         let (seen_at, seen) = watch.windows_seen.map_or((end, first), |seen| seen[1]);
-        let last = seen.minus((seen_at - end).max(0) as u64 / 1000 / WINDOW_MS).plus(5).min(seen.plus(1));
+        let last = seen.minus((seen_at - end).max(0) as u64 / 1000 / WINDOW_MS).plus(BEHIND_WINDOWS).min(seen.plus(1));
         let range = first..count.as_ref().map_or(last, |count| count.end.max(last));
         if let Some(retention_s) = self.scenario.retention_s {
             // Gateways go on deleting until they are read, which is soon.
