@@ -65,6 +65,20 @@ fn key(number: u64) -> ChunkKey {
     ChunkKey::new(Step::Window, number)
 }
 
+fn is_final(key: ChunkKey, summary: ChunkSummary) -> bool {
+    summary.grades == ChunkKey::rows_of(key.step) * Grade::Final as u64
+}
+
+/// Of a chunk that isn't stored: whether the coarser one is final, and the stored parts have all its readings.
+fn had_no_readings(key: ChunkKey, stored: &impl Fn(ChunkKey) -> Option<ChunkSummary>) -> bool {
+    let Some(parent) = key.parent() else { return false };
+    let Some(whole) = stored(parent) else { return had_no_readings(parent, stored) };
+    let [first, end] =
+        [parent.windows().start, parent.windows().end].map(|it| ChunkKey::containing(key.step, it));
+    let parts = (first.number..end.number).filter_map(|number| stored(ChunkKey::new(key.step, number)));
+    is_final(parent, whole) && parts.map(|part| part.readings).sum::<u64>() == whole.readings
+}
+
 /// Whether a gateway that was awaited has had its say, or a supplement has moved.
 fn is_supplemented(old: &Catalogue, new: &Catalogue) -> bool {
     old.version != new.version
@@ -187,8 +201,8 @@ impl Recount {
     ) {
         let key = key(self.round.end - 1);
         let (windows, summary) = (key.windows(), stored(key));
-        let all_final = ChunkKey::rows_of(Step::Window) * Grade::Final as u64;
-        if summary.is_some_and(|it| it.grades == all_final || it == ChunkSummary::default()) {
+        let is_settled = |it| is_final(key, it) || it == ChunkSummary::default();
+        if summary.map_or_else(|| had_no_readings(key, &stored), is_settled) {
             self.round.end -= 1;
         } else if windows.start >= catalogue.sealed_until {
             let is_begun = catalogue.tenures.iter().flatten().any(|it| it.windows.start < windows.end);
@@ -269,5 +283,29 @@ impl Count {
             }
         }
         self.awaited.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_chunk_had_no_readings_only_if_a_final_sum_leaves_none_for_it() {
+        let summary = |step, readings, grade: Grade| {
+            let grades = ChunkKey::rows_of(step) * grade as u64;
+            (ChunkKey::new(step, 0), ChunkSummary { readings, grades, commands: 0 })
+        };
+        let is_empty = |number, in_sums, grade| {
+            let sums = [Step::Second, Step::Minute].map(|step| summary(step, in_sums, grade));
+            let stored =
+                BTreeMap::from_iter(sums.into_iter().chain([summary(Step::Window, 7, Grade::Final)]));
+            had_no_readings(key(number), &|key| stored.get(&key).copied())
+        };
+        let [next_minute, next_hour] =
+            [Step::Second, Step::Minute].map(|step| number(ChunkKey::new(step, 1).windows().start));
+        assert!(is_empty(1, 7, Grade::Final) && is_empty(next_minute, 7, Grade::Final));
+        assert!(!is_empty(1, 8, Grade::Final), "a chunk with a reading is lost");
+        assert!(!is_empty(1, 7, Grade::Open) && !is_empty(next_hour, 7, Grade::Final));
     }
 }

@@ -214,7 +214,8 @@ impl RegionHistory {
                     .get(&Role::Aggregator.node(it))
                     .is_some_and(|it| it.state != NodeState::Down)
             };
-            let peers = owners.serving.iter().filter(|it| **it != assignment.me).map(|it| (*it, runs(*it)));
+            // A newcomer may be the only one left that has the history.
+            let peers = owners.receivers().filter(|it| *it != assignment.me).map(|it| (it, runs(it)));
             if let Some((peer, message)) = self.repair.tick(now, &Vec::from_iter(peers)) {
                 send(peer, message);
             }
@@ -226,7 +227,7 @@ impl RegionHistory {
         // Another aggregator's chunk costs less than the gateways' logs.
         let recounts = self.repair.is_done() && self.recount(now, out);
         // With nobody to fetch from, all that a new owner can have comes from the gateways, however long that takes.
-        let is_alone = self.fetched_from.is_empty();
+        let is_alone = !self.fetched_from.iter().any(|it| owners.serving.contains(it));
         let is_awaited = match owners.joining == Some(assignment.me) {
             // It has shown nothing yet, and needs only what the owners have.
             true => is_alone,

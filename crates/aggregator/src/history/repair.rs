@@ -14,6 +14,8 @@ const FIRST_ROUNDS_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::fro
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A peer that leaves this many requests in a row unanswered is left until the next round.
 const TRIES: u32 = 5;
+/// The same for one that the map has down. Replacing it, and counting again, both wait for the round to end.
+const TRIES_IF_DOWN: u32 = 1;
 /// So that a repair never fills a queue.
 pub const FILES_AT_ONCE: usize = 8;
 
@@ -88,9 +90,10 @@ impl Repair {
             let new = peers.iter().filter(|(peer, runs)| *runs && !self.fetched_from.contains(peer));
             (self.waiting, self.is_extra) = (new.map(|(peer, _)| *peer).collect(), true);
         }
+        let runs = self.waiting.last().is_some_and(|peer| peers.contains(&(*peer, true)));
         if now < self.retry {
             return None;
-        } else if self.tries == TRIES {
+        } else if self.tries >= if runs { TRIES } else { TRIES_IF_DOWN } {
             self.next_peer();
         }
         let peer = *self.waiting.last()?;
@@ -113,5 +116,23 @@ impl Repair {
     fn next_peer(&mut self) {
         self.waiting.pop();
         (self.listed, self.wanted, self.tries) = Default::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dead_owner_holds_up_each_round_for_only_one_request() {
+        let (mut repair, mut asked_of_dead) = (Repair::default(), 0);
+        for tenth in 1..40 {
+            match repair.tick(Mono(tenth * 100_000), &[(0, true), (1, false)]) {
+                Some((0, _)) => repair.on_catalog(Vec::new(), None),
+                Some(_) => asked_of_dead += 1,
+                None => {}
+            }
+        }
+        assert_eq!((repair.is_done(), repair.caught_up_with(), asked_of_dead), (true, vec![0], 2));
     }
 }

@@ -80,3 +80,20 @@ fn a_former_owner_deletes_nothing_that_the_owner_has_not_saved() {
     world.run_s(3.0);
     assert!(gaps(&world, 1).is_empty());
 }
+
+#[test]
+fn an_owner_that_loses_its_disk_in_a_move_fetches_from_the_newcomer() {
+    let mut world = commanded_for(25.0);
+    world.set_owners(1, &[0], Some(1));
+    world.holder = Some(1);
+    world.run_s(2.0);
+    world.controllers[0] = Some(Controller::default());
+    world.kill(0);
+    world.disks[0].restore(&Snapshot::default());
+    world.start(0);
+    world.run_s(5.0);
+    let zero = World::span(0, 0).start.start_ms();
+    let page = world.commands(0, zero + 5_000..zero + 20_000, usize::MAX);
+    let signed = world.signed.range(zero + 5_000..zero + 20_000).map(|(_, seq)| *seq);
+    assert!(!page.commands.is_empty() && page.commands.iter().map(|it| it.seq).eq(signed));
+}
