@@ -60,6 +60,12 @@ The asker names the window, so that all regions of an answer have the same one. 
 - A newcomer counted as caught up after one round of repair, which ends before its own first second of megawatts has been missed. The audit lost four such stretches to a second replacement. It now takes two rounds.
 - A newcomer waited for the gateways' recount as a restarted aggregator does, for up to 30 s, though it had shown nothing yet (seed 1522).
 - With one owner dead and the other out of touch, as when a site goes, each live event waited 600 ms for a second opinion. All regions' streams stalled for 1.3 to 1.7 s.
+- Removing the shortcut cost more than I thought. An owner with an empty disk fetched its history in a second, and then refused fine windows for 30 s while the gateways counted each 10 s that had no file,
+  20 a second. The first guess was the dead owner that it kept asking; a log of what it waited for showed the count. A final coarser chunk whose readings are all in the stored parts now proves that the others were empty.
+- The dead owner did harm elsewhere. Each round of repair gave it 5 s, so its replacement joined for over 10 s. When the other owner lost its disk meanwhile, that one didn't ask the newcomer, which alone had the history.
+- A live event waited 1.8 s for a region without an owner, and all regions with it. It now stops once the owner is silent and down in the map.
+- The 300 ms for a silent owner began when the window had settled, so a site's death made windows 1.01 to 1.19 s late. Asking both owners at once for late windows was not built: where some feeder is always partial, all are late,
+  and each change between owners that are out of touch withholds four windows. Owners in use are probed ten times a second instead. The probes' CPU time was not measured.
 - I expected the partition to bring a small cluster's cost down. Most of that is wake-ups and system calls, which every aggregator pays.
 
 ## Measured

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use nordlicht_core::{ClusterTime, NodeState, Role, lock};
 use nordlicht_wire::{RegionId, Window};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 
 use super::{Api, Failure, peers};
 use crate::query::{Part, Query, Question, Wanted};
@@ -20,6 +20,8 @@ const SLOW: Duration = Duration::from_millis(300);
 const SLOW_HISTORY: Duration = Duration::from_secs(2);
 /// After this many, an owner counts as out of reach.
 const MOST_SPANS: u32 = 6;
+/// While a silent owner is awaited, the map is looked at this often.
+const RECHECK: Duration = Duration::from_millis(25);
 /// How much older than this aggregator's view an owner's may be.
 const OLDER_US: u64 = 300_000;
 /// Until it has run for this long, it may not have heard of an aggregator that is well.
@@ -34,7 +36,7 @@ pub struct Answer {
 
 struct Asking {
     unasked: VecDeque<u16>,
-    awaited: usize,
+    awaited: Vec<u16>,
     first: Option<u16>,
     best: Option<(u16, Part)>,
     causes: Vec<String>,
@@ -46,7 +48,7 @@ impl Asking {
     }
 
     fn on_part(&mut self, owner: u16, part: Result<Part, String>) {
-        self.awaited -= 1;
+        self.awaited.retain(|it| *it != owner);
         let rank = |owner, part: &Part| (part.is_best, Some(owner) == self.first);
         match part {
             Ok(part)
@@ -65,43 +67,53 @@ pub async fn ask(
     question: Question,
     told_at: &BTreeMap<RegionId, ClusterTime>,
 ) -> BTreeMap<RegionId, Answer> {
+    let patience = |owner: &u16| api.peers.patience(*owner);
+    let is_silent = |owner: &u16| patience(owner).is_zero();
     let start = |region: &RegionId| {
-        let unasked = with_sources(api, view, *region, |sources| in_order(view, *region, sources));
-        (
-            *region,
-            Asking { first: unasked.front().copied(), unasked, awaited: 0, best: None, causes: Vec::new() },
-        )
+        let mut owners = with_sources(api, view, *region, |sources| in_order(view, *region, sources));
+        owners.sort_by_cached_key(is_silent);
+        if !question.reads_history() {
+            let others = owners.iter().filter(|owner| **owner != view.me.index);
+            others.for_each(|owner| api.peers.watch(*owner));
+        }
+        let (first, (awaited, best, causes)) = (owners.first().copied(), Default::default());
+        (*region, Asking { first, unasked: owners.into(), awaited, best, causes })
     };
     let mut all = BTreeMap::from_iter(selection.regions.keys().map(start));
     let span = if question.reads_history() { SLOW_HISTORY } else { SLOW };
     let (mut calls, began, mut spans) = (FuturesUnordered::new(), Instant::now(), 0);
     loop {
         let mut queries = BTreeMap::<_, Vec<_>>::new();
-        for (&region, asking) in
-            all.iter_mut().filter(|(_, it)| !it.is_content(spans) && (it.awaited == 0 || spans > 0))
-        {
-            let is_worth_it = |owner: &u16| asking.best.is_none() || !is_down(view, *owner);
+        let wants_next =
+            |it: &Asking| !it.is_content(spans) && (spans > 0 || it.awaited.iter().all(is_silent));
+        for (&region, asking) in all.iter_mut().filter(|(_, it)| wants_next(it)) {
+            let is_worth_it =
+                |owner: &u16| asking.best.is_none() || !is_down(view, *owner) && !is_silent(owner);
             let Some(owner) = asking.unasked.pop_front().filter(is_worth_it) else { continue };
             let oldest = if owner == view.me.index { 0 } else { view.time.0.saturating_sub(OLDER_US) };
             let not_before =
                 with_sources(api, view, region, |it| it.not_before(owner)).max(ClusterTime(oldest));
             let (ids, told_at) = (selection.regions[&region].clone(), told_at.get(&region).copied());
             queries.entry(owner).or_default().push(Wanted { region, ids, not_before, told_at });
-            asking.awaited += 1;
+            asking.awaited.push(owner);
         }
         for (owner, regions) in queries {
             let asked = Vec::from_iter(regions.iter().map(|wanted| wanted.region));
             let query = Query { scope: selection.scope, question: question.clone(), regions };
             calls.push(async move { (owner, asked, peers::ask(api, view.me, owner, query).await) });
         }
-        // Its own answers always come, however busy it is.
-        let is_awaited = |it: &Asking| {
-            it.awaited > 0 && !it.is_content(spans) && (spans < MOST_SPANS || it.first == Some(view.me.index))
+        // Its own answers always come, however busy it is. A silent owner is awaited only as the last hope.
+        let newest = api.views.borrow().clone();
+        let is_awaited = |it: &Asking, owner: &u16| {
+            let is_dead = it.unasked.is_empty() && is_down(newest.as_deref().unwrap_or(view), *owner);
+            *owner == view.me.index
+                || spans < MOST_SPANS && (!is_silent(owner) || it.best.is_none() && !is_dead)
         };
-        if !all.values().any(is_awaited) {
-            break;
-        }
-        match timeout_at(began + span * (spans + 1), calls.next()).await {
+        let open = all.values().filter(|it| !it.is_content(spans));
+        let awaited = open.flat_map(|it| it.awaited.iter().filter(move |owner| is_awaited(it, owner)));
+        let Some(patience) = awaited.map(patience).min() else { break };
+        let rest_of_span = (span * (spans + 1)).saturating_sub(began.elapsed());
+        match timeout(patience.max(RECHECK).min(rest_of_span), calls.next()).await {
             Ok(Some((owner, asked, parts))) => {
                 let mut parts = parts.into_iter();
                 for region in asked {
@@ -109,7 +121,7 @@ pub async fn ask(
                     all.entry(region).and_modify(|asking| asking.on_part(owner, part));
                 }
             }
-            _ => spans += 1,
+            _ => spans += u32::from(began.elapsed() >= span * (spans + 1)),
         }
     }
     let has_revisions = !matches!(question, Question::Commands { .. });
@@ -134,7 +146,7 @@ fn with_sources<T>(api: &Api, view: &View, region: RegionId, work: impl FnOnce(&
 }
 
 /// The owners that are worth asking. An owner asks nobody else.
-fn in_order(view: &View, region: RegionId, sources: &Sources) -> VecDeque<u16> {
+fn in_order(view: &View, region: RegionId, sources: &Sources) -> Vec<u16> {
     if view.served(region).is_some() {
         return [view.me.index].into();
     }
@@ -147,7 +159,7 @@ fn in_order(view: &View, region: RegionId, sources: &Sources) -> VecDeque<u16> {
         owners.reverse();
     }
     owners.sort_by_key(|owner| (is_down(view, *owner), std::cmp::Reverse(sources.last_used(*owner))));
-    owners.into()
+    owners
 }
 
 fn is_down(view: &View, owner: u16) -> bool {

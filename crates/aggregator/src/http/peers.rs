@@ -2,16 +2,19 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use nordlicht_api::client::Scope;
 use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::{Message, NodeId, Role, lock};
-use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::timeout;
+use nordlicht_wire::Window;
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 
 use super::{Api, aside};
-use crate::query::{Part, Query, Subscriptions, Wanted};
+use crate::query::{Part, Query, Question, Subscriptions, Wanted};
+use crate::silence::{PROBE_EVERY, Silence};
 use crate::{Unknown, View};
 
 /// Beyond these a query is dropped, and its sender turns to the other owner.
@@ -32,6 +35,8 @@ pub struct Peers {
     asked: mpsc::Sender<Asked>,
     inbox: tokio::sync::Mutex<mpsc::Receiver<Asked>>,
     subscriptions: Subscriptions,
+    silence: Mutex<Silence>,
+    watching: Notify,
 }
 
 impl Default for Peers {
@@ -42,11 +47,24 @@ impl Default for Peers {
             asked,
             inbox: inbox.into(),
             subscriptions: Subscriptions::default(),
+            silence: Mutex::default(),
+            watching: Notify::new(),
         }
     }
 }
 
 impl Peers {
+    /// Has an owner probed for a while.
+    pub fn watch(&self, owner: u16) {
+        lock(&self.silence).watch(Instant::now(), owner);
+        self.watching.notify_one();
+    }
+
+    /// See [`Silence::patience`].
+    pub fn patience(&self, owner: u16) -> Duration {
+        lock(&self.silence).patience(Instant::now(), owner)
+    }
+
     /// Takes a query or an answer, and returns any other message.
     pub fn take(&self, from: NodeId, message: HistoryMessage) -> Option<HistoryMessage> {
         match (from.role, message) {
@@ -54,6 +72,7 @@ impl Peers {
                 _ = self.asked.try_send((from, id, query))
             }
             (Role::Aggregator, HistoryMessage::Answer { id, parts }) => {
+                lock(&self.silence).on_heard(from.index);
                 _ = lock(&self.waiting).remove(&id)?.send(parts)
             }
             (_, message) => return Some(message),
@@ -78,17 +97,36 @@ pub async fn ask(api: &Arc<Api>, me: NodeId, owner: u16, query: Query) -> Parts 
     let (id, (sender, reply), is_large) = (rand::random(), oneshot::channel(), is_large(&query));
     let _waiting = Waiting(&api.peers, id);
     lock(&api.peers.waiting).insert(id, sender);
-    let query = postcard::to_stdvec(&query).expect("queries encode").into();
-    api.node.send(Role::Aggregator.node(owner), &Message::History(HistoryMessage::Ask { id, query }));
+    send(api, owner, id, &query);
     let bytes = reply.await.unwrap_or_default();
     let decode = move || postcard::from_bytes(&bytes).unwrap_or_default();
     if is_large { aside(decode).await } else { decode() }
+}
+
+fn send(api: &Api, owner: u16, id: u64, query: &Query) {
+    let query = postcard::to_stdvec(query).expect("queries encode").into();
+    lock(&api.peers.silence).on_asked(Instant::now(), owner);
+    api.node.send(Role::Aggregator.node(owner), &Message::History(HistoryMessage::Ask { id, query }));
+}
+
+/// A query about no region is answered at once.
+async fn probe(api: Arc<Api>) {
+    let query = Query { scope: Scope::Regions, question: Question::Window(Window(0)), regions: Vec::new() };
+    loop {
+        let watched = lock(&api.peers.silence).watched(Instant::now());
+        watched.iter().for_each(|owner| send(&api, *owner, rand::random(), &query));
+        if watched.is_empty() {
+            api.peers.watching.notified().await;
+        }
+        sleep(PROBE_EVERY).await;
+    }
 }
 
 /// Answers the other aggregators until the process ends.
 pub async fn serve(api: Arc<Api>) {
     static ROOM: [Semaphore; 2] =
         [Semaphore::const_new(MAX_QUERIES), Semaphore::const_new(MAX_HISTORY_QUERIES)];
+    tokio::spawn(probe(api.clone()));
     let (mut inbox, mut chores) =
         (api.peers.inbox.lock().await, tokio::time::interval(Duration::from_secs(1)));
     loop {
