@@ -136,7 +136,10 @@ impl Drill<'_> {
 
         let watch = self.watch.as_mut().context("the first host watches")?;
         let (seen_at, seen) = watch.windows_seen.map_or((end, first), |seen| seen[1]);
-        let last = seen.minus((seen_at - end).max(0) as u64 / 1000 / WINDOW_MS).plus(BEHIND_WINDOWS).min(seen.plus(1));
+        let last = seen
+            .minus((seen_at - end).max(0) as u64 / 1000 / WINDOW_MS)
+            .plus(BEHIND_WINDOWS)
+            .min(seen.plus(1));
         let range = first..count.as_ref().map_or(last, |count| count.end.max(last));
         if let Some(retention_s) = self.scenario.retention_s {
             // Gateways go on deleting until they are read, which is soon.
