@@ -104,8 +104,13 @@ pub async fn ask(
         }
         // Its own answers always come, however busy it is. A silent owner is awaited only as the last hope.
         let newest = api.views.borrow().clone();
+        let newest = newest.as_deref().unwrap_or(view);
         let is_awaited = |it: &Asking, owner: &u16| {
-            let is_dead = it.unasked.is_empty() && is_down(newest.as_deref().unwrap_or(view), *owner);
+            // After a blackout the map is slow to say who has not returned. Only a single window waits for that:
+            // a stream repeats what it misses, and a range is refused.
+            let is_unheard = !matches!(question, Question::Window(_))
+                && newest.report(Role::Aggregator.node(*owner)).is_none();
+            let is_dead = it.unasked.is_empty() && (is_unheard || is_down(newest, *owner));
             *owner == view.me.index
                 || spans < MOST_SPANS && (!is_silent(owner) || it.best.is_none() && !is_dead)
         };
