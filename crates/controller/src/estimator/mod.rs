@@ -256,7 +256,7 @@ impl Estimator {
                 }
             });
             if let Some((mhz, _)) = self.poll.verdict(self.members.estimate_mhz, direction, 0) {
-                return self.move_to(mhz, direction, heard_us, now_us);
+                self.move_to(mhz, direction, heard_us, now_us);
             }
             let deviation = i32::from(self.members.estimate_mhz) - i32::from(NOMINAL_MHZ);
             if -deviation * direction as i32 > NEAR_MHZ.into() {
@@ -295,7 +295,10 @@ impl Estimator {
             );
         }
         let moved_us = &mut self.moved_us[usize::from(direction == Direction::Up)];
-        (*moved_us, self.members.estimate_mhz, self.census.is_doubted) =
-            (since_us.max(*moved_us), mhz, false);
+        *moved_us = since_us.max(*moved_us);
+        // A move that stops short of the deadband may rest on one old vote, so it leaves a doubt to the next census.
+        let deviation = i32::from(mhz) - i32::from(NOMINAL_MHZ);
+        self.census.is_doubted &= -deviation * direction as i32 > NEAR_MHZ.into();
+        self.members.estimate_mhz = mhz;
     }
 }
