@@ -156,3 +156,13 @@ We had blamed the census. Half of the cost was two cache misses for each vote, i
 threshold let nothing rest. No step is later with 15. The members stay at 5,000, since the loop's time counts before the CPU.
 
 The estimator now has about 970 lines and 32 constants. Deleting the check for thin stretches was tried, and let the stalled feeders through in 15 runs of 40, against 5.
+
+## A doubt that a 2 mHz move cleared
+
+Four of about 40,000 fresh seeds had a false activation, all with 17 to 26% loss in a region of 60 meters. Too few were heard to move the estimate back to 50 Hz, so it was doubted and no command went out. Then a bare
+majority proved a move as far as its one oldest vote, and any move cleared the doubt. Keeping the doubt unless the move covered half the way left one of the four. Now only a move into the deadband, or away from it, clears it.
+
+## Slow meters are late, and I don't see a safe way out
+
+Of 200 random scenarios, 13 were late with 30 to 40% of meters that average or hold. Three that I replayed on a larger machine took 105 to 118 ms. With 60 votes in 100 for a step, the rule needs about 600, and the poll of all members has them only once its slowest
+links have sent theirs. Letting slow meters abstain would make a minority of liars the majority. A poll that is ordered by sample time, not by due time, might save 20 ms, but favours quick links. I have not tried it.

@@ -1,0 +1,58 @@
+# Losing a site, on separate machines
+
+## The problem
+
+With emulated sites and a quarter of the fleet, `site-lost` took 56 ms. On separate machines, 0.2 had taken 95 to 120. The goal there was 70 for every edge, and 57.5 in calm.
+The final figures are in `docs/scale.md`. **Both goals are missed, and one run of `site-storm` in two broke the 100 ms.**
+
+## First the rig had to stop lying
+
+| Layout | `site-lost`, worst edge | What it really measured |
+|---|---|---|
+| 800,000 devices in 6 regions; a site's relay, controller and coordinator on one 2-core VM | 797 ms | 75,000 votes a second through that VM's tunnel |
+| The same in 3 regions | 156 | The same VM, with 8 to 12% of its time stolen |
+| 2 million, 250,000 on each 4-core simulator | 156, void | The catch-up after the gateways' failover doubles the traffic, and the simulators fell 100 ms behind |
+| 4 million, 174,000 on each, 4-core relays | 81.9 | The product, mostly. `site-storm` was still void: 124.5 |
+| 4 million, 133,000 on each; the slowest relay's VM swapped with an aggregator's | 74.7, 75.5 | |
+
+**A wrong guess.** In the second run all five calm returns to 50 Hz were 35 ms slower than all four steps away from it. I read the estimator and the device for an asymmetry, and there is none.
+Both regions of one controller were always late together, and on better VMs the pattern was gone.
+
+The simulators are now outside the three sites. The floor already has the devices' links, so a site's 6 ms on top would count the way twice. The runs of 0.2 had them inside, so calm figures don't compare.
+
+## Where the time goes
+
+The record has each command's first arrival at a simulator, which gives each region's decision. In calm the quickest regions' commands arrive 14 to 16 ms after the step: 8 of evidence, and four trips of at least 1 ms, some across sites.
+The slowest take 25 to 35, and they set the p99. They are the regions of whichever relay has the slowest VM.
+
+A relay says how far it has got, so nobody waits for one that is slow *after* it has read its socket. But a relay whose inbound way is slow reports on time, and its members' votes count as missing.
+
+## Two designs, both removed
+
+One run each, on the 174,000 layout:
+
+| Design | Calm edges, ms | Their worst region | Worst edge after the loss | Million readings a CPU-second |
+|---|---|---|---|---|
+| **5,000 members, each vote through one relay** | 66.9, 62.0 | 77.1 | 81.9 | 2.16 |
+| A vote that has jumped goes through both (5ec2540) | 61.7, 60.8 | 65.6 | 102.1 | 2.17 |
+| 2,500 members (77edf02) | 63.8, 63.6 | 67.6 | 78.9 | 2.30 |
+
+**Both relays.** It helps while both live. In the model, with one relay's way held up for 20 ms in every 37, the worst step among 2,500 meters fell from 24 ms to 17. But after a site's loss two thirds of the regions have one relay.
+The copies can't count there, since the same members' calm votes don't come and liars would weigh double. So they only double the survivor's load, at the moment that matters.
+
+**Half the members.** The typical command came 3 to 4 ms later, and the worst edge was no different within the noise. It saves 6% of the CPU, but slows the hard cases in `docs/control.md`, which are nearer to 100 ms. The loop comes first.
+
+Rejected on paper: bundling calm votes, since a concentrator has only one in 16 ms for each relay; and members that skip calm windows, which needs a second schedule in the estimator.
+
+## The late edge of `site-storm`
+
+It came at 14.0 s. At 13.2 s, 1,600 feeders had got new relays in one change of the map. In that second every relay's CPU rose by a third or more, to 64 to 72% of a core on the three slowest VMs.
+Two regions' commands arrived after 71 and 78 ms, and then took 26 ms more to reach nine tenths of the simulators. The same rise shows in every run of `site-lost`, where there is room for it.
+
+I did not find which part of the replacement costs so much. The candidates all run on the thread that reads votes: hellos of devices that have learnt of a new relay, look-ups of devices that the relay has not met,
+and listing every region's listeners again. Next to try: move hellos off that thread, and replace relays a few feeders at a time.
+
+## Also changed
+
+- A controller keeps state only for the regions in whose line it is, and a region prefers relays that it already uses. With 60 regions and 45 relays, it has at most four on average.
+- A region no longer returns to a home whose controller is over 10 ms further from the coordinators. That one lost the claim to the old holder, so the region paused for nothing (seeds 184, 2264, 2304).
