@@ -110,3 +110,9 @@ It needs no greeting to be obeyed: a device accepts a command by the clock of ei
 
 In `drills/field/relay-after-relay.toml` the two edges after the restarts took 812 and 1,072 ms before, and 56 and 58 after
 (`c61f49f`).
+
+## Ramps starved the end of the list
+
+Random scenario 9134 has 12,000 direct devices and a swing. Its lag was 232 ms. A fan-out takes up to 48 ms, and in a ramp a command of about the same step comes every 20. Only a step of under a quarter of the last counted as a correction,
+so each began again with the slowest links, and the quickest waited for the 300 ms rule. Now a command begins again only if its step is as large as all that the end of the list still lacks. That removes the quarter.
+Summing the steps' sizes gave a lag of 87 ms, but a full return after a small wobble no longer began again, so it is their net that counts.

@@ -21,9 +21,6 @@ const BATCH: usize = 32;
 /// If some listeners have waited this long, a new command goes on where the old one stopped, ahead of all else.
 /// Otherwise commands that come faster than they can be sent would never reach the end of the list.
 const STARVED: Duration = Duration::from_millis(300);
-/// It also goes on if it only corrects the old one, by this part of that one's step or less. Those who have
-/// neither need it more.
-const CORRECTION: u16 = 4;
 /// Unfinished commands. Beyond it the oldest is dropped and counted.
 const MAX_JOBS: usize = 256;
 /// In one region. Any more wait for their own greeting.
@@ -33,8 +30,9 @@ struct Job {
     head: CommandHead,
     signed: Bytes,
     purpose: Purpose,
-    /// How far it moves the activation, or the command that it corrects did.
-    step: u16,
+    /// The activation of the command before it, and that of the listeners who have waited longest.
+    before: i16,
+    oldest: i16,
     arrived: Mono,
     /// On this relay's clock. From then on no device would accept it.
     expires: Mono,
@@ -149,9 +147,11 @@ impl Dispatch {
             let old = self.jobs.remove(index);
             self.replaced += 1;
             (job.owed_since, job.owed) = (old.owed_since, old.owed);
-            let corrects = old.purpose == Purpose::Change && job.step < old.step / CORRECTION;
-            if purpose != Purpose::Change || corrects || now.since(old.owed_since) >= STARVED {
-                job.step = job.step.max(old.step);
+            job.oldest = old.oldest;
+            let step = job.head.activation().abs_diff(job.before);
+            // It starts again with the slowest links only if it is as large as what the end of the list still lacks.
+            let is_lesser = old.purpose == Purpose::Change && step < job.before.abs_diff(old.oldest);
+            if purpose != Purpose::Change || is_lesser || now.since(old.owed_since) >= STARVED {
                 job.purpose = if old.purpose == Purpose::Change { old.purpose } else { purpose };
                 job.next = old.next % job.deliveries.len();
             } else {
@@ -179,7 +179,7 @@ impl Dispatch {
         (job.next, job.left) = (range.end % job.deliveries.len(), job.left - range.len());
         job.owed = job.owed.saturating_sub(range.len());
         if job.owed == 0 {
-            (job.owed_since, job.owed) = (now, job.left);
+            (job.owed_since, job.owed, job.oldest) = (now, job.left, job.before);
         }
         let batch = Batch {
             signed: job.signed.clone(),
@@ -257,8 +257,13 @@ impl Dispatch {
         let deliveries = region.all_deliveries(now);
         let left = deliveries.len();
         let is_live = head.fence.epoch == region.epoch && !superseded && now < expires && left > 0;
-        is_live.then(|| Job {
-            step: std::mem::replace(&mut region.activation, head.activation()).abs_diff(head.activation()),
+        let before = region.activation;
+        if is_live {
+            region.activation = head.activation();
+        }
+        is_live.then_some(Job {
+            before,
+            oldest: before,
             head,
             signed,
             purpose,

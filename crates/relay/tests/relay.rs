@@ -300,6 +300,17 @@ fn a_relay_lends_what_it_has_borrowed_and_whoever_has_greeted_it_since() {
 }
 
 #[test]
+fn the_commands_of_a_ramp_go_round_the_listeners() {
+    let mut dispatch = dispatch();
+    let first_ports = [(1, 20), (2, 45), (3, 75), (4, 110), (5, 150), (6, 700)].map(|(seq, activation)| {
+        let command = activating(activation, 0, Fence { epoch: Epoch(1), seq }, at(seq * 20));
+        dispatch.push(at(seq * 20), command, Purpose::Change);
+        next(&mut dispatch, seq * 20).unwrap().1
+    });
+    assert_eq!(first_ports, [0, 0, 32, 64, 96, 0]);
+}
+
+#[test]
 fn a_small_correction_goes_on_where_its_step_stopped_and_a_large_change_starts_again() {
     let mut dispatch = dispatch();
     let first_ports = [(1, -533), (2, -561), (3, -500), (4, 0)].map(|(seq, activation)| {
