@@ -73,7 +73,7 @@ def overrules_by_its_meter(case: Case) -> Iterator[str]:
             if first < 0 or not mode & FOLLOWING or b.sampled_us - a.sampled_us > 1.5 * b.interval_ms * MS:
                 continue
             activations = {e.activation if e.event == "applied" else None for e in history[first:last]}
-            if len(activations) > 1 or (activation := activations.pop()) is None:
+            if len(activations) != 1 or (activation := activations.pop()) is None:
                 continue
             if any(start <= b.sampled_us and a.sampled_us <= end for start, end in garbling):
                 continue
