@@ -56,3 +56,8 @@ and listing every region's listeners again. Next to try: move hellos off that th
 
 - A controller keeps state only for the regions in whose line it is, and a region prefers relays that it already uses. With 60 regions and 45 relays, it has at most four on average.
 - A region no longer returns to a home whose controller is over 10 ms further from the coordinators. That one lost the claim to the old holder, so the region paused for nothing (seeds 184, 2264, 2304).
+
+## On one machine
+
+Alternately with the baseline (f4adfca), `steady` took 50.4, 50.1 and 51.5 ms against 55.0, 55.2 and 53.6. The goal of 8 ms over the floor is met only there and in `pause`, and not in every run: the large drills are 10 to 16 over.
+With emulated sites and a quarter of the fleet, 278acd8 took 55.9 to 56.2 ms in `site-lost`, 56.3 to 58.1 in `site-split` and 67.1 in `site-storm`.
