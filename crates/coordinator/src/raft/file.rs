@@ -10,10 +10,10 @@ use nordlicht_core::disk::{Disk, is_bad_sector};
 use openraft::entry::RaftEntry;
 
 use super::record::{HEAD, NAME, Origin, Record};
-use super::{Entry, LogId, SnapshotMeta, Vote, v1};
+use super::{Entry, LogId, SnapshotMeta, Vote, v1, v2};
 use crate::timekeeper::TimeMark;
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -99,16 +99,17 @@ impl Contents {
 
     /// Fails only for a file of another format, which must not be overwritten.
     pub fn decode(mut bytes: &[u8]) -> io::Result<(Self, Ending)> {
-        let (mut contents, mut is_v1) = (Self::default(), false);
+        let (mut contents, mut format) = (Self::default(), FORMAT);
         let ending = loop {
             let record = match split_record(&mut bytes) {
-                Ok(body) if is_v1 => v1::read(body).transpose()?.ok_or(Ending::Damaged),
+                Ok(body) if format == 1 => v1::read(body).transpose()?.ok_or(Ending::Damaged),
+                Ok(body) if format == 2 => v2::read(body).transpose()?.ok_or(Ending::Damaged),
                 Ok(body) => postcard::from_bytes(body).map_err(|_| Ending::Damaged),
                 Err(ending) => Err(ending),
             };
             match record {
-                Ok(Record::Format(1)) => is_v1 = true,
-                Ok(Record::Format(format)) if format != FORMAT => {
+                Ok(Record::Format(known @ 1..=FORMAT)) => format = known,
+                Ok(Record::Format(format)) => {
                     return Err(io::Error::other(format!(
                         "{NAME} has format {format}, and this release reads 1 to {FORMAT}"
                     )));

@@ -2,6 +2,7 @@
 //! nothing that it waits for can delay a lease.
 
 mod file;
+mod frozen;
 mod guard;
 mod machine;
 mod members;
@@ -13,6 +14,7 @@ mod task;
 #[cfg(test)]
 mod tests;
 mod v1;
+mod v2;
 
 use std::collections::BTreeSet;
 use std::io;

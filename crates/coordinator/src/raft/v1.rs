@@ -1,41 +1,22 @@
-//! Format 1 of `raft.log`, frozen, and its conversion to today's types.
-//!
-//! Postcard goes by position, so these types must never change. The conversion goes by *name*: a field that is new
-//! since format 1 needs `#[serde(default)]`, a renamed one `#[serde(alias)]`, and a removed one nothing. What a
-//! default can't express belongs in `state/upgrade.rs`.
+//! Format 1 of `raft.log`, frozen.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
 use nordlicht_core::roster;
 use nordlicht_wire::Window;
 use openraft::Membership;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Index, LogId, SnapshotMeta, Vote, record};
+use super::frozen::{Converted, by_name, frozen, snapshot};
+use super::{Index, LogId, SnapshotMeta, Vote};
 
-/// None if `body` is no record of format 1. An error means that it is one, and that today's types can't hold it.
-pub fn read(body: &[u8]) -> Option<io::Result<record::Record>> {
-    Some(match postcard::from_bytes(body).ok()? {
-        Record::Snapshot(meta, data) => {
-            by_name::<crate::state::State>(postcard::from_bytes::<State>(&data).ok()?).map(|state| {
-                let data = postcard::to_stdvec(&state).expect("plain data always encodes");
-                record::Record::Snapshot(meta, data.into())
-            })
-        }
-        record => by_name(record),
-    })
-}
-
-fn by_name<New: DeserializeOwned>(old: impl Serialize) -> io::Result<New> {
-    let mut named = Vec::new();
-    ciborium::into_writer(&old, &mut named).map_err(io::Error::other)?;
-    drop(old);
-    ciborium::from_reader(&named[..])
-        .map_err(|error| io::Error::other(format!("cannot convert {} from format 1: {error}", record::NAME)))
+pub fn read(body: &[u8]) -> Converted {
+    match postcard::from_bytes(body).ok()? {
+        Record::Snapshot(meta, data) => snapshot::<State>(meta, &data),
+        record => Some(by_name(record)),
+    }
 }
 
 #[derive(Deserialize)]
@@ -53,10 +34,6 @@ impl Serialize for Roll {
         });
         roster::Roll::new(self.region, runs.collect()).serialize(serializer)
     }
-}
-
-macro_rules! frozen {
-    ($($item:item)*) => { $(#[derive(Serialize, Deserialize)] $item)* };
 }
 
 #[rustfmt::skip]
