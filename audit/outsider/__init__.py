@@ -1,0 +1,1 @@
+"""An outside check of Nordlicht's promises. See README.md."""

@@ -1,0 +1,20 @@
+"""The cluster keeps its books and its time, and recovers."""
+
+from .promise import Promise, fact, one
+
+RUNNING = [
+    fact(
+        "audit", "Each order that was retried under one key is in the audit log once, in order, and the last one stands"
+    ),
+    fact("roster", "The roster is what the enrolments' answers said"),
+    fact("tokens", "A revoked token works on no aggregator"),
+    Promise(
+        "time",
+        "The time that devices are told is within 0.5 s of the truth",
+        """from welcomes where abs(error_ms) > 500 + trip / 1000
+            and not exists (from leaps l where l.t between welcomes.t - trip and welcomes.t + 1000)""",
+        [f"update welcomes set error_ms = 60000 where {one('welcomes', 'trip < 1000000')}"],
+    ),
+    fact("settles", "After each fault, `status` shows all well within 90 s, and orders succeed"),
+    fact("alive", "No node or subcommand crashes, panics or hangs"),
+]

@@ -1,0 +1,246 @@
+"""A cluster in three sites, deployed as docs/deployment.md says. Each node is a process."""
+
+import contextlib
+import csv
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+from .client import Client
+from .network import IP, NODES, PEER_PORT, PUBLIC_PORT, Network, shell, site
+from .world import FEEDERS, NEVER, REGIONS, SECOND, Shared, now
+
+
+class Stuck(Exception):
+    """The product refused something, or never got to a state that its documents promise."""
+
+
+class Cluster:
+    def __init__(self, binary: Path, folder: Path, sizes: list[int], shared: Shared, repair_after_s: int) -> None:
+        self.binary, self.folder, self.dir, self.shared, self.sizes = binary, folder, folder / "cluster", shared, sizes
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.changes = 0  # Rises before a node stops or starts.
+        self.facts = (folder / "facts-all.csv").open("a", buffering=1)
+        self.troubles: list[list[Any]] = []  # Node, kind, start and end.
+        self.journal = (folder / "journal.txt").open("w", buffering=1)
+        self.began = now()
+        shell(
+            f"cc -O2 -shared -fPIC -o {folder}/machine.so -x c - -ldl",
+            (Path(__file__).parent / "machine.c").read_text(),
+        )
+        # The limit is out of reach, so that every command follows the droop law alone.
+        text = (
+            f"repair_after_s = {repair_after_s}\n[fleet]\nregions = {REGIONS}\nfeeders = {FEEDERS}\nsizes = {sizes}\n"
+        )
+        text += "limit_w_per_device = 2000000\n"
+        for node in NODES:
+            text += f'[[node]]\nid = "{node}"\nsite = "{site(node)}"\npeer = "{IP[node]}:{PEER_PORT}"\n'
+            if node.startswith(("gateway", "relay", "aggregator")):
+                text += f'public = "{IP[node]}:{PUBLIC_PORT}"\n'
+        (folder / "cluster.toml").write_text(text)
+        self.cli("init", str(folder / "cluster.toml"))
+        self.token = self.cli("token", "--role", "admin").strip()
+        self.tls = ssl.create_default_context(cafile=self.dir / "api-ca.pem")
+        self.net = Network()
+
+    def note(self, text: str) -> None:
+        t = now()
+        self.journal.write(f"{t} {self.shared.ms()} {time.strftime('%T')} {(t - self.began) / SECOND:8.3f} {text}\n")
+
+    def fact(self, check: str, holds: bool, text: str) -> None:
+        csv.writer(self.facts).writerow((now(), check, holds, " ".join(text.split())))
+        if not holds:
+            self.note(f"BROKEN {check}: {text}")
+
+    def trouble(self, kind: str, nodes: Iterable[str]) -> None:
+        self.troubles += [[node, kind, now(), NEVER] for node in nodes]
+
+    def mended(self, kind: str, nodes: Iterable[str]) -> None:
+        for row in self.troubles:
+            if row[0] in nodes and row[1] == kind and row[3] == NEVER:
+                row[3] = now()
+
+    def environment(self, **more: str) -> dict[str, str]:
+        return (
+            os.environ
+            | {"LD_PRELOAD": f"{self.folder}/machine.so", "OUTSIDER_LEAP_S": str(self.shared.leap_s.value)}
+            | more
+        )
+
+    def cli(self, *args: str, nice: int = 0) -> str:
+        command = ["nice", f"-n{nice}", str(self.binary), *args, "--dir", str(self.dir)]
+        try:
+            done = subprocess.run(
+                command, capture_output=True, text=True, check=False, env=self.environment(), timeout=200
+            )
+        except subprocess.TimeoutExpired:
+            self.fact("alive", False, f"`nordlicht {' '.join(args)}` hung for 200 s")
+            raise Stuck(f"`nordlicht {' '.join(args)}` hung") from None
+        if done.returncode not in (0, 2):
+            self.fact("alive", False, f"`nordlicht {' '.join(args)}` exited {done.returncode}: {done.stderr.strip()}")
+        if done.returncode:
+            raise Stuck(f"`nordlicht {' '.join(args)}` exited {done.returncode}: {done.stderr.strip()}")
+        if args[0] == "export":
+            self.note(f"`{' '.join(args[:4])}` exited 0: {' '.join((done.stdout + done.stderr).split())}")
+            return done.stdout + done.stderr
+        return done.stdout
+
+    def home(self, node: str) -> Path:
+        return self.dir / "nodes" / node.replace(":", "-")
+
+    def nodes(self, role: str = "") -> list[str]:
+        return sorted(node for node in list(self.running) if node.startswith(role))
+
+    def start(self, *nodes: str) -> None:
+        self.changes += 1
+        for node in nodes:
+            home = self.home(node)
+            (home / "synced").write_text(
+                "".join(f"{f.stat().st_ino} {f.stat().st_size}\n" for f in home.glob("data/*"))
+            )
+            env = self.environment(OUTSIDER_SYNCED=str(home / "synced"), OUTSIDER_STALL=str(home / "stall"))
+            command = f"nsenter -t {self.net.holders[node].pid} -n".split()
+            command += [str(self.binary), node.split(":")[0], "--config", str(home / "node.toml")]
+            with (self.folder / f"{home.name}.log").open("a") as log:
+                self.running[node] = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True, env=env)
+        self.mended("dead", nodes)
+        self.changes += 1
+        self.note(f"start {' '.join(nodes)}")
+
+    def signal(self, number: signal.Signals, *nodes: str) -> None:
+        for node in nodes:
+            if (code := self.running[node].poll()) is not None:
+                self.fact("alive", False, f"{node} exited by itself with {code}")
+            self.running[node].send_signal(number)
+        if number == signal.SIGSTOP:
+            self.trouble("paused", nodes)
+        elif number == signal.SIGCONT:
+            self.mended("paused", nodes)
+        self.note(f"{number.name} {' '.join(nodes)}")
+
+    def kill(self, *nodes: str, power: bool = False) -> None:
+        """With `power`, each file also loses what was appended after its last fsync."""
+        self.changes += 1
+        self.trouble("dead", nodes)
+        self.signal(signal.SIGKILL, *nodes)
+        for process in [self.running.pop(node) for node in nodes]:
+            process.wait()
+        self.mended("paused", nodes)
+        for node in nodes if power else ():
+            notes = [line.split() for line in (self.home(node) / "synced").read_text().splitlines()]
+            synced = {int(inode): int(size) for inode, size in notes}
+            for file in self.home(node).glob("data/*"):
+                if file.is_file() and file.stat().st_size > (size := synced.get(file.stat().st_ino, 0)):
+                    self.shorten(file, size)
+        self.changes += 1
+
+    def shorten(self, file: Path, size: int) -> None:
+        """It makes a new file, so that what `disks.py` has opened stays as it was."""
+        self.note(f"{file.parent.parent.name}/{file.name} loses its last {file.stat().st_size - size} bytes")
+        data = file.read_bytes()[:size]
+        file.unlink()
+        file.write_bytes(data)
+
+    def log_lengths(self, node: str) -> dict[str, int]:
+        return {file.name: file.stat().st_size for file in self.home(node).glob("data/readings-*.seg")}
+
+    def tear(self, node: str, lengths: dict[str, int]) -> None:
+        """A stopped gateway's log loses all that it gained since `lengths`, although that was fsynced."""
+        self.trouble("damaged", [node])
+        for name, size in self.log_lengths(node).items():
+            if size > lengths.get(name, 0):
+                self.shorten(self.home(node) / "data" / name, lengths.get(name, 0))
+
+    def back_up(self, node: str) -> None:
+        """Copies a running node's data folder, as a nightly backup would."""
+        shutil.rmtree(self.home(node) / "backup", ignore_errors=True)
+        with contextlib.suppress(shutil.Error):  # A file may be renamed meanwhile.
+            shutil.copytree(self.home(node) / "data", self.home(node) / "backup")
+        self.note(f"back up {node}")
+
+    def replace_disk(self, node: str, old: bool = False) -> None:
+        self.trouble("damaged", [node])
+        shutil.rmtree(self.home(node) / "data", ignore_errors=True)
+        if old and (self.home(node) / "backup").exists():
+            shutil.copytree(self.home(node) / "backup", self.home(node) / "data")
+        self.note(f"{'old' if old else 'empty'} disk for {node}")
+
+    def cut(self, nodes: Iterable[str], others: Iterable[str], way: str = "both") -> Callable[[], None]:
+        """Drops every packet between two groups, or only those `in` to the first or `out` of it. Returns the undo."""
+        nodes, others = list(nodes), [node for node in others if node not in nodes]
+        pairs = {(a, b) for a in nodes for b in others if way != "in"} | {
+            (b, a) for a in nodes for b in others if way != "out"
+        }
+        self.trouble("cut", nodes)
+        self.net.cuts.append(pairs)
+        self.net.apply()
+        spared = [node for node in NODES if node not in nodes + others]
+        whom = (
+            " ".join(others)
+            if len(others) < 9
+            else f"all but [{' '.join(spared)}]" + " and devices" * ("devices" in others)
+        )
+        self.note(f"cut {' '.join(nodes)} ({way}) from {whom}")
+
+        def undo() -> None:
+            self.net.cuts.remove(pairs)
+            self.net.apply()
+            self.mended("cut", nodes)
+            self.note(f"mend the cut of {' '.join(nodes)}")
+
+        return undo
+
+    def stall(self, node: str) -> Callable[[], None]:
+        """No fsync returns, until the undo."""
+        (self.home(node) / "stall").touch()
+        self.trouble("stalled", [node])
+        self.note(f"stall the disk of {node}")
+
+        def undo() -> None:
+            (self.home(node) / "stall").unlink()
+            self.mended("stalled", [node])
+            self.note(f"the disk of {node} works again")
+
+        return undo
+
+    def client(self, node: str, timeout: float = 3) -> Client:
+        return Client(node, self.token, self.tls, timeout)
+
+    def wait(self, what: str, ask: Callable[[], Any], seconds: int = 90) -> Any:
+        began = now()
+        while not (answer := ask()):
+            if now() > began + seconds * SECOND:
+                raise Stuck(f"waited {seconds} s for: {what}")
+            time.sleep(0.05)
+        self.note(f"{what} after {(now() - began) / SECOND:.2f} s")
+        return answer
+
+    def healthy(self, role: str) -> list[str]:
+        return [
+            node
+            for node in self.nodes(role)
+            if not any(r[0] == node and r[1] != "damaged" and r[3] == NEVER for r in self.troubles)
+        ]
+
+    def get(self, path: str) -> Any:
+        """The answer of the first untroubled aggregator that gives one."""
+        return next(filter(None, (self.client(node).get(path) for node in self.healthy("aggregator"))), None)
+
+    def await_status(self, what: str, test: Callable[[Any], bool], seconds: int = 90) -> Any:
+        """The first `/v1/status` that passes the test."""
+
+        def ask() -> Any:
+            if dead := [node for node, process in list(self.running.items()) if process.poll() is not None]:
+                raise Stuck(f"{dead} exited while I waited for: {what}")
+            if status := self.get("/v1/status"):
+                (self.folder / "last-status.json").write_text(json.dumps(status))
+            return status and test(status) and status
+
+        return self.wait(what, ask, seconds)

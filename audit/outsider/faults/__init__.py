@@ -1,0 +1,1 @@
+"""The faults. A fault's docstring is its line in the output."""

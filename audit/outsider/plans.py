@@ -1,0 +1,198 @@
+"""The plans, which string the faults together."""
+
+import itertools
+
+from .faults.at_random import overlap
+from .faults.blackouts import blackout, holder_away, split_pair
+from .faults.choice import Fault, given
+from .faults.controllers import kill_after_command, kill_successor, kill_with_aggregators, short_life, unheard_holder
+from .faults.cuts import (
+    cut_from,
+    cut_site,
+    isolate,
+    isolate_pair,
+    lose_all,
+    lose_site,
+    lose_site_for_good,
+    lose_two,
+    pause_site,
+)
+from .faults.devices import churn, enrol_unheard, move, reboot_devices, twin
+from .faults.nodes import calm, kill, pause, remove_gateway, replace_disks, stall, storm
+from .faults.orders import (
+    abandoned_resume,
+    order_in_partition,
+    order_then_kill,
+    revoke_token,
+    sleeping_standby,
+    stop_then_blackout,
+    stop_without_aggregators,
+)
+from .network import ROLES
+from .operating import Operator
+from .world import OFFLINE, ON, SECOND, now
+
+STORED = ("gateway", "coordinator", "aggregator")
+
+
+def until(o: Operator, seconds: int, *faults: Fault) -> None:
+    for fault in itertools.cycle(faults):
+        if now() > o.c.began + seconds * SECOND:
+            return
+        o.play(fault)
+
+
+def quick(o: Operator) -> None:
+    o.play(calm, storm, *(given(pause, role=role) for role in ROLES), *(given(kill, role=role) for role in ROLES))
+    o.play(*(given(kill, role=role, disk=disk) for disk in ("old", "empty") for role in STORED), reboot_devices)
+    o.play(
+        order_then_kill,
+        given(lose_all, role="coordinator", count=2),
+        given(lose_all, role="controller", count=3),
+        blackout,
+    )
+    o.play(
+        given(replace_disks, role="gateway"),
+        given(replace_disks, role="aggregator"),
+        remove_gateway,
+        lose_site_for_good,
+    )
+
+
+def cuts(o: Operator) -> None:
+    o.play(
+        calm, *(given(isolate, role=role, way=way) for role in ROLES for way in ("both", o.rng.choice(("in", "out"))))
+    )
+    for role, others in ("gateway", "devices gateway aggregator coordinator"), ("controller", "coordinator relay"):
+        o.play(*(given(cut_from, role=role, others=kind) for kind in others.split()))
+    o.play(given(cut_from, role="relay", others="devices"), given(cut_from, role="aggregator", others="gateway"))
+    o.play(isolate_pair, *(given(stall, role=role) for role in STORED), isolate_pair)
+
+
+def sites(o: Operator) -> None:
+    o.play(calm, given(cut_site, devices=False), given(cut_site, devices=True), pause_site)
+    o.play(*(given(lose_site, disk=disk) for disk in ("same", "old", "empty")))
+    o.play(given(lose_two, role="gateway"), given(lose_two, role="aggregator"), given(lose_all, role="relay", count=3))
+    o.play(
+        given(lose_all, role="coordinator", count=3),
+        blackout,
+        given(blackout, devices=True),
+        blackout,
+        lose_site_for_good,
+    )
+
+
+def away(o: Operator) -> None:
+    o.play(calm, *(given(holder_away, disk=disk) for disk in ("same", "lost its last 6 s", "empty", "old")))
+
+
+def controllers(o: Operator) -> None:
+    o.play(calm)
+    until(o, 200, kill_after_command, kill_successor, short_life, unheard_holder, kill_with_aggregators)
+
+
+def orders(o: Operator) -> None:
+    with o.meanwhile(o.set_limit, 1):
+        o.play(calm, order_then_kill, *(given(sleeping_standby, how=how) for how in ("paused", "cut") * 2))
+        o.play(*(given(abandoned_resume, how=how) for how in ("paused", "cut") * 2), stop_without_aggregators)
+        o.play(order_in_partition, order_in_partition, revoke_token)
+        o.play(*(given(stop_then_blackout, disk=disk) for disk in ("old", "empty")))
+
+
+def roster(o: Operator) -> None:
+    o.play(calm, given(move, how="while offline"))
+    with o.meanwhile(churn(o), 5):
+        o.play(*(given(fault, role=role) for fault in (pause, kill) for role in ROLES if role != "controller"))
+        o.play(*(given(isolate, role=role, way="both") for role in ROLES if role != "controller"))
+        o.play(*(given(cut_from, role=role, others="coordinator") for role in ("gateway", "aggregator", "relay")))
+        o.play(given(cut_site, devices=False), isolate_pair, given(kill, role="coordinator", disk="old"), blackout)
+
+
+def moves(o: Operator) -> None:
+    ways = "twice while offline", "twice at once", "and revoke them while offline", "and reboot them"
+    o.play(*(given(move, how=how) for how in ways))
+
+
+def old_roster(o: Operator) -> None:
+    o.play(
+        *(
+            given(enrol_unheard, action=action, deaf=deaf)
+            for action, deaf in (("revoke", False), ("move", False), ("move", True))
+        )
+    )
+
+
+def twins(o: Operator) -> None:
+    ways = "live", "sends only a backlog", "live, and its gateway dies", "sends a backlog after its gateway died"
+    o.play(*(given(twin, how=how) for how in ways))
+
+
+def final(o: Operator) -> None:
+    """Power cuts that seem long make windows final, and have readings sealed, within minutes."""
+    o.play(calm, storm, isolate_pair, given(kill, role="gateway", disk="old"), given(blackout, leap_s=560))
+    until(o, 150, overlap)
+    o.play(
+        given(blackout, leap_s=1300),
+        calm,
+        given(replace_disks, role="gateway"),
+        given(replace_disks, role="aggregator"),
+    )
+    o.play(given(kill, role="gateway", disk="old"), remove_gateway)
+
+
+def late_holder(o: Operator) -> None:
+    o.play(calm, *(given(holder_away, disk=disk, leap_s=1300) for disk in ("lost its last 6 s", "empty")))
+
+
+def horizon(o: Operator) -> None:
+    """The last readings before each power cut pass the horizon half a minute after it, while a holder is away."""
+    o.play(calm, *(given(holder_away, disk=disk, leap_s=600) for disk in ("lost its last 6 s", "away too", "empty")))
+
+
+def split(o: Operator) -> None:
+    o.play(calm, split_pair)
+
+
+def mixed(o: Operator) -> None:
+    o.play(calm)
+    with o.meanwhile(churn(o), 8), o.meanwhile(o.set_limit, 3):
+        until(o, 240, *[overlap] * 8, calm)
+
+
+def long(o: Operator) -> None:
+    """Real time: devices are offline for 9 minutes, windows become final amid faults, and sealed files lose disks."""
+    o.play(calm)
+    o.switch(OFFLINE, *(late := [o.spare.pop() for _ in range(3)]))
+    with o.meanwhile(churn(o), 30):
+        until(o, 540, overlap, calm, storm, overlap, calm)
+        o.switch(ON, *late)
+        until(o, 780, overlap, overlap, calm)
+    o.play(
+        given(replace_disks, role="gateway"),
+        given(kill, role="gateway", disk="old"),
+        given(replace_disks, role="aggregator"),
+    )
+    o.play(blackout, given(lose_site, disk="empty"), remove_gateway)
+
+
+PLANS = {
+    plan.__name__.replace("_", "-"): plan
+    for plan in (
+        quick,
+        cuts,
+        sites,
+        away,
+        controllers,
+        orders,
+        roster,
+        moves,
+        old_roster,
+        twins,
+        final,
+        late_holder,
+        horizon,
+        split,
+        mixed,
+        long,
+    )
+}

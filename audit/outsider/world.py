@@ -1,0 +1,78 @@
+"""What the seed decides, what the processes share, and the one clock on which everything is recorded."""
+
+import bisect
+import ctypes
+import random
+import time
+from multiprocessing import RawArray, RawValue
+
+REGIONS, FEEDERS = 4, 20
+MINE = (0, 1, 2)  # The regions of my own devices. The product's simulator drives the last, as background load.
+MY_FEEDERS = [feeder for feeder in range(FEEDERS) if feeder % REGIONS in MINE]
+MS, SECOND = 1000, 1_000_000
+NEVER = 2**62
+LEVELS_MHZ = (-160, -110, -60, 0, 60, 110, 160)
+RUN, STORM, DRAIN, STOP = range(4)  # The whole fleet's modes.
+# One unit's switch. OFFLINE samples without a link, MUTE has a link and takes no samples, and DEAF only sends.
+OFF, ON, OFFLINE, MUTE, DEAF = range(5)
+
+
+def now() -> int:
+    """Microseconds on the machine's monotonic clock, which all processes share."""
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
+
+
+class Shared:
+    """Memory that the plan shares with the devices and the readers."""
+
+    def __init__(self, units: int) -> None:
+        self.mode = RawValue(ctypes.c_int, RUN)
+        self.leap_s = RawValue(ctypes.c_int64, 0)  # How much longer the blackouts have seemed than they took.
+        self.switches = RawArray(ctypes.c_int8, units)
+        self.epochs = RawArray(ctypes.c_uint64, REGIONS)  # The highest that a device has applied.
+        self.applied = RawArray(ctypes.c_uint64, REGIONS)  # Rises with each applied command.
+
+    def ms(self) -> int:
+        """What cluster time should be."""
+        return int(time.time() * 1000) + self.leap_s.value * 1000
+
+
+def law(mhz: int) -> int:
+    """The default droop law, in thousandths, at `mhz` above 50 Hz."""
+    size = min(max((abs(mhz) - 20) / 180, 0), 1)
+    return round(size * (-1000 if mhz > 0 else 1000))
+
+
+def feeder_sizes(seed: int, devices: int, background: int) -> list[int]:
+    """Some tiny feeders, some that can be exactly 90% covered, and some large."""
+    rng, sizes = random.Random(seed), [max(1, background // 5)] * FEEDERS
+    for region, small in zip(MINE, ((1, 10, 9), (2, 10, 11), (3, 20, 30)), strict=True):
+        rest = devices // len(MINE) - sum(small)
+        share = round(rest * rng.uniform(0.3, 0.7))
+        sizes[region::REGIONS] = *small, share, rest - share
+    return sizes
+
+
+class Grid:
+    """Each region's true frequency, which steps every 0.9 to 1.5 s, whatever else is going on."""
+
+    def __init__(self, seed: int) -> None:
+        rng, start = random.Random(seed), now()
+        self.times: list[list[int]] = [[start] for _ in MINE]
+        self.levels: list[list[int]] = [[0] for _ in MINE]
+        for times, levels in zip(self.times, self.levels, strict=True):
+            for _ in range(3000):
+                times.append(times[-1] + rng.randrange(900_000, 1_500_000))
+                levels.append(rng.choice([mhz for mhz in LEVELS_MHZ if mhz != levels[-1]]))
+
+    def mhz(self, region: int, t: int) -> int:
+        return 50_000 + self.levels[region][bisect.bisect(self.times[region], t) - 1]
+
+    def steps(self) -> list[tuple[int, int, int, int]]:
+        """Region, start, end and the activation that the law asks for."""
+        return [
+            (region, start, end, law(level))
+            for region, times in enumerate(self.times)
+            for start, end, level in zip(times, times[1:], self.levels[region], strict=False)
+            if start < now()
+        ]
