@@ -49,14 +49,15 @@ impl Balance {
         total
     }
 
-    /// The means of `watts`, which is a class or the total. `None` if no window is known.
+    /// The means of `watts`, which is a class or the total. `None` if no device's headroom was known.
+    /// A window without a command asks nothing.
     pub fn mean(&self, watts: Watts) -> Option<ClassBalance> {
-        let mean = |sum: i64, windows: u32| (windows > 0).then(|| (sum as f64 / f64::from(windows)).round());
-        Some(ClassBalance {
-            reserve_up_w: mean(watts.reserve_up, self.windows)?,
-            reserve_down_w: mean(watts.reserve_down, self.windows)?,
-            asked_w: mean(watts.asked, self.commanded),
-            delivered_w: mean(watts.delivered, self.windows)?,
+        let mean = |sum: i64| (sum as f64 / f64::from(self.windows)).round();
+        (self.eighths > 0).then(|| ClassBalance {
+            reserve_up_w: mean(watts.reserve_up),
+            reserve_down_w: mean(watts.reserve_down),
+            asked_w: (self.commanded > 0).then(|| mean(watts.asked)),
+            delivered_w: mean(watts.delivered),
         })
     }
 }

@@ -135,6 +135,9 @@ impl View {
 
     /// `read_from` is for `windows`, or else for all time.
     pub fn placements(&self, copies: &Copies, windows: Option<Range<Window>>) -> Placements {
+        let all = (0..=FeederId::MAX).take(self.map.placements.len());
+        let lacking =
+            all.filter(|it| windows.as_ref().is_some_and(|asked| copies.lacks(*it, asked))).collect();
         let within = windows.zip(copies.catalogue()).map(|(windows, it)| Holdings::new(it, &windows));
         let (holdings, one_copy) = (within.as_ref().or(copies.holdings()), copies.one_copy());
         let mut said = vec![FeederReport::default(); self.map.placements.len()];
@@ -166,7 +169,7 @@ impl View {
                 accepted_per_s: said.accepted_per_s,
             }
         });
-        Placements { map_version: self.map.version, feeders: feeders.collect() }
+        Placements { map_version: self.map.version, feeders: feeders.collect(), lacking }
     }
 
     pub fn loop_time(&self) -> Option<LoopTime> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, CommandPage, Step, WindowPage};
+use nordlicht_api::reply::{Aggregate, CommandPage, Gap, Step, WindowPage};
 use nordlicht_core::{ClusterTime, lock};
 use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
@@ -151,10 +151,14 @@ pub fn sort(windows: &mut [Aggregate]) {
 /// The page ends where the first of its parts does.
 pub fn join_windows(pages: Vec<WindowPage>) -> WindowPage {
     let next = pages.iter().filter_map(|page| page.next).min();
+    let end = next.unwrap_or(u64::MAX);
+    let gaps = pages.iter().flat_map(|page| &page.gaps).filter(|gap| gap.from < end);
+    let mut gaps = Vec::from_iter(gaps.map(|gap| Gap { to: gap.to.min(end), ..*gap }));
+    gaps.sort_by_key(|gap| (gap.from, gap.region));
     let all = pages.into_iter().flat_map(|page| page.windows);
-    let mut windows = Vec::from_iter(all.filter(|window| next.is_none_or(|next| window.window_start < next)));
+    let mut windows = Vec::from_iter(all.filter(|window| window.window_start < end));
     sort(&mut windows);
-    WindowPage { windows, next }
+    WindowPage { windows, next, gaps }
 }
 
 /// Likewise. A gap in any region is a gap of the page.

@@ -254,8 +254,8 @@ fn break_down<'a>(aggregate: &mut Aggregate, cells: impl Iterator<Item = &'a Tot
 }
 
 fn add_balance(aggregate: &mut Aggregate, balance: &Balance) {
+    aggregate.set_headroom_coverage(Some(share(balance.eighths, 8 * aggregate.enrolled)));
     let Some(all) = balance.mean(balance.total()) else { return };
-    aggregate.headroom_coverage = Some(share(balance.eighths, 8 * aggregate.enrolled));
     (aggregate.reserve_up_w, aggregate.reserve_down_w) = (Some(all.reserve_up_w), Some(all.reserve_down_w));
     (aggregate.asked_w, aggregate.delivered_w) = (all.asked_w, Some(all.delivered_w));
     aggregate.class_balance =

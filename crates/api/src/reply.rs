@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_wire::{FULL_ACTIVATION, Window};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 
 use crate::request::Droop;
@@ -17,6 +17,7 @@ pub const HOLDERS_KNOWN_WINDOWS: u64 = 4;
 pub const UNSETTLED_LOG_WINDOWS: u64 = HOLDERS_KNOWN_WINDOWS + 2;
 
 /// The media type of the compact form of bulk replies: the same fields in the same order, in postcard.
+/// Older programs go on reading it only if each new field comes last in the whole reply.
 pub const POSTCARD: &str = "application/x-postcard";
 
 /// An activation as the API gives it, from -1 to 1.
@@ -26,6 +27,7 @@ pub fn activation(thousandths: i16) -> f64 {
 
 /// One window of one feeder or region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(remote = "Self")]
 pub struct Aggregate {
     /// The feeder or region.
     pub id: u16,
@@ -66,9 +68,12 @@ pub struct Aggregate {
     pub overruling_devices: Option<f64>,
     pub faulty_devices: Option<f64>,
     pub class_power_w: Option<ByClass<f64>>,
-    /// Devices that were heard in time and whose headroom was known, over `enrolled`. This and the next five
-    /// describe only those devices. They are null for a feeder, and where no aggregator was running.
+    /// Devices that were heard in time and whose headroom was known, over `enrolled`. Null for a feeder, and where
+    /// nothing was recorded. The megawatts that follow describe only those devices, and are null if there are none.
     pub headroom_coverage: Option<f64>,
+    /// `headroom_coverage` is below 90%. Null where that is null.
+    #[serde(with = "only_in_text", default)]
+    pub headroom_partial: Option<bool>,
     /// What the following devices would deliver at an activation of 1, within their feeders' limits.
     pub reserve_up_w: Option<f64>,
     /// What they would take at an activation of -1. Not negative.
@@ -114,6 +119,45 @@ impl Aggregate {
     /// Its first 200 ms window.
     pub fn window(&self) -> Window {
         Window::of_ms(self.window_start)
+    }
+
+    /// Sets `headroom_partial` too.
+    pub fn set_headroom_coverage(&mut self, coverage: Option<f64>) {
+        (self.headroom_coverage, self.headroom_partial) = (coverage, coverage.map(|it| it < 0.9));
+    }
+
+    /// Whether its megawatts are known, and of 90% of the devices or more.
+    pub fn has_whole_megawatts(&self) -> bool {
+        self.headroom_partial == Some(false)
+    }
+}
+
+impl Serialize for Aggregate {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Aggregate {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut aggregate = Self::deserialize(deserializer)?;
+        aggregate.set_headroom_coverage(aggregate.headroom_coverage);
+        Ok(aggregate)
+    }
+}
+
+/// For a field that follows from the others, and takes no room in postcard.
+mod only_in_text {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { value.serialize(to) } else { to.serialize_unit() }
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+        from: D,
+    ) -> Result<T, D::Error> {
+        if from.is_human_readable() { T::deserialize(from) } else { Ok(T::default()) }
     }
 }
 
@@ -164,6 +208,40 @@ pub struct WindowPage {
     pub windows: Vec<Aggregate>,
     /// The `from` of the next page, if there is one.
     pub next: Option<u64>,
+    /// Every time of this page that has no windows, in the order of time, then of region.
+    pub gaps: Vec<Gap>,
+}
+
+impl WindowPage {
+    /// Whether another aggregator, or a later request, may be given more.
+    pub fn is_doubtful(&self) -> bool {
+        self.has_unknown_gap() || self.windows.iter().any(|window| window.stale)
+    }
+
+    pub fn has_unknown_gap(&self) -> bool {
+        self.gaps.iter().any(|gap| gap.cause == GapCause::Unknown)
+    }
+}
+
+/// A time for which a page has no windows of a region, or of its feeders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Gap {
+    pub region: u16,
+    pub from: u64,
+    /// Not included.
+    pub to: u64,
+    pub cause: GapCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GapCause {
+    /// No reading of that time was saved: the cluster was off, or the region didn't exist.
+    Off,
+    /// Retention has deleted the windows of this step.
+    Deleted,
+    /// There may have been readings. Their windows are out of reach, lost, or yet to be counted again.
+    Unknown,
 }
 
 /// A region's current window, and who controls it.
@@ -288,6 +366,9 @@ pub struct Placements {
     pub map_version: u64,
     /// Indexed by feeder.
     pub feeders: Vec<FeederPlacement>,
+    /// The feeders of which some acked readings of the time asked for may be lost, or on no running gateway.
+    /// Empty if no time was given.
+    pub lacking: Vec<u16>,
 }
 
 /// What `nordlicht status --json` prints.

@@ -52,7 +52,8 @@ fn reserve_w(view: &View, region: &Region, mw: f64) -> Result<u64, Failure> {
     }
     let (reserve_w, way) =
         if mw < 0.0 { (region.window.reserve_down_w, "down") } else { (region.window.reserve_up_w, "up") };
-    match reserve_w {
+    // Devices whose headroom is unknown can be asked for nothing.
+    match reserve_w.or(region.window.headroom_coverage.map(|_| 0.0)) {
         Some(reserve_w) if (mw.abs() * 1e6).round() <= reserve_w => Ok(reserve_w as u64),
         // Another aggregator may hear more.
         Some(reserve_w) if !region.window.stale => refuse(format!(

@@ -61,10 +61,10 @@ fn they_outlast_a_restart_and_memory_and_come_from_the_other_aggregator() {
 }
 
 #[test]
-fn silent_devices_are_no_reserve_and_a_time_without_aggregators_is_unknown() {
+fn they_are_unknown_for_silent_devices_and_for_a_time_without_aggregators() {
     let mut world = World::after(20.0);
     let figures = |window: &Aggregate| [window.headroom_coverage, window.reserve_up_w, window.asked_w];
-    assert_eq!(figures(&read(&world, 0, Step::Second, (10, 11))[0]), [Some(0.0), Some(0.0), None]);
+    assert_eq!(figures(&read(&world, 0, Step::Second, (10, 11))[0]), [Some(0.0), None, None]);
     (0..2).for_each(|index| world.kill(index));
     run_s(&mut world, 10);
     world.start(0);
