@@ -10,8 +10,8 @@ pub struct Stored {
 }
 
 impl Stored {
-    /// The blocks of the log and the sealed files that have been found damaged since the start.
+    /// The blocks of the log and the sealed files that have been found damaged, or sound again, since the start.
     pub fn damaged(&self) -> u64 {
-        self.log.damaged() + self.sealed.damaged()
+        self.log.damaged() + self.sealed.changes()
     }
 }

@@ -156,7 +156,7 @@ impl Worker {
     fn damaged(&self) -> Damaged {
         // In this order, so that `all` has every block of `in_log`.
         let in_log = self.log.lost();
-        Damaged { all: self.log.damaged() + self.sealed.damaged(), in_log }
+        Damaged { all: self.log.damaged() + self.sealed.changes(), in_log }
     }
 
     fn set_sealing(&mut self, job: Option<FileJob>) -> Option<Outcome> {

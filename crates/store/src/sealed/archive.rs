@@ -35,7 +35,7 @@ pub trait Bucket: Send + Sync {
 pub struct Archive(pub Arc<dyn Bucket>);
 
 fn name(id: FileId, bytes: u64) -> String {
-    Held { bytes, damaged: false }.name(id)
+    Held::sound(bytes).name(id)
 }
 
 impl Archive {
@@ -61,9 +61,7 @@ impl Archive {
     /// The sealed files among [`Bucket::objects`], with their sizes.
     pub fn files(objects: &[(String, u64)]) -> BTreeMap<FileId, u64> {
         let file = |(name, size): &(String, u64)| {
-            Held::parse(name)
-                .filter(|(_, held)| *held == Held { bytes: *size, damaged: false })
-                .map(|(id, _)| (id, *size))
+            Held::parse(name).filter(|(_, held)| *held == Held::sound(*size)).map(|(id, _)| (id, *size))
         };
         objects.iter().filter_map(file).collect()
     }

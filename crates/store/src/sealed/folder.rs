@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use nordlicht_core::catalogue::{FileId, Seal};
-use nordlicht_core::disk::{Disk, DiskFile};
+use nordlicht_core::disk::{Disk, DiskFile, is_bad_sector};
 use nordlicht_core::lock;
 use nordlicht_wire::Window;
 
@@ -28,14 +28,17 @@ struct Folder {
     files: Mutex<Option<BTreeMap<FileId, Held>>>,
     bytes: AtomicU64,
     damaged: AtomicU64,
+    returned: AtomicU64,
+    /// The files that the scrub has yet to read again, and whether each has shown damage.
+    doubts: Mutex<BTreeMap<FileId, bool>>,
     drafts: AtomicU64,
 }
 
 impl Sealed {
     /// It reads nothing yet. A process makes only one for a folder.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let (files, bytes, damaged, drafts) = Default::default();
-        Self(Arc::new(Folder { disk, files, bytes, damaged, drafts }))
+        let (files, bytes, damaged, returned, doubts, drafts) = Default::default();
+        Self(Arc::new(Folder { disk, files, bytes, damaged, returned, doubts, drafts }))
     }
 
     /// Afresh from the folder, in order: the files that are whole and durable, and not known to be damaged.
@@ -57,9 +60,14 @@ impl Sealed {
         self.0.bytes.load(Relaxed)
     }
 
-    /// How many files this process has found damaged or missing.
+    /// How many files this process has found damaged, missing or lastingly unreadable.
     pub fn damaged(&self) -> u64 {
         self.0.damaged.load(Relaxed)
+    }
+
+    /// Rises whenever [`Self::list`] changes unasked: with [`Self::damaged`], and when a file counts again.
+    pub fn changes(&self) -> u64 {
+        self.damaged() + self.0.returned.load(Relaxed)
     }
 
     /// Whether it has the file, and doesn't know it to be damaged.
@@ -68,7 +76,11 @@ impl Sealed {
     }
 
     pub fn file(&self, id: FileId) -> io::Result<SealedFile> {
-        self.watch(id, self.open(id).and_then(|file| SealedFile::open(file, id)))
+        self.watch(id, self.unwatched(id))
+    }
+
+    pub(super) fn unwatched(&self, id: FileId) -> io::Result<SealedFile> {
+        SealedFile::open(self.open(id)?, id)
     }
 
     /// Up to `len` bytes of a file as it is, for another folder's [`Incoming`], which checks them.
@@ -91,18 +103,48 @@ impl Sealed {
         self.0.disk.sync_folder()
     }
 
-    /// Passes on the outcome of reading a file, and sets the file aside if that shows damage.
+    /// Passes on the outcome of reading a file. Damage sets the file aside. After any error, the scrub reads it again.
     pub fn watch<T>(&self, id: FileId, outcome: io::Result<T>) -> io::Result<T> {
-        let Some(error) = outcome.as_ref().err().filter(|error| is_damage(error)) else { return outcome };
-        self.with_files(|files| {
-            let Some(held) = files.get_mut(&id).filter(|held| !held.damaged) else { return Ok(()) };
-            let name = held.name(id);
-            tracing::error!(file = name, "a sealed file is damaged, and needs a new copy: {error}");
-            held.damaged = true;
+        outcome.inspect_err(|error| {
+            if is_damage(error) {
+                self.set_aside(id, error, true);
+            }
+            *lock(&self.0.doubts).entry(id).or_default() |= is_damage(error);
+        })
+    }
+
+    pub(super) fn take_doubts(&self) -> BTreeMap<FileId, bool> {
+        std::mem::take(&mut lock(&self.0.doubts))
+    }
+
+    /// The file no longer counts. With `mark`, its name says so, if the disk allows.
+    pub(super) fn set_aside(&self, id: FileId, error: &io::Error, mark: bool) {
+        let mut files = lock(&self.0.files);
+        let Some(held) = files.as_mut().and_then(|files| files.get_mut(&id)) else { return };
+        if !std::mem::replace(&mut held.damaged, true) {
+            tracing::error!(file = held.name(id), "a sealed file is damaged, and needs a new copy: {error}");
             self.0.damaged.fetch_add(1, Relaxed);
-            unless_missing(self.0.disk.rename(&name, &held.name(id)))
-        })?;
-        self.0.disk.sync_folder().and(outcome)
+        }
+        self.mark(id, held, mark || held.marked);
+    }
+
+    pub(super) fn take_back(&self, id: FileId) {
+        let mut files = lock(&self.0.files);
+        let Some(held) = files.as_mut().and_then(|files| files.get_mut(&id)) else { return };
+        if std::mem::take(&mut held.damaged) {
+            self.mark(id, held, false);
+            tracing::info!(file = held.name(id), "a sealed file that was set aside is sound");
+            self.0.returned.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// The name is only a hint for the next start, so a disk that refuses changes nothing else.
+    fn mark(&self, id: FileId, held: &mut Held, marked: bool) {
+        let renamed = Held { marked, ..*held };
+        if renamed != *held && self.0.disk.rename(&held.name(id), &renamed.name(id)).is_ok() {
+            *held = renamed;
+            self.0.disk.sync_folder().ok();
+        }
     }
 
     pub(super) fn disk(&self) -> &dyn Disk {
@@ -131,7 +173,7 @@ impl Sealed {
     /// Gives a draft that is whole and synced its name.
     pub(super) fn publish(&self, draft: &str, id: FileId, bytes: u64) -> io::Result<()> {
         self.with_files(|files| {
-            let held = Held { bytes, damaged: false };
+            let held = Held::sound(bytes);
             self.forget(files, id)?;
             self.0.disk.rename(draft, &held.name(id))?;
             if let Err(error) = self.0.disk.sync_folder() {
@@ -161,7 +203,9 @@ impl Sealed {
         let (disk, mut counts) = (&self.0.disk, [0, 0]);
         if let Some(files) = known {
             disk.for_each_name(&mut |name| {
-                Held::parse(name).inspect(|(id, held)| counts[usize::from(files.get(id) == Some(held))] += 1);
+                if let Some((id, held)) = Held::parse(name) {
+                    counts[usize::from(files.get(&id).is_some_and(|it| it.has_name_of(held)))] += 1;
+                }
             })?;
         }
         if known.as_ref().is_some_and(|files| counts == [0, files.len()]) {
@@ -172,23 +216,27 @@ impl Sealed {
             drafts.extend((known.is_none() && is_draft(name)).then(|| name.to_owned()));
             found.extend(Held::parse(name));
         })?;
-        drafts.iter().try_for_each(|name| disk.remove(name))?;
+        // One that can't be removed only takes room.
+        drafts.iter().for_each(|name| _ = disk.remove(name));
         if known.is_none() && !found.is_empty() {
             // The last process may have died between a renaming and its sync.
             disk.sync_folder()?;
         }
-        for (id, held) in known.iter().flatten() {
-            match found.get_mut(id) {
-                Some(found) if held.damaged && !found.damaged => {
-                    disk.rename(&found.name(*id), &held.name(*id))?;
-                    *found = *held;
+        for (id, held) in &mut found {
+            match known.as_ref().map(|known| known.get(id)) {
+                Some(Some(before)) if before.has_name_of(*held) => *held = *before,
+                Some(before) => {
+                    held.damaged |= before.is_some_and(|it| it.damaged);
+                    lock(&self.0.doubts).insert(*id, held.damaged);
+                    self.0.returned.fetch_add(1, Relaxed);
                 }
-                None if !held.damaged => {
-                    tracing::error!(file = held.name(*id), "a sealed file is missing, and needs a new copy");
-                    self.0.damaged.fetch_add(1, Relaxed);
-                }
-                _ => {}
+                None => lock(&self.0.doubts).extend(held.damaged.then_some((*id, true))),
             }
+        }
+        for (id, held) in known.iter().flatten().filter(|(id, held)| !held.damaged && !found.contains_key(id))
+        {
+            tracing::error!(file = held.name(*id), "a sealed file is missing, and needs a new copy");
+            self.0.damaged.fetch_add(1, Relaxed);
         }
         self.0.bytes.store(found.values().map(|held| held.bytes).sum(), Relaxed);
         Ok(known.insert(found))
@@ -206,7 +254,7 @@ pub fn locate(disk: &dyn Disk, from: Window) -> io::Result<Vec<Location>> {
     for name in disk.list()? {
         let Some((id, _)) = Held::parse(&name).filter(|(id, _)| id.until > from) else { continue };
         let file = match SealedFile::open(disk.open(&name)?, id) {
-            Err(error) if is_damage(&error) => continue,
+            Err(error) if is_damage(&error) || is_bad_sector(&error) => continue,
             outcome => outcome?,
         };
         let name: Arc<str> = name.into();

@@ -10,6 +10,7 @@ mod folder;
 mod incoming;
 mod index;
 mod name;
+mod retrial;
 mod scan;
 mod scrub;
 mod verify;
@@ -27,11 +28,10 @@ pub use scrub::{SCRUB_PERIOD, Scrub};
 pub use verify::{Check, Verifier};
 pub use write::{SealedWriter, Sealer};
 
-/// Whether a call failed because a file is missing or damaged, and needs another copy. Other errors may pass.
+/// Whether a call failed because a file is missing or its bytes are wrong. Other errors may pass, EIO too.
 pub fn is_damage(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-        || nordlicht_core::disk::is_bad_sector(error)
 }
 
 impl From<crate::Damage> for io::Error {

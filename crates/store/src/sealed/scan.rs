@@ -8,7 +8,7 @@ use nordlicht_core::catalogue::FileId;
 use nordlicht_wire::{FeederId, Window};
 
 use super::index::{Entry, Key};
-use super::{Sealed, SealedFile, is_damage};
+use super::{Sealed, SealedFile};
 use crate::log::{Feeders, overlap};
 use crate::{Reader, Span};
 
@@ -77,7 +77,7 @@ impl Source for Sealed {
     fn attempt<T>(&self, id: FileId, read: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
         let is_known = self.with_files(|files| Ok(files.get(&id).is_some_and(|held| held.damaged)))?;
         match self.watch(id, read()) {
-            Err(error) if is_known && is_damage(&error) => Ok(None),
+            Err(_) if is_known => Ok(None),
             outcome => outcome.map(Some),
         }
     }

@@ -7,18 +7,19 @@ use nordlicht_core::Mono;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_wire::Window;
 
+use super::retrial::Retrial;
 use super::{Check, Sealed, Verifier, is_damage};
 
 /// Every byte is checked within this much running time. A pass takes half, so files that it missed are in the next.
 pub const SCRUB_PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
 /// What a file costs beyond its bytes.
-const OPENING_BYTES: u64 = 64 << 10;
+pub(super) const OPENING_BYTES: u64 = 64 << 10;
 /// How often it saves its place, and looks for files that have been deleted.
 const CHORES: Duration = Duration::from_secs(10);
 const CURSOR: &str = "readings.scrub";
 
-/// It goes from the newest file back. What it finds shows in [`Sealed::damaged`].
+/// It goes from the newest file back. What it finds shows in [`Sealed::changes`].
 pub struct Scrub {
     sealed: Sealed,
     /// The file that is being checked, and the next block of it. Read from the disk at the first step.
@@ -28,11 +29,13 @@ pub struct Scrub {
     chores_due: Mono,
     /// Bytes that it may still read. The last read usually overdraws it.
     credit: i64,
+    retrial: Retrial,
 }
 
 impl Scrub {
     pub fn new(sealed: Sealed) -> Self {
-        Self { sealed, cursor: None, verifier: None, last_step: None, chores_due: Mono(0), credit: 0 }
+        let (cursor, verifier, last_step, chores_due, credit, retrial) = Default::default();
+        Self { sealed, cursor, verifier, last_step, chores_due, credit, retrial }
     }
 
     /// Call it about each second. It makes up for up to 10 s between calls, and returns how many bytes it checked.
@@ -41,7 +44,9 @@ impl Scrub {
         let files = self.sealed.with_files(|files| Ok(files.len() as u64))?;
         let cost = self.sealed.bytes() + files * OPENING_BYTES;
         let rate = (2 * cost / SCRUB_PERIOD.as_secs()).max(LEAST_BYTES_PER_S);
-        self.credit = self.credit.min(0) + (rate as f64 * elapsed.min(CHORES).as_secs_f64()) as i64;
+        let allowance = (rate as f64 * elapsed.min(CHORES).as_secs_f64()) as i64;
+        self.retrial.step(now, &self.sealed, allowance);
+        self.credit = self.credit.min(0) + allowance;
         let checked = self.check();
         if now >= self.chores_due && files > 0 {
             self.chores_due = now + CHORES;
@@ -76,7 +81,8 @@ impl Scrub {
                     self.cursor = Some((found, unfinished.as_ref().map_or(DONE, |verifier| verifier.done)));
                     self.verifier = unfinished;
                 }
-                Err(error) if is_damage(&error) => {}
+                Err(error) if is_damage(&error) => self.credit -= OPENING_BYTES as i64,
+                // The whole disk may be out for a moment.
                 Err(error) => return Err(error),
             }
         }
