@@ -1,8 +1,8 @@
 //! Members that have no say in a poll, so that they hold no step back. The census counts them all the same.
 
-use super::NEAR_MHZ;
 use super::members::{Feeder, Member, Members};
 use super::record::Suspects;
+use super::{ALIVE_US, NEAR_MHZ};
 
 /// Of the members heard, in percent. Fewer frozen ones hold no step back. More are no minority.
 const FROZEN_SHARE: std::ops::RangeInclusive<usize> = 10..=60;
@@ -49,11 +49,12 @@ impl Members {
         (suspects as u32, &[Suspects::AndFrozen, Suspects::Dissenters][usize::from(!has_frozen)..])
     }
 
-    /// Names the feeders that dissent, if those that agree have most of the meters.
+    /// Names the feeders that dissent, if those that agree have most of the meters. A dark one agrees with nobody.
     pub fn judge_feeders(&mut self, now_us: u64) {
         let lead = self
             .feeders
             .iter()
+            .filter(|it| now_us < it.heard_us + ALIVE_US)
             .map(|it| i64::from(it.enrolled) * if it.record.far_votes == 0 { 1 } else { -1 });
         if lead.sum::<i64>() > 0 {
             for it in self.feeders.iter_mut().map(|feeder| &mut feeder.record) {
