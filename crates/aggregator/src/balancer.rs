@@ -167,7 +167,12 @@ mod tests {
     /// 100 devices that draw 100 kW when left alone. Four in five of the batteries follow.
     fn balance(limit_w: u64, delivered_w: i64) -> Watts {
         let headroom = |watts| Headroom { up_w: watts, down_w: watts };
-        let batteries = ClassPower { offered: headroom(500_000), following: headroom(400_000), delivered_w };
+        let batteries = ClassPower {
+            offered: headroom(500_000),
+            following: headroom(400_000),
+            delivered_w,
+            ..ClassPower::default()
+        };
         let mut feeder = FeederPower { heard_eighths: 800, known_eighths: 800, ..FeederPower::default() };
         (feeder.load_w, feeder.classes[0]) = (100_000 - delivered_w, batteries);
         let mut sums = Sums::default();

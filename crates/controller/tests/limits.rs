@@ -20,7 +20,15 @@ fn limiter(feeders: usize, limit_w: f64) -> Limiter {
 }
 
 fn load(feeder: u16, power_w: f64) -> Load {
-    Load { feeder, devices: DEVICES, batteries: BATTERIES, power_w: power_w as i64, headroom_kw: 0 }
+    Load {
+        feeder,
+        time: Default::default(),
+        overruling: 0,
+        devices: DEVICES,
+        batteries: BATTERIES,
+        power_w: power_w as i64,
+        headroom_kw: 0,
+    }
 }
 
 /// One feeder's load over its limit, and its order, at every 10 ms.
@@ -148,7 +156,10 @@ fn a_feeder_that_falls_silent_far_from_its_limit_is_not_limited() {
         limiter.follow(Mono(1_000_000));
         let (devices, batteries) = (DEVICES / share, BATTERIES / share);
         let power_w = -500_000 / i64::from(share);
-        limiter.on_load(Mono(1_000_000), &Load { feeder: 0, devices, batteries, power_w, headroom_kw: 1500 });
+        limiter.on_load(
+            Mono(1_000_000),
+            &Load { devices, batteries, power_w, headroom_kw: 1500, ..load(0, 0.0) },
+        );
         for activation in [-1000, 0, 1000] {
             assert!(!limiter.binds(activation), "one in {share} heard, at {activation}");
         }

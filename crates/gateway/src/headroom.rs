@@ -37,6 +37,8 @@ struct Open {
     sent: u32,
     /// By mode and class, of the devices with a report.
     sums: [[Sums; 4]; 4],
+    /// Of those with neither a report nor a fault: their eighths by class, and their power.
+    unreported: ([u32; 4], i64),
 }
 
 #[derive(Default)]
@@ -135,7 +137,13 @@ impl Counter<'_> {
         let (Some(open), eighths) = (&mut self.open, self.eighths) else { return };
         open.eighths += eighths as u32;
         open.watt_eighths += eighths * i64::from(power_w);
-        let Some(&Some(reported)) = self.reported.get(seat as usize) else { return };
+        let Some(&Some(reported)) = self.reported.get(seat as usize) else {
+            if state.mode() != Mode::Fault {
+                open.unreported.0[state.class() as usize] += eighths as u32;
+                open.unreported.1 += eighths * i64::from(power_w);
+            }
+            return;
+        };
         let Headroom { baseline_w, up_w, down_w } = reported.into();
         // A report may be older than the charge.
         let is_battery_at = |charge| (state.class() == Class::Battery) & (state.charge() == charge);
@@ -157,8 +165,12 @@ impl Open {
         let class = |class: Class| {
             let delivered = |mode: Mode| self.sums[mode as usize][class as usize].delivered;
             let headroom = |modes: &[Mode]| modes.iter().map(|mode| self.headroom(*mode, class)).sum();
+            let sound = [Mode::Scheduled, Mode::Following, Mode::Overruling];
+            let eighths = |mode: Mode| self.sums[mode as usize][class as usize].eighths as u32;
             ClassPower {
-                offered: headroom(&[Mode::Scheduled, Mode::Following, Mode::Overruling]),
+                known_eighths: sound.into_iter().map(eighths).sum(),
+                unreported_eighths: self.unreported.0[class as usize],
+                offered: headroom(&sound),
                 following: headroom(&[Mode::Following]),
                 delivered_w: (delivered(Mode::Following) + delivered(Mode::Overruling)) / 8,
             }
@@ -169,6 +181,7 @@ impl Open {
             heard_eighths: self.eighths,
             known_eighths: self.sums.as_flattened().iter().map(|sums| sums.eighths as u32).sum(),
             load_w: self.watt_eighths / 8,
+            unreported_w: self.unreported.1 / 8,
             overruling: Class::ALL.into_iter().map(|class| self.headroom(Mode::Overruling, class)).sum(),
             classes: Class::ALL.map(class),
         }
@@ -230,8 +243,15 @@ mod tests {
         let devices = |count: i64| power::Headroom { up_w: 3000 * count, down_w: 2000 * count };
         assert_eq!(
             feeder.classes[0],
-            ClassPower { offered: devices(4), following: devices(2), delivered_w: 4 * 1500 }
+            ClassPower {
+                known_eighths: 5 * 8,
+                unreported_eighths: 8,
+                offered: devices(4),
+                following: devices(2),
+                delivered_w: 4 * 1500
+            }
         );
+        assert_eq!(feeder.unreported_w, -1000);
         assert_eq!(feeder.overruling, devices(1));
 
         assert_eq!(sums(&mut headrooms, &[], NOW.plus(1)), []);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use nordlicht_core::loads::{Receivers, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, Headroom, PowerMessage};
-use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{Class, FeederId, ReadingHead, RegionId, Values, WINDOW_MS};
+use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
+use nordlicht_wire::{Class, FeederId, Mode, ReadingHead, RegionId, Values, WINDOW_MS};
 
 /// Half a window. Each load covers two of these, and so every device once.
 const LOAD_INTERVAL: Duration = Duration::from_millis(WINDOW_MS / 2);
@@ -17,6 +17,7 @@ struct Sums {
     watt_eighths: i64,
     eighths: u32,
     battery_eighths: u32,
+    overruling_eighths: u32,
 }
 
 /// The load that some live readings of one feeder show.
@@ -38,6 +39,7 @@ impl LoadSums {
         self.sums.watt_eighths += i64::from(values.power_w) * i64::from(eighths);
         self.sums.eighths += eighths;
         self.sums.battery_eighths += eighths * u32::from(values.state.class() == Class::Battery);
+        self.sums.overruling_eighths += eighths * u32::from(values.state.mode() == Mode::Overruling);
     }
 }
 
@@ -79,6 +81,7 @@ impl LiveView {
         sums.watt_eighths += tally.sums.watt_eighths;
         sums.eighths += tally.sums.eighths;
         sums.battery_eighths += tally.sums.battery_eighths;
+        sums.overruling_eighths += tally.sums.overruling_eighths;
     }
 
     /// Passes windows on to their regions' aggregators, and notes their headroom for the loads.
@@ -100,7 +103,7 @@ impl LiveView {
     }
 
     /// Call it about every millisecond.
-    pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+    pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         if now < self.loads_due {
             return;
         }
@@ -114,11 +117,12 @@ impl LiveView {
             let devices = (latest.eighths + earlier.eighths + 4) / 8;
             if devices > 0 {
                 let batteries = (latest.battery_eighths + earlier.battery_eighths + 4) / 8;
+                let overruling = (latest.overruling_eighths + earlier.overruling_eighths + 4) / 8;
                 let power_w = (latest.watt_eighths + earlier.watt_eighths) / 8;
                 let headroom_kw = self.headroom_kw[usize::from(feeder)];
                 loads.push((
                     self.regions[usize::from(feeder)],
-                    Load { feeder, devices, batteries, power_w, headroom_kw },
+                    Load { feeder, time, devices, batteries, overruling, power_w, headroom_kw },
                 ));
             }
         }

@@ -10,8 +10,12 @@ use crate::world::{SIZES, World};
 /// Half of feeder 3's devices have reported. Its region is asked for an activation of 0.5.
 fn run_s(world: &mut World, seconds: u64) {
     let headroom = |up_w| Headroom { up_w, down_w: 2 * up_w };
-    let batteries =
-        ClassPower { offered: headroom(1_000_000), following: headroom(800_000), delivered_w: 390_000 };
+    let batteries = ClassPower {
+        offered: headroom(1_000_000),
+        following: headroom(800_000),
+        delivered_w: 390_000,
+        ..ClassPower::default()
+    };
     let classes = [batteries, ClassPower::default(), ClassPower::default(), ClassPower::default()];
     for _ in 0..5 * seconds {
         let (window, heard_eighths, known_eighths) = (world.window().minus(1), 8 * SIZES[3], 4 * SIZES[3]);

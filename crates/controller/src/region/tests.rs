@@ -146,7 +146,15 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
     for relay_count in [2, 16, 40] {
         let mut bench = Bench::new(relay_count);
         for feeder in 0..FEEDERS {
-            let load = Load { feeder, devices: 10, batteries: 3, power_w: 100_000, headroom_kw: 0 };
+            let load = Load {
+                feeder,
+                time: ClusterTime(START_MS * 1000),
+                overruling: 0,
+                devices: 10,
+                batteries: 3,
+                power_w: 100_000,
+                headroom_kw: 0,
+            };
             bench.region.limiter.on_load(Mono(START_MS * 1000), &load);
         }
         let sent = bench.run(240, Some(0));

@@ -79,10 +79,13 @@ pub struct Listener {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub feeder: FeederId,
+    /// When the 200 ms ended.
+    pub time: ClusterTime,
     /// The devices heard.
     pub devices: u32,
-    /// The batteries among them.
+    /// The batteries among them, and the devices that overrule.
     pub batteries: u32,
+    pub overruling: u32,
     /// What they draw together.
     pub power_w: i64,
     /// What all of the feeder's following devices, heard now or not, have said they can give, or take if that is more.

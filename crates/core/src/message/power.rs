@@ -7,7 +7,7 @@ use super::Lane;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PowerMessage {
-    /// Gateway to aggregators. Of two for one feeder and window, the one with more `known_eighths` stands.
+    /// Gateway to aggregators, and on to controllers. Of two for one feeder and window, the one with more `known_eighths` stands.
     Feeders(Vec<FeederPower>),
     /// Aggregator to controllers, once for each window. At most [`Self::MAX_REGIONS`].
     Regions { window: Window, regions: Vec<RegionPower> },
@@ -32,10 +32,12 @@ pub struct FeederPower {
     pub window: Window,
     /// The eighths of the window that readings cover.
     pub heard_eighths: u32,
-    /// Those of devices whose headroom is known. `classes` describe only these.
+    /// Those of devices whose headroom is known.
     pub known_eighths: u32,
     /// What all devices heard draw.
     pub load_w: i64,
+    /// The part of that from devices whose headroom is not known, unless they report a fault.
+    pub unreported_w: i64,
     /// Of the devices that overrule. They are no reserve, but serve a dispatch.
     pub overruling: Headroom,
     /// In the order of [`nordlicht_wire::Class::ALL`].
@@ -44,7 +46,10 @@ pub struct FeederPower {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClassPower {
-    /// Of all devices that report no fault.
+    /// The eighths of the devices that report no fault: of those whose headroom is known, and of the others.
+    pub known_eighths: u32,
+    pub unreported_eighths: u32,
+    /// Of all those devices whose headroom is known. The rest is of these too.
     pub offered: Headroom,
     /// Of those that follow.
     pub following: Headroom,

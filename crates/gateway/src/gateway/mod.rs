@@ -195,7 +195,7 @@ impl Gateway {
         if self.view.is_none() {
             return;
         }
-        self.live.tick(now, out);
+        self.live.tick(now, time, out);
         if now.since(self.ticked) >= TICK {
             self.beat(now, time, out);
         }
