@@ -1,10 +1,14 @@
 //! One folder on a disk. Every role stores through this, so drills and simulations can make it fail.
 
 mod memory;
+mod watched;
 
 use std::io;
 
 pub use memory::{MemoryDisk, Snapshot};
+pub use watched::{BAD_SECTOR_AFTER, WatchedDisk};
+
+use crate::Mono;
 
 const EIO: i32 = 5;
 
@@ -22,6 +26,10 @@ pub trait Disk: Send + Sync {
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync_folder(&self) -> io::Result<()>;
     fn space(&self) -> io::Result<Space>;
+    /// Fails if the disk can't be read. Call it twice a second. Only a [`WatchedDisk`] asks the medium.
+    fn look(&self, _now: Mono) -> io::Result<()> {
+        self.space().map(drop)
+    }
 }
 
 /// Of the file system that a folder is on, in bytes.
@@ -38,9 +46,11 @@ pub trait DiskFile: Send + Sync {
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn set_size(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Asks that the next read of the file's first bytes go to the medium.
+    fn uncache(&self) {}
 }
 
-/// Whether a read failed because the medium has lost the bytes. Other errors may pass, or be mended by the operator.
+/// Whether a read failed as it does when the medium has lost the bytes. An outage looks the same, but for a [`WatchedDisk`].
 pub fn is_bad_sector(error: &io::Error) -> bool {
     error.raw_os_error() == Some(EIO)
 }

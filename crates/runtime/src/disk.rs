@@ -2,10 +2,12 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
+use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nordlicht_core::disk::{Disk, DiskFile, Space};
 
 use crate::files::{OWNER_ONLY, folder_of};
@@ -54,15 +56,24 @@ impl RealDisk {
     fn file(&self, name: &str, create: bool) -> io::Result<Box<dyn DiskFile>> {
         let path = self.path.join(name);
         // A folder that the operator made, such as a mount point, may be open to other users.
-        let file = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create(create)
-            .truncate(false)
-            .mode(OWNER_ONLY)
-            .open(&path);
+        let open = |write| {
+            OpenOptions::new()
+                .read(true)
+                .write(write)
+                .create(create)
+                .truncate(false)
+                .mode(OWNER_ONLY)
+                .open(&path)
+        };
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        Ok(Box::new(RealFile(file.map_err(named)?)))
+        Ok(Box::new(match open(true).map_err(named) {
+            Ok(file) => RealFile { file, unwritable: None },
+            // What can't be changed, as on a read-only file system, can still be read.
+            Err(error) if !create && matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => {
+                RealFile { file: open(false).map_err(named)?, unwritable: Some(error) }
+            }
+            Err(error) => return Err(error),
+        }))
     }
 }
 
@@ -116,26 +127,43 @@ impl Disk for RealDisk {
     }
 }
 
-struct RealFile(File);
+struct RealFile {
+    file: File,
+    /// Why it could be opened only for reading.
+    unwritable: Option<io::Error>,
+}
+
+impl RealFile {
+    fn writable(&self) -> io::Result<&File> {
+        self.unwritable
+            .as_ref()
+            .map_or(Ok(&self.file), |why| Err(io::Error::new(why.kind(), why.to_string())))
+    }
+}
 
 impl DiskFile for RealFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, offset)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.writable()?.write_all_at(bytes, offset)
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.writable()?.set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
+    }
+
+    fn uncache(&self) {
+        // The kernel drops only whole folios, of up to 2 MiB. It is advice, so a failure changes nothing.
+        posix_fadvise(&self.file, 0, 2 << 20, PosixFadviseAdvice::POSIX_FADV_DONTNEED).ok();
     }
 }

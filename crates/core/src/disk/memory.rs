@@ -23,6 +23,8 @@ struct Folder {
     boot: u64,
     full: bool,
     failing_syncs: bool,
+    failing_reads: bool,
+    dead: bool,
     /// How many more changes succeed before the disk stops.
     changes_left: Option<u64>,
     syncs: u64,
@@ -35,7 +37,7 @@ struct Contents {
     unsynced: Vec<Range<usize>>,
     /// The least size since the last sync.
     shortest: usize,
-    unreadable: bool,
+    unreadable: Range<usize>,
 }
 
 impl MemoryDisk {
@@ -84,13 +86,7 @@ impl MemoryDisk {
     pub fn restore(&self, snapshot: &Snapshot) {
         let file = |bytes: &Vec<u8>| {
             let (bytes, synced, shortest) = (bytes.clone(), bytes.clone(), bytes.len());
-            Arc::new(Mutex::new(Contents {
-                bytes,
-                synced,
-                unsynced: Vec::new(),
-                shortest,
-                unreadable: false,
-            }))
+            Arc::new(Mutex::new(Contents { bytes, synced, unsynced: Vec::new(), shortest, unreadable: 0..0 }))
         };
         let mut folder = lock(&self.0);
         folder.names = snapshot.0.iter().map(|(name, bytes)| (name.clone(), file(bytes))).collect();
@@ -107,6 +103,16 @@ impl MemoryDisk {
     /// As on Linux, writes whose sync failed can still be read, but no later sync saves them.
     pub fn set_failing_syncs(&self, failing: bool) {
         lock(&self.0).failing_syncs = failing;
+    }
+
+    /// Every read fails with `EIO` meanwhile, though no byte is lost.
+    pub fn set_failing_reads(&self, failing: bool) {
+        lock(&self.0).failing_reads = failing;
+    }
+
+    /// Every call fails with `EIO` meanwhile, though no byte is lost.
+    pub fn set_dead(&self, dead: bool) {
+        lock(&self.0).dead = dead;
     }
 
     /// Lets `changes` more writes, syncs and changes of names succeed, and fails all later ones until a power
@@ -148,7 +154,12 @@ impl MemoryDisk {
 
     /// Every read of the file fails from now on, as at a bad sector.
     pub fn spoil(&self, name: &str) {
-        lock(&self.0).names.get(name).inspect(|file| lock(file).unreadable = true);
+        self.spoil_bytes(name, 0..usize::MAX);
+    }
+
+    /// Reads of these bytes of the file fail from now on, and those of no others.
+    pub fn spoil_bytes(&self, name: &str, bytes: Range<usize>) {
+        lock(&self.0).names.get(name).inspect(|file| lock(file).unreadable = bytes);
     }
 
     fn handle(&self, folder: &Folder, contents: Arc<Mutex<Contents>>) -> Box<dyn DiskFile> {
@@ -165,7 +176,12 @@ fn copy(from: &[u8], to: &mut Vec<u8>, range: Range<usize>) {
 }
 
 impl Folder {
+    fn live(&self) -> io::Result<()> {
+        if self.dead { Err(io::Error::from_raw_os_error(super::EIO)) } else { Ok(()) }
+    }
+
     fn change(&mut self) -> io::Result<()> {
+        self.live()?;
         if let Some(left) = &mut self.changes_left {
             *left = left.checked_sub(1).ok_or_else(|| io::Error::other("the disk has stopped"))?;
         }
@@ -183,7 +199,8 @@ impl Folder {
 
 impl Disk for MemoryDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(lock(&self.0).names.keys().cloned().collect())
+        let folder = lock(&self.0);
+        folder.live().map(|()| folder.names.keys().cloned().collect())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
@@ -198,6 +215,7 @@ impl Disk for MemoryDisk {
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
         let folder = lock(&self.0);
+        folder.live()?;
         Ok(self.handle(&folder, folder.names.get(name).ok_or(io::ErrorKind::NotFound)?.clone()))
     }
 
@@ -243,6 +261,7 @@ impl MemoryFile {
         if folder.boot != self.boot {
             return Err(io::Error::other("the file was opened before a power cut"));
         }
+        folder.live()?;
         Ok((folder, lock(&self.contents)))
     }
 }
@@ -253,8 +272,9 @@ impl DiskFile for MemoryFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let (_folder, file) = self.lock()?;
-        if file.unreadable {
+        let (folder, file) = self.lock()?;
+        let (start, end) = (offset as usize, (offset as usize).saturating_add(buffer.len().max(1)));
+        if folder.failing_reads || start < file.unreadable.end && file.unreadable.start < end {
             return Err(io::Error::from_raw_os_error(super::EIO));
         }
         let rest = file.bytes.get(offset as usize..).unwrap_or_default();
