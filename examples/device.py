@@ -222,14 +222,16 @@ class Device:
         send: Callable[[bytes, Address], object],
         battery: Battery,
         report: Callable[..., object],
+        clock: Callable[[], int] | None = None,
     ) -> None:
+        """`clock` reads the clock that gives `now`. Leave it out only where time is simulated."""
         self.id, self.boot_count, self.booted = int(keys["id"]), boot_count, now
         self.telemetry_key = bytes.fromhex(keys["telemetry_key"])
         self.control_key = bytes.fromhex(keys["control_key"])
         self.root_key = bytes.fromhex(keys.get("root_public_key") or "")
         self.key_list = bytes.fromhex(keys.get("key_list") or "0000" + 2 * keys["command_public_key"])
         self.last_signer: bytes | None = None
-        self.send, self.battery, self.report = send, battery, report
+        self.send, self.battery, self.report, self.clock = send, battery, report, clock
 
         listed = [relay.rpartition(":") for relay in keys["relays"]]
         self.flashed_relays = [(host.strip("[]"), int(port)) for host, _, port in listed]
@@ -261,7 +263,7 @@ class Device:
         self.named: set[int] | None = None
         self.command: Command | None = None
         self.highest = (0, 0)
-        self.applied = self.hold_until = now
+        self.applied = self.hold_until = self.checked = now
         self.has_applied = self.overruled = self.undated = False
 
     @property
@@ -285,6 +287,8 @@ class Device:
         if self.window != self.sampled_window and cluster_time % WINDOW >= (self.seat.phase_ms() - 2) * MS:
             self.sample(now, self.seat)
             self.tell_headroom(now, self.seat)
+        elif now - self.checked >= WINDOW + 5 * MS:  # The clock was set back.
+            self.check(now)
         if now - self.acked > SECOND and now - self.joined >= 400 * MS:
             self.joined = now
             self.send(seal(self.telemetry_key, self.counted(JOIN, self.seat)), self.gateways[1])
@@ -420,10 +424,14 @@ class Device:
 
     # Readings
 
-    def sample(self, now: int, seat: Seat) -> None:
-        self.sampled_window, self.frequency_mhz = self.window, self.battery.frequency_mhz()
+    def check(self, now: int) -> None:
+        self.checked, self.frequency_mhz = now, self.battery.frequency_mhz()
         if self.command:
             self.overruled = self.command.is_contradicted(self.frequency_mhz)
+
+    def sample(self, now: int, seat: Seat) -> None:
+        self.sampled_window = self.window
+        self.check(now)
         if self.window >= self.next_window:
             self.next_window, self.has_read = self.window + 1, True
             self.take_reading(now, seat)
@@ -525,6 +533,7 @@ class Device:
             return "forged"
         self.last_signer, self.named = signer, {clock for clock, _, _ in command.anchors}
 
+        now = self.clock() if self.clock else now  # The signature may have taken longer than the lease had left.
         age = self.clocks.age(now, command, is_first=not self.has_applied)
         if age is None and not self.undated:
             self.undated, self.troubled_windows = True, 0
@@ -609,7 +618,7 @@ def main() -> None:
             save(listed, facts["key_list"])
         print(json.dumps({"at_us": clock(), "event": event, **facts}), flush=True)
 
-    device = Device(keys, boot_count, clock(), send, battery, report)
+    device = Device(keys, boot_count, clock(), send, battery, report, clock)
     while True:
         if select.select([link], [], [], 0.004)[0]:
             datagram = link.recv(1200)

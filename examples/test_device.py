@@ -125,6 +125,21 @@ class Vectors(unittest.TestCase):
             self.device.tick(SECOND + (248 + 200 * window) * MS)
             self.assertEqual((self.device.order, self.events[-1]["state"] & 0x84), (order, mode))
 
+    def test_a_command_is_dated_after_its_signature_is_checked(self) -> None:
+        for verified_ms, event in (400, "rejected"), (160, "applied"):
+            self.device.clock = mock.Mock(return_value=SECOND + verified_ms * MS)
+            self.device.receive(SECOND + 150 * MS, self.vectors["command"])
+            self.assertEqual(self.events[-1]["event"], event)
+
+    def test_a_clock_that_is_set_back_does_not_put_off_the_check(self) -> None:
+        self.battery.measured_mhz = 50_000
+        self.device.receive(SECOND + 150 * MS, self.vectors["command"])
+        self.device.tick(SECOND + 248 * MS)
+        self.assertEqual(self.device.order, 100)
+        self.device.clock_offset, self.battery.measured_mhz = (self.device.clock_offset or 0) - 180 * MS, 50_300
+        self.device.tick(SECOND + 455 * MS)
+        self.assertEqual(self.device.order, -200)
+
     def test_a_command_teaches_the_clocks_that_it_names(self) -> None:
         def command(seq: int, *anchors: tuple[int, int]) -> bytes:
             head = self.vectors["command"][:17] + seq.to_bytes(8, "little") + self.vectors["command"][25:41]

@@ -4,7 +4,7 @@ use core::net::SocketAddr;
 
 use nordlicht_wire::{Command, Key, KeyList, Reading, Refusal, Rejected, Values};
 
-use crate::{CommandKeys, Ignored, Order};
+use crate::{CommandKeys, DeviceTime, Ignored, Order};
 
 /// Where a frame goes.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +15,9 @@ pub struct Path<'a> {
 }
 
 pub trait Host {
+    /// Reads the device's clock afresh. A command's deadline is checked by this, once its signature has been.
+    fn now(&mut self) -> DeviceTime;
+
     /// Takes a reading now. `None` skips this slot.
     fn measure(&mut self) -> Option<Values>;
 

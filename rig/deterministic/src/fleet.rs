@@ -129,6 +129,10 @@ impl Home {
 }
 
 impl Host for Firmware<'_, '_> {
+    fn now(&mut self) -> DeviceTime {
+        self.now
+    }
+
     fn measure(&mut self) -> Option<Values> {
         let (plan, network) = (self.around.sampling.then_some(self.around.plan)?, &mut *self.around.network);
         let (power_w, jitter) =

@@ -220,9 +220,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
                 }
                 Kind::Welcome => Welcome::open(frame, &self.contacts().control_key)
                     .map(|welcome| self.on_welcome(now, &welcome, host)),
-                Kind::Command => {
-                    Command::parse(frame).map(|command| self.receive_command(now, &command, host))
-                }
+                Kind::Command => Command::parse(frame).map(|command| self.receive_command(&command, host)),
                 Kind::KeyList => KeyList::parse(frame).and_then(|list| self.on_key_list(now, &list, host)),
                 _ => Err(Rejected::Malformed),
             });
@@ -241,9 +239,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
     }
 
-    /// [`Self::receive`], for a datagram that is already parsed. `now` must not be older than the call.
+    /// [`Self::receive`], for a datagram that is already parsed.
     #[inline(always)]
-    pub fn receive_command(&mut self, now: DeviceTime, command: &Command<'_>, host: &mut impl Host) {
+    pub fn receive_command(&mut self, command: &Command<'_>, host: &mut impl Host) {
         let feeder = match self.orders.wants(command) {
             Ok(feeder) => feeder,
             Err(ignored) => return host.note(Event::Ignored(ignored)),
@@ -251,6 +249,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if !host.is_signed(command) {
             return host.note(Event::Rejected(Rejected::Forged));
         }
+        // A microcontroller may have spent longer on the signature than the issuer's lease had left.
+        let now = host.now();
         let outcome = self.orders.apply(now, command, feeder);
         if outcome.is_ok() {
             self.last_command = now;

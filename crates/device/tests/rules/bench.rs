@@ -27,10 +27,17 @@ pub struct Wires {
     pub keys: Option<CommandKeys>,
     /// What the meter shows, above 50 Hz.
     pub meter_mhz: i16,
+    /// How long the check of a signature takes.
+    pub verifying_ms: u64,
+    now: DeviceTime,
     hellos: Vec<(SocketAddr, bool, Hello)>,
 }
 
 impl Host for Wires {
+    fn now(&mut self) -> DeviceTime {
+        self.now
+    }
+
     fn measure(&mut self) -> Option<Values> {
         let frequency_mhz = 50_000u16.wrapping_add_signed(self.meter_mhz);
         Some(Values { power_w: 100, frequency_mhz, state: State::new(Class::Battery, true, 0) })
@@ -46,6 +53,7 @@ impl Host for Wires {
     }
 
     fn is_signed(&mut self, command: &Command<'_>) -> bool {
+        self.now.0 += self.verifying_ms * 1000;
         match &mut self.keys {
             Some(keys) => keys.is_signed(command),
             None => command.verify(&signing().verifying_key()).is_ok(),
@@ -193,7 +201,9 @@ impl Bench {
     }
 
     pub fn receive(&mut self, datagram: &[u8]) {
+        self.wires.now = self.now;
         self.device.receive(self.now, datagram, &mut self.wires);
+        self.now = self.wires.now;
     }
 
     pub fn command(&self, epoch: u64, seq: u64, key: &SigningKey) -> Vec<u8> {

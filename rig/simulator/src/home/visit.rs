@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_device::{Event, Host, Order, Path};
+use nordlicht_device::{DeviceTime, Event, Host, Order, Path};
 use nordlicht_record::{Applied, Outcome, Sample};
 use nordlicht_scenario::Meter;
 use nordlicht_wire::{Command, Key, Reading, State, Values};
@@ -31,6 +31,10 @@ struct Sampling<'a> {
 }
 
 impl Host for Sampling<'_> {
+    fn now(&mut self) -> DeviceTime {
+        self.household.clock.read(self.now_us)
+    }
+
     #[inline(always)]
     fn measure(&mut self) -> Option<Values> {
         let Self { world, household, due_us, .. } = self;
@@ -123,7 +127,9 @@ impl Host for Sampling<'_> {
 struct Hearing<'a> {
     world: &'a mut World,
     index: u32,
+    /// The real time, and the device's.
     now_us: u64,
+    now: DeviceTime,
     command: Option<&'a Parsed<'a>>,
     applied: Option<Order>,
     acked: Option<Reading>,
@@ -131,12 +137,22 @@ struct Hearing<'a> {
 
 impl<'a> Hearing<'a> {
     #[inline]
-    fn new(world: &'a mut World, index: u32, now_us: u64, command: Option<&'a Parsed<'a>>) -> Self {
-        Self { world, index, now_us, command, applied: None, acked: None }
+    fn new(
+        world: &'a mut World,
+        index: u32,
+        (now_us, now): (u64, DeviceTime),
+        command: Option<&'a Parsed<'a>>,
+    ) -> Self {
+        Self { world, index, now_us, now, command, applied: None, acked: None }
     }
 }
 
 impl Host for Hearing<'_> {
+    #[inline(always)]
+    fn now(&mut self) -> DeviceTime {
+        self.now
+    }
+
     #[inline(always)]
     fn measure(&mut self) -> Option<Values> {
         None
@@ -278,8 +294,9 @@ impl Home {
         if !self.household.powered {
             return;
         }
-        let mut hearing = Hearing::new(world, index, now_us, None);
-        self.device.receive_ack(self.household.clock.read(now_us), frame, &mut hearing);
+        let now = self.household.clock.read(now_us);
+        let mut hearing = Hearing::new(world, index, (now_us, now), None);
+        self.device.receive_ack(now, frame, &mut hearing);
         if let Some(reading) = hearing.acked {
             world.status.live.attached += u64::from(!std::mem::replace(&mut self.household.acked, true));
             if world.network.lines[index as usize].floods {
@@ -296,11 +313,8 @@ impl Home {
         self.read_mail(world, index, now_us);
         world.network.lines[index as usize].set_gateway(None);
         let planned = self.device.next_wake();
-        self.device.receive(
-            self.household.clock.read(now_us),
-            frame,
-            &mut Hearing::new(world, index, now_us, None),
-        );
+        let now = self.household.clock.read(now_us);
+        self.device.receive(now, frame, &mut Hearing::new(world, index, (now_us, now), None));
         if self.device.next_wake() != planned {
             self.set_alarm(world, index, now_us);
         }
@@ -339,8 +353,8 @@ impl Home {
         }
         let now = household.clock.read(now_us);
         let before = device.order(now).copied();
-        let mut hearing = Hearing::new(world, index, now_us, Some(parsed));
-        device.receive_command(now, &parsed.command, &mut hearing);
+        let mut hearing = Hearing::new(world, index, (now_us, now), Some(parsed));
+        device.receive_command(&parsed.command, &mut hearing);
         let order = hearing.applied?;
         // A renewal changes nothing in the home.
         if before
