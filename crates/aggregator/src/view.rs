@@ -53,6 +53,11 @@ impl Selection {
 }
 
 impl View {
+    /// Cluster time at `now`, which may be long after the snapshot.
+    pub fn time_at(&self, now: Mono) -> ClusterTime {
+        ClusterTime(self.time.0 + now.since(self.now).as_micros() as u64)
+    }
+
     pub fn region_count(&self) -> RegionId {
         self.map.settings.regions.len() as RegionId
     }

@@ -1,12 +1,14 @@
 //! A blocking client for the HTTP API, which fails over between a cluster's aggregators.
 
+mod order;
+
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use nordlicht_core::Roster;
 use nordlicht_core::roster::Listing;
@@ -243,41 +245,6 @@ impl Client {
         self.get_fresh(path, SLOW, |_| false)
     }
 
-    /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice, and once this has returned,
-    /// no copy of the request that is still on its way can undo a later order.
-    pub fn post<T: DeserializeOwned + Send + 'static>(
-        &self,
-        path: &str,
-        media_type: &str,
-        body: &[u8],
-    ) -> Result<T, Error> {
-        let (key, body, is_file) = (rand::random::<u64>(), Arc::<[u8]>::from(body), media_type == "text/csv");
-        let patience = if is_file { 4 * SLOW } else { SLOW / 2 };
-        // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
-        let mut seen = if is_file { self.status()?.map_version } else { 0 };
-        let deadline = Instant::now() + patience;
-        while Instant::now() < deadline {
-            let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
-            let send = move |client: &Self, url: &str| {
-                let request = client.agent.post(format!("{url}{path}")).content_type(&media_type);
-                let request = request
-                    .header("authorization", &client.order_bearer)
-                    .header("idempotency-key", key)
-                    .header("if-match", format!("\"{seen}\""));
-                let response = request.config().timeout_global(Some(patience)).build().send(&body[..]);
-                match response.as_ref().ok().and_then(newer_version) {
-                    Some(version) => Ok(Err(version)),
-                    None => decode(checked(response)?).map(Ok),
-                }
-            };
-            match self.ask(Self::pulse_for_orders, |_| false, send)? {
-                Ok(reply) => return Ok(reply),
-                Err(version) => seen = version,
-            }
-        }
-        Err(unavailable("other orders on the same subject kept coming first"))
-    }
-
     fn get_fresh<T: DeserializeOwned + Send + 'static>(
         &self,
         path: &str,
@@ -296,17 +263,6 @@ impl Client {
 
     fn pulse(&self, url: &str) -> Pulse {
         self.fetch(url, "/v1/token", PULSE).map_or(Pulse::Silent, |_| Pulse::Well)
-    }
-
-    /// An order also needs the coordinators' leader.
-    fn pulse_for_orders(&self, url: &str) -> Pulse {
-        let Ok(response) = self.fetch(url, "/v1/nodes", PULSE) else { return Pulse::Silent };
-        let nodes = checked(Ok(response)).and_then(decode::<Nodes>);
-        if nodes.is_ok_and(|it| it.nodes.iter().any(|node| node.leader)) {
-            Pulse::Well
-        } else {
-            Pulse::CutOff
-        }
     }
 
     fn ask<T: Send + 'static>(
@@ -360,24 +316,19 @@ fn unavailable(cause: impl ToString) -> Error {
     Error::Unavailable(cause.to_string())
 }
 
-/// The map version that a 412 names.
-fn newer_version(response: &Response<Body>) -> Option<u64> {
-    let tag = response.headers().get("etag").filter(|_| response.status() == 412)?;
-    tag.to_str().ok()?.trim_matches('"').parse().ok()
-}
-
 fn checked(outcome: Result<Response<Body>, ureq::Error>) -> Result<Response<Body>, Error> {
     let response = outcome.map_err(unavailable)?;
+    if response.status().is_success() { Ok(response) } else { Err(refusal(response)) }
+}
+
+fn refusal(response: Response<Body>) -> Error {
     let status = response.status();
-    if status.is_success() {
-        return Ok(response);
-    }
     let problem =
         decode(response).unwrap_or_else(|_| Problem { error: status.to_string(), lines: Vec::new() });
     if status.is_client_error() {
-        Err(Error::Refused { status: status.as_u16(), problem })
+        Error::Refused { status: status.as_u16(), problem }
     } else {
-        Err(Error::Unavailable(problem.error))
+        Error::Unavailable(problem.error)
     }
 }
 

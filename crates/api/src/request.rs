@@ -5,6 +5,11 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// The header that says when an order was given at the earliest, in milliseconds of cluster time.
+pub const GIVEN_AT: &str = "given-at";
+/// The header in which a reply tells that time.
+pub const CLUSTER_TIME: &str = "cluster-time";
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
 #[group(skip)]
 #[serde(deny_unknown_fields)]

@@ -37,8 +37,7 @@ pub struct Requests {
 #[derive(Debug)]
 struct Waiting {
     since: Mono,
-    /// The order, and the map version that its sender has seen.
-    order: Option<(Order, u64)>,
+    order: Option<(Order, Precondition)>,
     /// The settings that must be in force first, and the reply.
     fate: Option<(u64, Result<Reply, Refusal>)>,
 }
@@ -53,10 +52,8 @@ impl Waiting {
                 Some((state.settings_version().min(*map_version), done.clone()))
             }
             (Some(outcome), _) => Some((0, outcome.clone())),
-            (None, Some((order, seen))) if state.supersedes(order, *seen) => {
-                Some((0, Err(Refusal::Superseded { map_version: state.map_version() })))
-            }
-            (None, _) => None,
+            (None, Some((order, precondition))) => state.voids(order, precondition).map(|why| (0, Err(why))),
+            (None, None) => None,
         };
     }
 }
@@ -87,11 +84,8 @@ impl Requests {
             return None;
         }
         self.waiting.retain(|_, waiting| now.since(waiting.since) < WAIT);
-        let order = if let Request::Order(order) = &request {
-            Some((order.clone(), precondition.seen))
-        } else {
-            None
-        };
+        let order =
+            if let Request::Order(order) = &request { Some((order.clone(), precondition)) } else { None };
         let state = context.as_ref().map(|context| context.state);
         let step = context
             .ok_or(Refusal::Unavailable)
@@ -154,8 +148,9 @@ impl Requests {
             }
             _ if self.waiting.len() >= MAX_WAITING * if is_stop { 2 } else { 1 } => Err(Refusal::Unavailable),
             _ if state.outcome(id).is_some() => Ok(Step::Wait),
-            Request::Order(order) if state.supersedes(&order, precondition.seen) => Ok(Step::Wait),
+            Request::Order(order) if state.voids(&order, &precondition).is_some() => Ok(Step::Wait),
             _ if !context.has_leader || at > precondition.until => Err(Refusal::Unavailable),
+            Request::Object(refusal) => Ok(Step::Propose(Command::Refuse { id, refusal })),
             Request::Stage { rows, .. } if rows.len() > MAX_ROWS_PER_PART => {
                 Err(Refusal::Invalid(format!("a part of an enrolment has at most {MAX_ROWS_PER_PART} rows")))
             }

@@ -6,9 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
+use nordlicht_api::request::GIVEN_AT;
+use nordlicht_core::ClusterTime;
 use nordlicht_core::token::{Token, TokenError, TokenRole};
 
 use super::connection::Connection;
+use super::strict::Forced;
 use super::{Api, Failure, admission};
 use crate::View;
 
@@ -27,6 +30,8 @@ pub struct Caller<const ROLE: usize> {
     pub key: Option<Vec<u8>>,
     /// An order is void if another on its subject has been given since this map version.
     pub seen: Option<u64>,
+    /// A resume or an arming is void if a stop or a disarming has come since.
+    pub given: ClusterTime,
     /// An order is carried out even if it looks like a mistake.
     pub force: bool,
     pub connection: Connection,
@@ -56,17 +61,26 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         let view = api.view()?;
         let key = request.headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
         let seen = request.headers.get(header::IF_MATCH).map(map_version).transpose()?;
-        let force =
-            request.uri.query().is_some_and(|query| query.split('&').any(|pair| pair == "force=true"));
+        let force = request.extensions.get::<Forced>().is_some();
         let connection = request.extensions.get::<Connection>().expect("the server adds it").clone();
+        let waited_us = connection.waited().as_micros() as u64;
+        let arrived = ClusterTime(view.time_at(api.node.now()).0.saturating_sub(waited_us));
+        let given =
+            request.headers.get(GIVEN_AT).map(time).transpose()?.map_or(arrived, |it| it.min(arrived));
         let bearer = bearer.trim().to_owned();
-        Ok(Self { api: api.clone(), view, token, bearer, key, seen, force, connection })
+        Ok(Self { api: api.clone(), view, token, bearer, key, seen, given, force, connection })
     }
 }
 
 fn map_version(tag: &HeaderValue) -> Result<u64, Failure> {
     let version = tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok());
     version.ok_or_else(|| Failure::invalid("`If-Match` takes a `map_version`, such as \"41\""))
+}
+
+fn time(ms: &HeaderValue) -> Result<ClusterTime, Failure> {
+    let us = ms.to_str().ok().and_then(|ms| ms.parse::<u64>().ok()?.checked_mul(1000));
+    us.map(ClusterTime)
+        .ok_or_else(|| Failure::invalid("`Given-At` takes milliseconds of cluster time since 1970"))
 }
 
 impl Api {

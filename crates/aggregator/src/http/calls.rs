@@ -154,7 +154,19 @@ impl<const ROLE: usize> Caller<ROLE> {
         request: Request,
         patience: Duration,
     ) -> Result<Result<Reply, Refusal>, Failure> {
-        let id = self.id_for(&postcard::to_stdvec(&(&request, self.force)).expect("requests encode"));
+        self.ask_coordinators_as(self.id_of(&request), request, patience).await
+    }
+
+    pub fn id_of(&self, request: &Request) -> u64 {
+        self.id_for(&postcard::to_stdvec(&(request, self.force)).expect("requests encode"))
+    }
+
+    pub async fn ask_coordinators_as(
+        &self,
+        id: u64,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Result<Reply, Refusal>, Failure> {
         let (mut call, deadline) = (self.api.calls.open(id), Instant::now() + patience);
         let mut coordinators = self.api.view()?.coordinators().into_iter().cycle().peekable();
         let (mut heard_of, mut strangers) = (0, BTreeSet::new());
@@ -166,8 +178,10 @@ impl<const ROLE: usize> Caller<ROLE> {
                 return Err(Failure::unavailable("the client has stopped waiting"));
             }
             let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
-            let (token, precondition) =
-                (self.bearer.clone(), Precondition { seen, until, force: self.force });
+            let (token, precondition) = (
+                self.bearer.clone(),
+                Precondition { seen, until, force: self.force, given: Some(self.given) },
+            );
             let message =
                 Message::Admin(AdminMessage::Request { id, token, request: request.clone(), precondition });
             let reply = match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await {

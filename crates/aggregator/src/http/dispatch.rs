@@ -1,16 +1,15 @@
 //! Orders in megawatts. Only aggregators know the reserve, so one beyond it is refused here.
 
 use axum::extract::Path;
-use axum::http::StatusCode;
 use bytes::Bytes;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Done, Region};
 use nordlicht_api::request::Dispatch;
-use nordlicht_core::message::admin::Order;
+use nordlicht_core::message::admin::{Order, Refusal, Request};
 use utoipa_axum::routes;
 
 use super::auth::Operator;
-use super::orders::{Outcome, give, json, region};
+use super::orders::{Outcome, give, json, region, settle};
 use super::present::Present;
 use super::{Failure, Routes};
 use crate::View;
@@ -27,9 +26,12 @@ async fn dispatch(caller: Operator, Path(id): Path<String>, body: Bytes) -> Outc
     let region =
         region(&id)?.ok_or_else(|| Failure::invalid("a dispatch is for one region; give its number"))?;
     let present = Present::of(&caller.api, &caller.view, Scope::Regions, &[region]).await?.known()?;
-    let reserve_w = reserve_w(&caller.view, &present.regions(&caller.view)[0], mw)?;
-    let order = Order::Dispatch { region, power_w: (mw * 1e6).round() as i64, for_s, ramp_s, reserve_w };
-    give(caller, order).await
+    let order =
+        |reserve_w| Order::Dispatch { region, power_w: (mw * 1e6).round() as i64, for_s, ramp_s, reserve_w };
+    // The reserve differs from one retry to the next, so it is no part of the id.
+    let id = caller.id_of(&Request::Order(order(0)));
+    let checked = reserve_w(&caller.view, &present.regions(&caller.view)[0], mw)?.map(order);
+    settle(caller, id, checked).await
 }
 
 /// Ends a dispatch at once. `id` may be `all`. Operator.
@@ -39,8 +41,8 @@ async fn clear_dispatch(caller: Operator, Path(id): Path<String>) -> Outcome {
 }
 
 /// The region's reserve in the direction of `mw`, if it covers that.
-fn reserve_w(view: &View, region: &Region, mw: f64) -> Result<u64, Failure> {
-    let refuse = |cause: String| Err(Failure::new(StatusCode::CONFLICT, cause));
+fn reserve_w(view: &View, region: &Region, mw: f64) -> Result<Result<u64, Refusal>, Failure> {
+    let refuse = |cause: String| Ok(Err(Refusal::Conflict(cause)));
     let id = region.window.id;
     if !region.armed {
         return refuse(format!(
@@ -54,7 +56,7 @@ fn reserve_w(view: &View, region: &Region, mw: f64) -> Result<u64, Failure> {
         if mw < 0.0 { (region.window.reserve_down_w, "down") } else { (region.window.reserve_up_w, "up") };
     // Devices whose headroom is unknown can be asked for nothing.
     match reserve_w.or(region.window.headroom_coverage.map(|_| 0.0)) {
-        Some(reserve_w) if (mw.abs() * 1e6).round() <= reserve_w => Ok(reserve_w as u64),
+        Some(reserve_w) if (mw.abs() * 1e6).round() <= reserve_w => Ok(Ok(reserve_w as u64)),
         // Another aggregator may hear more.
         Some(reserve_w) if !region.window.stale => refuse(format!(
             "{} MW is beyond the reserve of region {id}, which is {} MW {way}, with the headroom of {:.0}% of its \

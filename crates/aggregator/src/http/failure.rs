@@ -58,7 +58,7 @@ impl From<Refusal> for Failure {
             Refusal::NotFound(_) => StatusCode::NOT_FOUND,
             Refusal::Invalid(_) | Refusal::BadRows { .. } => StatusCode::BAD_REQUEST,
             Refusal::Conflict(_) | Refusal::NeedsForce(_) => StatusCode::CONFLICT,
-            Refusal::Superseded { .. } => StatusCode::PRECONDITION_FAILED,
+            Refusal::Superseded { .. } | Refusal::Overtaken => StatusCode::PRECONDITION_FAILED,
             Refusal::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
         let map_version =
@@ -105,7 +105,7 @@ pub fn describe(document: &mut OpenApi) {
     let problem = Content::new(Some(Ref::from_schema_name(Problem::name())));
     let failure = ResponseBuilder::new().content("application/json", problem).description(
         "400: bad input. 401: no valid token. 403: too small a role. 404: no such thing. \
-         409: it doesn't fit the cluster's state, or needs `?force=true`. 412: `If-Match` is out of date. \
+         409: it doesn't fit the cluster's state, or needs `?force=true`. 412: a later order has come first. \
          503: try again, or ask another aggregator.",
     );
     let failure = failure.build();

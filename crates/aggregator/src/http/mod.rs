@@ -21,6 +21,7 @@ mod present;
 mod readings;
 mod roster;
 mod server;
+mod strict;
 mod windows;
 
 use std::collections::BTreeMap;
@@ -29,13 +30,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::DefaultBodyLimit;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use failure::Failure;
 use nordlicht_api::reply::POSTCARD;
+use nordlicht_api::request::{CLUSTER_TIME, GIVEN_AT};
 use nordlicht_runtime::{Handle, NodeConfig};
 use nordlicht_wire::{RegionId, VerifyingKey};
 use serde::Serialize;
@@ -136,6 +138,14 @@ fn encode(compact: bool, reply: &impl Serialize) -> Response {
     ([(header::CONTENT_TYPE, media_type)], bytes).into_response()
 }
 
+/// A client dates its orders by this.
+async fn tell_time(State(api): State<Arc<Api>>, mut response: Response) -> Response {
+    if let Ok(view) = api.view() {
+        response.headers_mut().insert(CLUSTER_TIME, view.time_at(api.node.now()).ms().into());
+    }
+    response
+}
+
 fn router(api: Arc<Api>) -> Router {
     let document = OpenApi::new(Info::new("Nordlicht", env!("CARGO_PKG_VERSION")), Paths::new());
     let parts = [
@@ -154,16 +164,21 @@ fn router(api: Arc<Api>) -> Router {
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     document.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
     failure::describe(&mut document);
+    let rules = strict::Rules::of(&mut document);
     let unknown = || async { Failure::new(StatusCode::NOT_FOUND, "no such path; /openapi.json lists them") };
     let document = Bytes::from(serde_json::to_vec(&document).expect("the document encodes"));
     // One aggregator's console calls the others. No browser sends a token unasked, so any origin may try.
-    let headers = [header::AUTHORIZATION, header::IF_MATCH, HeaderName::from_static("idempotency-key")];
+    let [key, given] = ["idempotency-key", GIVEN_AT].map(HeaderName::from_static);
+    let headers = [header::AUTHORIZATION, header::IF_MATCH, key, given];
     let origins = CorsLayer::new().allow_origin(Any).allow_methods(Any).allow_headers(headers);
+    let origins = origins.expose_headers([header::ETAG, HeaderName::from_static(CLUSTER_TIME)]);
     router
+        .route_layer(axum::middleware::from_fn_with_state(rules, strict::check))
         .route("/openapi.json", get(|| async { ([(header::CONTENT_TYPE, "application/json")], document) }))
         .merge(console::routes())
         .fallback(unknown)
         .layer(axum::middleware::map_response(failure::as_problem))
+        .layer(axum::middleware::map_response_with_state(api.clone(), tell_time))
         .layer(DefaultBodyLimit::max(MAX_ORDER_BYTES))
         .layer(origins.max_age(Duration::from_secs(3600)))
         .with_state(api)

@@ -7,7 +7,7 @@ use axum::extract::{Path, Query};
 use bytes::Bytes;
 use nordlicht_api::reply::{AuditEntry, AuditPage, Done, activation};
 use nordlicht_api::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
-use nordlicht_core::message::admin::{MAX_AUDIT_PAGE, Order, Reply, Request};
+use nordlicht_core::message::admin::{MAX_AUDIT_PAGE, Order, Refusal, Reply, Request};
 use nordlicht_core::{NodeId, NodeInfo, NodeState, settings};
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
 use serde::Deserialize;
@@ -45,10 +45,24 @@ pub fn routes() -> Routes {
 }
 
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
-    if !caller.force {
-        plausible::check(&caller, &order).await?;
-    }
-    match caller.ask_coordinators(Request::Order(order), PATIENCE).await?? {
+    let id = caller.id_of(&Request::Order(order.clone()));
+    let checked = if caller.force { Ok(()) } else { plausible::check(&caller, &order).await };
+    settle(caller, id, checked.map(|()| order)).await
+}
+
+/// `id` must follow from what the client has sent alone, and `checked` is what this aggregator makes of that now.
+pub async fn settle<const ROLE: usize>(
+    caller: Caller<ROLE>,
+    id: u64,
+    checked: Result<Order, Refusal>,
+) -> Outcome {
+    let request = match checked {
+        Ok(order) => Request::Order(order),
+        // It may be a retry of an order that was in order then.
+        Err(refusal) if caller.key.is_some() => Request::Object(refusal),
+        Err(refusal) => return Err(refusal.into()),
+    };
+    match caller.ask_coordinators_as(id, request, PATIENCE).await?? {
         Reply::Done { map_version } => {
             caller.see(|view| view.map.version >= map_version).await;
             Ok(Json(Done { map_version }))

@@ -4,6 +4,7 @@ mod draft;
 mod enrolment;
 mod epochs;
 mod orders;
+mod precedence;
 mod redundancy;
 mod restore;
 mod summary;
@@ -85,6 +86,11 @@ pub enum Command {
     Enrol {
         id: u64,
         at: ClusterTime,
+    },
+    /// Refuses the request with this id, unless it has an outcome.
+    Refuse {
+        id: u64,
+        refusal: Refusal,
     },
 }
 
@@ -206,7 +212,9 @@ impl State {
                 .cluster
                 .iter_mut()
                 .for_each(|cluster| Arc::make_mut(&mut cluster.catalogue).apply(index, edit)),
-            Command::Stage { id, .. } | Command::Order { id, .. } if self.outcome(id).is_some() => {}
+            Command::Stage { id, .. } | Command::Order { id, .. } | Command::Refuse { id, .. }
+                if self.outcome(id).is_some() => {}
+            Command::Refuse { id, ref refusal } => self.remember(id, Err(refusal.clone())),
             Command::Stage { id, at, upload, part, ref rows } => {
                 let outcome = self.uploads.stage(at, upload, part, rows);
                 self.remember(id, outcome);
@@ -230,7 +238,7 @@ impl State {
         Signed { id, token, who, order, precondition }: Signed,
     ) {
         // It is not remembered, since its sender may try again.
-        if self.supersedes(&order, precondition.seen) {
+        if self.voids(&order, &precondition).is_some() {
             return;
         }
         let outcome = orders::obey(self, index, at, token, &order, precondition.force || !self.upgraded);
@@ -245,13 +253,6 @@ impl State {
     /// What became of an operator's request.
     pub fn outcome(&self, id: u64) -> Option<&Outcome> {
         self.outcomes.iter().rev().find(|(known, _)| *known == id).map(|(_, outcome)| &**outcome)
-    }
-
-    /// Whether an order that `order` overlaps may have been carried out after map version `seen`.
-    pub fn supersedes(&self, order: &Order, seen: u64) -> bool {
-        let forgotten = self.audit.front().is_some_and(|oldest| oldest.number > 1 && oldest.version > seen);
-        let mut since = self.audit.iter().rev().take_while(|entry| entry.version > seen);
-        forgotten || since.any(|entry| entry.order.overlaps(order))
     }
 
     pub fn settings_version(&self) -> u64 {

@@ -5,6 +5,7 @@ mod enrolment;
 mod history;
 mod owners;
 mod placement;
+mod precedence;
 mod retention;
 mod symptoms;
 mod time;

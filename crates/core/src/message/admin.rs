@@ -34,6 +34,8 @@ pub enum Request {
     Stage { upload: u64, part: u32, rows: Vec<Row> },
     /// At most `limit` entries, oldest first, whose `number` is above `after`. Numbers start at 1.
     Audit { after: u64, limit: u32 },
+    /// The aggregator objects to the order with this id. That is the answer, unless the order has one already.
+    Object(Refusal),
 }
 
 impl Request {
@@ -49,7 +51,7 @@ impl Request {
                 | Order::DrainNode { .. }
                 | Order::RemoveNode { .. },
             ) => TokenRole::Admin,
-            Self::Order(_) => TokenRole::Operator,
+            Self::Order(_) | Self::Object(_) => TokenRole::Operator,
         }
     }
 }
@@ -64,11 +66,14 @@ pub struct Precondition {
     pub until: ClusterTime,
     /// Carry it out even if it looks like a mistake.
     pub force: bool,
+    /// Its sender gave it no earlier. It is void if an order that it [yields to](Order::yields_to) is as new.
+    #[serde(default)]
+    pub given: Option<ClusterTime>,
 }
 
 impl Default for Precondition {
     fn default() -> Self {
-        Self { seen: u64::MAX, until: ClusterTime(u64::MAX), force: false }
+        Self { seen: u64::MAX, until: ClusterTime(u64::MAX), force: false, given: None }
     }
 }
 
@@ -165,6 +170,15 @@ impl Order {
         }
     }
 
+    /// Whether `other` wins over this order, if it was given later: a stop over a resume, and disarming over arming.
+    pub fn yields_to(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::EmergencyStop { stop: false }, Self::EmergencyStop { stop: true }) => true,
+            (Self::Arm { armed: true, .. }, Self::Arm { armed: false, .. }) => self.overlaps(other),
+            _ => false,
+        }
+    }
+
     fn subject(&self) -> Subject {
         match *self {
             Self::EmergencyStop { .. } => Subject::Stop,
@@ -252,6 +266,9 @@ pub enum Refusal {
     /// It looks like a mistake.
     #[error("{0}; if you mean it, repeat the order with --force, or with ?force=true in the API")]
     NeedsForce(String),
+    /// It [yields to](Order::yields_to) an order that was carried out after it was given.
+    #[error("an order to stop or disarm came after this one was given, and stands; nothing was changed")]
+    Overtaken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

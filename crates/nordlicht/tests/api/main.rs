@@ -11,4 +11,5 @@ mod devices;
 mod large_enrolment;
 mod orders;
 mod power;
+mod precedence;
 mod windows;

@@ -1,0 +1,89 @@
+//! Gives an order so that it acts once, and undoes nothing that came after it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use serde::de::DeserializeOwned;
+use ureq::Body;
+use ureq::http::Response;
+
+use super::{Client, Error, PULSE, SLOW, checked, decode, unavailable};
+use crate::failover::Pulse;
+use crate::reply::Nodes;
+use crate::request::{CLUSTER_TIME, GIVEN_AT};
+
+/// A reply that is slow on its way dates an order too early. So one that seems overtaken is dated this many times.
+const DATINGS: usize = 5;
+
+/// What a 412 tells.
+struct Late {
+    /// Unless the order was overtaken.
+    map_version: Option<u64>,
+    /// The earliest cluster time at which the order can have been given, in milliseconds.
+    given: u64,
+    refusal: Error,
+}
+
+impl Client {
+    /// Any `POST` of the API. Asking a second aggregator can't carry an order out twice, and once this has returned,
+    /// no copy of the request that is still on its way can undo a later order. A resume or an arming is refused if a
+    /// stop or a disarming has come since this was called, however long either was held up.
+    pub fn post<T: DeserializeOwned + Send + 'static>(
+        &self,
+        path: &str,
+        media_type: &str,
+        body: &[u8],
+    ) -> Result<T, Error> {
+        let (key, body, is_file) = (rand::random::<u64>(), Arc::<[u8]>::from(body), media_type == "text/csv");
+        let (began, patience) = (Instant::now(), if is_file { 4 * SLOW } else { SLOW / 2 });
+        // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
+        let mut seen = if is_file { self.status()?.map_version } else { 0 };
+        let (mut given, mut datings) = (0, 0);
+        while began.elapsed() < patience {
+            let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
+            let send = move |client: &Self, url: &str| {
+                let request = client.agent.post(format!("{url}{path}")).content_type(&media_type);
+                let request = request
+                    .header("authorization", &client.order_bearer)
+                    .header("idempotency-key", key)
+                    .header("if-match", format!("\"{seen}\""))
+                    .header(GIVEN_AT, given);
+                match request.config().timeout_global(Some(patience)).build().send(&body[..]) {
+                    Ok(response) if response.status() == 412 => Ok(Err(Late::of(response, began))),
+                    response => decode(checked(response)?).map(Ok),
+                }
+            };
+            let late = match self.ask(Self::pulse_for_orders, |_| false, send)? {
+                Ok(reply) => return Ok(reply),
+                Err(late) => late,
+            };
+            datings += usize::from(late.map_version.is_none());
+            if datings > DATINGS {
+                return Err(late.refusal);
+            }
+            (seen, given) = (late.map_version.unwrap_or(seen), given.max(late.given));
+        }
+        Err(unavailable("other orders on the same subject kept coming first"))
+    }
+
+    /// An order also needs the coordinators' leader.
+    fn pulse_for_orders(&self, url: &str) -> Pulse {
+        let Ok(response) = self.fetch(url, "/v1/nodes", PULSE) else { return Pulse::Silent };
+        let nodes = checked(Ok(response)).and_then(decode::<Nodes>);
+        if nodes.is_ok_and(|it| it.nodes.iter().any(|node| node.leader)) {
+            Pulse::Well
+        } else {
+            Pulse::CutOff
+        }
+    }
+}
+
+impl Late {
+    /// The reply's time was read before now, so going back from it errs on the early side.
+    fn of(response: Response<Body>, began: Instant) -> Self {
+        let number =
+            |name| response.headers().get(name)?.to_str().ok()?.trim_matches('"').parse::<u64>().ok();
+        let given = number(CLUSTER_TIME).unwrap_or(0).saturating_sub(began.elapsed().as_millis() as u64);
+        Self { map_version: number("etag"), given, refusal: super::refusal(response) }
+    }
+}

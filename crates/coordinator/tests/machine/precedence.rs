@@ -1,0 +1,57 @@
+//! A stop wins over every resume that was given before it, and an objection never undoes an outcome.
+
+use nordlicht_coordinator::state::{Command, State};
+use nordlicht_core::ClusterTime;
+use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply};
+
+use crate::world::{World, founding};
+
+const STOP: Order = Order::EmergencyStop { stop: true };
+const RESUME: Order = Order::EmergencyStop { stop: false };
+
+fn founded() -> State {
+    let mut world = World::start(founding(3, 2, 4, 2));
+    world.run(3000);
+    (*world.state).clone()
+}
+
+/// Whether the order, which reaches the log at `at`, is carried out.
+fn give(state: &mut State, id: u64, order: Order, given: u64, at: u64) -> bool {
+    let precondition = Precondition { given: Some(ClusterTime(given)), ..Precondition::default() };
+    let command =
+        Command::Order { id, at: ClusterTime(at), token: 1, who: String::new(), order, precondition };
+    state.apply(state.map_version() + 1, &command);
+    matches!(state.outcome(id), Some(Ok(Reply::Done { .. })))
+}
+
+#[test]
+fn only_what_would_lift_a_later_halt_is_void() {
+    let arm = |region, armed| Order::Arm { region, armed };
+    for (first, late, is_void) in [
+        (STOP, RESUME, true),
+        (RESUME, STOP, false),
+        (arm(Some(0), false), arm(Some(0), true), true),
+        (arm(None, false), arm(Some(0), true), true),
+        (arm(Some(0), false), arm(None, true), true),
+        (arm(Some(0), true), arm(Some(0), false), false),
+        (Order::ClearManual { region: None }, arm(Some(0), true), false),
+        (arm(None, false), RESUME, false),
+    ] {
+        let mut state = founded();
+        assert!(give(&mut state, 1, first.clone(), 19, 20));
+        assert_eq!(give(&mut state, 2, late.clone(), 10, 30), !is_void, "{late:?} after {first:?}");
+        assert!(give(&mut state, 3, late, 21, 40));
+    }
+}
+
+#[test]
+fn an_objection_is_the_outcome_only_if_it_comes_first() {
+    let (mut state, refusal) = (founded(), Refusal::Conflict("no".into()));
+    assert!(give(&mut state, 1, STOP, 1, 1));
+    for id in [1, 2] {
+        state.apply(state.map_version() + 1, &Command::Refuse { id, refusal: refusal.clone() });
+    }
+    assert!(matches!(state.outcome(1), Some(Ok(_))));
+    assert!(!give(&mut state, 2, RESUME, 2, 2));
+    assert_eq!(state.outcome(2), Some(&Err(refusal)));
+}

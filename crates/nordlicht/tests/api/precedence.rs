@@ -1,0 +1,143 @@
+//! What becomes of orders that are held up, repeated, or sent with more than they take.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Stdio;
+use std::time::Duration;
+
+use nordlicht_api::client::Client;
+use nordlicht_api::reply::{Done, Settings};
+use nordlicht_core::Role;
+
+use crate::cluster::{Cluster, eventually, nordlicht};
+
+/// Longer than the kernel's tick and the error of cluster time, so that what follows is clearly later.
+const MOMENT: Duration = Duration::from_millis(300);
+const PAIRS: [(&str, &str, &str); 2] =
+    [("emergency-stop", "resume", "resume"), ("regions/1/disarm", "regions/all/arm", "arm all")];
+
+fn give(client: &Client, order: &str) {
+    eventually(order, || client.post::<Done>(&format!("/v1/{order}"), "application/json", b"").ok());
+}
+
+fn follows(cluster: &Cluster) -> bool {
+    let settings: Settings = eventually("settings", || cluster.client.only(1).get("/v1/settings").ok());
+    !settings.emergency_stop && settings.regions[1].armed
+}
+
+fn address(cluster: &Cluster) -> &str {
+    cluster.client.urls()[0].trim_start_matches("http://")
+}
+
+/// The status of the reply.
+fn post(cluster: &Cluster, token: &str, path: &str, key: &str, body: &str) -> u16 {
+    let (mut stream, mut reply) = (TcpStream::connect(address(cluster)).unwrap(), String::new());
+    let headers =
+        format!("Authorization: Bearer {token}\r\nIdempotency-Key: {key}\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("POST /v1/{path} HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
+    stream.read_to_string(&mut reply).unwrap();
+    reply[9..12].parse().unwrap()
+}
+
+#[test]
+fn a_stop_wins_over_a_request_that_waits_at_a_paused_aggregator() {
+    let cluster = Cluster::start();
+    let (token, other) = (cluster.token("operator"), cluster.client.only(1));
+    for (halt, lift, _) in PAIRS {
+        give(&other, halt);
+        let paused = cluster.pause(Role::Aggregator.node(0));
+        let (mut waiting, mut reply) = (cluster.send(&format!("POST /v1/{lift}"), &token), String::new());
+        std::thread::sleep(MOMENT);
+        give(&other, halt);
+        drop(paused);
+        waiting.read_to_string(&mut reply).unwrap();
+        // After a long pause it honours no token.
+        assert!(["412", "503"].contains(&&reply[9..12]) && !follows(&cluster), "{reply}");
+
+        eventually("a new order", || {
+            (cluster.http(&format!("POST /v1/{lift}"), &token).0 == 200).then_some(())
+        });
+        eventually("its effect", || follows(&cluster).then_some(()));
+    }
+}
+
+#[test]
+fn a_stop_wins_over_a_subcommand_that_a_proxy_holds_up() {
+    let cluster = Cluster::start();
+    let token = cluster.token("operator");
+    for (halt, _, lift) in PAIRS {
+        let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut command = nordlicht();
+        command.args(lift.split(' ')).args(["--api", &format!("http://{}", proxy.local_addr().unwrap())]);
+        let waiting = command.env("NORDLICHT_TOKEN", &token).stderr(Stdio::piped()).spawn().unwrap();
+        let (first, target) = (proxy.accept().unwrap().0, address(&cluster).to_owned());
+        std::thread::sleep(MOMENT);
+        give(&cluster.client, halt);
+        std::thread::sleep(MOMENT);
+        std::thread::spawn(move || {
+            for client in [first].into_iter().chain(proxy.incoming().flatten()) {
+                let server = TcpStream::connect(&target).unwrap();
+                for (mut from, mut to) in
+                    [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)]
+                {
+                    std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+                }
+            }
+        });
+        let output = waiting.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(2), "{lift}");
+        assert!(!follows(&cluster));
+        cluster.run(lift);
+    }
+}
+
+#[test]
+fn a_resume_right_after_a_stop_is_carried_out() {
+    let cluster = Cluster::start();
+    let token = cluster.token("operator");
+    for _ in 0..10 {
+        give(&cluster.client.only(1), "emergency-stop");
+        assert_eq!(cluster.http("POST /v1/resume", &token).0, 200);
+        give(&cluster.client.only(1), "emergency-stop");
+        cluster.run("resume");
+    }
+}
+
+#[test]
+fn a_retry_gets_the_first_answer_and_changes_nothing() {
+    let cluster = Cluster::start();
+    let token = cluster.token("operator");
+    let dispatch =
+        |key: &str| post(&cluster, &token, "regions/1/dispatch", key, r#"{"mw": 0.001, "for_s": 900}"#);
+    let mut keys = (0..).map(|key: u32| key.to_string());
+    let key = eventually("a reserve", || keys.next().filter(|key| dispatch(key) == 200));
+    let retry = || eventually("an answer", || Some(dispatch(&key)).filter(|status| *status != 503));
+    cluster.run("clear-dispatch 1");
+    for _ in 0..5 {
+        std::thread::sleep(MOMENT);
+        assert_eq!(retry(), 200);
+    }
+    cluster.run("disarm 1");
+    assert_eq!(retry(), 200);
+    assert_eq!(eventually("an answer", || Some(dispatch("new")).filter(|status| *status != 503)), 409);
+    let audit = cluster.run("audit");
+    assert!(audit.rsplit_once("clear the dispatch").unwrap().1.lines().count() == 2, "{audit}");
+}
+
+#[test]
+fn no_operation_ignores_a_parameter_or_a_body() {
+    let cluster = Cluster::start();
+    let token = cluster.token("admin");
+    let document: serde_json::Value = serde_json::from_str(&cluster.http("GET /openapi.json", "").1).unwrap();
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys() {
+            for query in ["dry_run=true", "force=yes", "force=true&force=false"] {
+                let request = format!("{} {}?{query}", method.to_uppercase(), path.replace("{id}", "0"));
+                assert_eq!(cluster.http(&request, &token).0, 400, "{request}");
+            }
+        }
+    }
+    assert_eq!(post(&cluster, &token, "regions/all/disarm", "a", r#"{"regions": [1]}"#), 400);
+    assert_eq!(cluster.run("audit").trim(), "No order has been given.");
+    assert_eq!(post(&cluster, &token, "regions/all/disarm?force=true", "b", "null"), 200);
+}
