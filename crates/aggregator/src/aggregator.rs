@@ -8,6 +8,7 @@ use nordlicht_core::homes::Homes;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::AdminMessage;
 use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::lease::LeaseMessage;
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::message::power::{PowerMessage, RegionPower};
 use nordlicht_core::message::sealed::SealedMessage;
@@ -24,6 +25,7 @@ use crate::layout::Layout;
 use crate::loads::LoadMerger;
 use crate::region::{OwnedRegion, SETTLE_MS, ended_before};
 use crate::reports::Cluster;
+use crate::signers::Signers;
 use crate::view::View;
 
 const CHORES_EVERY: Duration = Duration::from_millis(180);
@@ -66,6 +68,7 @@ pub struct Aggregator {
     next_chores: Mono,
     /// The window in which the command log was last held against the leases, unless those have changed since.
     leases_checked: Option<Window>,
+    signers: Signers,
     due: Vec<(RegionId, Chunk)>,
     counters: Counters,
 }
@@ -86,6 +89,7 @@ impl Aggregator {
             next_seen: Mono(0),
             next_chores: Mono(0),
             leases_checked: None,
+            signers: Signers::default(),
             due: Vec::new(),
             counters: Counters::default(),
         }
@@ -102,6 +106,9 @@ impl Aggregator {
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Coordinator, Message::Admin(AdminMessage::Overview(overview))) => {
                 self.cluster.on_overview(now, from, overview, out);
+            }
+            (Role::Coordinator, Message::Lease(LeaseMessage::Promises(promises))) => {
+                self.signers.on_promises(from.index, promises);
                 self.leases_checked = None;
             }
             (Role::Coordinator, Message::Sealed(SealedMessage::Catalogue(update))) => {
@@ -155,9 +162,7 @@ impl Aggregator {
             powers.extend(region.balancer.tick((id, time), &map.settings, &fleet.roster, &mut region.recent));
             region.advance(now, time, &fleet.roster);
             if checks_leases {
-                let holders = self.cluster.lease_holders(now, id, map);
-                let may_hold = |controller| holders.as_ref().is_none_or(|it| it.contains(&controller));
-                region.recent.mark_logged(region.recall.tick(window, map, may_hold));
+                region.recent.mark_logged(region.recall.tick(id, window, map, &self.signers));
             }
         }
         send_powers(powers, map, out);

@@ -32,6 +32,7 @@ mod region;
 mod region_view;
 mod reports;
 mod response;
+mod signers;
 mod silence;
 mod sources;
 mod survival;

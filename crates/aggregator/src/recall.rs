@@ -1,12 +1,14 @@
 //! Which windows of a region's command log are whole: each controller has read its commands back, or held no lease.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use nordlicht_api::reply::HOLDERS_KNOWN_WINDOWS;
+use nordlicht_api::reply::UNSETTLED_LOG_WINDOWS;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
+
+use crate::signers::Signers;
 
 /// Their answers make a window whole sooner than the leases do.
 const FEW: usize = 3;
@@ -47,35 +49,47 @@ impl Unanswered {
 #[derive(Default)]
 pub struct Recall {
     controllers: BTreeMap<NodeId, Unanswered>,
+    /// The windows in which this aggregator followed no map, so that a controller that it has never heard of may have
+    /// signed. Only the coordinators can answer for them.
+    strangers: Unanswered,
     /// Earlier windows have been entered for every controller.
     entered: Window,
-    /// Earlier windows have been held against the leases.
-    judged: Window,
 }
 
 impl Recall {
-    /// Call it with each window, and whenever `may_hold` may have changed. It returns the windows that have become whole.
+    /// Call it with each window, and whenever `signers` has news. It returns the windows that have become whole.
     pub fn tick(
         &mut self,
+        region: RegionId,
         now: Window,
         map: &ClusterMap,
-        may_hold: impl Fn(NodeId) -> bool,
-    ) -> impl Iterator<Item = Window> {
-        // Nothing is known of the leases before a start, or during a pause.
-        let was_away = self.entered.plus(2) < now;
-        let (oldest, judged) = (now.minus(HORIZON_WINDOWS), now.minus(HOLDERS_KNOWN_WINDOWS));
-        let mut cleared = Vec::new();
-        self.controllers.retain(|node, it| map.nodes.contains_key(node) || !it.windows.is_empty());
-        for (controller, _) in map.with_role(Role::Controller) {
-            let it = self.controllers.entry(controller).or_default();
-            it.add(self.entered.max(oldest)..now);
-            if was_away || may_hold(controller) {
-                it.idle_from = now.plus(1);
-            }
-            cleared.extend(it.remove(self.judged.max(it.idle_from).max(oldest)..judged));
+        signers: &Signers,
+    ) -> impl Iterator<Item = Window> + use<'_> {
+        let oldest = now.minus(HORIZON_WINDOWS);
+        let new = self.entered.max(oldest)..now;
+        let listed = map.with_role(Role::Controller).map(|(node, _)| node);
+        let possible = BTreeSet::from_iter(listed.chain(signers.named(region)));
+        self.controllers.retain(|node, it| possible.contains(node) || !it.windows.is_empty());
+        for controller in possible {
+            let unasked = || Unanswered { windows: self.strangers.windows.clone(), ..Unanswered::default() };
+            self.controllers.entry(controller).or_insert_with(unasked).add(new.clone());
         }
-        self.controllers.values_mut().for_each(|it| _ = it.remove(Window(0)..oldest));
-        (self.entered, self.judged) = (self.entered.max(now), judged);
+        if self.entered.plus(2) < now {
+            self.strangers.add(new);
+        }
+        self.entered = self.entered.max(now);
+        let known = self.controllers.iter_mut().map(|(node, it)| (Some(node.index), it));
+        let mut cleared = Vec::new();
+        for (controller, it) in known.chain([(None, &mut self.strangers)]) {
+            it.remove(Window(0)..oldest);
+            it.idle_from = Window::NEVER;
+            for idle in signers.idle(region, controller) {
+                if idle.end.plus(UNSETTLED_LOG_WINDOWS) > now {
+                    it.idle_from = it.idle_from.min(idle.start);
+                }
+                cleared.extend(it.remove(idle));
+            }
+        }
         cleared.dedup();
         self.whole(cleared)
     }
@@ -104,8 +118,7 @@ impl Recall {
 
     fn whole(&self, cleared: Vec<Range<Window>>) -> impl Iterator<Item = Window> {
         let each = cleared.into_iter().flat_map(|windows| (windows.start.0..windows.end.0).map(Window));
-        each.filter(|window| {
-            !self.controllers.values().flat_map(|it| &it.windows).any(|it| it.contains(window))
-        })
+        let open = || self.controllers.values().chain([&self.strangers]).flat_map(|it| &it.windows);
+        each.filter(move |window| !open().any(|it| it.contains(window)))
     }
 }

@@ -9,7 +9,6 @@ use nordlicht_core::message::admin::Overview;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, NodeState, Outbox, Role};
-use nordlicht_wire::RegionId;
 
 use crate::copies::Copies;
 
@@ -73,13 +72,6 @@ impl Cluster {
             (now.since(*heard) < FRESH_COPIES).then(|| (node.index, report.clone()))
         });
         Copies::new(map.clone(), self.catalogue.clone(), reports)
-    }
-
-    /// Whoever may hold a region's lease, if a majority of coordinators has just named all holders.
-    pub fn lease_holders(&self, now: Mono, region: RegionId, map: &ClusterMap) -> Option<Vec<NodeId>> {
-        let leases = self.fresh_overviews(now).flat_map(|(_, overview)| &overview.leases);
-        (self.fresh_overviews(now).count() * 2 > map.with_role(Role::Coordinator).count())
-            .then(|| leases.filter(|lease| lease.region == region).map(|lease| lease.holder).collect())
     }
 
     pub fn fresh_overviews(&self, now: Mono) -> impl Iterator<Item = (NodeId, &Overview)> {

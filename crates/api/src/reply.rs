@@ -11,10 +11,8 @@ use utoipa::ToSchema;
 
 use crate::request::Droop;
 
-/// By this many windows later, the coordinators have named the holders of a window's leases, or count as silent.
-pub const HOLDERS_KNOWN_WINDOWS: u64 = 4;
 /// The newest windows of the command log may still grow, and are never called a gap.
-pub const UNSETTLED_LOG_WINDOWS: u64 = HOLDERS_KNOWN_WINDOWS + 2;
+pub const UNSETTLED_LOG_WINDOWS: u64 = 6;
 
 /// The media type of the compact form of bulk replies: the same fields in the same order, in postcard.
 /// Older programs go on reading it only if each new field comes last in the whole reply.

@@ -8,7 +8,7 @@ use nordlicht_core::message::admin::{AdminMessage, Overview};
 use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, MemberMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role, WallTime};
-use nordlicht_lease::{Grant, Grantor, Terms};
+use nordlicht_lease::{Grant, Grantor, Promised, Terms};
 use nordlicht_wire::{Epoch, RegionId, VerifyingKey};
 
 use crate::background::{Background, Job, Worker};
@@ -64,6 +64,7 @@ pub struct Coordinator<B = Worker> {
     /// The newest map that any node has worked by.
     seen_version: u64,
     grantor: Grantor,
+    promised: Promised,
     timekeeper: Timekeeper,
     liveness: Liveness,
     partings: Partings,
@@ -107,6 +108,7 @@ impl<B: Background> Coordinator<B> {
             ceiling: Epoch(0),
             seen_version: 0,
             grantor: Grantor::new(now, boot),
+            promised: Promised::new(now),
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
             liveness: Liveness::default(),
             partings: Partings::default(),
@@ -201,14 +203,14 @@ impl<B: Background> Coordinator<B> {
         {
             self.timekeeper.in_majority = time;
         }
-        let used = self.grantor.highest().max(self.late_floor);
+        let used = self.grantor.used().max(self.late_floor);
         if state.epochs.runs_low(used) && self.reserve_pace.take(now, state.epochs.ceiling.0) {
             self.propose(Command::Reserve { used }, out);
         }
         if self.leader == Some(self.me.index) {
             self.lead(now, time, cluster, &voters, out);
         }
-        self.send_overview(now, cluster, out);
+        self.send_overview(now, time, cluster, out);
     }
 
     pub fn time(&self, now: Mono) -> Option<ClusterTime> {
@@ -283,6 +285,7 @@ impl<B: Background> Coordinator<B> {
         if cluster.map.nodes.contains_key(&from)
             && let Some(reply) = self.grantor.on_request(now, from, request, &terms, &mut self.grants)
         {
+            self.promised.on_reply(now, from.index, &reply);
             out.send(from, Message::Lease(LeaseMessage::Reply(reply)));
         }
     }
@@ -490,7 +493,7 @@ impl<B: Background> Coordinator<B> {
         }
     }
 
-    fn send_overview(&mut self, now: Mono, cluster: &Cluster, out: &mut Outbox) {
+    fn send_overview(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, out: &mut Outbox) {
         let overview = Overview {
             term: self.term,
             leader: self.leader.map(|index| Role::Coordinator.node(index)),
@@ -498,7 +501,9 @@ impl<B: Background> Coordinator<B> {
             catalogue_version: cluster.catalogue.version,
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {
+            let promises = self.promised.tell(now, time, &self.state.epochs.voters);
             for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
+                out.send(aggregator, Message::Lease(LeaseMessage::Promises(promises.clone())));
                 out.send(aggregator, Message::Admin(AdminMessage::Overview(overview.clone())));
             }
             self.overview = (now, overview);

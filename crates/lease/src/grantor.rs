@@ -86,12 +86,14 @@ pub struct Grantor {
     quickest: BTreeMap<u16, Quickest>,
     /// The newest that it has been told of. No promise begins on older ones.
     settings: u64,
+    /// The highest ceiling that was too low for a claim.
+    wanted: Epoch,
 }
 
 impl Grantor {
     pub fn new(now: Mono, boot: u64) -> Self {
         let (regions, quickest) = Default::default();
-        Self { boot, silent_until: now + SIT_OUT, regions, quickest, settings: 0 }
+        Self { boot, silent_until: now + SIT_OUT, regions, quickest, settings: 0, wanted: Epoch(0) }
     }
 
     pub fn is_serving(&self, now: Mono) -> bool {
@@ -130,7 +132,13 @@ impl Grantor {
             let other = region.promise.filter(|promise| !promise.released && promise.to != to);
             let busy = other.map_or(Duration::ZERO, |promise| promise.until.since(now));
             // Claims that must fail would use up the reserved epochs.
-            let busy = if request.settings < terms.settings { PROMISE } else { busy };
+            let is_spent = region.highest.max(terms.floor) >= terms.ceiling;
+            let busy = if request.settings < terms.settings || is_spent { PROMISE } else { busy };
+            if let Ask::Claim(epoch) = ask
+                && epoch > terms.ceiling
+            {
+                self.wanted = self.wanted.max(terms.ceiling);
+            }
             Answer {
                 region: id,
                 granted: granted.is_some(),
@@ -171,9 +179,9 @@ impl Grantor {
         standing.map(|promise| promise.settings).fold(self.settings, u64::min)
     }
 
-    /// The highest epoch promised for any region.
-    pub fn highest(&self) -> Epoch {
-        self.regions.values().map(|region| region.highest).max().unwrap_or_default()
+    /// Epochs must be reserved beyond this. A controller never claims one twice, so its refused claims use them up too.
+    pub fn used(&self) -> Epoch {
+        self.regions.values().map(|region| region.highest).fold(self.wanted, Epoch::max)
     }
 
     /// The promises that stand, and whose claims are known to have won.

@@ -14,8 +14,8 @@ use crate::{Contact, RENEW, RoundTrips, TERM};
 const PROMPT_ROUND_TRIP: Duration = Duration::from_millis(32);
 /// If the newest answered request is older, commands get too little of the lease to reach slow devices.
 const USABLE_AGE: Duration = Duration::from_millis(100);
-/// How long each standby gives the one before it in line.
-const STAGGER: Duration = Duration::from_millis(20);
+/// How long each standby gives the one before it in line, which may learn a turn later that the region is free.
+const STAGGER: Duration = RENEW.saturating_mul(2);
 /// The same where no coordinator remembers a holder: controllers that start together become able a little apart.
 const FIRST_STAGGER: Duration = Duration::from_millis(200);
 /// How long a controller waits after it has had to take its leases back, and for how long a draining one keeps doing so.
@@ -51,6 +51,8 @@ pub struct Holder {
     /// The regions that it should hand over, though it is not draining.
     pub yields: BTreeSet<RegionId>,
     handover: Option<Handover>,
+    /// A lease that it was letting run out can't wait for the next turn.
+    renews_at_once: bool,
 }
 
 impl Holder {
@@ -66,6 +68,7 @@ impl Holder {
             settings: 0,
             yields: BTreeSet::new(),
             handover: None,
+            renews_at_once: false,
         }
     }
 
@@ -131,7 +134,9 @@ impl Holder {
         assert!(map.settings.version >= self.settings, "the settings went back");
         // An order succeeds only when the coordinators have seen that the holder has it.
         let has_news = std::mem::replace(&mut self.settings, map.settings.version) < self.settings;
-        let mut is_due = has_news || self.last_sent.is_none_or(|sent| now.since(sent) >= RENEW);
+        let mut is_due = std::mem::take(&mut self.renews_at_once)
+            || has_news
+            || self.last_sent.is_none_or(|sent| now.since(sent) >= RENEW);
         for (region, tenure) in (0..=RegionId::MAX).zip(&mut self.tenures) {
             let wait = |last_holder| wait_in_line(self.me, map, region, last_holder);
             is_due |= tenure.expire(now) || tenure.claim(now, able(region), &self.voters, wait);
@@ -146,6 +151,7 @@ impl Holder {
         if let Some(handover) =
             self.handover.as_mut().filter(|it| !it.is_drain || now.since(it.began) < MOST_POSTPONED)
         {
+            self.renews_at_once |= (handover.from..handover.from + TERM).contains(&now);
             handover.from = now + CALM;
         }
     }

@@ -6,6 +6,7 @@
 mod contact;
 mod grantor;
 mod holder;
+mod promised;
 mod tenure;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ pub use contact::{Contact, RoundTrips};
 pub use grantor::{Grant, Grantor, Terms};
 pub use holder::Holder;
 use nordlicht_wire::drift;
+pub use promised::Promised;
 pub use tenure::Lease;
 
 /// How long a promise stands, on the coordinator's clock, from the latest moment at which its request can have been

@@ -1,9 +1,11 @@
 //! The command log has every command, or names the gap.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::reply::Step;
+use nordlicht_core::Role;
 use nordlicht_core::disk::Snapshot;
 
 use crate::world::{Controller, World};
@@ -47,6 +49,7 @@ fn a_power_cut_of_all_nodes_leaves_the_log_whole_up_to_its_last_window() {
     world.controllers = [None, None];
     world.run_s(5.0);
     world.controllers = [(); 2].map(|()| Some(Controller::default()));
+    world.promises.known.start = world.window();
     (0..2).for_each(|index| world.start(index));
     world.run_s(3.0);
     assert!(matches!(gaps(&world, 0)[..], [[26_800..=27_000, 32_200]]), "{:?}", gaps(&world, 0));
@@ -74,6 +77,37 @@ fn a_dead_standby_makes_no_gap_and_a_dead_holder_only_that_of_its_last_moment() 
     (world.controllers[0], world.holder) = (None, Some(1));
     world.run_s(10.0);
     assert!(matches!(gaps(&world, 0)[..], [[29_800..=30_000, 30_200]]), "{:?}", gaps(&world, 0));
+}
+
+#[test]
+fn a_controller_that_signs_once_and_dies_unheard_leaves_a_gap() {
+    let mut world = commanded_for(10.0);
+    (world.controllers[1].as_mut().unwrap().cuts, world.holder) = (vec![0, 1], Some(1));
+    world.run_s(0.1);
+    (world.controllers[1], world.holder) = (None, Some(0));
+    world.run_s(5.0);
+    assert!(matches!(gaps(&world, 0)[..], [[9800..=10_000, 10_200]]), "{:?}", gaps(&world, 0));
+}
+
+#[test]
+fn commands_of_a_controller_that_was_removed_before_a_start_are_a_gap() {
+    for coordinator_remembers in [true, false] {
+        let mut world = commanded_for(10.0);
+        (0..2).for_each(|index| world.kill(index));
+        (world.controllers[0], world.holder) = (None, Some(1));
+        let map = Arc::make_mut(&mut world.map);
+        map.nodes.remove(&Role::Controller.node(0));
+        map.version += 1;
+        world.run_s(2.0);
+        if !coordinator_remembers {
+            world.promises.none_from.clear();
+            world.promises.known.start = world.window();
+        }
+        world.disks[0].restore(&Snapshot::default());
+        world.start(0);
+        world.run_s(5.0);
+        assert_eq!(gaps(&world, 0), [[5000, if coordinator_remembers { 10_200 } else { 12_000 }]]);
+    }
 }
 
 #[test]

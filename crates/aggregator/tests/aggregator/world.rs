@@ -18,7 +18,7 @@ use nordlicht_core::map_update::{Edition, MapId, MapUpdate};
 use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
-use nordlicht_core::message::lease::Stamp;
+use nordlicht_core::message::lease::{LeaseMessage, Promises, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, GatewayReport, MemberMessage, Report};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
@@ -75,6 +75,8 @@ pub struct World {
     pub holder: Option<usize>,
     /// The sequence of every command, by its time.
     pub signed: BTreeMap<u64, u64>,
+    /// What the coordinator says of its promises.
+    pub promises: Promises,
     streams: BTreeMap<(u16, usize), Stream>,
     pub map: Arc<ClusterMap>,
     roster: Roster,
@@ -119,6 +121,11 @@ impl World {
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
             signed: BTreeMap::new(),
+            promises: Promises {
+                voters: Voters { current: vec![0], ..Voters::default() },
+                known: Self::span(0, 0),
+                none_from: BTreeMap::new(),
+            },
             streams: BTreeMap::new(),
             map: Arc::new(map),
             roster: Roster::numbered(&SIZES, 2),
@@ -316,6 +323,7 @@ impl World {
         overview.catalogue_version = self.catalogue.version;
         if let Some(controller) = self.holder.and_then(|index| self.controllers[index].as_mut()) {
             overview.leases.push(HeldLease { region: 1, epoch: Epoch(3), holder });
+            self.promises.none_from.insert((1, holder.index), time.window().plus(1));
             let seq = self.signed.len() as u64;
             let issued = Issued {
                 region: 1,
@@ -337,7 +345,10 @@ impl World {
             out.0.retain(|(to, _)| !controller.cuts.contains(&to.index.into()));
         }
         out.0.into_iter().for_each(|(to, message)| self.deliver(holder, to.index.into(), message));
+        self.promises.known.end = time.window();
         for index in 0..2 {
+            let promises = LeaseMessage::Promises(self.promises.clone());
+            self.deliver(Role::Coordinator.node(0), index, Message::Lease(promises));
             self.deliver(
                 Role::Coordinator.node(0),
                 index,

@@ -1,6 +1,9 @@
 //! Controllers and coordinators: epochs and leases. `docs/safety.md` has the argument.
 
-use nordlicht_wire::{Epoch, RegionId};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use nordlicht_wire::{Epoch, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::Mono;
@@ -10,6 +13,18 @@ pub enum LeaseMessage {
     /// Controller to every coordinator, twenty times a second.
     Request(Request),
     Reply(Reply),
+    /// Coordinator to every aggregator, five times a second.
+    Promises(Promises),
+}
+
+/// Who can have signed commands, as far as it depends on one coordinator.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promises {
+    pub voters: Voters,
+    /// The windows for which it knows every promise of its own.
+    pub known: Range<Window>,
+    /// By region and controller: the window from which no promise stood. Any other had none.
+    pub none_from: BTreeMap<(RegionId, u16), Window>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -51,6 +51,7 @@ impl Message {
             Self::Member(message) => message.lane(),
             Self::Control(message) => message.lane(),
             Self::Power(message) => message.lane(),
+            Self::Lease(lease::LeaseMessage::Promises(_)) => Lane::Bulk,
             Self::Lease(_) => Lane::Urgent,
             Self::Copy(_)
             | Self::Windows(_)
