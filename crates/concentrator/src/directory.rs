@@ -9,8 +9,10 @@ use rustc_hash::FxHashMap;
 
 use crate::{FanOut, MAX_DEVICES};
 
-/// A link that has been silent this long gives way to a new one, when there is no room for both.
+/// A link that has been silent this long gives way to another, when there is no room for both or they claim one seat.
 const IDLE: Duration = Duration::from_secs(2);
+/// Longer than a device without acks waits between two frames that name its seat.
+const BARRED_FOR: Duration = Duration::from_secs(2);
 /// One that has been silent this long gets no more commands. A healthy device greets every 20 s.
 const LIFETIME: Duration = Duration::from_secs(100);
 
@@ -31,10 +33,24 @@ struct Link {
     heard: Mono,
     /// Its seat, then its device. One of each, which bounds `by_name`.
     names: [Option<Name>; 2],
+    /// Until then its hellos are dropped, so that its device goes direct.
+    barred_until: Mono,
 }
 
-/// Headers can't be checked here, so a false one can divert replies until the device's next frame.
-/// It can't divert commands, which go to every link.
+/// Why a frame is not passed on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Barred {
+    /// There is no room for its link.
+    Full,
+    /// Another link has its seat.
+    SeatTaken,
+}
+
+/// An ack names only its seat, so a seat stays with its link. Otherwise each of two devices with one id would take
+/// the other's acks for its own. The second is left to go direct, where gateways can tell the two apart.
+///
+/// Headers can't be checked here, so a false one can keep a device from using the concentrator. It can't divert
+/// commands, which go to every link.
 #[derive(Default)]
 pub struct Directory {
     links: Vec<Link>,
@@ -46,13 +62,13 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Notes a frame from a device. False if there is no room for its link.
-    pub fn on_frame(&mut self, now: Mono, from: SocketAddr, kind: Kind, frame: &[u8]) -> bool {
-        let Some(index) = self.by_address.get(&from).copied().or_else(|| self.add(now, from)) else {
-            return false;
-        };
+    /// Notes a frame from a device.
+    pub fn on_frame(&mut self, now: Mono, from: SocketAddr, kind: Kind, frame: &[u8]) -> Result<(), Barred> {
+        let index =
+            self.by_address.get(&from).copied().or_else(|| self.add(now, from)).ok_or(Barred::Full)?;
         self.links[usize::from(index)].heard = now;
         if let Some(name) = Name::of(kind, frame) {
+            self.claim(now, index, name)?;
             let which = usize::from(matches!(name, Name::Device(_)));
             if self.links[usize::from(index)].names[which] != Some(name) {
                 self.rename(index, which, Some(name));
@@ -62,7 +78,24 @@ impl Directory {
         if let Ok(hello) = Hello::peek(frame) {
             self.fan_out.on_hello(index, hello.round_trip_ms);
         }
-        true
+        Ok(())
+    }
+
+    fn claim(&mut self, now: Mono, index: u16, name: Name) -> Result<(), Barred> {
+        let is_busy =
+            |holder: &u16| *holder != index && now.since(self.links[usize::from(*holder)].heard) < IDLE;
+        match name {
+            Name::Seat(_) if self.by_name.get(&name).is_some_and(is_busy) => {
+                self.links[usize::from(index)].barred_until = now + BARRED_FOR;
+                Err(Barred::SeatTaken)
+            }
+            Name::Seat(_) => {
+                self.links[usize::from(index)].barred_until = now;
+                Ok(())
+            }
+            Name::Device(_) if now < self.links[usize::from(index)].barred_until => Err(Barred::SeatTaken),
+            Name::Device(_) => Ok(()),
+        }
     }
 
     /// Where an ack, route or welcome goes.
@@ -84,7 +117,7 @@ impl Directory {
     }
 
     fn add(&mut self, now: Mono, address: SocketAddr) -> Option<u16> {
-        let link = Link { address, heard: now, names: [None; 2] };
+        let link = Link { address, heard: now, names: [None; 2], barred_until: now };
         let index = if self.links.len() < MAX_DEVICES {
             self.links.push(link);
             self.links.len() as u16 - 1
@@ -119,7 +152,7 @@ mod tests {
         let frame = Join { seat: Seat { feeder: 0, index }, servers: Servers::Gateways, boot: 1, counter: 1 }
             .seal(&Key([0; 16]));
         let taken = directory.on_frame(Mono(ms * 1000), ([127, 0, 0, 1], port).into(), Kind::Join, &frame);
-        (taken, directory.route(Kind::Join, &frame).map(|address| address.port()))
+        (taken.is_ok(), directory.route(Kind::Join, &frame).map(|address| address.port()))
     }
 
     #[test]
@@ -129,8 +162,41 @@ mod tests {
             assert_eq!(join(&mut directory, port.into(), port, port.into()), (true, Some(port)));
         }
         assert_eq!(join(&mut directory, 1999, 5000, 7), (false, Some(7)));
-        assert_eq!(join(&mut directory, 2000, 5000, 7), (true, Some(5000)));
+        assert_eq!(join(&mut directory, 2000, 5000, 0), (true, Some(5000)));
         assert_eq!(directory.listeners(Mono(2_000_000)).len(), MAX_DEVICES);
+    }
+
+    #[test]
+    fn a_second_device_with_one_id_gets_no_acks_of_the_first_and_is_left_to_go_direct() {
+        let mut directory = Directory::default();
+        let hello = |directory: &mut Directory, ms: u64| {
+            let hello = Hello {
+                device: 7,
+                boot: 1,
+                counter: 1,
+                version: 2,
+                bundled: true,
+                round_trip_ms: 0,
+                key_list: 0,
+            };
+            directory.on_frame(
+                Mono(ms * 1000),
+                ([127, 0, 0, 1], 2).into(),
+                Kind::Hello,
+                &hello.seal(&Key([0; 16])),
+            )
+        };
+        for ms in (0..5000).step_by(200) {
+            assert_eq!(join(&mut directory, ms, 1, 7), (true, Some(1)));
+            assert_eq!(join(&mut directory, ms, 2, 7), (false, Some(1)));
+            assert_eq!(hello(&mut directory, ms), Err(Barred::SeatTaken));
+        }
+        assert_eq!(
+            join(&mut directory, 6800, 2, 7),
+            (true, Some(2)),
+            "the first has gone, or has another address"
+        );
+        assert_eq!(hello(&mut directory, 6800), Ok(()));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use nordlicht_runtime::{ConcentratorConfig, DeviceSocket, RecvBatch, SendBatch, 
 use nordlicht_wire::{Kind, frames, unwrap_envelope};
 
 use crate::directory::Directory;
-use crate::{Bundler, CommandQueue, MAX_DEVICES};
+use crate::{Barred, Bundler, CommandQueue, MAX_DEVICES};
 
 const SLOTS: usize = 64;
 /// Welcomes wait for the end of a fan-out, unless they are more than one from each relay for every device.
@@ -29,14 +29,16 @@ enum Cause {
     Stranger,
     OtherFeeder,
     Full,
+    SeatTaken,
     Backlog,
 }
 
-const CAUSES: [&str; 5] = [
+const CAUSES: [&str; 6] = [
     "malformed",
     "to or from an address outside `servers`",
     "of a feeder outside `feeders`",
     "from devices beyond the limit of 2,000",
+    "from a second device on one seat",
     "commands that came faster than they could be fanned out",
 ];
 const _: () = assert!(MAX_DEVICES == 2000);
@@ -175,9 +177,10 @@ impl Concentrator<'_> {
             if kind.seat(frame).is_some_and(|seat| !self.config.feeders.contains(&seat.feeder)) {
                 return Err(Cause::OtherFeeder);
             }
-            if !directory.on_frame(now, from, kind, frame) {
-                return Err(Cause::Full);
-            }
+            directory.on_frame(now, from, kind, frame).map_err(|barred| match barred {
+                Barred::Full => Cause::Full,
+                Barred::SeatTaken => Cause::SeatTaken,
+            })?;
             forward(server, kind, frame);
         }
         Ok(())

@@ -10,7 +10,7 @@ mod fan_out;
 mod queue;
 
 pub use bundler::{Bundler, READING_LINGER};
-pub use directory::Directory;
+pub use directory::{Barred, Directory};
 pub use fan_out::FanOut;
 pub use queue::{CommandQueue, Copies};
 

@@ -92,7 +92,7 @@ mod tests {
         let (mut queue, mut directory, mut sent) =
             (CommandQueue::default(), Directory::default(), Vec::new());
         for port in 0..150 {
-            directory.on_frame(Mono(0), ([127, 0, 0, 1], port).into(), Kind::Vote, &[]);
+            directory.on_frame(Mono(0), ([127, 0, 0, 1], port).into(), Kind::Vote, &[]).unwrap();
         }
         for seq in [1, 2, 2, 2, 2] {
             let (key, buffer) = (SigningKey::from_bytes(&[1; 32]), &mut [0; MAX_DATAGRAM]);

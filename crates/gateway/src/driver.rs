@@ -34,6 +34,8 @@ const SOCKETS: usize = 8;
 const RECEIVE_SLOTS: usize = 32 * SOCKETS;
 /// Beyond this, reads are dropped, and whoever asked asks again.
 const QUEUED_READS: usize = 2048;
+/// One for each feeder of a large gateway. The devices of those that are dropped send again.
+const QUEUED_VETS: usize = 512;
 /// Time for the last commits to be saved and acked after an orderly stop.
 const LEAVING: Duration = Duration::from_millis(1000);
 
@@ -174,9 +176,10 @@ fn serve(gateway: &mut Gateway, node: &mut Node, socket: &DeviceSocket, disk: &D
 struct DiskThreads {
     /// Bounded by the state machine, which stops taking readings when too many bytes wait.
     writes: Sender<Vec<Write>>,
-    /// Repairs don't queue behind an export, or behind the vetting of duplicates.
+    /// Repairs, exports and the vetting of duplicates don't queue behind each other.
     repairs: SyncSender<Read>,
     queries: SyncSender<Read>,
+    vets: SyncSender<Read>,
     /// Bounded by the state machine too.
     tasks: Sender<Task>,
     uploads: Sender<FileId>,
@@ -205,14 +208,16 @@ impl DiskThreads {
                 }
             }
         };
-        let start_reader = |name: &str| -> Result<SyncSender<Read>> {
-            let (reads, queue) = mpsc::sync_channel::<Read>(QUEUED_READS);
+        let start_reader = |name: &str, most| -> Result<SyncSender<Read>> {
+            let (reads, queue) = mpsc::sync_channel::<Read>(most);
             let (stored, deliver) = (stored.clone(), deliver.clone());
             let serve = move || queue.iter().filter_map(|read| read.perform(&stored)).for_each(deliver);
             thread::Builder::new().name(name.to_owned()).spawn(serve)?;
             Ok(reads)
         };
-        let (repairs, queries) = (start_reader("repairs")?, start_reader("queries")?);
+        let (repairs, queries) =
+            (start_reader("repairs", QUEUED_READS)?, start_reader("queries", QUEUED_READS)?);
+        let vets = start_reader("vetting", QUEUED_VETS)?;
         let (uploads, queue) = mpsc::channel();
         let (sealed, report) = (stored.sealed.clone(), deliver.clone());
         let send = move || {
@@ -238,7 +243,7 @@ impl DiskThreads {
                 deliver(writer.write(first.into_iter().chain(queue.try_iter().flatten())));
             }
         })?;
-        Ok(Self { writes, repairs, queries, tasks, uploads, done, threads: [log, files] })
+        Ok(Self { writes, repairs, queries, vets, tasks, uploads, done, threads: [log, files] })
     }
 
     /// Returns once nothing writes to the folder any more.
@@ -262,7 +267,8 @@ impl DiskThreads {
         }
         let dropped = reads.into_iter().map(|read| match &read {
             Read::Page { to, .. } if to.role == Role::Aggregator => self.queries.try_send(read).is_err(),
-            Read::Vet { .. } | Read::Recount { .. } => self.queries.try_send(read).is_err(),
+            Read::Recount { .. } => self.queries.try_send(read).is_err(),
+            Read::Vet { .. } => self.vets.try_send(read).is_err(),
             _ => self.repairs.try_send(read).is_err(),
         });
         Ok(dropped.map(u64::from).sum())

@@ -8,7 +8,9 @@ use nordlicht_core::message::copy::Mark;
 use nordlicht_core::{ClusterTime, Totals, Witnesses};
 use nordlicht_runtime::{prefetch, prefetch_all};
 use nordlicht_store::{Block, Reader, Row, Span};
-use nordlicht_wire::{FeederId, Seat, SeatId, Window};
+use nordlicht_wire::{FeederId, Interval, ReadingHead, Seat, SeatId, Window};
+
+use crate::intervals::{Codes, Intervals};
 
 /// Witnesses are sought among the seats of so many words of each feeder.
 const WITNESS_WORDS: usize = 16;
@@ -53,6 +55,7 @@ pub struct Entry {
     words: Box<[u64]>,
     /// The words of one slot.
     width: usize,
+    intervals: Codes,
     /// `devices` stays 0 here; [`Self::totals`] counts them.
     sums: Totals,
     fingerprint: u64,
@@ -169,14 +172,26 @@ impl Ledger {
         &mut self.spans[index].1[place]
     }
 
-    /// A slot's bits, as far as room has been made for them. The sums of what is claimed follow with
-    /// [`Self::add_own`].
+    /// A slot's bits and its window's intervals, as far as room has been made for them. The sums of what is claimed
+    /// follow with [`Self::add_own`].
     #[inline]
-    pub fn bits(&mut self, window: Window, slot: u8) -> &mut [u64] {
-        let (Ok(index), place) = self.find(window) else { return &mut [] };
-        let entry = &mut self.spans[index].1[place];
-        let range = entry.range(slot);
-        entry.words.get_mut(range).unwrap_or_default()
+    pub fn slot(&mut self, window: Window, slot: u8) -> (&mut [u64], Intervals<'_>) {
+        let (Ok(index), place) = self.find(window) else { return Default::default() };
+        let Entry { words, width, intervals, .. } = &mut self.spans[index].1[place];
+        let start = words.len().min(usize::from(slot) * *width);
+        let (earlier, rest) = words.split_at_mut(start);
+        (
+            rest.get_mut(..*width).unwrap_or_default(),
+            intervals.with(earlier.get(..*width).unwrap_or_default()),
+        )
+    }
+
+    /// Makes room for readings like this one, from so many seats.
+    pub fn make_room_for(&mut self, head: &ReadingHead, seats: usize) {
+        self.make_room(head.window(), head.slot(), seats);
+        if head.interval != Interval::Ms200 {
+            self.entry(head.window()).intervals.make_room(seats);
+        }
     }
 
     /// A slot's bits, with room for so many seats.
@@ -257,6 +272,13 @@ impl Ledger {
                 let held = entry.word(plane.slot, index);
                 (overlaps, adds) = (overlaps | (bits & held != 0), adds | (bits & !held != 0));
             }
+        }
+        if adds {
+            block.short_intervals(|window, seat, interval| {
+                let entry = self.entry(window);
+                entry.intervals.make_room((seat as usize + 1).max(entry.width * 64));
+                entry.intervals.with(&[]).note(seat, interval);
+            });
         }
         if !overlaps {
             for plane in block.planes() {

@@ -15,6 +15,7 @@ mod fetcher;
 mod gateway;
 mod headroom;
 mod intake;
+mod intervals;
 mod ledger;
 mod live;
 mod log;

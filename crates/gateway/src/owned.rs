@@ -9,11 +9,12 @@ use nordlicht_store::{Block, Encoder, Span};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::agreement::Agreement;
+use crate::counters::Counters;
 use crate::intake::Intake;
 use crate::ledger::Ledger;
 use crate::receipts::Receipts;
 use crate::replication::PendingAcks;
-use crate::vetting::Trust;
+use crate::vetting::{Findings, Trust};
 
 /// About two seconds, which is as far back as devices on working links resend.
 const RECENT_BLOCKS: usize = 6;
@@ -32,7 +33,7 @@ pub struct Owned {
     pub handed_over: Option<u64>,
     pub agreement: Agreement,
     /// The newest blocks. A new copy gets them unasked, so that no ack or total waits for its repair.
-    recent: VecDeque<Bytes>,
+    recent: VecDeque<Block>,
     copy_is_new: bool,
     /// Frames since the last report.
     pub offered: u32,
@@ -73,6 +74,18 @@ impl Owned {
     /// The intake, and how far it can go by the ledger.
     pub fn intake_with_trust(&mut self, steady_since: Option<ClusterTime>) -> (&mut Intake, Trust<'_>) {
         (&mut self.intake, Trust::new(steady_since, self.agreement.unsettled()))
+    }
+
+    /// Settles the intake's suspects whose slots are in the newest blocks. The others are left for the log.
+    pub fn vet_recent(&mut self, counters: &mut Counters) {
+        if self.intake.suspects.is_empty() {
+            return;
+        }
+        let mut findings = Findings::new(std::mem::take(&mut self.intake.suspects));
+        self.recent.iter().for_each(|block| findings.search(block));
+        let (found, others) = findings.split();
+        found.into_iter().for_each(|(suspect, same)| self.intake.on_vetted(suspect, same, counters));
+        self.intake.suspects = others;
     }
 
     /// Turns the intake's readings into blocks, one for each span.
@@ -121,8 +134,8 @@ impl Owned {
 
     fn for_the_copy(&mut self, blocks: &[Block]) -> Vec<Bytes> {
         let first = if std::mem::take(&mut self.copy_is_new) { 0 } else { self.recent.len() };
-        self.recent.extend(blocks.iter().map(|block| block.bytes().clone()));
-        let sent = self.recent.range(first..).cloned().collect();
+        self.recent.extend(blocks.iter().cloned());
+        let sent = self.recent.range(first..).map(|block| block.bytes().clone()).collect();
         self.recent.drain(..self.recent.len().saturating_sub(RECENT_BLOCKS));
         sent
     }

@@ -1,22 +1,24 @@
 //! Tells a retry from another reading in the same slot, where the slot's bit can't.
 //!
-//! A device uses each slot once, across reboots too, as long as cluster time keeps pace with real time. After a
-//! blackout it may have resumed too soon, and a rebooted device may then date new readings into used slots. So for
-//! windows from before it saw time run steadily, a gateway acks a duplicate only if its log has that very reading.
-//! It does the same for a seat that two devices share.
+//! A second device may have the same id. And after a blackout cluster time may have resumed too soon, so that a
+//! rebooted device dates new readings into used slots. So a gateway acks a duplicate only once it has found that very
+//! reading: in the feeder's newest blocks, where most retries are, or else in its log.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 
+use itertools::{Either, Itertools};
 use nordlicht_core::ClusterTime;
-use nordlicht_store::{Reader, Row};
-use nordlicht_wire::{FeederId, MAX_AHEAD_MS, Window};
+use nordlicht_store::{Block, Reader, Row};
+use nordlicht_wire::{FeederId, MAX_AHEAD_MS, SeatId, Window};
 
 /// The most that is read for one commit's duplicates, oldest first. The others' devices send again.
 const MOST_BYTES: usize = 8 << 20;
+/// Windows this close are read in one scan, since each scan walks a segment's index.
+const NEAR_WINDOWS: u64 = 10;
 
-/// For which of a feeder's windows the ledger alone can be believed.
+/// For which of a feeder's windows a clear bit can be believed.
 #[derive(Clone, Copy)]
 pub struct Trust<'a> {
     from: Window,
@@ -28,12 +30,6 @@ impl<'a> Trust<'a> {
     pub fn new(steady_since: Option<ClusterTime>, unsettled: Option<&'a BTreeSet<Window>>) -> Self {
         let from = steady_since.map_or(Window::NEVER, |time| Window::of_ms(time.ms() + MAX_AHEAD_MS).plus(1));
         Self { from, unsettled }
-    }
-
-    /// Whether a set bit stands for the reading that is sent now.
-    #[inline]
-    pub fn covers_held(&self, window: Window) -> bool {
-        window >= self.from
     }
 
     /// Whether a clear bit means that the copy has no other reading in that slot either.
@@ -50,35 +46,62 @@ pub struct Suspect {
     pub from: SocketAddr,
 }
 
+/// Suspects, each with whether its slot has that very reading, once the slot is found.
+pub struct Findings(Vec<(Suspect, Option<bool>)>);
+
+fn identity(row: &Row) -> (Window, u8, SeatId) {
+    (row.window, row.slot(), row.seat)
+}
+
+impl Findings {
+    pub fn new(suspects: Vec<Suspect>) -> Self {
+        let mut all = Vec::from_iter(suspects.into_iter().map(|suspect| (suspect, None)));
+        all.sort_unstable_by_key(|(it, _)| identity(&it.row));
+        Self(all)
+    }
+
+    /// Decodes the block only if it may have a slot that is still sought.
+    pub fn search(&mut self, block: &Block) {
+        let windows = block.windows();
+        let [from, to] =
+            [windows.start, windows.end].map(|at| self.0.partition_point(|(it, _)| it.row.window < at));
+        let mut sought = self.0[from..to].iter_mut().filter(|(_, same)| same.is_none()).peekable();
+        let mut rows = Vec::new();
+        // A block that doesn't decode vouches for nothing.
+        if sought.peek().is_none() || block.rows(&mut rows).is_err() {
+            return;
+        }
+        for (suspect, same) in sought {
+            let found = rows.binary_search_by_key(&identity(&suspect.row), identity);
+            *same = found.ok().map(|index| rows[index] == suspect.row);
+        }
+    }
+
+    /// Those whose slot was found, and the others.
+    pub fn split(mut self) -> (Vec<(Suspect, bool)>, Vec<Suspect>) {
+        // One ack covers a seat's neighbouring slots if they come in order.
+        self.0.sort_unstable_by_key(|(it, _)| (it.row.seat, it.row.window));
+        self.0.into_iter().partition_map(|(suspect, same)| match same {
+            Some(same) => Either::Left((suspect, same)),
+            None => Either::Right(suspect),
+        })
+    }
+}
+
 /// Each suspect whose slot was found in the log, and whether the log has that very reading there.
 pub fn vet(reader: &Reader, feeder: FeederId, suspects: Vec<Suspect>) -> io::Result<Vec<(Suspect, bool)>> {
-    let identity = |row: &Row| (row.window, row.slot(), row.seat);
-    let windows: BTreeSet<Window> = suspects.iter().map(|it| it.row.window).collect();
-    let mut findings: Vec<_> = suspects.into_iter().map(|suspect| (suspect, None)).collect();
-    findings.sort_unstable_by_key(|(it, _)| identity(&it.row));
-    let (windows, mut rows, mut budget) = (Vec::from_iter(windows), Vec::new(), MOST_BYTES);
-    for run in windows.chunk_by(|a, b| a.plus(1) == *b) {
+    let mut findings = Findings::new(suspects);
+    let windows = Vec::from_iter(findings.0.iter().map(|(it, _)| it.row.window).dedup());
+    let mut budget = MOST_BYTES;
+    for run in windows.chunk_by(|a, b| *b <= a.plus(NEAR_WINDOWS)) {
         let page = reader.scan(&[feeder], run[0]..run[run.len() - 1].plus(1), 0, budget)?;
         for block in &page.blocks {
             budget = budget.saturating_sub(block.bytes().len());
-            // A block that doesn't decode vouches for nothing.
-            block.rows(&mut rows).ok();
-            let (Some(first), Some(last)) = (rows.first(), rows.last()) else { continue };
-            let from = findings.partition_point(|(it, _)| it.row.window < first.window);
-            for (suspect, same) in
-                findings[from..].iter_mut().take_while(|(it, _)| it.row.window <= last.window)
-            {
-                if let Ok(index) = rows.binary_search_by_key(&identity(&suspect.row), identity) {
-                    *same = Some(rows[index] == suspect.row);
-                }
-            }
-            rows.clear();
+            findings.search(block);
         }
         if budget == 0 || page.next.is_some() {
             break;
         }
     }
-    // One ack covers a seat's neighbouring slots if they come in order.
-    findings.sort_unstable_by_key(|(it, _)| (it.row.seat, it.row.window));
-    Ok(findings.into_iter().filter_map(|(suspect, same)| Some((suspect, same?))).collect())
+    Ok(findings.split().0)
 }

@@ -27,7 +27,7 @@ impl Substation {
         match payload {
             Payload::Envelope(server, bytes) => {
                 for (kind, frame) in frames(bytes).flatten() {
-                    if self.directory.on_frame(now, from.address(), kind, frame) {
+                    if self.directory.on_frame(now, from.address(), kind, frame).is_ok() {
                         self.bundler.push(now, *server, frame, &mut send);
                     }
                 }

@@ -25,6 +25,7 @@ impl Gateway {
             crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, packed) in jobs {
+                owned.vet_recent(&mut worker.counters);
                 let receipts = owned.intake.close(time.window(), credit);
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));

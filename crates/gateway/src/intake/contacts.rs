@@ -45,7 +45,8 @@ impl Contacts {
         let heard = self.heard.get(seat as usize).copied().filter(|second| *second > 0).or_else(|| {
             let mut windows = (0..HORIZON_WINDOWS).map(|back| self.since.minus(back));
             let is_set = |window: &Window| {
-                (0..8).any(|slot| Bit::find(ledger.bits(*window, slot), seat).is_some_and(|bit| bit.is_set()))
+                (0..8)
+                    .any(|slot| Bit::find(ledger.slot(*window, slot).0, seat).is_some_and(|bit| bit.is_set()))
             };
             windows.find(is_set).map(second)
         });

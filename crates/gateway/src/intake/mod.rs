@@ -4,11 +4,9 @@ mod acks;
 mod contacts;
 mod readings;
 mod rejects;
-mod sharing;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use nordlicht_core::ClusterTime;
@@ -21,7 +19,6 @@ use nordlicht_wire::{
 
 use self::acks::Note;
 use self::contacts::Contacts;
-use self::sharing::LiveFrames;
 use crate::admission::{Quota, shed};
 use crate::counters::Counters;
 use crate::headroom::Headrooms;
@@ -40,13 +37,12 @@ const LOOK_AHEAD: usize = 12;
 #[repr(C, align(32))]
 struct SeatState {
     key: Key,
-    /// The slots to ack, from the intake's `first` window on.
+    /// The slots to ack to `source`, from the intake's `first` window on.
     slots: u32,
     source: u32,
     quota: Quota,
     /// Its enrolment ends, so each reading's window has to be checked against it.
     ends: bool,
-    live: LiveFrames,
 }
 
 const _: () = assert!(size_of::<SeatState>() == 32);
@@ -86,12 +82,10 @@ pub struct Intake {
     sources: Vec<SocketAddr>,
     late: Vec<Note>,
     repeats: Vec<Note>,
-    /// Duplicates, or so it seems, that have to be looked up in the log.
+    /// Duplicates, or so it seems, that have yet to be compared with what is saved.
     pub suspects: Vec<Suspect>,
     /// Those that turned out to be other readings.
     rivals: Vec<Note>,
-    /// The seats that two devices use.
-    shared: BTreeSet<SeatId>,
     joins: usize,
     pub headrooms: Headrooms,
     pub contacts: Contacts,
@@ -113,7 +107,6 @@ impl Intake {
             repeats,
             suspects,
             rivals,
-            shared: BTreeSet::new(),
             joins,
             headrooms: Headrooms::default(),
             contacts: Contacts::new(now),
@@ -132,8 +125,8 @@ impl Intake {
                     continue;
                 }
                 let key = master.device_key(device);
-                let (slots, source, quota, live) = Default::default();
-                self.seat_states.push(SeatState { key, slots, source, quota, ends, live });
+                let (slots, source, quota) = Default::default();
+                self.seat_states.push(SeatState { key, slots, source, quota, ends });
             }
         }
     }

@@ -3,7 +3,7 @@
 use nordlicht_core::message::query::Cause;
 use nordlicht_runtime::{prefetch, prefetch_at};
 use nordlicht_store::Row;
-use nordlicht_wire::{Ack, Reading, ReadingHead, Values, Window};
+use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict, Window};
 
 use super::acks::{bit, note};
 use super::{Context, Intake, LOOK_AHEAD, Run};
@@ -16,9 +16,7 @@ const SPREAD_MS: u64 = 40;
 /// Why a reading needs more than [`Intake::take_slot`] does.
 enum Stop {
     /// It is the first of its slot. Only an authentic reading may make the ledger grow.
-    NoRoom(Window, u8),
-    /// It may be from a second device on its seat.
-    Rival,
+    NoRoom(ReadingHead),
     /// It is authentic, but a duplicate or to be refused.
     NotNew(Sort, Values),
 }
@@ -85,11 +83,10 @@ impl Intake {
             frames = &frames[taken..];
             match stop {
                 None => continue,
-                Some(Stop::NoRoom(window, slot)) => {
-                    context.ledger.make_room(window, slot, self.seat_states.len());
+                Some(Stop::NoRoom(head)) => {
+                    context.ledger.make_room_for(&head, self.seat_states.len());
                     continue;
                 }
-                Some(Stop::Rival) => self.check_rival(&frames[0]),
                 Some(Stop::NotNew(sort, values)) => {
                     self.turn_away(&frames[0], sort, values, source, context);
                     answered = true;
@@ -118,10 +115,8 @@ impl Intake {
         let first = Reading::head_of(&frames[0]);
         let (window, slot, interval) = (first.window(), first.slot(), first.interval);
         let (window_ms, slot_ms) = (window.start_ms(), window.start_ms() + u64::from(slot * interval.ms()));
-        let bits = ledger.bits(window, slot);
+        let (bits, mut intervals) = ledger.slot(window, slot);
         let step = window.0.wrapping_sub(self.first.0);
-        // Each of two devices on one seat must get the acks of its own readings.
-        let is_acked_together = step < Ack::WINDOWS && self.shared.is_empty();
         let is_early = window < self.all_enrolled_from;
         let mut power = self.headrooms.counter(window, interval, time.window());
         let seat_states = &mut self.seat_states[..];
@@ -146,13 +141,6 @@ impl Intake {
             let limited = || is_early || seat_state.ends;
             let Some(sort) = admission.sort(&head, held, &seat_state.quota, limited, &mut worker.counters)
             else {
-                if held
-                    && slot == 0
-                    && admission.is_live(&head)
-                    && seat_state.live.has_rival_of(window, frame)
-                {
-                    return (index, Some(Stop::Rival));
-                }
                 continue;
             };
             let Ok(values) = Reading::open_values(frame, &seat_state.key) else {
@@ -163,7 +151,15 @@ impl Intake {
             if !matches!(sort, Sort::Live | Sort::Old) || !values.is_valid() {
                 return (index, Some(Stop::NotNew(sort, values)));
             }
-            let Some(found) = found else { return (index, Some(Stop::NoRoom(window, slot))) };
+            if !intervals.allow(seat, interval) {
+                return (
+                    index,
+                    Some(Stop::NotNew(Sort::Unwanted(Verdict::Refused(Refusal::Invalid)), values)),
+                );
+            }
+            let Some(found) = found.filter(|_| intervals.note(seat, interval)) else {
+                return (index, Some(Stop::NoRoom(head)));
+            };
 
             found.claim();
             self.rows.push(Row {
@@ -174,7 +170,11 @@ impl Intake {
                 values,
             });
             power.add(seat, &values);
-            if is_acked_together || step < Ack::WINDOWS && !self.shared.contains(&seat) {
+            // Each of two devices with one id must get only the acks of its own readings.
+            let is_alone = seat_state.slots == 0
+                || seat_state.source == source
+                || self.sources[seat_state.source as usize] == self.sources[source as usize];
+            if step < Ack::WINDOWS && is_alone {
                 (seat_state.slots, seat_state.source) = (seat_state.slots | bit(step, slot), source);
             } else {
                 note(&mut self.late, seat, source, window, slot);
@@ -184,9 +184,6 @@ impl Intake {
                 worker.credit_spent += 1;
             } else {
                 tally.add(&head, &values);
-                if slot == 0 {
-                    seat_state.live.note(window, frame);
-                }
             }
         }
         (frames.len(), None)

@@ -38,30 +38,14 @@ impl Intake {
         }
     }
 
-    /// Takes a frame for a live slot that another frame has filled.
-    #[cold]
-    pub(super) fn check_rival(&mut self, frame: &[u8; Reading::LEN]) {
-        let seat = Reading::head_of(frame).seat.index;
-        if !self.shared.contains(&seat)
-            && Reading::open_values(frame, &self.seat_states[seat as usize].key).is_ok()
-        {
-            self.shared.insert(seat);
-        }
-    }
-
     fn repeat(&mut self, head: &ReadingHead, values: Values, source: u32, context: &mut Context<'_>) {
         let quota = &mut self.seat_states[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
         context.worker.credit_spent += 1;
-        if context.trust.covers_held(head.window()) && !self.shared.contains(&head.seat.index) {
-            context.worker.counters.duplicates_accepted += 1;
-            note(&mut self.repeats, head.seat.index, source, head.window(), head.slot());
-        } else {
-            self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
-        }
+        self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
     }
 
-    /// The log has a suspect's slot. If it has the `same` reading there, that is acked, and otherwise refused.
+    /// A suspect's slot was found. If it has the `same` reading, that is acked, and otherwise refused.
     pub fn on_vetted(&mut self, Suspect { row, from }: Suspect, same: bool, counters: &mut Counters) {
         let source = self.source(from, true);
         let (notes, counter) = if same {

@@ -1,8 +1,10 @@
 //! What an intake does with each kind of frame.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::roster::{Run, SeatTable};
@@ -13,6 +15,7 @@ use crate::intake::{self, Context, Intake};
 use crate::ledger::Ledger;
 use crate::live::LoadSums;
 use crate::pool::Worker;
+use crate::receipts::{AckQueue, Receipts, Replies};
 use crate::vetting::{Trust, vet};
 
 const MASTER: MasterKey = MasterKey([7; 32]);
@@ -27,6 +30,9 @@ struct Bench {
     worker: Worker,
     hurried: bool,
     now_ms: u64,
+    /// The port that frames come from.
+    port: u16,
+    store: Store,
     steady_since: ClusterTime,
     unsettled: Option<BTreeSet<Window>>,
 }
@@ -49,7 +55,8 @@ fn bench() -> Bench {
     let (mut intake, table) = (Intake::new(0, NOW), runs.into_iter().collect::<SeatTable>());
     intake.enrol(&table, &MASTER);
     let (ledger, worker, hurried, steady_since, unsettled) = Default::default();
-    Bench { intake, table, ledger, worker, hurried, now_ms: NOW_MS, steady_since, unsettled }
+    let store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
+    Bench { intake, table, ledger, worker, hurried, now_ms: NOW_MS, port: 1, store, steady_since, unsettled }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -69,8 +76,8 @@ fn opened(frame: &[u8]) -> Ack {
 impl Bench {
     /// Returns the load that they add.
     fn take(&mut self, frames: &[[u8; Reading::LEN]]) -> LoadSums {
-        let Self { intake, table, ledger, worker, hurried, now_ms, steady_since, unsettled } = self;
-        let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], 1).into());
+        let Self { intake, table, ledger, worker, hurried, now_ms, port, steady_since, unsettled, .. } = self;
+        let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
         let tally = &mut LoadSums::new(0);
         intake.take(
             &intake::Run { feeder: 0, from, frames },
@@ -87,6 +94,35 @@ impl Bench {
             },
         );
         *tally
+    }
+
+    /// Saves the new readings, and looks the duplicates up.
+    fn commit(&mut self) -> Receipts {
+        self.intake.rows.iter().for_each(|row| self.store.append(Encoder::default().encode(0, &[*row])));
+        self.store.commit().unwrap();
+        for (suspect, same) in
+            vet(&self.store.reader(), 0, std::mem::take(&mut self.intake.suspects)).unwrap()
+        {
+            self.intake.on_vetted(suspect, same, &mut self.worker.counters);
+        }
+        let receipts = self.intake.close(NOW, CREDIT);
+        self.intake.rows.clear();
+        receipts
+    }
+
+    /// The acks of a commit that both gateways agree on, each with the port that it goes to.
+    fn acks(&mut self) -> Vec<(u16, Ack)> {
+        struct Sent(Vec<(u16, Ack)>);
+        impl Replies for Sent {
+            fn reply(&mut self, to: SocketAddr, frame: &[u8]) {
+                self.0.push((to.port(), opened(frame)));
+            }
+        }
+        let (mut receipts, mut queue, mut sent) = (self.commit(), AckQueue::default(), Sent(Vec::new()));
+        receipts.confirm(|_| false);
+        queue.push(receipts);
+        while queue.send_some(&mut sent) {}
+        sent.0
     }
 
     fn refusals(&self) -> Vec<Verdict> {
@@ -141,11 +177,10 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
     let mut bench = bench();
     let frames = [reading(0, 2000), reading(0, 2000), reading(1, 3000), reading(2, 0)].map(sealed);
     bench.take(&frames);
-    assert_eq!(bench.intake.close(NOW, CREDIT).readings, 3);
-    bench.intake.rows.clear();
+    assert_eq!(bench.commit().readings, 3);
 
     assert_eq!(bench.take(&frames), LoadSums::new(0), "a replay adds no load");
-    let mut receipts = bench.intake.close(NOW, CREDIT);
+    let mut receipts = bench.commit();
     assert!(receipts.readings == 0 && receipts.fresh.frames.is_empty());
     receipts.confirm(|window| window == NOW.minus(15));
     assert!(!receipts.fresh.frames.is_empty());
@@ -155,7 +190,7 @@ fn a_duplicate_counts_once_and_is_acked_only_where_the_copies_agree() {
 }
 
 #[test]
-fn a_slot_from_before_the_start_is_acked_only_to_the_reading_that_the_log_has() {
+fn a_slot_is_acked_only_to_the_reading_that_the_log_has() {
     let mut bench = bench();
     let saved = [0, 1, 2, 3].map(|seat| reading(seat, 2000));
     bench.take(&saved.map(sealed));
@@ -164,7 +199,6 @@ fn a_slot_from_before_the_start_is_acked_only_to_the_reading_that_the_log_has() 
     store.commit().unwrap();
     bench.intake.close(NOW, CREDIT);
 
-    bench.steady_since = ClusterTime(NOW_MS * 1000);
     let other_power = Reading { values: Values { power_w: 101, ..saved[1].values }, ..saved[1] };
     bench.take(&[saved[0], other_power, reading(2, 1999), saved[3]].map(sealed));
     assert!(bench.intake.close(NOW, CREDIT).repeats.is_empty());
@@ -184,40 +218,66 @@ fn a_slot_from_before_the_start_is_acked_only_to_the_reading_that_the_log_has() 
     );
 }
 
-#[test]
-fn a_second_device_with_the_same_id_is_not_acked_for_the_readings_of_the_first() {
-    let mut bench = bench();
-    let first = [0, 200, 400].map(|age_ms| reading(0, age_ms));
-    let second = first.map(|it| Reading { values: Values { power_w: 2000, ..it.values }, ..it });
-    bench.take(&[first[0], first[1], first[2], second[0]].map(sealed));
-    let mut store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
-    bench.intake.rows.iter().for_each(|row| store.append(Encoder::default().encode(0, &[*row])));
-    store.commit().unwrap();
-    bench.intake.close(NOW, CREDIT);
-
-    bench.now_ms += 2000;
-    for (retry, refused, acked) in [(second[0], 1, 0), (first[1], 1, 1), (second[2], 2, 1)] {
-        bench.take(&[sealed(retry)]);
-        for (suspect, same) in vet(&store.reader(), 0, std::mem::take(&mut bench.intake.suspects)).unwrap() {
-            bench.intake.on_vetted(suspect, same, &mut bench.worker.counters);
-        }
-        let counters = &bench.worker.counters;
-        assert_eq!((counters.refused_slot_taken, counters.duplicates_accepted), (refused, acked));
-    }
+fn verdicts(acks: &[(u16, Ack)], port: u16, reading: Reading) -> Vec<Verdict> {
+    let is_for =
+        |ack: &Ack| ack.seat == reading.head.seat && ack.covers(reading.head.window(), reading.head.slot());
+    acks.iter().filter(|(to, ack)| *to == port && is_for(ack)).map(|(_, ack)| ack.verdict).dedup().collect()
 }
 
 #[test]
-fn replays_and_forgeries_of_live_readings_send_no_retry_to_the_log() {
+fn a_second_device_with_the_same_id_that_sends_only_a_backlog_is_refused() {
     let mut bench = bench();
-    let readings = Vec::from_iter((0..10).flat_map(|seat| [reading(seat, 200), reading(seat, 0)]));
-    let frames = Vec::from_iter(readings.iter().copied().map(sealed));
-    let forged = Vec::from_iter(readings.iter().map(|it| it.seal(&MASTER.device_key(99))));
-    bench.take(&[&frames[..], &frames, &forged].concat());
-    bench.intake.close(NOW, CREDIT);
+    let first = [0, 200, 400].map(|age_ms| reading(0, age_ms));
+    let second = first.map(|it| Reading { values: Values { power_w: 2000, ..it.values }, ..it });
+    bench.take(&first.map(sealed));
+    bench.commit();
 
     bench.now_ms += 2000;
-    bench.take(&frames);
-    assert_eq!((bench.intake.suspects.len(), bench.worker.counters.duplicates_accepted), (0, 20));
+    bench.take(&[sealed(first[1])]);
+    bench.port = 2;
+    bench.take(&second.map(sealed));
+    let acks = bench.acks();
+    assert_eq!(verdicts(&acks, 1, first[1]), [Verdict::Saved]);
+    assert_eq!(second.map(|it| verdicts(&acks, 2, it)), [[Verdict::Refused(Refusal::Invalid)]; 3]);
+}
+
+#[test]
+fn two_devices_with_one_id_are_each_acked_only_for_the_slots_that_they_won() {
+    let mut bench = bench();
+    let readings = [reading(0, 200), reading(0, 0)];
+    for (port, reading) in (1..).zip(readings) {
+        bench.port = port;
+        bench.take(&[sealed(reading)]);
+    }
+    let acks = bench.acks();
+    let acked = |port| readings.map(|it| verdicts(&acks, port, it) == [Verdict::Saved]);
+    assert_eq!([acked(1), acked(2)], [[true, false], [false, true]]);
+}
+
+#[test]
+fn a_seat_has_one_interval_in_a_window_also_after_a_change_of_owner() {
+    let at = |interval, offset_ms: i64| {
+        let it = reading(0, 2100 - offset_ms);
+        Reading { head: ReadingHead { interval, ..it.head }, ..it }
+    };
+    let all = [(Interval::Ms200, 0), (Interval::Ms100, 0), (Interval::Ms100, 100), (Interval::Ms25, 50)];
+    let all = all.map(|(interval, offset_ms)| at(interval, offset_ms));
+    for (first, second) in all.iter().cartesian_product(&all).filter(|(a, b)| a.head.slot() != b.head.slot())
+    {
+        for is_moved in [false, true] {
+            let mut bench = bench();
+            if is_moved {
+                bench.ledger.merge(&Encoder::default().encode(0, &[intake::row(&first.head, first.values)]));
+            } else {
+                bench.take(&[sealed(*first)]);
+                bench.commit();
+            }
+            bench.take(&[sealed(*second)]);
+            let is_same = first.head.interval == second.head.interval;
+            assert_eq!(bench.intake.rows.len(), usize::from(is_same), "{first:?}, then {second:?}");
+            assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)][usize::from(is_same)..]);
+        }
+    }
 }
 
 #[test]
@@ -240,8 +300,8 @@ fn a_hurried_intake_opens_new_readings_and_only_a_few_overdue_duplicates() {
     bench.hurried = true;
     bench.take(&[reading(0, 600), reading(0, 0), reading(1, 3000)].map(sealed));
     overdue.iter().for_each(|frame| _ = bench.take(&[*frame]));
-    let counters = &bench.worker.counters;
-    assert_eq!((bench.intake.rows.len(), counters.duplicates_accepted, counters.shed_duplicates), (13, 8, 3));
+    let (intake, counters) = (&bench.intake, &bench.worker.counters);
+    assert_eq!((intake.rows.len(), intake.suspects.len(), counters.shed_duplicates), (13, 8, 3));
 }
 
 #[test]
@@ -250,11 +310,11 @@ fn replays_of_what_was_just_acked_do_not_crowd_out_overdue_duplicates() {
     let (recent, overdue) =
         (Vec::from_iter((0..10).map(|seat| sealed(reading(seat, 600)))), sealed(reading(9, 1200)));
     bench.take(&[&recent[..], &[overdue]].concat());
-    bench.intake.close(NOW, CREDIT);
+    bench.commit();
 
     recent.iter().for_each(|frame| _ = bench.take(&[*frame; 4]));
     bench.take(&[overdue]);
-    let repeats = bench.intake.close(NOW, CREDIT).repeats;
+    let repeats = bench.commit().repeats;
     let acked = |seat| repeats.iter().map(|(it, ..)| opened(&it.frame)).find(|ack| ack.seat.index == seat);
     assert!(acked(0).is_some() && acked(8).is_none());
     assert_eq!(acked(9).map(|ack| (ack.first, ack.slots)), Some((NOW.minus(6), 1)));

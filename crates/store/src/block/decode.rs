@@ -1,6 +1,6 @@
 //! From a block back to rows.
 
-use nordlicht_wire::{Interval, Seat, SeatId, State, Values, WINDOW_MS, phase_ms};
+use nordlicht_wire::{Interval, Seat, SeatId, State, Values, WINDOW_MS, Window, phase_ms};
 
 use super::history::{History, Previous};
 use super::varint::Input;
@@ -17,6 +17,23 @@ impl Block {
             out.push(row(self.span, place, seat(index), timing, values))
         })
         .inspect_err(|_| out.truncate(before))
+    }
+
+    /// Tells the readings whose interval is under 200 ms. It reads one column, which is a byte for 64 others.
+    pub fn short_intervals(&self, mut tell: impl FnMut(Window, SeatId, Interval)) {
+        let (mut input, mut timing) = (Input(&self.bytes[self.planes.end..]), Vec::new());
+        let read = input
+            .varint::<usize>()
+            .and_then(|_| column::read(&mut input, self.readings as usize, &mut timing));
+        if read.is_err() || timing.iter().fold(0, |all, timing| all | timing) & 3 == 0 {
+            return;
+        }
+        let mut intervals = timing.iter().map(|timing| Interval::from_bits(*timing as u8));
+        for plane in self.planes() {
+            let seats = plane.words().flat_map(|(word, bits)| plane::seats_of(word, bits));
+            let short = seats.zip(&mut intervals).filter(|(_, interval)| *interval != Interval::Ms200);
+            short.for_each(|(seat, interval)| tell(plane.window, seat, interval));
+        }
     }
 
     fn columns(&self) -> Result<Columns, Damage> {
