@@ -1,5 +1,8 @@
 //! The coordinator as a state machine: messages and applied state in, messages and proposals out.
 
+mod lineage;
+
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +21,8 @@ use crate::partings::Partings;
 use crate::peers::{Gossip, PeerMessage, Peers};
 use crate::planner::{Input, Round};
 use crate::requests::{Context, Requests};
-use crate::state::{Cluster, Command, Founding, State};
+use crate::shown::{Seen, Shown};
+use crate::state::{Cluster, Command, Founding, Restore, State};
 use crate::timekeeper::{TimeMark, Timekeeper};
 use crate::watch::Liveness;
 
@@ -40,13 +44,23 @@ pub struct Setup {
     pub thresholds: Thresholds,
 }
 
+/// What the coordinators found when this one joined the log.
+#[derive(Clone, Debug, Default)]
+pub struct Start {
+    /// None was running, so a new history begins.
+    pub begins: bool,
+    pub restore: Option<Restore>,
+}
+
 pub struct Coordinator<B = Worker> {
     /// For the log, which may lose or repeat them. The driver drains this after every call.
     pub proposals: Vec<Command>,
     /// First promises. The driver drains this before it sends the replies.
     pub grants: Vec<Grant>,
-    /// The driver sets this before it names a leader, if the log may be a backup.
-    pub restored_to: Option<ClusterTime>,
+    /// The driver sets this before it names a leader.
+    pub start: Start,
+    /// Where the others reach it, if it has a socket.
+    pub address: Option<SocketAddr>,
     pub background: B,
     me: NodeId,
     boot: u64,
@@ -61,8 +75,7 @@ pub struct Coordinator<B = Worker> {
     late_floor: Epoch,
     was_tentative: bool,
     ceiling: Epoch,
-    /// The newest map that any node has worked by.
-    seen_version: u64,
+    shown: Shown,
     grantor: Grantor,
     promised: Promised,
     timekeeper: Timekeeper,
@@ -76,6 +89,8 @@ pub struct Coordinator<B = Worker> {
     adoption_pace: ProposalGate,
     voters_pace: ProposalGate,
     enrolment_pace: ProposalGate,
+    history_pace: ProposalGate,
+    address_pace: ProposalGate,
     next_gossip: Mono,
     overview: (Mono, Overview),
 }
@@ -94,7 +109,8 @@ impl<B: Background> Coordinator<B> {
         Self {
             proposals: Vec::new(),
             grants: Vec::new(),
-            restored_to: None,
+            start: Start::default(),
+            address: None,
             me,
             boot,
             first_voters: Voters { current, ..Voters::default() },
@@ -106,7 +122,7 @@ impl<B: Background> Coordinator<B> {
             late_floor: Epoch(0),
             was_tentative: false,
             ceiling: Epoch(0),
-            seen_version: 0,
+            shown: Shown::default(),
             grantor: Grantor::new(now, boot),
             promised: Promised::new(now),
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
@@ -121,6 +137,8 @@ impl<B: Background> Coordinator<B> {
             adoption_pace: ProposalGate::default(),
             voters_pace: ProposalGate::default(),
             enrolment_pace: ProposalGate::default(),
+            history_pace: ProposalGate::default(),
+            address_pace: ProposalGate::default(),
             next_gossip: now,
             overview: (now, Overview::default()),
         }
@@ -132,6 +150,7 @@ impl<B: Background> Coordinator<B> {
         self.floor = state.epochs.floor(self.me.index, self.boot);
         self.ceiling = self.ceiling.max(state.epochs.ceiling);
         let old = std::mem::replace(&mut self.state, state.clone());
+        self.shown.on_state(&state);
         self.requests.on_state(&self.state);
         self.answer_requests(now, out);
         self.run(now, Job::KeepMap(state.clone()), out);
@@ -197,8 +216,9 @@ impl<B: Background> Coordinator<B> {
         let state = self.state.clone();
         let caught_up = self.floor.is_some();
         let Some(cluster) = state.cluster.as_ref().filter(|_| caught_up) else {
-            return self.start(now, time, caught_up, out);
+            return self.join(now, time, caught_up, out);
         };
+        self.keep_history(now, time, out);
         if voters.majority(|voter| self.peers.recent(now, voter).map(|gossip| gossip.caught_up)) == Some(true)
         {
             self.timekeeper.in_majority = time;
@@ -237,18 +257,21 @@ impl<B: Background> Coordinator<B> {
         self.timekeeper.mark(now, wall)
     }
 
-    /// The newest map version that any node is known to have had. A log that ends before it has lost entries.
-    pub fn seen_version(&self) -> u64 {
-        self.seen_version
+    pub fn seen(&self) -> Seen {
+        self.shown.seen
     }
 
     pub fn voters(&self) -> &Voters {
-        if self.state.cluster.is_some() { &self.state.epochs.voters } else { &self.first_voters }
+        if self.knows_voters() { &self.state.epochs.voters } else { &self.first_voters }
     }
 
     /// None until this coordinator has caught up.
     pub fn cluster(&self) -> Option<&Cluster> {
         self.state.cluster.as_ref().filter(|_| self.floor.is_some())
+    }
+
+    fn hears_majority(&self, now: Mono) -> bool {
+        self.voters().majority(|voter| self.peers.recent(now, voter).map(drop)).is_some()
     }
 
     fn keep_time(&mut self, now: Mono, voters: &Voters) {
@@ -271,7 +294,8 @@ impl<B: Background> Coordinator<B> {
     }
 
     fn on_lease_request(&mut self, now: Mono, from: NodeId, request: &Request, out: &mut Outbox) {
-        let time = self.timekeeper.sure_time(now).filter(|_| !self.was_tentative);
+        let time =
+            self.timekeeper.sure_time(now).filter(|_| !self.was_tentative && self.shown.lost().is_none());
         let (Some(cluster), Some(floor), Some(time)) = (&self.state.cluster, self.floor, time) else {
             return;
         };
@@ -282,6 +306,10 @@ impl<B: Background> Coordinator<B> {
             ceiling: self.ceiling.min(self.state.epochs.latest(time)),
             settings: cluster.map.settings.version,
         };
+        // Settings that no coordinator has are of another history, and may lack any order.
+        let unknown = (request.settings > cluster.map.version.max(self.peers.map_version()))
+            .then(|| Request { settings: 0, ..request.clone() });
+        let request = unknown.as_ref().unwrap_or(request);
         if cluster.map.nodes.contains_key(&from)
             && let Some(reply) = self.grantor.on_request(now, from, request, &terms, &mut self.grants)
         {
@@ -300,21 +328,15 @@ impl<B: Background> Coordinator<B> {
         let state = self.state.clone();
         match (message, state.cluster.as_ref().filter(|_| self.serves_maps(now))) {
             (MemberMessage::Heartbeat(beat), _) => {
-                let listed = self.cluster().and_then(|cluster| cluster.map.nodes.get(&from));
-                let clash = beat
-                    .addresses
-                    .zip(listed.map(|info| (info.peer, info.public)))
-                    .filter(|(has, listed)| has != listed);
-                match clash {
-                    Some((has, listed)) => self.liveness.on_wrong_address(from, beat.boot, has, listed),
-                    None => self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway),
+                if self.is_in_place(now, from, beat.boot, beat.addresses, out) {
+                    self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
                 }
                 if state.unadopted.contains(&from)
                     && self.adoption_pace.take(now, state.unadopted.len() as u64)
                 {
                     self.propose(Command::Adopted(from), out);
                 }
-                self.seen_version = self.seen_version.max(beat.map_version);
+                self.shown.hear(now, from, beat.map_version, beat.saved_version, &state);
                 if beat.wants_echo
                     || self.timekeeper.sure_time(now).is_none()
                     || beat.map_version < self.state.map_version()
@@ -358,6 +380,11 @@ impl<B: Background> Coordinator<B> {
                 let founded = state.epochs.founded().unwrap_or_default();
                 out.send(from, Message::Member(MemberMessage::Adoption { founded, expected }));
             }
+            (MemberMessage::FetchMap { held: Some(held) }, Some(_))
+                if state.history.has_skipped(held.version) =>
+            {
+                out.send(from, Message::Member(MemberMessage::Outlived { map_version: held.version }));
+            }
             (MemberMessage::FetchMap { held }, Some(_)) => {
                 self.run(now, Job::SendMap { to: from, held }, out)
             }
@@ -387,7 +414,12 @@ impl<B: Background> Coordinator<B> {
     }
 
     fn on_gossip(&mut self, now: Mono, from: NodeId, gossip: Gossip, out: &mut Outbox) {
-        self.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
+        if self.is_of_another_history(&gossip) {
+            return;
+        }
+        if self.is_in_place(now, from, gossip.boot, gossip.address.map(|peer| (peer, None)), out) {
+            self.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
+        }
         self.timekeeper.on_guess(now, from.index, gossip.boot, gossip.guess);
         self.ceiling = self.ceiling.max(gossip.ceiling);
 
@@ -398,7 +430,8 @@ impl<B: Background> Coordinator<B> {
 
     /// Catching up needs the time. After a blackout, relays need the roster first, to get that from the devices.
     fn serves_maps(&self, now: Mono) -> bool {
-        self.floor.is_some() || self.leader.is_some() && self.time(now).is_none()
+        (self.floor.is_some() || self.leader.is_some() && self.time(now).is_none())
+            && self.shown.lost().is_none()
     }
 
     fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {
@@ -427,6 +460,9 @@ impl<B: Background> Coordinator<B> {
             sent: now,
             guess: self.timekeeper.guess(now),
             caught_up: cluster.is_some(),
+            founded: self.state.epochs.founded(),
+            map_version: self.state.map_version(),
+            address: self.address,
             ceiling: self.ceiling,
             voters_version: self.state.epochs.voters.version,
             settings_in_force,
@@ -434,7 +470,7 @@ impl<B: Background> Coordinator<B> {
             opinion,
         };
         let message = PeerMessage::Gossip(gossip.clone()).encode();
-        let others: Vec<NodeId> = match &self.state.cluster {
+        let others: Vec<NodeId> = match self.state.cluster.as_ref().filter(|_| self.knows_voters()) {
             Some(cluster) => cluster.map.with_role(Role::Coordinator).map(|(node, _)| node).collect(),
             None => self.first_voters.members().map(|index| Role::Coordinator.node(index)).collect(),
         };
@@ -444,14 +480,15 @@ impl<B: Background> Coordinator<B> {
     }
 
     /// Puts this boot in the log. If the log then shows no cluster, the leader founds it.
-    fn start(&mut self, now: Mono, at: ClusterTime, caught_up: bool, out: &mut Outbox) {
+    fn join(&mut self, now: Mono, at: ClusterTime, caught_up: bool, out: &mut Outbox) {
         let command = match &self.founding {
             _ if !caught_up => Command::Boot {
                 coordinator: self.me.index,
                 boot: self.boot,
                 at,
                 upgraded: true,
-                restored_to: self.restored_to,
+                restored_to: None,
+                beginning: self.start.begins.then(|| self.beginning(now, at, self.start.restore.clone())),
             },
             Some(founding) if self.leader == Some(self.me.index) => {
                 Command::Found { founding: founding.clone(), at }
@@ -496,7 +533,10 @@ impl<B: Background> Coordinator<B> {
     fn send_overview(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, out: &mut Outbox) {
         let overview = Overview {
             term: self.term,
-            leader: self.leader.map(|index| Role::Coordinator.node(index)),
+            leader: self
+                .leader
+                .filter(|_| self.hears_majority(now))
+                .map(|index| Role::Coordinator.node(index)),
             leases: self.grantor.leases(now).collect(),
             catalogue_version: cluster.catalogue.version,
         };

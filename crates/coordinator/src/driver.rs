@@ -1,6 +1,5 @@
 //! Runs a [`Coordinator`] and its [`Replica`] on real sockets, clocks and a disk.
 
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use nordlicht_runtime::{Initial, Node, NodeConfig};
 use nordlicht_wire::Epoch;
 use serde::Serialize;
 
-use crate::raft::{LOG_FILE, Leadership, Options, Provenance, Replica};
+use crate::raft::{End, Leadership, Options, Provenance, Replica};
 use crate::state::{Cluster, Founding};
 use crate::threads::Threads;
 use crate::timekeeper::MARK_EVERY;
@@ -22,6 +21,9 @@ use crate::{Coordinator, Limits, Setup, TICK, Thresholds};
 const BATCH: usize = 64;
 /// A tick may come this much early, so that most need no wake-up of their own.
 const TICK_SLACK: Duration = Duration::from_millis(10);
+
+/// A disk that takes no write for this long counts as failed.
+const DISK_FAILED: Duration = Duration::from_secs(3);
 
 /// A line of a drill's record.
 #[derive(Serialize)]
@@ -56,22 +58,21 @@ impl Driver {
         let founding = crate::rebuild::founding(&config.data)?.or_else(|| initial.map(first)).map(Arc::new);
         let node = Node::start(config)?;
         let (poster, waker) = (node.handle(), node.waker());
-        let log = config.data.join(LOG_FILE).metadata().ok();
-        let changed_us = log.map(|log| (log.ctime() * 1_000_000 + log.ctime_nsec() / 1000) as u64);
+        let cannot_open = || format!("cannot open {}", config.data.display());
+        let provenance = Provenance::of(&config.data, config.secrets.cluster(), node.id.index);
         let options = Options {
             me: node.id.index,
             boot: node.boot,
-            coordinators: config.coordinator_ids().iter().map(|coordinator| coordinator.index).collect(),
+            coordinators: config.coordinators.iter().map(|it| (it.id.index, it.peer)).collect(),
             form,
             disk: node.disk(),
-            provenance: Provenance { cluster: config.secrets.cluster(), changed_us },
+            provenance: provenance.with_context(cannot_open)?,
             post: Box::new(move |to, bytes| {
                 poster.send(Role::Coordinator.node(to), &Message::Member(MemberMessage::Raft(bytes)))
             }),
             wake: Box::new(move || waker.wake()),
         };
-        let replica =
-            Replica::start(options).with_context(|| format!("cannot open {}", config.data.display()))?;
+        let replica = Replica::start(options).with_context(cannot_open)?;
         let setup = Setup {
             me: node.id,
             boot: node.boot,
@@ -83,7 +84,9 @@ impl Driver {
             thresholds: thresholds(config),
         };
         let threads = Threads::start(&node, setup.thresholds, replica.proposer())?;
-        let coordinator = Coordinator::with(node.now(), threads, setup);
+        let mut coordinator = Coordinator::with(node.now(), threads, setup);
+        coordinator.address = Some(config.peer);
+        node.seek_coordinators(true);
         Ok(Self {
             node,
             replica,
@@ -100,8 +103,10 @@ impl Driver {
         let [mut next_tick, mut next_mark, mut next_report] = [self.node.now(); 3];
         let mut saved_mark = self.replica.mark();
         while !self.node.stopping() {
-            if let Some(refusal) = self.replica.refusal() {
-                anyhow::bail!("{refusal}");
+            match self.replica.end() {
+                Some(End::Refused(cause)) => anyhow::bail!("{cause}"),
+                Some(End::Readable) => self.node.start_again("its log can be read now"),
+                None => {}
             }
             let mut taken = 0;
             while taken < BATCH
@@ -115,7 +120,7 @@ impl Driver {
                 next_tick = now + TICK + TICK_SLACK / 2;
                 self.coordinator.on_wall_clock(now, self.node.wall());
                 self.coordinator.tick(now, &mut self.out);
-                self.replica.set_seen_version(self.coordinator.seen_version());
+                self.replica.set_seen(self.coordinator.seen());
             }
             if let Some(mark) = self
                 .coordinator
@@ -159,13 +164,16 @@ impl Driver {
             self.node.witness(&Witness::Leader { term });
         }
         self.leadership = leadership;
-        self.coordinator.restored_to = self.replica.restored_to();
+        if news {
+            self.coordinator.start = self.replica.how_started();
+        }
         self.coordinator.on_leader(term, leader);
         if let Some(state) = state {
             state.cluster.iter().for_each(|cluster| self.node.set_peers(&cluster.map));
             self.enrolments_waiting = state.enrolments_waiting();
             let before = self.coordinator.cluster().cloned();
             self.coordinator.on_state(self.node.now(), state, &mut self.out);
+            self.node.seek_coordinators(self.coordinator.seeks_coordinators());
             before
                 .iter()
                 .zip(self.coordinator.cluster())
@@ -209,6 +217,8 @@ impl Driver {
             ("cluster_time_tentative", self.coordinator.is_tentative(self.node.now()).into()),
             ("coordinator_enrolments_waiting", self.enrolments_waiting as u64),
             ("coordinator_map_version", cluster.map.version),
+            ("coordinator_disk_failed", (self.replica.stalled_for() >= DISK_FAILED).into()),
+            ("coordinator_state_differs", self.replica.differs().into()),
         ];
         let mut report = Report {
             counters: counters.map(|(name, count)| (name.to_owned(), count)).into(),

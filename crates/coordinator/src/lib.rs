@@ -19,10 +19,11 @@ mod reboots;
 mod rebuild;
 mod requests;
 mod seats;
+mod shown;
 pub mod state;
 mod threads;
 pub mod timekeeper;
 mod watch;
 
-pub use coordinator::{Coordinator, Setup, TICK};
+pub use coordinator::{Coordinator, Setup, Start, TICK};
 pub use history::{Limits, Thresholds};

@@ -1,10 +1,11 @@
 //! What coordinators tell each other outside Raft.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::message::member::MemberMessage;
-use nordlicht_core::{Message, Mono};
+use nordlicht_core::{ClusterTime, Message, Mono};
 use nordlicht_wire::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,11 @@ pub struct Gossip {
     pub sent: Mono,
     pub guess: Guess,
     pub caught_up: bool,
+    /// When its cluster was formed, and the map that it has applied.
+    pub founded: Option<ClusterTime>,
+    pub map_version: u64,
+    /// That of its config.
+    pub address: Option<SocketAddr>,
     /// A committed ceiling. It lets a coordinator with a stalled disk grant epochs that it has not yet applied.
     pub ceiling: Epoch,
     pub voters_version: u64,
@@ -56,6 +62,11 @@ pub struct Peers(BTreeMap<u16, (Mono, Gossip)>);
 impl Peers {
     pub fn hear(&mut self, now: Mono, from: u16, gossip: Gossip) {
         self.0.insert(from, (now, gossip));
+    }
+
+    /// The newest map that any coordinator has named.
+    pub fn map_version(&self) -> u64 {
+        self.0.values().map(|(_, gossip)| gossip.map_version).max().unwrap_or(0)
     }
 
     pub fn recent(&self, now: Mono, coordinator: u16) -> Option<&Gossip> {

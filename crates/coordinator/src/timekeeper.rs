@@ -63,6 +63,13 @@ pub struct TimeMark {
 }
 
 impl TimeMark {
+    /// What the wall clock showed. None for the default.
+    pub fn saved_at(&self) -> Option<WallTime> {
+        Some(WallTime(
+            self.not_before.0.checked_sub(MARK_AHEAD_US)?.wrapping_sub(self.offset_us.cast_unsigned()),
+        ))
+    }
+
     /// Whether it should be saved without waiting: the wall clock has stepped, or a majority has just been joined.
     pub fn outdates(&self, saved: &Self) -> bool {
         self.offset_us.abs_diff(saved.offset_us) > STEP_US

@@ -133,6 +133,7 @@ impl Member {
             boot: self.boot,
             sent: now,
             map_version,
+            saved_version: 0,
             wants_echo: !settled || now >= self.next_echo,
             addresses: None,
         };

@@ -65,6 +65,7 @@ fn main() -> ExitCode {
         Cli::Coordinator(command) => command.run(),
         Cli::Simulator(command) => command.run(),
     };
+    let outcome = outcome.and_then(|code| nordlicht_runtime::start_again_if_asked().map(|()| code));
     finish_logging(&outcome.as_ref().err().map(|error| format!("error: {error:#}\n")).unwrap_or_default());
     outcome.unwrap_or(ExitCode::from(2))
 }

@@ -3,6 +3,7 @@
 //! A driver loads a [`NodeConfig`], starts a [`Node`], and then alternates between [`Node::wait`],
 //! [`Node::try_recv`] and [`Handle::flush`].
 
+mod again;
 pub mod cli;
 mod clock;
 mod config;
@@ -11,6 +12,7 @@ mod disk;
 mod drill;
 mod files;
 mod folder;
+mod last_version;
 mod link;
 mod logging;
 mod memory;
@@ -21,6 +23,7 @@ mod tcp;
 mod udp;
 mod wake;
 
+pub use again::start_again_if_asked;
 /// Unlike the standard ones, they don't panic when the reader of a pipe has gone.
 pub use anstream::{eprintln, println};
 pub use clock::{steady_us, thread_time, true_monotonic_us};

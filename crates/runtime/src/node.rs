@@ -15,6 +15,7 @@ use serde::Serialize;
 use crate::clock::{steady_us, wall_us};
 use crate::drill::{Drill, VolatileDisk};
 use crate::folder::{self, Found};
+use crate::last_version::LastVersion;
 use crate::link::{LinkThread, Links, Receiver};
 use crate::space::SpaceGauge;
 use crate::{DeviceSocket, NodeConfig, RealDisk, Waker, random, start_logging};
@@ -37,6 +38,7 @@ pub struct Handle {
     links: Arc<Links>,
     disk: Arc<dyn Disk>,
     space: SpaceGauge,
+    last_version: Option<LastVersion>,
     drill: Option<Arc<Drill>>,
     clients: Option<SocketAddr>,
     /// Peer and public, as the map should have them.
@@ -71,7 +73,9 @@ impl Node {
         tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
         let (space, addresses) = (SpaceGauge::start(&disk)?, (config.peer, config.public));
-        let handle = Handle { id, boot, links, disk, space, drill, clients, addresses };
+        let keeps_version = matches!(id.role, Role::Controller | Role::Relay);
+        let last_version = keeps_version.then(|| LastVersion::start(&disk)).transpose()?;
+        let handle = Handle { id, boot, links, disk, space, last_version, drill, clients, addresses };
         Ok(Self { handle, receiver, _thread: thread })
     }
 
@@ -132,6 +136,7 @@ impl Handle {
         for (_, message) in &mut outbox.0 {
             if let Message::Member(MemberMessage::Heartbeat(beat)) = message {
                 beat.addresses = Some(self.addresses);
+                beat.saved_version = self.last_version.as_ref().map_or(0, |last| last.found);
             }
         }
         self.links.send(outbox.0.iter().map(|(to, message)| (*to, message)));
@@ -142,6 +147,23 @@ impl Handle {
     /// Costs nothing when the map's version is the one last given.
     pub fn set_peers(&self, map: &ClusterMap) {
         self.links.set_peers(map);
+        self.last_version.iter().for_each(|last| last.note(map.version));
+    }
+
+    /// For a coordinator whose map may be out of date: the others are where they speak from, or else where the
+    /// config says.
+    pub fn seek_coordinators(&self, seeking: bool) {
+        self.links.seek_coordinators(seeking);
+    }
+
+    /// Stops the node, and lets [`crate::start_again_if_asked`] start its process anew.
+    pub fn start_again(&self, why: &str) {
+        self.links.start_again(why);
+    }
+
+    /// Whether it is stopping for that reason.
+    pub fn starts_again(&self) -> bool {
+        self.links.starts_again.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// From now on bulk messages wait up to this long, in and out, so that one wake-up serves many. The thread that

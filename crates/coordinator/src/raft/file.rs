@@ -7,13 +7,16 @@ use std::io;
 
 use bytes::Bytes;
 use nordlicht_core::disk::{Disk, is_bad_sector};
+use openraft::EntryPayload;
 use openraft::entry::RaftEntry;
 
+use super::origin::{Copied, Home};
 use super::record::{HEAD, NAME, Origin, Record};
 use super::{Entry, LogId, SnapshotMeta, Vote, v1, v2};
 use crate::timekeeper::TimeMark;
 
 const FORMAT: u32 = 3;
+const SECTOR: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -21,6 +24,8 @@ pub enum Ending {
     /// In the middle of the last record, as after a power cut.
     Torn,
     Damaged,
+    /// At a sector that can't be read now.
+    Unreadable,
     Missing,
 }
 
@@ -38,12 +43,25 @@ pub struct Contents {
     pub cluster: Option<String>,
     pub origin: Option<Origin>,
     pub written_us: Option<u64>,
-    pub copied: bool,
+    pub copied: Option<Copied>,
+    pub home: Option<Home>,
+    pub base: u64,
+    /// The file has more than this, and the coordinator has not caught up since.
+    pub damaged: bool,
 }
 
 impl Contents {
     pub fn last_log_id(&self) -> Option<LogId> {
         self.entries.back().map(RaftEntry::log_id).or(self.purged)
+    }
+
+    /// No entry has a higher version.
+    pub fn reach(&self) -> u64 {
+        let bases = self.entries.iter().filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(command) => Some(command.base()),
+            _ => None,
+        });
+        self.last_log_id().map_or(0, |last| bases.fold(self.base, u64::max) + last.index)
     }
 
     pub fn take(&mut self, record: Record) {
@@ -61,11 +79,13 @@ impl Contents {
             Record::Truncate(from) => {
                 self.entries.truncate(self.entries.partition_point(|entry| entry.index() < from))
             }
-            Record::Whole => (self.whole, self.copied) = (true, false),
+            Record::Whole => (self.whole, self.copied, self.damaged) = (true, None, false),
             Record::Cluster(name) => self.cluster = Some(name),
             Record::Origin(origin) => self.origin = Some(origin),
             Record::Written(at_us) => self.written_us = Some(at_us),
-            Record::Copied => self.copied = true,
+            Record::Copied => self.copied = Some(Copied { last_index: 0, is_anothers: false }),
+            Record::Home(home) => self.home = Some(home),
+            Record::Base(base) => self.base = base,
             Record::TimeMark(mark) => self.mark = mark,
         }
     }
@@ -78,6 +98,8 @@ impl Contents {
             Some(Record::Format(FORMAT)),
             self.cluster.map(Record::Cluster),
             self.origin.map(Record::Origin),
+            self.home.map(Record::Home),
+            Some(Record::Base(self.base)),
             Some(Record::TimeMark(self.mark)),
             self.vote.map(Record::Vote),
         ];
@@ -92,7 +114,7 @@ impl Contents {
             .chain(snapshot)
             .chain(entries)
             .chain(self.whole.then_some(Record::Whole))
-            .chain(self.copied.then_some(Record::Copied));
+            .chain(self.copied.map(|_| Record::Copied));
         records.for_each(|record| record.write(&mut out));
         out
     }
@@ -123,26 +145,33 @@ impl Contents {
                 Err(ending) => break ending,
             }
         };
-        contents.whole &= ending != Ending::Damaged;
+        contents.damaged = ending == Ending::Damaged;
+        contents.whole &= !contents.damaged;
         Ok((contents, ending))
     }
 
     pub fn load(disk: &dyn Disk) -> io::Result<(Self, Ending)> {
-        let read = || {
-            let file = disk.open(NAME)?;
-            let mut bytes = vec![0; file.size()? as usize];
-            file.read_exact_at(&mut bytes, 0)?;
-            io::Result::Ok(bytes)
-        };
-        match read() {
-            Ok(bytes) if !bytes.is_empty() => Self::decode(&bytes),
-            Err(error) if is_bad_sector(&error) => {
-                tracing::error!("cannot read {NAME}: {error}");
-                Ok((Self::default(), Ending::Damaged))
+        let file = match disk.open(NAME) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                return Ok((Self::default(), Ending::Missing));
             }
             // A wrong owner, say. The file may be sound, and starting without it would overwrite it.
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok((Self::default(), Ending::Missing)),
+            opened => opened?,
+        };
+        let mut bytes = vec![0; file.size()? as usize];
+        match file.read_exact_at(&mut bytes, 0) {
+            Ok(()) if bytes.is_empty() => Ok((Self::default(), Ending::Missing)),
+            Ok(()) => Self::decode(&bytes),
+            Err(error) if is_bad_sector(&error) => {
+                let sectors = (0..).step_by(SECTOR).zip(bytes.chunks_mut(SECTOR));
+                let read = sectors.map_while(|(at, sector)| file.read_exact_at(sector, at).ok()).count();
+                if read * SECTOR >= bytes.len() {
+                    return Self::decode(&bytes);
+                }
+                let (contents, _) = Self::decode(&bytes[..read * SECTOR])?;
+                Ok((Self { whole: false, damaged: true, ..contents }, Ending::Unreadable))
+            }
+            Err(error) => Err(error),
         }
     }
 }

@@ -1,19 +1,25 @@
 //! The guard against a voter that has forgotten what it promised.
 //!
 //! An old disk looks like a good one, so every start is suspect. A coordinator first asks the others what they
-//! have, and takes their highest vote as its own. Until it has caught up, it then votes, for itself or another,
-//! only for a log that has all that they have, and all that any node's map shows to have been committed.
+//! have, and takes their highest vote as its own. It goes on only if every majority has a member among them whose log
+//! is an original, or if an operator has put copies in place. Until it has caught up, it then votes, for itself or
+//! another, only for a log that has all that they have.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::{ClusterTime, Mono};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
+use super::agreement::Digest;
 use super::file::Contents;
+use super::origin::Copied;
 use super::record::Origin;
 use super::{Index, LogId, Vote};
+use crate::shown::Seen;
+use crate::state::Restore;
 
 /// How long to wait for more than a bare majority. Every running node's heartbeat arrives within it too.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -22,29 +28,49 @@ const ANSWER_LIFE: Duration = Duration::from_millis(500);
 
 /// Disks that lost power together last saved their marks within this of each other.
 const TOGETHER_US: u64 = 1_200_000;
+/// Coordinators that start together should come to the same term.
+const TERM_STEP_MS: u64 = 250;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    #[default]
+    Waiting,
+    /// Its Raft runs, and it has yet to catch up.
+    Joining,
+    /// The same, and it will begin a new history.
+    Beginning,
+    /// It has caught up since it started.
+    Trusted,
+}
 
 /// What one coordinator has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LogStatus {
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
+    /// No entry of its log has a higher version.
+    pub reach: u64,
     /// By its log: one set, or two during a change.
     pub voters: Vec<BTreeSet<Index>>,
     /// Its disk shows no sign of loss.
     pub whole: bool,
-    /// It has caught up since it started.
-    pub trusted: bool,
+    /// Some of its file could not be read.
+    pub damaged: bool,
+    pub phase: Phase,
     /// By its disk, when it was last part of a working majority.
     pub in_majority: ClusterTime,
+    /// By its wall clock, and no earlier than its disk says.
+    pub time: ClusterTime,
     pub origin: Option<Origin>,
     /// Its log names the cluster whose keys it has.
     pub named: bool,
     /// Its log was put there by somebody else, so it may be a backup.
-    pub copied: bool,
+    pub copied: Option<Copied>,
+    pub digest: Option<Digest>,
 }
 
 impl LogStatus {
-    pub fn of(contents: &Contents, trusted: bool) -> Self {
+    pub fn of(contents: &Contents, phase: Phase, wall_us: u64) -> Self {
         let in_log = contents.entries.iter().rev().find_map(|entry| match &entry.payload {
             EntryPayload::Membership(members) => Some(members),
             _ => None,
@@ -55,48 +81,68 @@ impl LogStatus {
         Self {
             vote: contents.vote,
             last_log: contents.last_log_id(),
+            reach: contents.reach(),
             voters,
             whole: contents.whole,
-            trusted,
+            damaged: contents.damaged,
+            phase,
             in_majority: contents.mark.in_majority,
+            time: contents.mark.in_majority.max(ClusterTime(wall_us)),
             origin: contents.origin,
             named: contents.cluster.is_some(),
             copied: contents.copied,
+            digest: None,
         }
+    }
+
+    pub fn is_trusted(&self) -> bool {
+        self.phase == Phase::Trusted
+    }
+
+    fn is_original(&self) -> bool {
+        self.whole && self.copied.is_none()
     }
 }
 
 /// The most that this coordinator can have promised or stored before it started.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Bar {
     pub vote: Option<Vote>,
-    last_log: Option<LogId>,
-    seen_version: u64,
-    /// The logs may all be backups, the newest of them from this time.
-    pub restored_to: Option<ClusterTime>,
+    pub last_log: Option<LogId>,
+    /// No other coordinator is running, so a new history begins.
+    pub begins: bool,
+    /// Too few logs are originals, and an operator has put copies in place.
+    pub restore: Option<Restore>,
+    /// Nobody knows of a cluster.
+    pub is_blank: bool,
 }
 
-impl Bar {
-    pub fn admits(&self, candidate: Option<LogId>) -> bool {
-        candidate >= self.last_log && candidate.map_or(0, |last| last.index) >= self.seen_version
-    }
-
-    /// Nobody knows of a cluster.
-    pub fn is_blank(&self) -> bool {
-        self.seen_version == 0 && self.last_log.is_none_or(|last| last.index == 0)
-    }
+/// Why a coordinator waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Wait {
+    #[error("too few coordinators answer whose disks are whole and stopped together")]
+    TooFew,
+    #[error(
+        "most coordinators' logs are missing, damaged or copies, and the others may lack confirmed orders; bring a \
+         disk back, or restore: copy the best raft.log to every coordinator"
+    )]
+    TooFewOriginals,
+    #[error(
+        "a node has had a newer map than these logs show, so a coordinator that is away has later entries"
+    )]
+    Behind,
 }
 
 pub struct Guard {
     me: Index,
     started: Mono,
-    /// The voters to assume while no log names any.
-    configured: BTreeSet<Index>,
+    /// The coordinators of the config. They are the voters while no log names any.
+    configured: BTreeMap<Index, SocketAddr>,
     answers: BTreeMap<Index, (Mono, LogStatus)>,
 }
 
 impl Guard {
-    pub fn new(me: Index, now: Mono, configured: BTreeSet<Index>) -> Self {
+    pub fn new(me: Index, now: Mono, configured: BTreeMap<Index, SocketAddr>) -> Self {
         Self { me, started: now, configured, answers: BTreeMap::new() }
     }
 
@@ -109,11 +155,11 @@ impl Guard {
         let log_statuses = self.answers.values().map(|(_, log_status)| log_status).chain([own]);
         let log_statuses = log_statuses.filter(|log_status| !Origin::differ(own.origin, log_status.origin));
         let named = log_statuses.flat_map(|log_status| log_status.voters.iter().flatten());
-        named.chain(&self.configured).copied().filter(|&other| other != self.me).collect()
+        named.chain(self.configured.keys()).copied().filter(|&other| other != self.me).collect()
     }
 
     pub fn whose_log(&self, now: Mono, own: &LogStatus) -> Verdict {
-        judge(own, &self.recent(now).collect(), &self.configured, now.since(self.started) < PATIENCE)
+        judge(own, &self.recent(now).collect(), self.configured.len(), now.since(self.started) < PATIENCE)
     }
 
     fn recent(&self, now: Mono) -> impl Iterator<Item = (Index, &LogStatus)> {
@@ -121,50 +167,134 @@ impl Guard {
         recent.map(|(&other, (_, log_status))| (other, log_status))
     }
 
-    /// None while too few have answered. `seen_version` is the newest map that any node has shown, or 0.
-    pub fn bar(&self, now: Mono, own: &LogStatus, seen_version: u64) -> Option<Bar> {
+    pub fn bar(&self, now: Mono, own: &LogStatus, seen: Seen) -> Result<Bar, Wait> {
         // An empty coordinator can't tell which is the stranger, so it takes no log while they differ.
         let differs = |(_, one): &(Index, &LogStatus)| {
             let mut others = self.recent(now).map(|(_, other)| other).filter(|_| own.origin.is_none());
             Origin::differ(own.origin, one.origin)
                 || others.any(|other| Origin::differ(one.origin, other.origin))
         };
-        let known: BTreeMap<Index, &LogStatus> =
-            self.recent(now).filter(|answer| !differs(answer)).chain([(self.me, own)]).collect();
-        let newest = known.values().max_by_key(|log_status| log_status.last_log)?;
-        let sets =
-            if newest.voters.is_empty() { std::slice::from_ref(&self.configured) } else { &newest.voters };
-        let last_majority = known.values().map(|log_status| log_status.in_majority).max()?;
-        let enough = |voters: &BTreeSet<Index>| {
-            let count = |holds: &dyn Fn(&LogStatus) -> bool| {
-                voters
+        let known = self.recent(now).filter(|answer| !differs(answer)).chain([(self.me, own)]).collect();
+        let poll = Poll { known, seen, has_waited: now.since(self.started) >= PATIENCE };
+        let newest = poll.all().max_by_key(|log_status| log_status.last_log).unwrap_or(own);
+        let configured = [self.configured.keys().copied().collect()];
+        let sets = if newest.voters.is_empty() { &configured[..] } else { &newest.voters };
+        let restore = match sets.iter().try_for_each(|voters| poll.suffices(voters, newest)) {
+            Ok(()) => None,
+            Err(_) if sets.iter().all(|voters| poll.is_restored(voters)) => poll.restore(None),
+            // The backup's voters have been replaced since.
+            Err(_)
+                if sets
                     .iter()
-                    .filter(|voter| known.get(voter).is_some_and(|log_status| holds(log_status)))
-                    .count()
-            };
-            let (answered, majority) = (count(&|_| true), voters.len() / 2 + 1);
-            // Then every majority that this coordinator was part of has another member among those heard.
-            let certain =
-                answered == voters.len() || count(&|log_status| log_status.trusted) + majority > voters.len();
-            // A bare majority must be able to serve, if running nodes vouch for its log or its disks stopped
-            // together. One that stopped earlier may be a backup, of a time before entries that only it shared.
-            let vouched = count(&|log_status| {
-                log_status.whole && log_status.in_majority.0 + TOGETHER_US >= last_majority.0
-            }) >= majority
-                || answered >= majority && seen_version > 0;
-            certain || vouched && now.since(self.started) >= PATIENCE
+                    .any(|voters| !is_majority(voters.intersection(&configured[0]).count(), voters))
+                    && poll.is_restored(&configured[0]) =>
+            {
+                poll.restore(Some(
+                    self.configured.iter().map(|(&index, &peer)| (index as u16, peer)).collect(),
+                ))
+            }
+            Err(wait) => return Err(wait),
         };
-        let vote = known.values().filter_map(|log_status| log_status.vote).max_by_key(|vote| vote.leader_id);
-        // Only a running cluster, or a majority of original disks, shows that nothing has been rolled back.
-        let is_original =
-            |voter: &&Index| known.get(voter).is_some_and(|it| !it.copied && it.last_log.is_some());
-        let is_sound = seen_version > 0
-            || known.values().any(|log_status| log_status.trusted)
-            || sets.iter().all(|voters| 2 * voters.iter().filter(is_original).count() > voters.len());
-        let restored_to =
-            (!is_sound && known.values().any(|log_status| log_status.copied)).then_some(newest.in_majority);
-        sets.iter().all(enough).then_some(Bar { vote, last_log: newest.last_log, seen_version, restored_to })
+        let any = |phase| poll.all().any(|log_status| log_status.phase == phase);
+        let runs = any(Phase::Trusted) || any(Phase::Joining) && !any(Phase::Beginning);
+        let begins = restore.is_some() || poll.is_founded() && !runs;
+        // An earlier history may have used any term that the logs don't show, but none beyond the time.
+        let time_ms = poll.all().map(|it| it.time.0.max(seen.ever) / 1000).max().unwrap_or(0);
+        let leap = (begins && !any(Phase::Beginning)).then(|| Vote::new(time_ms - time_ms % TERM_STEP_MS, 0));
+        let votes = poll.all().filter_map(|log_status| log_status.vote).chain(leap);
+        let is_blank = seen.in_use == 0 && newest.last_log.is_none_or(|last| last.index == 0);
+        Ok(Bar {
+            vote: votes.max_by_key(|vote| vote.leader_id),
+            last_log: newest.last_log,
+            begins,
+            restore,
+            is_blank,
+        })
     }
+}
+
+/// The coordinators that have answered, and this one.
+struct Poll<'a> {
+    known: BTreeMap<Index, &'a LogStatus>,
+    seen: Seen,
+    has_waited: bool,
+}
+
+impl Poll<'_> {
+    fn all(&self) -> impl Iterator<Item = &LogStatus> {
+        self.known.values().copied()
+    }
+
+    fn count(&self, voters: &BTreeSet<Index>, holds: impl Fn(&LogStatus) -> bool) -> usize {
+        voters
+            .iter()
+            .filter(|voter| self.known.get(voter).is_some_and(|log_status| holds(log_status)))
+            .count()
+    }
+
+    fn is_founded(&self) -> bool {
+        self.all().any(|log_status| log_status.origin.is_some())
+    }
+
+    /// Whether every majority has a member whose disk has kept what it confirmed.
+    fn is_sound(&self, voters: &BTreeSet<Index>) -> bool {
+        // Founders may never have taken part, but not most of them.
+        let absent = self.count(voters, |it| it.origin.is_none() && it.last_log.is_none());
+        meets_every_majority(self.count(voters, LogStatus::is_original), voters)
+            && !(self.is_founded() && is_majority(absent, voters))
+    }
+
+    /// Whether the `newest` log has every entry that was committed.
+    fn suffices(&self, voters: &BTreeSet<Index>, newest: &LogStatus) -> Result<(), Wait> {
+        let answered = self.count(voters, |_| true);
+        if meets_every_majority(self.count(voters, LogStatus::is_trusted), voters) {
+            return Ok(());
+        }
+        if answered == voters.len() {
+            let is_new = !self.is_founded() && self.all().all(|log_status| !log_status.damaged);
+            return (self.is_sound(voters) || is_new).then_some(()).ok_or(Wait::TooFewOriginals);
+        }
+        if !self.has_waited || !is_majority(answered, voters) {
+            return Err(Wait::TooFew);
+        }
+        if !self.is_sound(voters) {
+            return Err(Wait::TooFewOriginals);
+        }
+        if self.is_founded() && self.seen.ever > newest.reach {
+            return Err(Wait::Behind);
+        }
+        // A bare majority must be able to serve, if nodes have run all along or its disks stopped together. One that
+        // stopped earlier may be a snapshot, of a time before entries that only it shared.
+        let last_majority = self.all().map(|log_status| log_status.in_majority.0).max().unwrap_or(0);
+        let together =
+            self.count(voters, |it| it.is_original() && it.in_majority.0 + TOGETHER_US >= last_majority);
+        (is_majority(together, voters) || self.seen.in_use > 0).then_some(()).ok_or(Wait::TooFew)
+    }
+
+    /// A folder that has merely moved is a copy too, so one that is away is waited for unless the copies are
+    /// plainly meant to replace it.
+    fn is_restored(&self, voters: &BTreeSet<Index>) -> bool {
+        let (answered, copies) = (self.count(voters, |_| true), self.count(voters, |it| it.copied.is_some()));
+        let is_meant = is_majority(copies, voters)
+            || self.count(voters, |it| it.copied.is_some_and(|copied| copied.is_anothers)) > 0;
+        !self.is_sound(voters)
+            && (answered == voters.len() && copies > 0
+                || self.has_waited && is_majority(answered, voters) && is_meant)
+    }
+
+    fn restore(&self, coordinators: Option<BTreeMap<u16, SocketAddr>>) -> Option<Restore> {
+        let last_index = self.all().filter_map(|it| it.copied).map(|copied| copied.last_index).max()?;
+        let ends = self.all().max_by_key(|it| (it.last_log, it.in_majority))?.in_majority;
+        Some(Restore { ends, last_index, coordinators })
+    }
+}
+
+fn is_majority(count: usize, voters: &BTreeSet<Index>) -> bool {
+    2 * count > voters.len()
+}
+
+fn meets_every_majority(count: usize, voters: &BTreeSet<Index>) -> bool {
+    2 * count >= voters.len()
 }
 
 #[derive(Debug, PartialEq)]
@@ -176,23 +306,18 @@ pub enum Verdict {
 }
 
 /// Whose the log is, by the answers of the `others`. `patient` is true while more may still be expected.
-pub fn judge(
-    own: &LogStatus,
-    others: &BTreeMap<Index, &LogStatus>,
-    configured: &BTreeSet<Index>,
-    patient: bool,
-) -> Verdict {
+fn judge(own: &LogStatus, others: &BTreeMap<Index, &LogStatus>, configured: usize, patient: bool) -> Verdict {
     let (foreign, kin): (BTreeMap<Index, &LogStatus>, BTreeMap<Index, &LogStatus>) =
         others.iter().partition(|(_, other)| Origin::differ(own.origin, other.origin));
-    let is_majority = |count: usize| 2 * count > configured.len();
-    let outranks = |other: &&LogStatus| other.trusted || other.named && !own.named;
+    let is_majority = |count: usize| 2 * count > configured;
+    let outranks = |other: &&LogStatus| other.is_trusted() || other.named && !own.named;
     if foreign.values().any(outranks) || is_majority(foreign.len()) {
         return Verdict::Stranger(foreign.into_keys().collect());
     }
     let alike = kin.values().filter(|other| other.origin == own.origin).count();
     let unopposed =
-        foreign.is_empty() && is_majority(1 + kin.len()) && (!patient || 1 + kin.len() >= configured.len());
-    let vouched = kin.values().any(|other| other.trusted);
+        foreign.is_empty() && is_majority(1 + kin.len()) && (!patient || 1 + kin.len() >= configured);
+    let vouched = kin.values().any(|other| other.is_trusted());
     // A log from a cluster of one needs no votes, so even a named one first gives the others time to object.
     if own.named && !patient || is_majority(1 + alike) || unopposed || vouched {
         Verdict::Own
@@ -202,22 +327,4 @@ pub fn judge(
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether coordinator 0 takes the cluster for restored, having heard logs that are copies or not.
-    fn seems_restored(copied: &[bool]) -> bool {
-        let last_log = Some(LogId::new(Vote::new(1, 0).leader_id, 9));
-        let status = |copied| LogStatus { last_log, whole: true, copied, ..LogStatus::default() };
-        let (mut guard, now) = (Guard::new(0, Mono(0), [0, 1, 2].into()), Mono(0) + PATIENCE);
-        (1..).zip(&copied[1..]).for_each(|(from, copied)| guard.on_answer(now, from, status(*copied)));
-        guard.bar(now, &status(copied[0]), 0).unwrap().restored_to.is_some()
-    }
-
-    #[test]
-    fn a_copy_is_no_backup_only_beside_a_majority_of_originals() {
-        assert!(!seems_restored(&[true, false, false]) && !seems_restored(&[false, false, true]));
-        assert!(!seems_restored(&[false, false]));
-        assert!(seems_restored(&[true, true, false]) && seems_restored(&[false, true]));
-    }
-}
+mod tests;

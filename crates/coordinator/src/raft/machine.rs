@@ -13,6 +13,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
+use super::agreement::{Digest, is_checkpoint};
 use super::record::{Origin, Record};
 use super::store::Store;
 use super::{LogId, SnapshotMeta, Types};
@@ -26,17 +27,38 @@ pub struct Machine {
     meta: SnapshotMeta,
     state: Arc<State>,
     published: watch::Sender<Arc<State>>,
+    /// Of the latest checkpoint that it has applied itself.
+    pub digest: watch::Sender<Option<Digest>>,
 }
 
 impl Machine {
     /// Starts empty. Raft then installs the saved snapshot.
     pub fn new(store: Store, published: watch::Sender<Arc<State>>) -> Self {
-        Self { store, meta: SnapshotMeta::default(), state: Arc::default(), published }
+        Self {
+            store,
+            meta: SnapshotMeta::default(),
+            state: Arc::default(),
+            published,
+            digest: watch::Sender::default(),
+        }
     }
 
-    fn publish(&mut self, mut state: State) {
-        state.raft_voters =
-            self.meta.last_membership.membership().voter_ids().map(|index| index as u16).collect();
+    fn note_base(&self, state: &State) {
+        if self.store.read(|saved| saved.base < state.history.base) {
+            self.store.record(Record::Base(state.history.base));
+        }
+    }
+
+    fn check(&self, after: LogId, state: State) {
+        let latest = self.digest.clone();
+        spawn_blocking(move || {
+            let digest = Digest::of(after, &state);
+            latest.send_modify(|latest| *latest = latest.filter(|it| it.after > after).or(Some(digest)));
+        });
+    }
+
+    fn publish(&mut self, state: State) {
+        self.note_base(&state);
         let origin = state.epochs.founded().map(Origin);
         if let Some(origin) = origin.filter(|_| self.store.read(|saved| saved.origin.is_none())) {
             self.store.record(Record::Origin(origin));
@@ -62,19 +84,26 @@ impl RaftStateMachine<Types> for Machine {
             entries.try_collect::<Vec<_>>().await?.into_iter().unzip();
         let (mut state, mut meta) = (State::clone(&self.state), self.meta.clone());
         let applied = spawn_blocking(move || {
+            let last_checkpoint = entries.iter().rfind(|entry| is_checkpoint(entry)).map(|it| it.log_id);
+            let mut checkpoint = None;
             for entry in entries {
                 meta.last_log_id = Some(entry.log_id);
                 match entry.payload {
                     EntryPayload::Blank => {}
                     EntryPayload::Normal(command) => state.apply(entry.log_id.index, &command),
                     EntryPayload::Membership(members) => {
+                        state.raft_voters = members.voter_ids().map(|index| index as u16).collect();
                         meta.last_membership = StoredMembershipOf::<Types>::new(meta.last_log_id, members);
                     }
                 }
+                if last_checkpoint == meta.last_log_id {
+                    checkpoint = last_checkpoint.map(|after| (after, state.clone()));
+                }
             }
-            (state, meta)
+            (state, meta, checkpoint)
         });
-        let (state, meta) = applied.await?;
+        let (state, meta, checkpoint) = applied.await?;
+        checkpoint.into_iter().for_each(|(after, state)| self.check(after, state));
         self.meta = meta;
         self.publish(state);
         responders.into_iter().flatten().for_each(|responder| responder.send(()));
@@ -90,6 +119,7 @@ impl RaftStateMachine<Types> for Machine {
         let state =
             spawn_blocking(move || postcard::from_bytes::<State>(&bytes).inspect(State::index_roster));
         let state = state.await?.map_err(io::Error::other)?;
+        self.note_base(&state);
         if self.store.read(|saved| saved.snapshot.as_ref().is_none_or(|(saved, _)| saved != meta)) {
             self.store.save_snapshot(meta.clone(), data).await?;
         }

@@ -1,6 +1,7 @@
 //! The replicated log, on openraft: proposals in, the applied [`State`] out. It runs on its own threads, so
 //! nothing that it waits for can delay a lease.
 
+mod agreement;
 mod file;
 mod frozen;
 mod guard;
@@ -16,20 +17,23 @@ mod tests;
 mod v1;
 mod v2;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::Disk;
+use nordlicht_core::lock;
 pub use origin::Provenance;
 pub use record::NAME as LOG_FILE;
 pub use rpc::Post;
 use store::Store;
 use tokio::sync::{mpsc, watch};
 
+use crate::Start;
+use crate::shown::Seen;
 use crate::state::{Command, State};
 use crate::timekeeper::TimeMark;
 
@@ -56,7 +60,7 @@ pub struct Options {
     pub me: u16,
     pub boot: u64,
     /// The founders, or for a coordinator added later, those to ask first.
-    pub coordinators: BTreeSet<u16>,
+    pub coordinators: BTreeMap<u16, SocketAddr>,
     /// Form a cluster, as if the folder held a [`nordlicht_runtime::FORM_CLUSTER`] file, unless one is known to exist.
     pub form: bool,
     pub disk: Arc<dyn Disk>,
@@ -72,9 +76,19 @@ pub type Leadership = (u64, Option<u16>);
 /// What the log's threads and the driver tell each other, besides the state and the leader.
 #[derive(Default)]
 struct Findings {
-    seen_version: AtomicU64,
-    restored_to: OnceLock<ClusterTime>,
-    refusal: OnceLock<String>,
+    seen: Seen,
+    start: Start,
+    end: Option<End>,
+    differs: bool,
+}
+
+/// Why the coordinator can't go on.
+#[derive(Clone, Debug)]
+pub enum End {
+    /// The log is a stranger's.
+    Refused(String),
+    /// The log could not be read at the start, and now can.
+    Readable,
 }
 
 enum Input {
@@ -87,7 +101,7 @@ pub struct Replica {
     inputs: mpsc::Sender<Input>,
     state: watch::Receiver<Arc<State>>,
     leadership: watch::Receiver<Leadership>,
-    findings: Arc<Findings>,
+    findings: Arc<Mutex<Findings>>,
     store: Store,
     /// Inputs that found the queue full.
     pub dropped: u64,
@@ -99,7 +113,7 @@ impl Replica {
         let (inputs, queue) = mpsc::channel(QUEUE);
         let ((state_sender, state), (leadership_sender, leadership)) =
             (watch::channel(Arc::default()), watch::channel((0, None)));
-        let findings = Arc::<Findings>::default();
+        let findings = Arc::<Mutex<Findings>>::default();
         let task = task::Task::new(options, store.clone(), state_sender, leadership_sender, findings.clone());
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_time().thread_name("raft-apply").build()?;
@@ -122,19 +136,27 @@ impl Replica {
         move |command| _ = inputs.upgrade().map(|inputs| inputs.try_send(Input::Propose(command)).is_ok())
     }
 
-    /// The newest map version that any node has shown.
-    pub fn set_seen_version(&self, version: u64) {
-        self.findings.seen_version.store(version, Ordering::Relaxed);
+    pub fn set_seen(&self, seen: Seen) {
+        lock(&self.findings).seen = seen;
     }
 
-    /// Set before any leader is known, if the cluster has started from copies of its logs that end at this time.
-    pub fn restored_to(&self) -> Option<ClusterTime> {
-        self.findings.restored_to.get().copied()
+    /// Settled before any leader is known.
+    pub fn how_started(&self) -> Start {
+        lock(&self.findings).start.clone()
     }
 
-    /// Why the log can't be used. The coordinator must then end.
-    pub fn refusal(&self) -> Option<&str> {
-        self.findings.refusal.get().map(String::as_str)
+    pub fn end(&self) -> Option<End> {
+        lock(&self.findings).end.clone()
+    }
+
+    /// Whether another coordinator has another state after the same entries.
+    pub fn differs(&self) -> bool {
+        lock(&self.findings).differs
+    }
+
+    /// For how long the disk has failed to take a write, or taken over one.
+    pub fn stalled_for(&self) -> Duration {
+        self.store.stalled_for()
     }
 
     pub fn new_state(&mut self) -> Option<Arc<State>> {

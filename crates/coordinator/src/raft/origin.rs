@@ -1,12 +1,16 @@
 //! Which cluster a log is of, and whether the coordinator wrote it where it lies.
 
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use nordlicht_core::ClusterTime;
 use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
 
 use super::file::Contents;
-use super::record::Origin;
+use super::record::{NAME, Origin};
 use crate::state::{Command, State};
 
 pub const REMEDY: &str = "give the coordinator its own folder, or an empty one";
@@ -18,15 +22,45 @@ const COPIED_AFTER_US: u64 = 2_000_000;
 pub struct Provenance {
     /// The name of the cluster that the coordinator's keys are of.
     pub cluster: String,
-    /// The file's ctime, in microseconds since 1970. No copy can keep that.
+    /// The file's ctime, in microseconds since 1970. No copy of the file can keep that.
     pub changed_us: Option<u64>,
+    pub home: Home,
+}
+
+/// Where a log lies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    pub coordinator: u16,
+    /// The folder's time of birth, or its inode where the file system keeps none. No copy of the folder can keep that.
+    pub folder: u64,
+}
+
+/// A log that somebody else has put where it lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copied {
+    pub last_index: u64,
+    /// Another coordinator wrote it, so it is no folder that has merely moved.
+    pub is_anothers: bool,
 }
 
 impl Provenance {
-    pub fn shows_a_copy(&self, contents: &Contents) -> bool {
-        self.changed_us
-            .zip(contents.written_us)
-            .is_some_and(|(changed, written)| changed > written + COPIED_AFTER_US)
+    pub fn of(data: &Path, cluster: String, coordinator: u16) -> io::Result<Self> {
+        let (log, folder) = (data.join(NAME).metadata().ok(), data.metadata()?);
+        let changed_us = log.map(|log| (log.ctime() * 1_000_000 + log.ctime_nsec() / 1000) as u64);
+        let born = folder.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+        let folder = born.map_or(folder.ino(), |born| born.as_nanos() as u64);
+        Ok(Self { cluster, changed_us, home: Home { coordinator, folder } })
+    }
+
+    pub fn copy(&self, contents: &Contents) -> Option<Copied> {
+        // Format 1 has no times of writing, but its marks were saved twice a second.
+        let marked_us = contents.mark.saved_at().filter(|_| contents.cluster.is_none()).map(|wall| wall.0);
+        let times = self.changed_us.zip(contents.written_us.or(marked_us));
+        let is_copy = contents.copied.is_some()
+            || times.is_some_and(|(changed, written)| changed > written + COPIED_AFTER_US)
+            || contents.home.is_some_and(|home| home != self.home);
+        let is_anothers = contents.home.is_some_and(|home| home.coordinator != self.home.coordinator);
+        is_copy.then_some(Copied { last_index: contents.last_log_id()?.index, is_anothers })
     }
 }
 

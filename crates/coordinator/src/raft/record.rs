@@ -4,6 +4,7 @@ use bytes::Bytes;
 use nordlicht_core::ClusterTime;
 use serde::{Deserialize, Serialize};
 
+use super::origin::Home;
 use super::{Entry, SnapshotMeta, Vote};
 use crate::timekeeper::TimeMark;
 
@@ -31,6 +32,10 @@ pub enum Record {
     Written(u64),
     /// The file was found to be a copy, and the coordinator has not caught up since.
     Copied,
+    /// Where the coordinator last caught up.
+    Home(Home),
+    /// The [`crate::state::History::base`] of a state that has been applied.
+    Base(u64),
 }
 
 impl Record {

@@ -1,27 +1,29 @@
 //! Runs openraft behind the guard, and serves the other coordinators' calls.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_core::message::admin::MAX_ROWS_PER_PART;
-use nordlicht_core::{Mono, NodeId, Role};
+use nordlicht_core::{Mono, NodeId, Role, lock};
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, SnapshotPolicy};
+use openraft::{Config, EntryPayload, Membership, SnapshotPolicy};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
-use super::guard::{Bar, Guard, LogStatus, Verdict};
+use super::agreement::{Digest, Standing, standing};
+use super::guard::{Bar, Guard, LogStatus, Phase, Verdict, Wait};
 use super::machine::{Machine, Snapshot};
-use super::origin::REMEDY;
+use super::origin::{REMEDY, file_time_us};
 use super::record::{NAME, Origin, Record};
 use super::rpc::{Answer, Call, Exchange, Network, Packet};
 use super::store::SET_ASIDE;
 use super::store::Store;
-use super::{Findings, Index, Input, Leadership, LogId, Options, Raft, Vote, members};
+use super::{End, Entry, Findings, Index, Input, Leadership, LogId, Options, Raft, Vote, members};
+use crate::Start;
 use crate::state::State;
 
 /// The pace of chores until the coordinator has caught up, and after.
@@ -32,6 +34,8 @@ const LOG_STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 /// fsync, and each new one would queue another behind that.
 const BALLOT_PATIENCE: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(5);
+/// How often states are compared, and a file that could not be read is tried again.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Calls and proposals in progress. More are dropped, and come again.
 const MAX_JOBS: usize = 1024;
 
@@ -60,13 +64,13 @@ fn config() -> Config {
 pub struct Task {
     me: Index,
     boot: u64,
-    coordinators: BTreeSet<Index>,
+    coordinators: BTreeMap<Index, SocketAddr>,
     store: Store,
     exchange: Arc<Exchange>,
     wake: Box<dyn Fn() + Send>,
     state: watch::Sender<Arc<State>>,
     leadership: watch::Sender<Leadership>,
-    findings: Arc<Findings>,
+    findings: Arc<Mutex<Findings>>,
     cluster: String,
     started: Instant,
     /// None once the coordinator has caught up.
@@ -84,6 +88,10 @@ pub struct Task {
     rival: Option<(LogId, BTreeSet<Index>)>,
     /// The latest vote, and when it was first seen.
     ballot: (Option<Vote>, Instant),
+    digest: watch::Receiver<Option<Digest>>,
+    /// Those that the others have named since the last check.
+    digests: BTreeMap<Index, Digest>,
+    checked: Instant,
 }
 
 impl Task {
@@ -92,11 +100,11 @@ impl Task {
         store: Store,
         state: watch::Sender<Arc<State>>,
         leadership: watch::Sender<Leadership>,
-        findings: Arc<Findings>,
+        findings: Arc<Mutex<Findings>>,
     ) -> Self {
         let Options { me, boot, coordinators, post, wake, provenance, .. } = options;
-        let (me, coordinators) =
-            (me.into(), coordinators.into_iter().map(Index::from).collect::<BTreeSet<_>>());
+        let coordinators = BTreeMap::from_iter(coordinators.into_iter().map(|(it, peer)| (it.into(), peer)));
+        let me = me.into();
         Self {
             me,
             boot,
@@ -118,6 +126,9 @@ impl Task {
             landmarks: None,
             complained: Instant::now(),
             ballot: (None, Instant::now()),
+            digest: watch::channel(None).1,
+            digests: BTreeMap::new(),
+            checked: Instant::now(),
         }
     }
 
@@ -149,19 +160,29 @@ impl Task {
     }
 
     fn log_status(&self) -> LogStatus {
-        self.store.read(|contents| LogStatus::of(contents, self.guard.is_none()))
+        let phase = match (&self.guard, &self.raft) {
+            (None, _) => Phase::Trusted,
+            (_, None) => Phase::Waiting,
+            _ if lock(&self.findings).start.begins => Phase::Beginning,
+            _ => Phase::Joining,
+        };
+        let digest = self.digest.borrow().filter(|_| phase == Phase::Trusted);
+        LogStatus { digest, ..self.store.read(|contents| LogStatus::of(contents, phase, file_time_us())) }
     }
 
-    fn bar(&self) -> Option<Bar> {
-        self.guard.as_ref()?.bar(
-            self.now(),
-            &self.log_status(),
-            self.findings.seen_version.load(Ordering::Relaxed),
-        )
+    /// None once the coordinator has caught up.
+    fn bar(&self) -> Option<Result<Bar, Wait>> {
+        let seen = lock(&self.findings).seen;
+        Some(self.guard.as_ref()?.bar(self.now(), &self.log_status(), seen))
     }
 
     fn may_vote_for(&self, log: Option<LogId>) -> bool {
-        self.guard.is_none() || self.bar().is_some_and(|bar| bar.admits(log))
+        self.bar().is_none_or(|bar| bar.is_ok_and(|bar| log >= bar.last_log))
+    }
+
+    fn end(&self, end: End) {
+        lock(&self.findings).end.get_or_insert(end);
+        (self.wake)();
     }
 
     fn may_campaign(&mut self) -> bool {
@@ -197,6 +218,10 @@ impl Task {
             self.store.caught_up();
         }
         self.consult_guard().await;
+        if self.checked.elapsed() >= CHECK_EVERY {
+            self.checked = Instant::now();
+            self.check().await;
+        }
         let Some(raft) = self.raft.clone() else { return };
         raft.runtime_config().elect(self.may_campaign());
         let metrics = raft.metrics().borrow_watched().clone();
@@ -228,32 +253,51 @@ impl Task {
         self.ask_log_statuses(guard.to_ask(&own));
         if let Verdict::Stranger(others) = &verdict {
             let cause = format!("its {NAME} is of another cluster than the logs of coordinators {others:?}");
-            _ = self.findings.refusal.set(format!("{cause}. Its entries were not changed; {REMEDY}"));
-            return (self.wake)();
+            return self.end(End::Refused(format!("{cause}. Its entries were not changed; {REMEDY}")));
         }
-        let bar = self.bar().filter(|_| verdict == Verdict::Own);
+        let Some(bar) = self.bar() else { return };
         if self.complained.elapsed() >= COMPLAIN_EVERY {
             self.complained = Instant::now();
-            tracing::warn!(
-                "not serving yet: {}",
-                match bar {
-                    None if verdict != Verdict::Own =>
-                        "too few coordinators confirm that this log is the cluster's",
-                    None => "too few coordinators answer whose disks are whole and stopped together",
-                    Some(bar) if bar.is_blank() =>
-                        "no cluster exists; to form one, start a founder once with --form",
-                    Some(bar) if !bar.admits(own.last_log) =>
-                        "this log lacks entries, and no leader has sent them; after a restore, stop every node first",
-                    Some(_) => "Raft has no leader",
+            let reason: &dyn std::fmt::Display = match &bar {
+                _ if verdict != Verdict::Own => {
+                    &"too few coordinators confirm that this log is the cluster's"
                 }
-            );
+                Err(wait) => wait,
+                Ok(bar) if bar.is_blank => {
+                    &"no cluster exists; to form one, start a founder once with --form"
+                }
+                Ok(bar) if own.last_log < bar.last_log => {
+                    &"this log lacks entries, and no leader has sent them"
+                }
+                Ok(_) => &"Raft has no leader",
+            };
+            tracing::warn!("not serving yet: {reason}");
         }
-        if let Some(bar) = bar.filter(|_| self.raft.is_none())
-            && let Err(error) = self.start_raft(bar, own.vote).await
+        if let Some(bar) = bar.ok().filter(|_| verdict == Verdict::Own && self.raft.is_none())
+            && let Err(error) = self.start_raft(bar, &own).await
         {
             tracing::error!("Raft cannot start from this disk, and will catch up from the others: {error:#}");
             self.restart(true).await;
         }
+    }
+
+    async fn check(&mut self) {
+        if self.store.has_become_readable() {
+            return self.end(End::Readable);
+        }
+        let (own, mut digests) = (self.log_status(), std::mem::take(&mut self.digests));
+        let (Some(digest), [voters]) = (own.digest, &own.voters[..]) else { return };
+        digests.insert(self.me, digest);
+        let standing = standing(self.me, self.leadership.borrow().1.map(Index::from), voters, &digests);
+        let differs = standing != Standing::Agrees;
+        if !std::mem::replace(&mut lock(&self.findings).differs, differs) && differs {
+            tracing::error!("the coordinators' states differ after entry {}", digest.after.index);
+        }
+        if standing == Standing::GivesWay {
+            tracing::error!("taking the others' state, and keeping this log as {SET_ASIDE}");
+            return self.restart(true).await;
+        }
+        self.ask_log_statuses(voters.iter().copied().filter(|voter| *voter != self.me).collect());
     }
 
     fn ask_log_statuses(&mut self, others: BTreeSet<Index>) {
@@ -271,47 +315,74 @@ impl Task {
     async fn on_log_status(&mut self, from: Index, log_status: LogStatus) {
         let (now, own) = (self.now(), self.log_status());
         if let Some((entry, witnesses)) = &mut self.rival
-            && log_status.trusted
+            && log_status.is_trusted()
             && log_status.origin == own.origin
             && log_status.last_log >= Some(*entry)
         {
             witnesses.insert(from);
             if own.voters.iter().all(|voters| 2 * voters.intersection(witnesses).count() > voters.len()) {
                 tracing::error!(
-                    "a majority's log contradicts entries applied here, so more disks were lost than the cluster can bear; taking theirs, and keeping this one as {SET_ASIDE}"
+                    "a majority's log contradicts entries applied here, as after a restore; taking theirs, and keeping this one as {SET_ASIDE}"
                 );
                 return self.restart(true).await;
             }
         }
+        self.digests.extend(log_status.digest.map(|digest| (from, digest)));
         if let Some(guard) = &mut self.guard {
             guard.on_answer(now, from, log_status);
         }
     }
 
-    async fn start_raft(&mut self, bar: Bar, own_vote: Option<Vote>) -> anyhow::Result<()> {
+    async fn start_raft(&mut self, bar: Bar, own: &LogStatus) -> anyhow::Result<()> {
         self.store.adopt(&self.cluster);
-        if let Some(time) = bar.restored_to {
-            tracing::warn!(
-                "most coordinators' logs are copies or missing, so the cluster starts with the emergency stop on"
-            );
-            _ = self.findings.restored_to.set(time);
+        let is_founder = self.store.forming && bar.is_blank;
+        if is_founder {
+            self.store.record(Record::Whole);
         }
         // Never as a vote that won: that would make an emptied leader believe that it still leads.
-        if let Some(vote) = bar.vote.filter(|vote| own_vote.is_none_or(|own| own.leader_id < vote.leader_id))
+        if let Some(vote) = bar.vote.filter(|vote| own.vote.is_none_or(|own| own.leader_id < vote.leader_id))
         {
             self.store.record(Record::Vote(Vote { committed: false, ..vote }));
         }
+        if let Some(restore) = &bar.restore {
+            tracing::warn!(
+                "most coordinators' logs are copies or missing, so the cluster starts with the emergency stop on"
+            );
+            if let (Some(_), Some(last), Some(vote)) = (&restore.coordinators, own.last_log, bar.vote)
+                && own.last_log == bar.last_log
+            {
+                self.replace_voters(last, vote);
+            }
+        }
+        {
+            let start = &mut lock(&self.findings).start;
+            *start = Start { begins: start.begins || bar.begins, restore: bar.restore };
+        }
         let machine = Machine::new(self.store.clone(), self.state.clone());
+        self.digest = machine.digest.subscribe();
         let network = Network(self.exchange.clone());
         let raft =
             Raft::new(self.me, Arc::new(config().validate()?), network, self.store.clone(), machine).await?;
         self.raft = Some(raft.clone());
-        if self.store.forming && bar.is_blank() {
-            let founders = self.coordinators.clone();
+        if is_founder {
+            let founders: BTreeSet<_> = self.coordinators.keys().copied().collect();
             // It is refused if another founder got there first, which is as good.
             self.spawn(async move { raft.initialize(founders).await.ok() });
         }
         Ok(())
+    }
+
+    /// Makes the coordinators of the config the voters, by an entry that no leader has made.
+    fn replace_voters(&self, last: LogId, after: Vote) {
+        let voters: BTreeSet<_> = self.coordinators.keys().copied().collect();
+        tracing::warn!(
+            "the backup's coordinators have been replaced, so those of the config vote: {voters:?}"
+        );
+        let vote = Vote::new(after.leader_id.term + 1, self.me);
+        let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters.clone()], voters));
+        self.store.record(Record::Vote(vote));
+        self.store
+            .record(Record::Entry(Entry { log_id: LogId::new(vote.leader_id, last.index + 1), payload }));
     }
 
     async fn restart(&mut self, set_aside: bool) {
@@ -322,8 +393,10 @@ impl Task {
         }
         if set_aside {
             self.store.set_aside();
+            // Nodes may have its map under a version of the others'.
+            lock(&self.findings).start.begins = true;
         }
-        self.rival = None;
+        (self.rival, self.digest) = (None, watch::channel(None).1);
         self.store.forming = false;
         self.state.send_replace(Arc::default());
         self.guard = Some(Guard::new(self.me, self.now(), self.coordinators.clone()));

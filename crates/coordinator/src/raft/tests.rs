@@ -118,8 +118,8 @@ fn every_cut_and_every_flipped_bit_leaves_an_earlier_state() {
 #[test]
 fn a_file_of_a_later_release_is_refused() {
     let mut bytes = Vec::new();
-    Record::Format(3).write(&mut bytes);
-    assert!(Contents::decode(&bytes).unwrap_err().to_string().starts_with(&format!("{NAME} has format 3")));
+    Record::Format(4).write(&mut bytes);
+    assert!(Contents::decode(&bytes).unwrap_err().to_string().starts_with(&format!("{NAME} has format 4")));
 }
 
 proptest! {

@@ -3,6 +3,7 @@
 mod draft;
 mod enrolment;
 mod epochs;
+mod history;
 mod orders;
 mod precedence;
 mod redundancy;
@@ -15,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use epochs::Epochs;
+pub use history::{Beginning, History};
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
 use nordlicht_core::message::admin::{AuditEntry, Order, Precondition, Refusal, Reply, Row};
 use nordlicht_core::{
@@ -22,6 +24,7 @@ use nordlicht_core::{
 };
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
+pub use restore::{Addresses, Restore};
 use serde::{Deserialize, Serialize};
 
 use crate::placement;
@@ -47,10 +50,17 @@ pub enum Command {
         /// False in entries of format 1.
         #[serde(default)]
         upgraded: bool,
-        /// Set if the coordinators' logs may all be backups: when the newest ends.
+        /// Only in entries of format 2: when the backup ends that the coordinators started from.
         #[serde(default)]
         restored_to: Option<ClusterTime>,
+        /// Set if no other coordinator was running.
+        #[serde(default)]
+        beginning: Option<Beginning>,
     },
+    /// Nodes show that entries were lost, or a tentative time has ended.
+    Begin(Beginning),
+    /// After a restore, the node runs at other addresses than the backup has.
+    Located(NodeId, Addresses),
     /// Reserves more epochs, beyond one that is in use.
     Reserve {
         used: Epoch,
@@ -92,6 +102,17 @@ pub enum Command {
         id: u64,
         refusal: Refusal,
     },
+}
+
+impl Command {
+    /// The least [`History::base`] from this entry on, if it is applied.
+    pub fn base(&self) -> u64 {
+        match self {
+            Self::Boot { beginning: Some(beginning), .. } | Self::Begin(beginning) => beginning.base(),
+            Self::Found { founding, at } if founding.archived.is_some() => at.0,
+            _ => 0,
+        }
+    }
 }
 
 /// An order, and who gave it.
@@ -158,6 +179,8 @@ pub struct State {
     /// The nodes whose data folders may still be those of 0.2, which name no owner.
     #[serde(default)]
     pub unadopted: BTreeSet<NodeId>,
+    #[serde(default)]
+    pub history: History,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -175,11 +198,14 @@ pub struct Cluster {
 }
 
 impl State {
-    /// Applies the entry at `index`, which is at least 1 and becomes the version of whatever it changes.
-    pub fn apply(&mut self, index: u64, command: &Command) {
+    /// Applies the entry at `position`, which is at least 1. That gives the version of whatever it changes.
+    pub fn apply(&mut self, position: u64, command: &Command) {
+        let index = self.history.base + position;
         match *command {
             Command::Found { ref founding, at } if self.cluster.is_none() => {
-                let cluster = Cluster::found(index, at, founding);
+                let is_rebuilt = founding.archived.is_some();
+                let version = if is_rebuilt { self.history.leap(position, 0, command.base()) } else { index };
+                let cluster = Cluster::found(version, at, founding);
                 self.epochs.found(
                     at,
                     cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect(),
@@ -187,20 +213,25 @@ impl State {
                 self.cluster = Some(cluster);
                 if let Some((_, complete_until)) = founding.archived {
                     self.epochs.outrank_all_before(at);
-                    restore::stop(self, index, at, complete_until);
+                    restore::outrank(self, position, None);
+                    restore::stop(self, version, at, complete_until);
                 }
             }
             Command::Found { .. } => {}
             Command::Boot { coordinator, boot, .. } if self.epochs.floor(coordinator, boot).is_some() => {}
-            Command::Boot { coordinator, boot, at, upgraded, restored_to } => {
+            Command::Boot { coordinator, boot, at, upgraded, restored_to, ref beginning } => {
                 self.epochs.boot(coordinator, boot, at);
                 if upgraded && !std::mem::replace(&mut self.upgraded, true) {
                     upgrade::upgrade(self, index);
                 }
-                if let Some(restored_to) = restored_to {
+                let entered = self.cluster.as_ref().and_then(|cluster| cluster.map.settings.restored_to);
+                if let Some(restored_to) = restored_to.filter(|_| restored_to != entered) {
                     restore::stop(self, index, at, restored_to);
                 }
+                beginning.iter().for_each(|beginning| history::begin(self, position, beginning));
             }
+            Command::Begin(ref beginning) => history::begin(self, position, beginning),
+            Command::Located(node, addresses) => restore::locate(self, index, node, addresses),
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),

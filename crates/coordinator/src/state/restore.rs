@@ -1,18 +1,62 @@
 //! A cluster that starts from a backup starts stopped, since orders may have been rolled back.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
-use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::{AuditEntry, Order};
+use nordlicht_core::{ClusterTime, NodeId, NodeInfo, NodeState, Role};
+use serde::{Deserialize, Serialize};
 
 use super::State;
 
+/// Peer and public.
+pub type Addresses = (SocketAddr, Option<SocketAddr>);
+
+/// What the coordinators know of the copies that they start from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restore {
+    pub ends: ClusterTime,
+    pub last_index: u64,
+    /// Those of the config, if too few of the backup's voters are among them.
+    pub coordinators: Option<BTreeMap<u16, SocketAddr>>,
+}
+
+/// Gives the version of the entry at `index` to all that a node may have a later one of.
+pub fn outrank(state: &mut State, index: u64, coordinators: Option<&BTreeMap<u16, SocketAddr>>) {
+    let Some(cluster) = &mut state.cluster else { return };
+    let version = state.history.base + index;
+    (state.history.restored, state.history.restored_index) = (version, index);
+    let (map, voters) = (Arc::make_mut(&mut cluster.map), &mut state.epochs.voters);
+    (map.roster_version, Arc::make_mut(&mut cluster.roster).version) = (version, version);
+    map.placements.iter_mut().for_each(|placement| placement.epoch = version);
+    map.owners.iter_mut().for_each(|owners| owners.epoch = version);
+    (voters.version, voters.settings) = (version, version);
+    if let Some(coordinators) = coordinators {
+        (voters.current, voters.next) = (coordinators.keys().copied().collect(), None);
+        map.nodes.retain(|node, _| node.role != Role::Coordinator || coordinators.contains_key(&node.index));
+        cluster.draining.retain(|node| node.role != Role::Coordinator);
+        for (&index, &peer) in coordinators {
+            let new = NodeInfo { peer, public: None, site: String::new(), state: NodeState::Down };
+            map.nodes.entry(Role::Coordinator.node(index)).or_insert(new);
+        }
+    }
+}
+
+/// Until the operator resumes, a node may turn up on another machine than the backup names.
+pub fn locate(state: &mut State, version: u64, node: NodeId, (peer, public): Addresses) {
+    let Some(cluster) = state.cluster.as_mut().filter(|it| it.map.settings.restored_to.is_some()) else {
+        return;
+    };
+    if cluster.map.nodes.get(&node).is_some_and(|info| (info.peer, info.public) != (peer, public)) {
+        let map = Arc::make_mut(&mut cluster.map);
+        map.version = version;
+        map.nodes.entry(node).and_modify(|info| (info.peer, info.public) = (peer, public));
+    }
+}
+
 pub fn stop(state: &mut State, version: u64, at: ClusterTime, restored_to: ClusterTime) {
     let Some(cluster) = &mut state.cluster else { return };
-    // Each coordinator that noticed says so.
-    if cluster.map.settings.restored_to == Some(restored_to) {
-        return;
-    }
     let map = Arc::make_mut(&mut cluster.map);
     (map.version, map.settings.version) = (version, version);
     (map.settings.emergency_stop, map.settings.restored_to) = (true, Some(restored_to));

@@ -1,11 +1,12 @@
 //! Which nodes one coordinator hears. The map changes only when a majority agrees.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeInfo, NodeState};
 use serde::{Deserialize, Serialize};
+
+use crate::state::Addresses;
 
 /// Five heartbeats.
 const SILENCE: Duration = Duration::from_millis(500);
@@ -13,9 +14,6 @@ const SILENCE: Duration = Duration::from_millis(500);
 const START_UP: Duration = Duration::from_millis(3000);
 /// A longer gap between ticks means that this coordinator was stalled, and the silence may be its own.
 const STALL: Duration = Duration::from_millis(100);
-
-/// Peer and public.
-type Addresses = (SocketAddr, Option<SocketAddr>);
 
 /// The nodes that a coordinator sees otherwise than the map does, each with whether it is running.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -93,6 +93,11 @@ pub enum MemberMessage {
         founded: ClusterTime,
         expected: bool,
     },
+    /// The answer to a fetch, if the map that the node holds is of a history that has been given up. Nothing that it
+    /// has built on that map can be trusted, so its process starts again.
+    Outlived {
+        map_version: u64,
+    },
 }
 
 impl MemberMessage {
@@ -122,6 +127,8 @@ pub struct Heartbeat {
 
     /// The version of the map that it works by, or 0.
     pub map_version: u64,
+    /// The highest that it had before it started, or 0. Whoever owns the disk fills it in.
+    pub saved_version: u64,
     /// Otherwise it is answered only if there is a newer map. Each answer costs the sender a wake-up.
     pub wants_echo: bool,
     /// Its peer and public address. Whoever owns the sockets fills them in.

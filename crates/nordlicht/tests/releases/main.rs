@@ -196,7 +196,8 @@ fn coordinators_recover_the_roster_the_settings_and_the_time() {
         let start = |(me, disk): (u16, Arc<MemoryDisk>)| {
             let sender = post.clone();
             let post = Box::new(move |to, bytes| _ = sender.send((me, to, bytes)));
-            let (coordinators, wake) = ((0..3).collect(), Box::new(|| ()));
+            let (coordinators, wake) =
+                ((0..3).map(|it| (it, ([127, 0, 0, 1], 0).into())).collect(), Box::new(|| ()));
             Replica::start(Options {
                 me,
                 boot: 1,

@@ -77,6 +77,9 @@ pub struct Links {
     pub waker: Waker,
     pub gather: Arc<Gather>,
     stopping: AtomicBool,
+    pub starts_again: AtomicBool,
+    /// See [`Self::seek_coordinators`].
+    seeking: AtomicBool,
     runtime: tokio::runtime::Handle,
     drill: Option<Arc<Drill>>,
     counters: Counters,
@@ -88,6 +91,15 @@ struct Peer {
     listed: bool,
     /// Made by the first bulk message.
     queue: Option<Arc<Queue>>,
+    /// Its address in the last map.
+    mapped: Option<SocketAddr>,
+    is_heard: bool,
+}
+
+impl Peer {
+    fn new(address: SocketAddr, listed: bool) -> Self {
+        Self { address, listed, queue: None, mapped: None, is_heard: false }
+    }
 }
 
 impl Links {
@@ -111,15 +123,15 @@ impl Links {
             tls: Tls::new(me, &config.secrets.link)?,
             socket: socket.impatient(),
             sealer: Mutex::new(Sealer::new(me, config.secrets.link.clone())),
-            peers: Mutex::new(
-                listed.map(|(id, address)| (id, Peer { address, listed: true, queue: None })).collect(),
-            ),
+            peers: Mutex::new(listed.map(|(id, address)| (id, Peer::new(address, true))).collect()),
             map_version: AtomicU64::new(NO_MAP),
             inbox: Inbox::default(),
             to_operators: broadcast::Sender::new(16),
             waker: Waker::new()?,
             gather,
             stopping: AtomicBool::new(false),
+            starts_again: AtomicBool::new(false),
+            seeking: AtomicBool::new(false),
             runtime: runtime.handle().clone(),
             drill,
             counters: Counters::default(),
@@ -133,6 +145,12 @@ impl Links {
     }
 
     pub fn stop(&self) {
+        self.end(false);
+    }
+
+    fn end(&self, again: bool) {
+        self.starts_again.store(again, Ordering::Relaxed);
+        crate::again::ask(again);
         self.stopping.store(true, Ordering::Relaxed);
         self.waker.wake();
     }
@@ -147,8 +165,36 @@ impl Links {
             peer.listed = *id == self.me;
         }
         for (&id, info) in map.nodes.iter().filter(|(id, _)| **id != self.me) {
-            let peer = peers.entry(id).or_insert(Peer { address: info.peer, listed: true, queue: None });
-            (peer.address, peer.listed) = (info.peer, true);
+            let is_known = peers.contains_key(&id);
+            let peer = peers.entry(id).or_insert(Peer::new(info.peer, true));
+            // A first map may be a backup's, so a coordinator that answers is left only when the map moves it.
+            let is_no_news = peer.mapped.replace(info.peer).map_or(peer.is_heard, |old| old == info.peer);
+            if !(is_known && self.is_sought(id) || id.role == Role::Coordinator && is_no_news) {
+                peer.address = info.peer;
+            }
+            peer.listed = true;
+        }
+    }
+
+    /// While a coordinator's own map may be out of date, the others are where they speak from, or else where the
+    /// config says.
+    pub fn seek_coordinators(&self, seeking: bool) {
+        if self.seeking.swap(seeking, Ordering::Relaxed) && !seeking {
+            lock(&self.peers)
+                .values_mut()
+                .for_each(|peer| peer.address = peer.mapped.unwrap_or(peer.address));
+        }
+    }
+
+    fn is_sought(&self, id: NodeId) -> bool {
+        id.role == Role::Coordinator && self.seeking.load(Ordering::Relaxed)
+    }
+
+    /// Stops the node, and asks for its process to be started anew.
+    pub fn start_again(&self, why: &str) {
+        if !self.stopping() {
+            tracing::warn!("starting again, since {why}");
+            self.end(true);
         }
     }
 
@@ -259,8 +305,9 @@ impl Links {
     /// Notes where an authenticated peer spoke from, so that it can be answered before the map lists it.
     fn learn(&self, id: NodeId, address: SocketAddr) {
         let mut peers = lock(&self.peers);
-        let peer = peers.entry(id).or_insert(Peer { address, listed: false, queue: None });
-        if !peer.listed {
+        let peer = peers.entry(id).or_insert(Peer::new(address, false));
+        peer.is_heard = true;
+        if !peer.listed || self.is_sought(id) {
             peer.address = address;
         }
     }
@@ -286,6 +333,16 @@ impl Links {
         None
     }
 
+    /// Acts on a message that is for the process, and not for its role.
+    fn heed(&self, from: NodeId, message: &Message) {
+        if let Message::Member(MemberMessage::Outlived { map_version }) = *message
+            && from.role == Role::Coordinator
+            && map_version == self.map_version.load(Ordering::Relaxed)
+        {
+            self.start_again("the coordinators have gone back to a time before this node's map");
+        }
+    }
+
     /// A removed node's keys stay valid until the next rotation, so only the map tells it from a member.
     fn is_outsider(&self, id: NodeId) -> bool {
         let peers = lock(&self.peers);
@@ -299,7 +356,7 @@ impl Links {
             && match message {
                 Message::Member(MemberMessage::Heartbeat(_) | MemberMessage::FetchMap { .. }) => true,
                 Message::Member(MemberMessage::Raft(_)) => from.role == Role::Coordinator,
-                _ => false,
+                _ => self.is_sought(from),
             }
     }
 

@@ -33,10 +33,11 @@ impl Receiver {
         if self.urgent.is_empty() && !self.drained {
             self.read_socket();
         }
-        self.urgent.pop_front().or_else(|| {
+        let next = self.urgent.pop_front().or_else(|| {
             self.drained = false;
             self.links.inbox.pop()
-        })
+        });
+        next.inspect(|(from, message)| self.links.heed(*from, message))
     }
 
     pub fn wait(&self, timeout: Duration, sockets: &[BorrowedFd]) {

@@ -6,6 +6,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use nordlicht_core::disk::Disk;
@@ -14,14 +15,16 @@ use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 
-pub use self::writer::SET_ASIDE;
 use self::writer::Writer;
 use super::file::{Contents, Ending};
-use super::origin::{Provenance, REMEDY};
+use super::origin::{Home, Provenance, REMEDY};
 use super::record::{NAME, Origin, Record};
 use super::{Entry, LogId, SnapshotMeta, Types, Vote};
 use crate::state::Command;
 use crate::timekeeper::TimeMark;
+
+pub const SET_ASIDE: &str = "raft.set-aside";
+const DAMAGED: &str = "raft.damaged";
 
 #[derive(Default)]
 pub struct Inner {
@@ -38,8 +41,10 @@ pub struct Inner {
     pub compacted: bool,
     pub remove_marker: bool,
     /// Keep the file under another name, before the rewrite.
-    pub set_aside: bool,
-    /// Nothing is written until the log is known to be this cluster's.
+    pub keep_as: Option<&'static str>,
+    /// Since when a write has been under way, or failing.
+    pub writing_since: Option<Instant>,
+    /// Nothing is written until the log is known to be this cluster's, and others can make good what it lacks.
     pub held: bool,
     pub closed: bool,
 }
@@ -49,6 +54,9 @@ pub struct Store {
     shared: Arc<(Mutex<Inner>, Condvar)>,
     /// The folder was marked for forming a cluster, and holds no entries.
     pub forming: bool,
+    home: Home,
+    /// The disk, while some of the file on it can't be read.
+    unreadable: Option<Arc<dyn Disk>>,
 }
 
 impl Store {
@@ -61,22 +69,25 @@ impl Store {
             )));
         }
         contents.origin = contents.origin.or_else(|| Origin::find(&contents));
-        let held = contents.cluster.is_none() && contents.origin.is_some();
-        contents.cluster = (!held).then(|| provenance.cluster.clone());
-        contents.copied |= provenance.shows_a_copy(&contents);
+        contents.copied = provenance.copy(&contents);
+        let is_unnamed = contents.cluster.is_none() && contents.origin.is_some();
+        contents.cluster = (!is_unnamed).then(|| provenance.cluster.clone());
         let marked = disk.open(FORM_CLUSTER).is_ok();
-        let forming = (form || marked) && contents.last_log_id().is_none() && ending != Ending::Damaged;
+        let forming = (form || marked) && contents.last_log_id().is_none() && !contents.damaged;
         contents.whole |= forming && marked;
-        match ending {
-            Ending::Damaged => tracing::error!("{NAME} is damaged; catching up from the other coordinators"),
-            Ending::Missing if !forming => {
-                tracing::warn!("{NAME} is missing; catching up from the other coordinators")
-            }
-            _ => {}
-        }
+        let trouble = match ending {
+            Ending::Damaged => Some("is damaged"),
+            Ending::Unreadable => Some("cannot be read to its end"),
+            Ending::Missing if !forming => Some("is missing"),
+            _ => None,
+        };
+        trouble.inspect(|trouble| tracing::error!("{NAME} {trouble}; asking the other coordinators"));
+        let (held, keep_as) = (is_unnamed || trouble.is_some(), contents.damaged.then_some(DAMAGED));
         // The first write is a rewrite: it drops a torn end, and syncs whatever a crash left in the page cache.
-        let inner = Inner { contents, held, rewrite: true, ..Inner::default() };
-        let store = Self { shared: Arc::new((Mutex::new(inner), Condvar::new())), forming };
+        let inner = Inner { contents, held, keep_as, rewrite: true, ..Inner::default() };
+        let (shared, home) = (Arc::new((Mutex::new(inner), Condvar::new())), provenance.home);
+        let unreadable = (ending == Ending::Unreadable).then(|| disk.clone());
+        let store = Self { shared, forming, home, unreadable };
         let writer = Writer::new(store.clone(), disk);
         std::thread::Builder::new().name("raft-disk".into()).spawn(move || writer.run())?;
         Ok(store)
@@ -99,12 +110,24 @@ impl Store {
         self.change(|inner| (inner.contents.mark, inner.new_mark) = (mark, true));
     }
 
-    /// Names a log of format 1, which lets it be written.
+    /// Whether a file that could not be read at the start can be now, and has not been replaced. It reads the disk.
+    pub fn has_become_readable(&self) -> bool {
+        let disk = self.unreadable.as_ref().filter(|_| self.lock().held);
+        disk.is_some_and(|disk| Contents::load(&**disk).is_ok_and(|(_, ending)| ending != Ending::Unreadable))
+    }
+
+    /// For how long the disk has failed to take a write, or taken over one.
+    pub fn stalled_for(&self) -> Duration {
+        self.lock().writing_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Lets the file be written, and names a log of format 1.
     pub fn adopt(&self, cluster: &str) {
         self.change(|inner| (inner.contents.cluster, inner.held) = (Some(cluster.to_owned()), false));
     }
 
     pub fn caught_up(&self) {
+        self.record(Record::Home(self.home));
         self.record(Record::Whole);
         self.change(|inner| inner.remove_marker = true);
     }
@@ -114,7 +137,7 @@ impl Store {
         self.change(|inner| {
             let Contents { vote, mark, cluster, origin, .. } = std::mem::take(&mut inner.contents);
             inner.contents = Contents { vote, mark, cluster, origin, ..Contents::default() };
-            (inner.rewrite, inner.set_aside) = (true, true);
+            (inner.rewrite, inner.keep_as) = (true, Some(SET_ASIDE));
         });
     }
 

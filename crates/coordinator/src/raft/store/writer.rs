@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::{Builder, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nordlicht_core::disk::{Disk, DiskFile};
 use nordlicht_runtime::FORM_CLUSTER;
@@ -18,7 +18,6 @@ use crate::raft::record::{NAME, Record};
 
 const REWRITTEN: &str = "raft.new";
 const COMPACTED: &str = "raft.next";
-pub const SET_ASIDE: &str = "raft.set-aside";
 const RETRY: Duration = Duration::from_millis(200);
 /// The file is compacted when it has doubled, and grown by at least this.
 const GARBAGE_BYTES: u64 = 1 << 20;
@@ -39,11 +38,13 @@ pub struct Writer {
     size: u64,
     rewritten_size: u64,
     compaction: Option<Compaction>,
+    /// The name under which the file is kept when it is next replaced.
+    keep_as: Option<&'static str>,
 }
 
 impl Writer {
     pub fn new(store: Store, disk: Arc<dyn Disk>) -> Self {
-        Self { store, disk, file: None, size: 0, rewritten_size: 0, compaction: None }
+        Self { store, disk, file: None, size: 0, rewritten_size: 0, compaction: None, keep_as: None }
     }
 
     pub fn run(mut self) {
@@ -73,15 +74,14 @@ impl Writer {
             let is_long = self.size > 2 * self.rewritten_size + GARBAGE_BYTES;
             let compact = self.compaction.is_none() && (std::mem::take(&mut inner.compact) || is_long);
             let whole = (rewrite || compact).then(|| inner.contents.clone());
-            let [compacted, remove_marker, set_aside] = {
-                let Inner { compacted, remove_marker, set_aside, .. } = &mut *inner;
-                [compacted, remove_marker, set_aside].map(std::mem::take)
+            let [compacted, remove_marker] = {
+                let Inner { compacted, remove_marker, .. } = &mut *inner;
+                [compacted, remove_marker].map(std::mem::take)
             };
+            self.keep_as = self.keep_as.or(inner.keep_as.take());
+            inner.writing_since.get_or_insert_with(Instant::now);
             drop(inner);
 
-            if set_aside && let Err(error) = self.disk.rename(NAME, SET_ASIDE) {
-                tracing::error!("cannot keep {NAME} as {SET_ASIDE}: {error}");
-            }
             let mut written = match whole {
                 Some(contents) if rewrite => self.rewrite(contents),
                 Some(contents) => self.append(tail).and_then(|()| self.start_compaction(contents)),
@@ -93,6 +93,7 @@ impl Writer {
             match written.and_then(|()| if remove_marker { self.remove(FORM_CLUSTER) } else { Ok(()) }) {
                 Ok(()) => {
                     failing = false;
+                    store.lock().writing_since = None;
                     waiting.drain(..).for_each(|flushed| flushed.io_completed(Ok(())));
                 }
                 Err(error) => {
@@ -117,6 +118,9 @@ impl Writer {
             file.write_all_at(&bytes, self.size)?;
             file.sync()?;
             self.size += bytes.len() as u64;
+            if self.disk.open(NAME)?.size()? != self.size {
+                return Err(io::Error::other("somebody has replaced or changed it"));
+            }
         }
         Ok(())
     }
@@ -131,7 +135,22 @@ impl Writer {
         file.set_size(0)?;
         file.write_all_at(&bytes, 0)?;
         file.sync()?;
+        self.keep_old()?;
         self.take_over(REWRITTEN, bytes.len() as u64)
+    }
+
+    /// One that was kept earlier stays too.
+    fn keep_old(&mut self) -> io::Result<()> {
+        let Some(name) = self.keep_as else { return Ok(()) };
+        let names = self.disk.list()?;
+        let mut free = std::iter::once(name.to_owned()).chain((2..).map(|number| format!("{name}.{number}")));
+        if let Some(free) = free.find(|it| !names.contains(it)).filter(|_| names.iter().any(|it| it == NAME))
+        {
+            self.disk.rename(NAME, &free)?;
+            tracing::warn!("the old {NAME} is kept as {free}");
+        }
+        self.keep_as = None;
+        Ok(())
     }
 
     fn start_compaction(&mut self, contents: Contents) -> io::Result<()> {

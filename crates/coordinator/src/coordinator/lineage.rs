@@ -1,0 +1,67 @@
+//! A coordinator's part in telling histories apart, and in finding the nodes after a restore.
+
+use nordlicht_core::{ClusterTime, Mono, NodeId, Outbox};
+
+use super::Coordinator;
+use crate::background::Background;
+use crate::peers::Gossip;
+use crate::state::{Addresses, Beginning, Command, Restore};
+
+impl<B: Background> Coordinator<B> {
+    /// Whether the map's addresses of the coordinators may be out of date.
+    pub fn seeks_coordinators(&self) -> bool {
+        self.cluster().is_none_or(|cluster| cluster.map.settings.restored_to.is_some())
+    }
+
+    pub(super) fn beginning(&self, now: Mono, at: ClusterTime, restore: Option<Restore>) -> Beginning {
+        // On a coordinator that lags, the highest may be explained yet.
+        let shown = self.shown.lost().or(self.shown.unexplained()).unwrap_or(0);
+        Beginning { at, is_tentative: self.is_tentative(now), shown, restore }
+    }
+
+    /// Begins a new history if nodes have seen more than the log has, or once the time is sure.
+    pub(super) fn keep_history(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
+        let history = &self.state.history;
+        let leads = self.leader == Some(self.me.index);
+        let is_due = self.shown.lost().is_some()
+            || leads
+                && (self.shown.overdue(now).is_some() || history.is_provisional && !self.is_tentative(now));
+        if is_due && self.history_pace.take(now, history.base) {
+            self.propose(Command::Begin(self.beginning(now, time, None)), out);
+        }
+    }
+
+    /// False until the state has the coordinators that a restore puts in the place of the backup's.
+    pub(super) fn knows_voters(&self) -> bool {
+        let replaces = self.start.restore.as_ref().is_some_and(|restore| restore.coordinators.is_some());
+        self.state.cluster.is_some() && (self.floor.is_some() || !replaces)
+    }
+
+    /// It has missed a restore or a rebuild, and is no member until it has set its log aside.
+    pub(super) fn is_of_another_history(&self, gossip: &Gossip) -> bool {
+        self.state.history.has_skipped(gossip.map_version)
+            || gossip.founded.zip(self.state.epochs.founded()).is_some_and(|(theirs, own)| theirs != own)
+    }
+
+    /// Whether a node that `has` these addresses is where the map says. After a restore, the map follows it.
+    pub(super) fn is_in_place(
+        &mut self,
+        now: Mono,
+        node: NodeId,
+        boot: u64,
+        has: Option<Addresses>,
+        out: &mut Outbox,
+    ) -> bool {
+        let Some(map) = self.cluster().map(|cluster| &cluster.map) else { return true };
+        let listed = map.nodes.get(&node).map(|info| (info.peer, info.public));
+        let Some((has, listed)) = has.zip(listed).filter(|(has, listed)| has != listed) else { return true };
+        let (version, is_restored) = (map.version, map.settings.restored_to.is_some());
+        // One at the old address may have outlived the restore.
+        if !is_restored || self.liveness.is_running(now, node) == Some(true) {
+            self.liveness.on_wrong_address(node, boot, has, listed);
+        } else if self.address_pace.take(now, version) {
+            self.propose(Command::Located(node, has), out);
+        }
+        false
+    }
+}

@@ -1,0 +1,109 @@
+//! What coordinator 0 of three makes of the logs that it hears of.
+
+use super::*;
+
+const NOW_US: u64 = 1_800_000_000_000_000;
+const STARTED: Mono = Mono(0);
+
+fn original() -> LogStatus {
+    LogStatus {
+        vote: Some(Vote::new(4, 1)),
+        last_log: Some(LogId::new(Vote::new(4, 1).leader_id, 9)),
+        reach: 9,
+        voters: vec![[0, 1, 2].into()],
+        whole: true,
+        in_majority: ClusterTime(NOW_US),
+        time: ClusterTime(NOW_US),
+        origin: Some(Origin(ClusterTime(1))),
+        ..LogStatus::default()
+    }
+}
+
+fn trusted() -> LogStatus {
+    LogStatus { phase: Phase::Trusted, ..original() }
+}
+
+fn copy(is_anothers: bool) -> LogStatus {
+    LogStatus { copied: Some(Copied { last_index: 9, is_anothers }), ..original() }
+}
+
+fn empty() -> LogStatus {
+    LogStatus::default()
+}
+
+fn damaged() -> LogStatus {
+    LogStatus { whole: false, damaged: true, ..original() }
+}
+
+fn bar(logs: &[LogStatus], seen: Seen) -> Result<Bar, Wait> {
+    let configured = (0..3).map(|index| (index, ([127, 0, 0, 1], 7000).into())).collect();
+    let (mut guard, now) = (Guard::new(0, STARTED, configured), STARTED + PATIENCE);
+    (1..).zip(&logs[1..]).for_each(|(from, log)| guard.on_answer(now, from, log.clone()));
+    guard.bar(now, &logs[0], seen)
+}
+
+fn is_restore(logs: &[LogStatus]) -> Result<bool, Wait> {
+    bar(logs, Seen::default()).map(|bar| bar.restore.is_some())
+}
+
+#[test]
+fn copies_are_a_restore_unless_most_logs_are_originals() {
+    assert_eq!(is_restore(&[copy(false), original(), original()]), Ok(false));
+    assert_eq!(is_restore(&[original(), original(), copy(true)]), Ok(false));
+    assert_eq!(is_restore(&[original(), original()]), Ok(false));
+    assert_eq!(is_restore(&[copy(false), copy(false), original()]), Ok(true));
+    assert_eq!(is_restore(&[copy(false), copy(false)]), Ok(true));
+    assert_eq!(is_restore(&[original(), copy(true)]), Ok(true));
+    assert_eq!(is_restore(&[empty(), empty(), copy(false)]), Ok(true));
+}
+
+#[test]
+fn one_moved_folder_waits_for_a_slow_coordinator_and_stops_nothing() {
+    assert_eq!(is_restore(&[copy(false), original()]), Err(Wait::TooFewOriginals));
+    assert_eq!(is_restore(&[original(), copy(false)]), Err(Wait::TooFewOriginals));
+}
+
+#[test]
+fn no_node_vouches_for_a_disk_that_has_lost_entries() {
+    let seen = Seen { in_use: 9, ever: 9 };
+    for bad in [empty(), damaged(), copy(false)] {
+        assert_eq!(bar(&[bad.clone(), trusted()], seen), Err(Wait::TooFewOriginals));
+        assert!(bar(&[bad, trusted(), original()], seen).is_ok());
+    }
+}
+
+#[test]
+fn most_disks_empty_or_unreadable_wait_for_an_operator() {
+    let marked = LogStatus { whole: true, ..empty() };
+    let unreadable = LogStatus { damaged: true, ..empty() };
+    for bad in [empty(), damaged(), marked, unreadable.clone()] {
+        assert_eq!(is_restore(&[bad.clone(), bad, trusted()]), Err(Wait::TooFewOriginals));
+    }
+    assert_eq!(is_restore(&[unreadable, empty(), empty()]), Err(Wait::TooFewOriginals));
+    assert!(bar(&[empty(), empty(), empty()], Seen::default()).unwrap().is_blank);
+}
+
+#[test]
+fn a_bare_majority_waits_for_entries_that_a_node_has_seen_but_a_restore_does_not() {
+    let seen = Seen { in_use: 0, ever: 10 };
+    assert_eq!(bar(&[original(), original()], seen), Err(Wait::Behind));
+    assert!(bar(&[copy(false), copy(true)], seen).is_ok());
+}
+
+#[test]
+fn a_start_without_a_running_coordinator_takes_a_term_beyond_any_earlier_one() {
+    let term = |logs: &[LogStatus]| {
+        bar(logs, Seen::default()).map(|it| (it.begins, it.vote.unwrap().leader_id.term))
+    };
+    assert_eq!(term(&[original(), original()]), Ok((true, NOW_US / 1000)));
+    assert_eq!(term(&[copy(true), copy(true), trusted()]), Ok((true, NOW_US / 1000)));
+    assert_eq!(term(&[original(), trusted()]), Ok((false, 4)));
+}
+
+#[test]
+fn a_backup_whose_voters_were_replaced_gets_those_of_the_config() {
+    let backup = LogStatus { voters: vec![[2, 7, 8].into()], ..copy(true) };
+    let restore = bar(&[backup.clone(), backup], Seen::default()).unwrap().restore.unwrap();
+    assert!(restore.coordinators.unwrap().into_keys().eq(0..3));
+    assert_eq!(bar(&[copy(true), copy(true)], Seen::default()).unwrap().restore.unwrap().coordinators, None);
+}

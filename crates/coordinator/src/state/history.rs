@@ -1,0 +1,93 @@
+//! Which history of the cluster a version belongs to.
+//!
+//! A log can go back: to a backup, or with old disks, and not always noticeably. So whenever the coordinators start
+//! with none of them running, a new history begins. Its versions count on from cluster time in microseconds, and
+//! outrank all that a device or node has seen. The versions that it skips name no map of its past, so a node that
+//! shows one proves that entries were lost.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_core::ClusterTime;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use super::restore::{self, Restore};
+
+/// How many beginnings are remembered.
+const KEPT: usize = 1024;
+/// A history that a node shows may have gone on by this many entries.
+const MARGIN: u64 = 1_000_000;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct History {
+    /// An entry's version is this plus its index.
+    pub base: u64,
+    /// The version of the last restore or rebuild, or 0.
+    pub restored: u64,
+    /// The index of its entry.
+    pub(super) restored_index: u64,
+    /// It began while the time was tentative, so it may not outrank every other yet.
+    pub is_provisional: bool,
+    /// In rising order.
+    skipped: Vec<Range<u64>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Beginning {
+    pub at: ClusterTime,
+    pub is_tentative: bool,
+    /// A version that nodes had shown before this was proposed, or 0.
+    pub shown: u64,
+    /// Set if the coordinators' logs are copies.
+    pub restore: Option<Restore>,
+}
+
+impl Beginning {
+    /// The least [`History::base`] from its entry on.
+    pub fn base(&self) -> u64 {
+        self.at.0.max(self.shown.saturating_add(MARGIN))
+    }
+}
+
+impl History {
+    /// Whether a map of this version is of a history that has been given up.
+    pub fn has_skipped(&self, version: u64) -> bool {
+        self.skipped.iter().rev().take_while(|range| range.end > version).any(|range| range.start <= version)
+    }
+
+    /// The same, if no restore has stopped the fleet for that yet.
+    pub fn has_lost(&self, version: u64) -> bool {
+        version > self.restored && self.has_skipped(version)
+    }
+
+    /// Returns the version of the entry at `index`, which follows the map version `last`.
+    pub(super) fn leap(&mut self, index: u64, last: u64, base: u64) -> u64 {
+        self.base = self.base.max(base);
+        self.skipped.push(last + 1..self.base + index);
+        self.skipped.drain(..self.skipped.len().saturating_sub(KEPT));
+        self.base + index
+    }
+}
+
+pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
+    let State { cluster: Some(cluster), history, .. } = state else { return };
+    let &Beginning { at, is_tentative, shown, ref restore } = beginning;
+    let map = Arc::make_mut(&mut cluster.map);
+    let has_lost = shown > map.version || history.has_lost(shown);
+    // Each coordinator that has found copies says so.
+    let is_entered = |restore: &&Restore| {
+        map.settings.restored_to.is_some() && history.restored_index > restore.last_index
+    };
+    let restore = restore.as_ref().filter(|restore| !is_entered(restore));
+    let version = history.leap(index, map.version, beginning.base());
+    history.is_provisional = is_tentative;
+    // No lease counts for a controller that has the settings of another history.
+    (map.version, map.settings.version) = (version, version);
+    if restore.is_some() || has_lost {
+        let last_order = state.audit.back().map(|entry| entry.at).or(state.epochs.founded());
+        let ends = restore.map(|restore| restore.ends).or(last_order).unwrap_or_default();
+        restore::outrank(state, index, restore.and_then(|restore| restore.coordinators.as_ref()));
+        restore::stop(state, version, at, ends);
+    }
+}
