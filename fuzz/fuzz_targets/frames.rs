@@ -17,6 +17,10 @@ libfuzzer_sys::fuzz_target!(|datagram: &[u8]| {
     }
     for (kind, frame) in frames(datagram).flatten().filter(|(kind, _)| *kind != Kind::Command) {
         let _ = (kind.seat(frame), kind.device(frame), Vote::peek(frame));
+        if let Ok(told) = nordlicht_wire::FeederRegion::parse(frame) {
+            assert_eq!(nordlicht_wire::FeederRegion::parse(&told.frame()), Ok(told));
+            continue;
+        }
         if let Ok(hello) = Hello::peek(frame)
             && let Some(waited_ms) = hello.waited_ms()
         {

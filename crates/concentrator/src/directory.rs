@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_wire::{DeviceId, Hello, Kind, Seat};
+use nordlicht_wire::{CommandHead, DeviceId, Hello, Kind, Seat};
 use rustc_hash::FxHashMap;
 
-use crate::{FanOut, MAX_DEVICES};
+use crate::{FanOut, MAX_DEVICES, Regions};
 
 /// A link that has been silent this long gives way to another, when there is no room for both or they claim one seat.
 const IDLE: Duration = Duration::from_secs(2);
@@ -59,6 +59,7 @@ pub struct Directory {
     /// No link can have gone idle before this.
     full_until: Mono,
     pub fan_out: FanOut,
+    pub regions: Regions,
 }
 
 impl Directory {
@@ -103,10 +104,15 @@ impl Directory {
         self.by_name.get(&Name::of(kind, frame)?).map(|&index| self.links[usize::from(index)].address)
     }
 
-    /// Where a command goes, the slowest links first.
-    pub fn listeners(&mut self, now: Mono) -> Vec<SocketAddr> {
+    /// Where a command goes, the slowest links first: those that it may be for, and the others.
+    pub fn listeners(&mut self, now: Mono, head: &CommandHead) -> [Vec<SocketAddr>; 2] {
         let links = self.fan_out.order().iter().map(|&index| &self.links[usize::from(index)]);
-        links.filter(|link| now.since(link.heard) < LIFETIME).map(|link| link.address).collect()
+        let mut listeners = [Vec::new(), Vec::new()];
+        for link in links.filter(|link| now.since(link.heard) < LIFETIME) {
+            let is_other = matches!(link.names[0], Some(Name::Seat(seat)) if !self.regions.may_concern(head, seat.feeder));
+            listeners[usize::from(is_other)].push(link.address);
+        }
+        listeners
     }
 
     fn rename(&mut self, index: u16, which: usize, name: Option<Name>) {
@@ -163,7 +169,7 @@ mod tests {
         }
         assert_eq!(join(&mut directory, 1999, 5000, 7), (false, Some(7)));
         assert_eq!(join(&mut directory, 2000, 5000, 0), (true, Some(5000)));
-        assert_eq!(directory.listeners(Mono(2_000_000)).len(), MAX_DEVICES);
+        assert_eq!(directory.listeners(Mono(2_000_000), &CommandHead::default())[0].len(), MAX_DEVICES);
     }
 
     #[test]
@@ -207,7 +213,7 @@ mod tests {
             join(&mut directory, 1, 2, index);
         }
         assert!(directory.by_name.len() <= 2);
-        assert_eq!(directory.listeners(Mono(2000)).len(), 2);
+        assert_eq!(directory.listeners(Mono(2000), &CommandHead::default())[0].len(), 2);
         assert_eq!(join(&mut directory, 2, 1, 1), (true, Some(1)));
     }
 }

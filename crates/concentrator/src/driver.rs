@@ -1,7 +1,9 @@
 //! Runs a concentrator. Commands have a thread, and a socket on either side, of their own, so none waits behind
 //! readings or acks.
 
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
@@ -11,10 +13,10 @@ use std::time::Duration;
 use anyhow::Context;
 use nordlicht_core::{Mono, lock};
 use nordlicht_runtime::{ConcentratorConfig, DeviceSocket, RecvBatch, SendBatch, wait_readable};
-use nordlicht_wire::{Kind, frames, unwrap_envelope};
+use nordlicht_wire::{FeederRegion, Kind, frames, unwrap_envelope};
 
 use crate::directory::Directory;
-use crate::{Barred, Bundler, CommandQueue, MAX_DEVICES};
+use crate::{Barred, Bundler, FanOuts, MAX_DEVICES, Regions};
 
 const SLOTS: usize = 64;
 /// Welcomes wait for the end of a fan-out, unless they are more than one from each relay for every device.
@@ -22,21 +24,22 @@ const MAX_HELD_REPLIES: usize = 2 * MAX_DEVICES;
 const IDLE: Duration = Duration::from_secs(1);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Above those that Linux gives out unasked.
+const RELAY_SIDE_PORTS: Range<u16> = 61_000..65_000;
+
 /// Why something was dropped.
 #[derive(Clone, Copy)]
 enum Cause {
     Malformed,
     Stranger,
-    OtherFeeder,
     Full,
     SeatTaken,
     Backlog,
 }
 
-const CAUSES: [&str; 6] = [
+const CAUSES: [&str; 5] = [
     "malformed",
     "to or from an address outside `servers`",
-    "of a feeder outside `feeders`",
     "from devices beyond the limit of 2,000",
     "from a second device on one seat",
     "commands that came faster than they could be fanned out",
@@ -61,10 +64,12 @@ pub fn run(config: &ConcentratorConfig) -> anyhow::Result<()> {
         config,
         devices: bind(config.listen)?,
         gateways: bind(upstream)?,
-        relays: bind(upstream)?,
+        relays: bind_relay_side(upstream.ip(), config.listen)
+            .context("cannot open a port towards the relays")?,
         directory: Mutex::default(),
         dropped: Default::default(),
     };
+    lock(&concentrator.directory).regions = Regions::new(&config.feeders);
     // Its small buffer makes a fan-out wait for a slow interface, whose queue would drop the fast links' copies.
     let commands = concentrator.devices.sender()?;
     std::thread::scope(|scope| {
@@ -74,6 +79,21 @@ pub fn run(config: &ConcentratorConfig) -> anyhow::Result<()> {
         tracing::info!(name = config.name, listen = %concentrator.devices.local_addr(), "started");
         concentrator.carry_telemetry()
     })
+}
+
+/// Relays send commands to the port from which hellos came, so a restart must find the same one. It goes by `listen`,
+/// which tells the concentrators of one machine apart.
+fn bind_relay_side(ip: IpAddr, listen: SocketAddr) -> io::Result<DeviceSocket> {
+    let host = match listen.ip() {
+        IpAddr::V4(host) => host.to_bits() as usize,
+        IpAddr::V6(host) => host.to_bits() as u32 as usize,
+    };
+    let (count, first) = (RELAY_SIDE_PORTS.len(), host + usize::from(listen.port()));
+    let ports = RELAY_SIDE_PORTS.cycle().skip(first % count).take(count);
+    let mut tries = ports.map(|port| DeviceSocket::bind(SocketAddr::new(ip, port)));
+    let is_taken =
+        |tried: &io::Result<_>| tried.as_ref().is_err_and(|error| error.kind() == ErrorKind::AddrInUse);
+    tries.find(|tried| !is_taken(tried)).unwrap_or(Err(ErrorKind::AddrInUse.into()))
 }
 
 /// Loopback if all servers are there, and otherwise every interface.
@@ -107,8 +127,11 @@ impl Concentrator<'_> {
             let mut directory = lock(&self.directory);
             for (from, datagram) in arrived.iter() {
                 let outcome = self.take_up(&mut directory, now, from, datagram, |server, kind, frame| {
-                    let (_, bundler, batch) =
-                        &mut uplinks[usize::from(matches!(kind, Kind::Hello | Kind::Vote))];
+                    let (_, bundler, batch) = &mut uplinks
+                        [usize::from(matches!(kind, Kind::Hello | Kind::Vote | Kind::FeederRegion))];
+                    if kind == Kind::FeederRegion {
+                        return batch.bundle(server, frame);
+                    }
                     bundler.push(now, server, frame, |to, bundle| batch.push(to, bundle));
                 });
                 outcome.unwrap_or_else(|cause| self.count(cause));
@@ -136,7 +159,7 @@ impl Concentrator<'_> {
 
     fn carry_commands(&self, devices: &DeviceSocket) {
         let (mut arrived, mut replies) = (RecvBatch::new(SLOTS), SendBatch::default());
-        let mut waiting = CommandQueue::default();
+        let mut waiting = FanOuts::default();
         loop {
             self.relays.recv(&mut arrived);
             self.take_down(&arrived, &mut replies, |directory, signed| {
@@ -146,7 +169,7 @@ impl Concentrator<'_> {
             });
             waiting
                 .send_batch(|signed, listeners| _ = devices.send_to_many(signed, listeners.iter().copied()));
-            if waiting.is_empty() || replies.len() >= MAX_HELD_REPLIES {
+            if !waiting.is_urgent() || replies.len() >= MAX_HELD_REPLIES {
                 devices.send(&mut replies);
             }
             if waiting.is_empty() {
@@ -174,14 +197,16 @@ impl Concentrator<'_> {
             else {
                 return Err(Cause::Malformed);
             };
-            if kind.seat(frame).is_some_and(|seat| !self.config.feeders.contains(&seat.feeder)) {
-                return Err(Cause::OtherFeeder);
-            }
             directory.on_frame(now, from, kind, frame).map_err(|barred| match barred {
                 Barred::Full => Cause::Full,
                 Barred::SeatTaken => Cause::SeatTaken,
             })?;
             forward(server, kind, frame);
+            if kind == Kind::Hello {
+                for question in directory.regions.questions(now) {
+                    forward(server, Kind::FeederRegion, &question.frame());
+                }
+            }
         }
         Ok(())
     }
@@ -207,6 +232,9 @@ impl Concentrator<'_> {
                             .route(kind, frame)
                             .into_iter()
                             .for_each(|device| replies.bundle(device, frame));
+                    }
+                    Ok((Kind::FeederRegion, frame)) => {
+                        FeederRegion::parse(frame).into_iter().for_each(|it| directory.regions.on_answer(it));
                     }
                     _ => self.count(Cause::Malformed),
                 }

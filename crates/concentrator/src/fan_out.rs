@@ -1,11 +1,12 @@
 //! Which commands a concentrator fans out, and in what order.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 
 use nordlicht_wire::{Command, CommandHead};
 
-/// Signatures remembered. The second relay's copy comes within a few commands of the first.
-const RECENT: usize = 8;
+/// Signatures remembered. The second relay's copy comes within a few commands of each region after the first.
+const RECENT: usize = 64;
 
 /// The driver numbers its links from 0, one for each device.
 #[derive(Default)]
@@ -13,7 +14,8 @@ pub struct FanOut {
     round_trip_ms: Vec<u8>,
     order: Vec<u16>,
     sorted: bool,
-    recent: [Option<[u8; 64]>; RECENT],
+    /// Their last bytes, the newest last.
+    recent: VecDeque<u64>,
 }
 
 impl FanOut {
@@ -37,10 +39,12 @@ impl FanOut {
     ///
     /// It compares no fences: without a key it can't tell a forged one, which would shut out the true ones.
     pub fn admit(&mut self, command: &[u8]) -> Option<CommandHead> {
-        let signature = command.last_chunk().copied();
+        let signature = u64::from_le_bytes(*command.last_chunk()?);
         let head = Command::parse(command).ok().filter(|_| !self.recent.contains(&signature))?.head;
-        self.recent.rotate_right(1);
-        self.recent[0] = signature;
+        if self.recent.len() == RECENT {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(signature);
         Some(head)
     }
 

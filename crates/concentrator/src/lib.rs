@@ -8,11 +8,13 @@ mod directory;
 mod driver;
 mod fan_out;
 mod queue;
+mod regions;
 
 pub use bundler::{Bundler, READING_LINGER};
 pub use directory::{Barred, Directory};
 pub use fan_out::FanOut;
-pub use queue::{CommandQueue, Copies};
+pub use queue::{CommandQueue, FanOuts};
+pub use regions::Regions;
 
 /// The most devices behind one concentrator.
 pub const MAX_DEVICES: usize = 2000;

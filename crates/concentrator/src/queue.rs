@@ -8,8 +8,8 @@ use nordlicht_wire::CommandHead;
 
 use crate::Directory;
 
-/// Beyond this the oldest is dropped.
-const MAX_WAITING: usize = 8;
+/// Beyond this the oldest is dropped. A command replaces its predecessor, so only as many regions fill it.
+const MAX_WAITING: usize = 256;
 /// Copies sent between two looks for a newer command.
 const BATCH: usize = 64;
 
@@ -45,29 +45,50 @@ impl<T> CommandQueue<T> {
 }
 
 /// A command, and the listeners that it has yet to reach.
-pub struct Copies {
+struct Copies {
     signed: Vec<u8>,
     listeners: std::vec::IntoIter<SocketAddr>,
 }
 
-impl CommandQueue<Copies> {
-    /// Takes a command from a relay, and says whether another had to be dropped.
+/// The copies for the links that a command may be for, and then those for the others, since headers can be false or old.
+#[derive(Default)]
+pub struct FanOuts([CommandQueue<Copies>; 2]);
+
+impl FanOuts {
+    /// Takes a command from a relay, and says whether another had to be dropped before it reached its own links.
     pub fn on_command(&mut self, now: Mono, directory: &mut Directory, signed: &[u8]) -> bool {
         let Some(head) = directory.fan_out.admit(signed) else { return false };
-        self.push(head, Copies { signed: signed.to_vec(), listeners: directory.listeners(now).into_iter() })
+        let copies = |listeners: Vec<_>| Copies { signed: signed.to_vec(), listeners: listeners.into_iter() };
+        let [own, others] = directory.listeners(now, &head);
+        if !others.is_empty() {
+            self.0[1].push(head, copies(others));
+        }
+        self.0[0].push(head, copies(own))
     }
 
     pub fn send_batch(&mut self, send: impl FnOnce(&[u8], &[SocketAddr])) {
-        let Some((_, Copies { signed, listeners })) = self.0.front_mut() else { return };
+        let CommandQueue(queue) = &mut self.0[usize::from(!self.is_urgent())];
+        let Some((_, Copies { signed, listeners })) = queue.front_mut() else { return };
         send(signed, &listeners.as_slice()[..listeners.len().min(BATCH)]);
         listeners.nth(BATCH - 1);
-        self.0.pop_front_if(|(_, copies)| copies.listeners.len() == 0);
+        queue.pop_front_if(|(_, copies)| copies.listeners.len() == 0);
+    }
+
+    /// Whether a link may be waiting for a command of its own.
+    pub fn is_urgent(&self) -> bool {
+        !self.0[0].is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(CommandQueue::is_empty)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Command, Fence, Kind, MAX_DATAGRAM, SigningKey};
+    use nordlicht_wire::{
+        Command, FeederRegion, Fence, Join, Key, Kind, MAX_DATAGRAM, Seat, Servers, SigningKey,
+    };
 
     use super::*;
 
@@ -83,14 +104,16 @@ mod tests {
             assert!(!queue.push(head(feeder, seq), seq));
         }
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop())), [2, 4, 3]);
-        assert_eq!((0..10).filter(|&feeder| queue.push(head(feeder, 9), feeder.into())).count(), 2);
+        assert_eq!(
+            (0..MAX_WAITING as u16 + 2).filter(|&feeder| queue.push(head(feeder, 9), feeder.into())).count(),
+            2
+        );
         assert_eq!(queue.pop(), Some(2));
     }
 
     #[test]
     fn a_newer_command_cuts_a_fan_out_short_and_the_second_relays_copy_does_not() {
-        let (mut queue, mut directory, mut sent) =
-            (CommandQueue::default(), Directory::default(), Vec::new());
+        let (mut queue, mut directory, mut sent) = (FanOuts::default(), Directory::default(), Vec::new());
         for port in 0..150 {
             directory.on_frame(Mono(0), ([127, 0, 0, 1], port).into(), Kind::Vote, &[]).unwrap();
         }
@@ -102,5 +125,31 @@ mod tests {
             });
         }
         assert_eq!(sent, [(1, 64), (2, 64), (2, 64), (2, 22)]);
+    }
+
+    #[test]
+    fn with_many_regions_every_link_gets_its_own_command_before_any_gets_another() {
+        let (mut queue, mut directory) = (FanOuts::default(), Directory::default());
+        directory.regions = crate::Regions::new(&Vec::from_iter(0..12));
+        for port in 0..1200 {
+            let seat = Seat { feeder: port % 12, index: port.into() };
+            let join = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }.seal(&Key([0; 16]));
+            directory.on_frame(Mono(0), ([127, 0, 0, 1], port).into(), Kind::Join, &join).unwrap();
+            directory.regions.on_answer(FeederRegion { feeder: seat.feeder, region: Some(seat.feeder) });
+        }
+        // Both relays bring each region's command.
+        for region in (0..12).chain(0..12) {
+            let head = CommandHead { region, last_feeder: 11, ..head(0, 1) };
+            let (key, buffer) = (SigningKey::from_bytes(&[1; 32]), &mut [0; MAX_DATAGRAM]);
+            assert!(!queue.on_command(Mono(0), &mut directory, Command::sign(&head, &[], &[], &key, buffer)));
+        }
+        let mut is_own = Vec::new();
+        while !queue.is_empty() {
+            queue.send_batch(|signed, to| {
+                let region = Command::parse(signed).unwrap().head.region;
+                is_own.extend(to.iter().map(|link| link.port() % 12 == region));
+            });
+        }
+        assert!(is_own == [vec![true; 1200], vec![false; 11 * 1200]].concat());
     }
 }

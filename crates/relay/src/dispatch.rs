@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use nordlicht_core::Mono;
 use nordlicht_core::message::control::{Listener, Purpose};
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{Mono, RELAY_PARTING};
 use nordlicht_wire::{Command, CommandHead, Epoch, RegionId};
 use rustc_hash::FxHashSet;
 
@@ -23,6 +23,8 @@ const BATCH: usize = 32;
 const STARVED: Duration = Duration::from_millis(300);
 /// Unfinished commands. Beyond it the oldest is dropped and counted.
 const MAX_JOBS: usize = 256;
+/// A device that doesn't vote greets each of its relays only every 40 s.
+const LOAN: Duration = Duration::from_secs(43);
 /// In one region. Any more wait for their own greeting.
 const MAX_BORROWED: usize = 250_000;
 
@@ -133,7 +135,7 @@ impl Dispatch {
         let region = self.region(region);
         let room = MAX_BORROWED.saturating_sub(region.borrowed.0.len());
         region.borrowed.0.extend(listeners.iter().take(room));
-        (region.borrowed.1, region.merged) = (now + RELAY_PARTING, None);
+        (region.borrowed.1, region.merged) = (now + LOAN, None);
         self.set_pace();
     }
 

@@ -12,8 +12,8 @@ use nordlicht_core::panel::{Panel, region_sizes};
 use nordlicht_core::roster::SeatTable;
 use nordlicht_core::{ClusterMap, ClusterTime, Homes, Message, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{
-    FeederId, Hello, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Values, Vote, Welcome,
-    Window, frames,
+    FeederId, FeederRegion, Hello, Key, KeyList, Kind, MasterKey, Place, RegionId, Rejected, Seat, Values,
+    Vote, Welcome, Window, frames,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -208,6 +208,11 @@ impl Reception {
                 }
                 Kind::Hello => self.on_hello(now, time, from, frame, &mut reply),
                 Kind::Vote => self.on_vote(ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame),
+                Kind::FeederRegion => FeederRegion::parse(frame).map(|FeederRegion { feeder, region }| {
+                    if let (None, Some(roll)) = (region, self.roster.roll(feeder)) {
+                        reply(&FeederRegion { feeder, region: Some(roll.region) }.frame());
+                    }
+                }),
                 _ => Err(Rejected::Malformed),
             });
             match outcome {
@@ -250,11 +255,15 @@ impl Reception {
 
     /// A region's new list of deliveries, most urgent first, if one is due. Pass it to [`super::Dispatch`].
     pub fn relist(&mut self, now: Mono) -> Option<(RegionId, Arc<[Listener]>)> {
-        let (id, region) = (0..=RegionId::MAX).zip(&mut self.regions).find(|(_, region)| {
+        let due = (0..=RegionId::MAX).zip(&mut self.regions).filter(|(_, region)| {
             // Listing holds up votes, so a long list is made less often.
             let pause = Duration::from_millis(10) + Duration::from_micros(2) * region.listed as u32;
-            now.since(region.listed_at) >= if region.changed { pause } else { RELIST + pause }
-        })?;
+            let is_served = !region.feeders.is_empty() || region.listed > 0;
+            is_served && now.since(region.listed_at) >= if region.changed { pause } else { RELIST + pause }
+        });
+        // Changes go first, but only by so much that no region waits for ever.
+        let (id, region) =
+            due.min_by_key(|(_, region)| region.listed_at + RELIST * u32::from(!region.changed))?;
         let mut deliveries = Vec::with_capacity(region.listed);
         region.feeders.retain(|id| {
             let feeder = &self.feeders[id];

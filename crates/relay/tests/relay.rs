@@ -12,8 +12,8 @@ use nordlicht_core::{
 };
 use nordlicht_relay::{Dispatch, Reception};
 use nordlicht_wire::{
-    Anchor, Command, CommandHead, Epoch, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat, SigningKey, VERSION,
-    Vote, Welcome, phase_ms,
+    Anchor, Command, CommandHead, Epoch, FeederRegion, Fence, Hello, MAX_DATAGRAM, MasterKey, Seat,
+    SigningKey, VERSION, Vote, Welcome, phase_ms,
 };
 use proptest::prelude::*;
 
@@ -37,6 +37,11 @@ fn reception(index: u16) -> Reception {
 }
 
 fn place(reception: &mut Reception, version: u64, relays: [u16; 2], meters: u32) {
+    place_regions(reception, version, relays, &[meters]);
+}
+
+/// Each region has one feeder, with so many meters.
+fn place_regions(reception: &mut Reception, version: u64, relays: [u16; 2], meters: &[u32]) {
     let nodes = [Role::Gateway, Role::Relay, Role::Controller, Role::Coordinator]
         .into_iter()
         .flat_map(|role| (0..3).map(move |n| role.node(n)));
@@ -45,12 +50,12 @@ fn place(reception: &mut Reception, version: u64, relays: [u16; 2], meters: u32)
     let map = ClusterMap {
         version,
         nodes: nodes.map(|node| (node, info.clone())).collect(),
-        placements: vec![Placement { epoch: 1, owner: 0, copy: 1, relays }],
+        placements: vec![Placement { epoch: 1, owner: 0, copy: 1, relays }; meters.len()],
         owners: Vec::new(),
         roster_version: 1,
-        settings: Settings::new(1, Droop::default()),
+        settings: Settings::new(meters.len() as u16, Droop::default()),
     };
-    reception.configure(&Arc::new(map), &Arc::new(Roster::numbered(&[meters], 1)));
+    reception.configure(&Arc::new(map), &Arc::new(Roster::numbered(meters, meters.len() as u16)));
 }
 
 fn greet(
@@ -283,7 +288,7 @@ fn borrowed_listeners_get_one_copy_each_until_the_loan_ends() {
     dispatch.borrow(at(0), 0, &[5, 900, 900].map(listener));
     dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change);
     assert_eq!((dispatch.backlog(), next(&mut dispatch, 0)), (321, Some((1, 900))));
-    dispatch.push(at(23_000), command(0, 1, 2, at(23_000)), Purpose::Change);
+    dispatch.push(at(43_000), command(0, 1, 2, at(43_000)), Purpose::Change);
     assert_eq!(dispatch.backlog(), 320);
 }
 
@@ -296,7 +301,7 @@ fn a_relay_lends_what_it_has_borrowed_and_whoever_has_greeted_it_since() {
     dispatch.borrow(at(0), 0, &[Listener { address: address(1), feeder: 0, urgency: 9 }]);
     assert_eq!(lent(&mut dispatch, 0), [1]);
     dispatch.set_deliveries(0, [Listener { address: address(2), feeder: 0, urgency: 5 }].into());
-    assert_eq!([1, 23_000].map(|ms| lent(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
+    assert_eq!([1, 43_000].map(|ms| lent(&mut dispatch, ms)), [vec![1, 2], vec![2]]);
 }
 
 #[test]
@@ -390,6 +395,47 @@ proptest! {
         let (mut relay, mut dispatch) = (reception(0), dispatch());
         relay.on_datagram(at(0), TIME, (address(9), Duration::ZERO, &bytes), |_| panic!("garbage was answered"));
         dispatch.push(at(0), bytes.into(), Purpose::Change);
-        prop_assert!(passed_on(&mut relay).is_empty() && listeners(&mut relay, 0).is_empty() && dispatch.backlog() == 0);
+        prop_assert!(passed_on(&mut relay).is_empty() && relay.relist(at(0)).is_none() && dispatch.backlog() == 0);
     }
+}
+
+#[test]
+fn every_one_of_many_regions_is_listed_though_a_round_lists_only_one() {
+    let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
+    place_regions(&mut relay, 1, [0, 1], &[1; 500]);
+    for device in 0..500 {
+        let hello = Hello {
+            device,
+            boot: 1,
+            counter: 1,
+            version: VERSION,
+            bundled: false,
+            round_trip_ms: 0,
+            key_list: 0,
+        };
+        relay.on_datagram(
+            at(0),
+            TIME,
+            (address(100), Duration::ZERO, &hello.seal(&KEY.device_key(device))),
+            |_| (),
+        );
+        relay.on_found(at(0), TIME, (device, Some(Seat { feeder: device as u16, index: 0 })), |_, _| ());
+    }
+    for rounds in [0..500, 500..1000] {
+        let mut listed = Vec::from_iter(rounds.map(|round| relay.relist(at(round * 10)).unwrap().0));
+        listed.sort_unstable();
+        assert!(listed.into_iter().eq(0..500));
+    }
+}
+
+#[test]
+fn it_tells_a_feeders_region_and_answers_no_answer() {
+    let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
+    place_regions(&mut relay, 1, [0, 1], &[1; 3]);
+    let (asked, mut answers) = ([(2, None), (3, None), (1, Some(1))], Vec::new());
+    let datagram = asked.map(|(feeder, region)| FeederRegion { feeder, region }.frame()).concat();
+    relay.on_datagram(at(0), TIME, (address(100), Duration::ZERO, &datagram), |frame| {
+        answers.push(FeederRegion::parse(frame).unwrap())
+    });
+    assert_eq!(answers, [FeederRegion { feeder: 2, region: Some(2) }]);
 }

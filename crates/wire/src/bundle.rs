@@ -1,7 +1,7 @@
 //! Splits a datagram into its frames.
 
 use crate::frame::{Kind, Rejected};
-use crate::{Ack, HeadroomReport, Hello, Join, KeyList, Reading, Route, Vote, Welcome};
+use crate::{Ack, FeederRegion, HeadroomReport, Hello, Join, KeyList, Reading, Route, Vote, Welcome};
 
 /// The frames of a datagram. After one error it ends, since the next frame's start is unknown.
 #[inline]
@@ -42,6 +42,7 @@ impl Kind {
             9 => (Self::KeyList, KeyList::FRAME),
             11 => (Self::Headroom, HeadroomReport::LEN),
             12 => (Self::Vote, Vote::LEN),
+            13 => (Self::FeederRegion, FeederRegion::LEN),
             _ => return None,
         })
     }

@@ -24,6 +24,8 @@ pub enum Kind {
     KeyList = 0x90,
     Headroom = 0xB0,
     Vote = 0xC0,
+    /// In the clear, and only between a concentrator and a relay.
+    FeederRegion = 0xD0,
 }
 
 impl Kind {
@@ -31,7 +33,7 @@ impl Kind {
     #[inline]
     pub fn seat(self, frame: &[u8]) -> Option<Seat> {
         match self {
-            Self::Hello | Self::Welcome | Self::Command | Self::KeyList => None,
+            Self::Hello | Self::Welcome | Self::Command | Self::KeyList | Self::FeederRegion => None,
             _ => Some(Reader(frame.get(1..6)?).seat()),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_concentrator::{Bundler, CommandQueue, Copies, Directory};
+use nordlicht_concentrator::{Bundler, Directory, FanOuts};
 use nordlicht_core::Mono;
 use nordlicht_wire::{FeederId, Kind, frames};
 
@@ -13,7 +13,7 @@ use crate::party::End;
 pub struct Substation {
     directory: Directory,
     bundler: Bundler,
-    commands: CommandQueue<Copies>,
+    commands: FanOuts,
 }
 
 fn sender(feeder: FeederId, network: &mut Network) -> impl FnMut(SocketAddr, &[u8]) {

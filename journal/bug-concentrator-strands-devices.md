@@ -1,0 +1,19 @@
+# concentrator-strands-devices
+
+**Showed:** a device that doesn't vote was in its default for up to 20 s after a quick restart of its concentrator. A device on a feeder that
+the concentrator didn't list was never acked.
+
+**Cause:** each start took a new port towards the relays, whose subscriptions then led nowhere, and such a device greets only every 20 s. The readings of
+unlisted feeders were dropped but their hellos passed, so the device saw no reason to go direct. A restarted relay also borrowed its partner's listeners for
+23 s, though such a device greets it only every 40 s.
+
+**Fix:** the port follows from `listen`. Every feeder is served: headers can't be checked there, so the list kept nobody out. The loan lasts 43 s.
+All three work with existing firmware.
+
+**Tests:** `it_serves_any_feeder_asks_for_regions_and_keeps_its_relays_subscribed_across_a_restart`, `borrowed_listeners_get_one_copy_each_until_the_loan_ends`.
+
+**Cost:** a listener that has left gets copies from a new relay for 20 s longer.
+
+**Not done:** a device that doesn't vote could greet when commands stop, which would cover a NAT that gives the concentrator a new port. But any pause of the
+controllers would then bring a hello from every device of the fleet. For the same reason a device stays with a concentrator that reaches the relays and no
+gateway: it can't tell that from gateways that are down, and a fleet that went direct would bury the relays. Its readings wait, and its feeder shows as partial.
