@@ -22,6 +22,9 @@ def run(args: argparse.Namespace, plan: str) -> bool:
     try:
         play(args.binary.resolve(), folder, args, plan)
     except Stuck as stuck:
+        for line in (folder / "journal.txt").read_text().splitlines():
+            if " BROKEN " in line:
+                print(line[line.index("BROKEN") :])
         print(f"FAIL ({plan}, seed {args.seed}): {stuck}. The logs are in {folder}", flush=True)
         return False
     judging = multiprocessing.get_context("fork").Process(target=verdict, args=(folder, f"{plan}, seed {args.seed}"))

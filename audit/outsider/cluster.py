@@ -13,9 +13,12 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
+from .archive import ARCHIVE_TABLE, Archive, archive_environment
 from .client import Client
 from .network import IP, NODES, PEER_PORT, PUBLIC_PORT, Network, shell, site
-from .world import FEEDERS, NEVER, REGIONS, SECOND, Shared, now
+from .world import FEEDERS, NEVER, REGIONS, SECOND, Setup, Shared, now
+
+AILMENTS = ("well", "stalled", "slow", "unreadable", "dead")
 
 
 class Stuck(Exception):
@@ -23,7 +26,7 @@ class Stuck(Exception):
 
 
 class Cluster:
-    def __init__(self, binary: Path, folder: Path, sizes: list[int], shared: Shared, repair_after_s: int) -> None:
+    def __init__(self, binary: Path, folder: Path, sizes: list[int], shared: Shared, setup: Setup) -> None:
         self.binary, self.folder, self.dir, self.shared, self.sizes = binary, folder, folder / "cluster", shared, sizes
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.changes = 0  # Rises before a node stops or starts.
@@ -36,19 +39,30 @@ class Cluster:
             (Path(__file__).parent / "machine.c").read_text(),
         )
         # The limit is out of reach, so that every command follows the droop law alone.
-        text = (
-            f"repair_after_s = {repair_after_s}\n[fleet]\nregions = {REGIONS}\nfeeders = {FEEDERS}\nsizes = {sizes}\n"
-        )
-        text += "limit_w_per_device = 2000000\n"
-        for node in NODES:
-            text += f'[[node]]\nid = "{node}"\nsite = "{site(node)}"\npeer = "{IP[node]}:{PEER_PORT}"\n'
-            if node.startswith(("gateway", "relay", "aggregator")):
-                text += f'public = "{IP[node]}:{PUBLIC_PORT}"\n'
-        (folder / "cluster.toml").write_text(text)
-        self.cli("init", str(folder / "cluster.toml"))
+        self.tables = f"repair_after_s = 20\n[retention]\n{setup.retention}\n{ARCHIVE_TABLE * setup.archive}"
+        self.tables += f"[fleet]\nregions = {REGIONS}\nfeeders = {FEEDERS}\nsizes = {sizes}\n"
+        self.tables += "limit_w_per_device = 2000000\n"
+        self.leaps = f"0 {shared.leap_s.value}"  # For `machine.c`.
+        self.members = list(NODES)
+        self.dead_disks: set[str] = set()  # Of running nodes, which have had time to notice.
+        self.init()
         self.token = self.cli("token", "--role", "admin").strip()
         self.tls = ssl.create_default_context(cafile=self.dir / "api-ca.pem")
         self.net = Network()
+        self.archive = Archive(folder) if setup.archive else None
+
+    def init(self) -> None:
+        """Writes the cluster file with the present members, and has their configs made."""
+        text = self.tables
+        for node in self.members:
+            text += f'[[node]]\nid = "{node}"\nsite = "{site(node)}"\npeer = "{IP[node]}:{PEER_PORT}"\n'
+            if node.startswith(("gateway", "relay", "aggregator")):
+                text += f'public = "{IP[node]}:{PUBLIC_PORT}"\n'
+        (self.folder / "cluster.toml").write_text(text)
+        self.cli("init", str(self.folder / "cluster.toml"))
+        for node in self.members:
+            if not (self.home(node) / "ailment").exists():
+                (self.home(node) / "ailment").write_bytes(bytes(1))
 
     def note(self, text: str) -> None:
         t = now()
@@ -71,11 +85,13 @@ class Cluster:
         return (
             os.environ
             | {"LD_PRELOAD": f"{self.folder}/machine.so", "OUTSIDER_LEAP_S": str(self.shared.leap_s.value)}
+            | {"OUTSIDER_LEAPS": self.leaps}
+            | (archive_environment(self.folder) if "[archive]" in self.tables else {})
             | more
         )
 
-    def cli(self, *args: str, nice: int = 0) -> str:
-        command = ["nice", f"-n{nice}", str(self.binary), *args, "--dir", str(self.dir)]
+    def cli(self, *args: str, nice: int = 0, directory: Path | None = None) -> str:
+        command = ["nice", f"-n{nice}", str(self.binary), *args, "--dir", str(directory or self.dir)]
         try:
             done = subprocess.run(
                 command, capture_output=True, text=True, check=False, env=self.environment(), timeout=200
@@ -87,7 +103,7 @@ class Cluster:
             self.fact("alive", False, f"`nordlicht {' '.join(args)}` exited {done.returncode}: {done.stderr.strip()}")
         if done.returncode:
             raise Stuck(f"`nordlicht {' '.join(args)}` exited {done.returncode}: {done.stderr.strip()}")
-        if args[0] == "export":
+        if args[0] in ("export", "rebuild"):
             self.note(f"`{' '.join(args[:4])}` exited 0: {' '.join((done.stdout + done.stderr).split())}")
             return done.stdout + done.stderr
         return done.stdout
@@ -105,7 +121,11 @@ class Cluster:
             (home / "synced").write_text(
                 "".join(f"{f.stat().st_ino} {f.stat().st_size}\n" for f in home.glob("data/*"))
             )
-            env = self.environment(OUTSIDER_SYNCED=str(home / "synced"), OUTSIDER_STALL=str(home / "stall"))
+            env = self.environment(
+                OUTSIDER_SYNCED=str(home / "synced"),
+                OUTSIDER_AILMENT=str(home / "ailment"),
+                OUTSIDER_DATA=str(home / "data"),
+            )
             command = f"nsenter -t {self.net.holders[node].pid} -n".split()
             command += [str(self.binary), node.split(":")[0], "--config", str(home / "node.toml")]
             with (self.folder / f"{home.name}.log").open("a") as log:
@@ -113,6 +133,13 @@ class Cluster:
         self.mended("dead", nodes)
         self.changes += 1
         self.note(f"start {' '.join(nodes)}")
+
+    def restart_exited(self, allowed: tuple[int, ...] = (1, 2)) -> None:
+        """As systemd would. A node whose disk ails may give up with an error, but not panic."""
+        for node, process in list(self.running.items()):
+            if (code := process.poll()) is not None:
+                self.fact("alive", code in allowed, f"{node} exited by itself with {code}")
+                self.start(node)
 
     def signal(self, number: signal.Signals, *nodes: str) -> None:
         for node in nodes:
@@ -197,17 +224,20 @@ class Cluster:
 
         return undo
 
-    def stall(self, node: str) -> Callable[[], None]:
-        """No fsync returns, until the undo."""
-        (self.home(node) / "stall").touch()
-        self.trouble("stalled", [node])
-        self.note(f"stall the disk of {node}")
+    def ail(self, node: str, how: str) -> Callable[[], None]:
+        """Until the undo, no fsync returns, or each takes 1.5 s, or reads fail with EIO, or everything does."""
+
+        def become(state: str) -> None:
+            with (self.home(node) / "ailment").open("r+b") as file:
+                file.write(bytes([AILMENTS.index(state)]))
+            self.note(f"the disk of {node} is {state}")
 
         def undo() -> None:
-            (self.home(node) / "stall").unlink()
-            self.mended("stalled", [node])
-            self.note(f"the disk of {node} works again")
+            become("well")
+            self.mended(f"{how} disk", [node])
 
+        self.trouble(f"{how} disk", [node])
+        become(how)
         return undo
 
     def client(self, node: str, timeout: float = 3) -> Client:

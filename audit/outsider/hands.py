@@ -90,9 +90,10 @@ class Hands(Observer):
                 self.stretches[-1][1] = self.shared.ms() // 1000 * 1000 + 1000
                 self.stretches.append([self.stretches[-1][1] + (leap_s - 2) * 1000, NEVER])
                 self.shared.leap_s.value += leap_s
+                self.c.leaps += f" {int(time.time()) + 1} {self.shared.leap_s.value}"
                 self.record["leaps"].append((now(), leap_s * 1000))
                 self.c.note(f"all clocks leap by {leap_s} s")
-                time.sleep(0.5)
+                time.sleep(1)
             self.shared.switches[:] = switches
             self.c.start(*(node for node in nodes if node not in away))
         if leap_s or devices:

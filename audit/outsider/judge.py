@@ -8,10 +8,11 @@ import duckdb
 
 from .checks.answers import ANSWERS
 from .checks.control import CONTROL
+from .checks.power import POWER
 from .checks.running import RUNNING
 from .checks.saved import SAVED
 
-PROMISES = [*SAVED, *ANSWERS, *CONTROL, *RUNNING]
+PROMISES = [*SAVED, *ANSWERS, *CONTROL, *POWER, *RUNNING]
 FIGURES = {
     "readings": "select count(*) sent, count(acked) acked, count(refused) refused, count(dropped) dropped,"
     " (select count(*) from exported) exported from readings",

@@ -8,8 +8,13 @@ from pathlib import Path
 SITES = ("north", "south", "west")
 ROLES = {"coordinator": 3, "gateway": 5, "relay": 3, "controller": 3, "aggregator": 3}
 NODES = [f"{role}:{n}" for role, count in ROLES.items() for n in range(count)]
+SPARES = ["coordinator:3", "coordinator:4"]  # Machines on which a plan may add a node.
 AGGREGATORS = [node for node in NODES if node.startswith("aggregator")]
-IP = {node: f"10.77.0.{n + 1}" for n, node in enumerate(NODES)} | {"devices": "10.77.0.200", "operator": "10.77.0.254"}
+IP = {node: f"10.77.0.{n + 1}" for n, node in enumerate(NODES + SPARES)} | {
+    "devices": "10.77.0.200",
+    "archive": "10.77.0.201",
+    "operator": "10.77.0.254",
+}
 PEER_PORT, PUBLIC_PORT = 7000, 7100
 
 
@@ -22,7 +27,7 @@ def shell(command: str, text: str = "") -> None:
 
 
 class Network:
-    """This process's namespace is the router, and has the devices and the operator."""
+    """This process's namespace is the router, and has the devices, the archive and the operator."""
 
     def __init__(self) -> None:
         assert os.environ.get("OUTSIDER_APART") and os.getpid() == 1, (
@@ -31,10 +36,11 @@ class Network:
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         shell(
             "ip -batch -",
-            f"link set lo up\naddress add {IP['devices']}/32 dev lo\naddress add {IP['operator']}/32 dev lo\n",
+            "link set lo up\n"
+            + "".join(f"address add {IP[n]}/32 dev lo\n" for n in ("devices", "archive", "operator")),
         )
         self.holders: dict[str, subprocess.Popen[bytes]] = {}
-        for n, node in enumerate(NODES):
+        for n, node in enumerate(NODES + SPARES):
             holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 1d"], stdout=subprocess.PIPE)
             assert holder.stdout and holder.stdout.readline()
             self.holders[node], router = holder, IP["operator"]

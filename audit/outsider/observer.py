@@ -13,6 +13,7 @@ from .disks import Disks, Snapshot
 from .world import FEEDERS, MINE, MY_FEEDERS, NEVER, REGIONS, SECOND, STOP, now
 
 TABLES = "measured faults failovers outages orders statuses claims twice leaps roster units troubles steps"
+TABLES += " dispatches limits upsets"
 NEWCOMERS, TWINS = range(100_000, 100_030), 8
 
 
@@ -51,6 +52,7 @@ class Observer:
         with contextlib.closing(reader.Record(self.c.folder, f"{node[-1]}-status")) as record:
             while self.shared.mode.value != STOP:
                 changes, asked, ms, running = self.c.changes, now(), self.shared.ms(), self.c.nodes("gateway")
+                running = [gateway for gateway in running if gateway not in self.c.dead_disks]
                 if status := client.get("/v1/status"):
                     record.windows(asked, node, "status", "regions", status["regions"])
                     behind = ms - min(region["window_end"] for region in status["regions"])
@@ -62,6 +64,8 @@ class Observer:
                     ]
                     if new:
                         snapshot = [self.disks.snapshot(self.c.home(gateway) / "data") for gateway in running]
+                        if self.c.archive:  # It counts as two copies.
+                            snapshot += [self.disks.snapshot(self.c.archive.mirrored())] * 2
                         if changes == self.c.changes and changes % 2 == 0:
                             self.claimed |= {(changes, feeder): asked + 20 * SECOND for feeder in new}
                             self.snapshots.append((asked, node, new, snapshot))

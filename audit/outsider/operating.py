@@ -48,11 +48,13 @@ class Operator(Hands):
         self.c.wait(f"`{command}` succeeded", give, 60)
 
     @contextlib.contextmanager
-    def order(self, name: str) -> Iterator[None]:
+    def order(self, name: str, implied: bool = False) -> Iterator[None]:
+        """The order stands while the body runs. One that is `implied` must do so without being given."""
         give, lift, regions, activation = ORDERS[name]
         times = [now(), NEVER, NEVER, NEVER]  # It was asked for and succeeded, and then so did its lifting.
         try:
-            self.insist(give)
+            if not implied:
+                self.insist(give)
             times[1] = now()
             yield
             time.sleep(0.7)
@@ -109,7 +111,7 @@ class Operator(Hands):
         for unit in which:
             self.shared.switches[unit] = state
         self.touched |= set(which)
-        self.c.note(f"units {which} are {('off', 'on', 'offline', 'mute', 'deaf')[state]}")
+        self.c.note(f"units {which} are {('off', 'on', 'offline', 'mute', 'deaf', 'unheard')[state]}")
 
     @contextlib.contextmanager
     def meanwhile(self, job: Callable[[], None], pause: float) -> Iterator[None]:

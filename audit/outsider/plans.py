@@ -2,6 +2,8 @@
 
 import itertools
 
+from .faults.ailing import dead_disk, read_errors, read_errors_at_start
+from .faults.archiving import archive_and_restore, rebuild_without_object
 from .faults.at_random import overlap
 from .faults.blackouts import blackout, holder_away, split_pair
 from .faults.choice import Fault, given
@@ -28,9 +30,17 @@ from .faults.orders import (
     stop_then_blackout,
     stop_without_aggregators,
 )
+from .faults.power import (
+    dispatch_against_limits,
+    dispatch_through_faults,
+    dispatch_to_changing_fleet,
+    limit_for_stuck_meters,
+    limits_through_faults,
+)
+from .faults.restores import replace_coordinator, restore
 from .network import ROLES
 from .operating import Operator
-from .world import OFFLINE, ON, SECOND, now
+from .world import OFFLINE, ON, SECOND, Setup, now
 
 STORED = ("gateway", "coordinator", "aggregator")
 
@@ -153,6 +163,51 @@ def split(o: Operator) -> None:
     o.play(calm, split_pair)
 
 
+def restores(o: Operator) -> None:
+    o.play(calm, restore, given(restore, absent="controller"))
+
+
+def missed_restores(o: Operator) -> None:
+    o.play(calm, *(given(restore, absent=role) for role in ("coordinator", "gateway", "aggregator", "relay")))
+
+
+def coordinators(o: Operator) -> None:
+    o.play(calm, given(replace_coordinator, old="coordinator:0", new="coordinator:3", laggard="slow disk"))
+    o.play(given(replace_coordinator, old="coordinator:1", new="coordinator:4", laggard="restart"), blackout)
+
+
+def unreadable(o: Operator) -> None:
+    o.play(calm, calm, *(given(read_errors, role=role) for role in STORED))
+    o.play(*(given(read_errors_at_start, role=role) for role in ("aggregator", "gateway", "coordinator")))
+
+
+def dead_disks(o: Operator) -> None:
+    """The long power cut has readings sealed, so that the disks have files which nothing writes to."""
+    o.play(calm, calm, given(blackout, leap_s=1300), calm, calm, calm)
+    o.play(*(given(dead_disk, role=role) for role in STORED), given(read_errors, role="gateway"))
+    o.play(given(replace_disks, role="gateway"))
+
+
+def dispatch(o: Operator) -> None:
+    o.play(calm, dispatch_through_faults, dispatch_against_limits)
+    o.play(*(given(dispatch_to_changing_fleet, how=how) for how in ("unheard", "off")))
+
+
+def limits(o: Operator) -> None:
+    o.play(calm, limits_through_faults, limit_for_stuck_meters)
+
+
+def retention(o: Operator) -> None:
+    """Every age is an hour. The clocks leap by days, but nothing has been kept for an hour, so nothing may go."""
+    o.play(calm, storm, given(blackout, leap_s=86_400), calm, calm, calm, given(kill, role="aggregator", disk="empty"))
+    o.play(given(blackout, leap_s=172_800), calm, calm, calm, given(kill, role="gateway", disk="empty"), calm)
+
+
+def archive(o: Operator) -> None:
+    o.play(calm, storm, archive_and_restore, rebuild_without_object)
+    o.play(given(replace_disks, role="gateway"), given(replace_disks, role="aggregator"))
+
+
 def mixed(o: Operator) -> None:
     o.play(calm)
     with o.meanwhile(churn(o), 8), o.meanwhile(o.set_limit, 3):
@@ -192,7 +247,23 @@ PLANS = {
         late_holder,
         horizon,
         split,
+        restores,
+        missed_restores,
+        coordinators,
+        unreadable,
+        dead_disks,
+        dispatch,
+        limits,
+        retention,
+        archive,
         mixed,
         long,
     )
+}
+AGES = ("readings", "windows", "seconds", "minutes", "commands")
+SETUPS = {
+    "dispatch": Setup(appliances=True),
+    "limits": Setup(appliances=True),
+    "retention": Setup(retention="".join(f"{what}_age_s = 3600\n" for what in AGES)),
+    "archive": Setup(archive=True),
 }

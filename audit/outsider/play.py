@@ -9,27 +9,33 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 from . import reader
+from .archive import BEHIND_S
 from .cluster import Cluster, Stuck
 from .fleet import drive
 from .network import AGGREGATORS, IP, NODES
 from .observer import units
 from .operating import Operator
-from .plans import PLANS
+from .plans import PLANS, SETUPS
 from .read_back import read_back
-from .world import DRAIN, STOP, Grid, Shared, feeder_sizes, now
+from .world import DRAIN, STOP, Grid, Setup, Shared, feeder_sizes, now
 
 UNITS_A_PROCESS = 300
 
 
 def play(binary: Path, folder: Path, args: argparse.Namespace, plan: str) -> None:
     """Leaves the record in `folder`."""
-    sizes, grid = feeder_sizes(args.seed, args.devices, args.background), Grid(args.seed)
+    setup = SETUPS.get(plan, Setup())
+    sizes, grid = feeder_sizes(args.seed, args.devices, args.background), Grid(args.seed, setup.appliances)
     shared = Shared(len(units(sizes)))
-    cluster = Cluster(binary, folder, sizes, shared, repair_after_s=20)
+    shared.leap_s.value = -BEHIND_S * setup.archive
+    cluster = Cluster(binary, folder, sizes, shared, setup)
     operator, fork = Operator(cluster, args.seed), multiprocessing.get_context("fork")
     ids = sorted({device for device, _ in operator.units})
     flashed = {keys["id"]: keys for keys in map(json.loads, cluster.cli("device-keys", *map(str, ids)).splitlines())}
-    keys = [(n, flashed[device] | {"boot": 100 * (kind == "twin")}) for n, (device, kind) in enumerate(operator.units)]
+    keys = [
+        (n, flashed[device] | {"boot": 100 * (kind == "twin"), "appliance": setup.appliances})
+        for n, (device, kind) in enumerate(operator.units)
+    ]
     parts = -(-len(keys) // UNITS_A_PROCESS)
     drivers = [
         fork.Process(target=drive, args=(dict(keys[n::parts]), IP["devices"], args.seed, grid, folder, shared))
@@ -55,6 +61,7 @@ def play(binary: Path, folder: Path, args: argparse.Namespace, plan: str) -> Non
             cluster.fact("settles", True, "the plan was played to its end")
         except Stuck as stuck:
             cluster.fact("settles", False, str(stuck))
+            cluster.restart_exited(allowed=())
         operator.record["measured"].append((began, now()))
         shared.mode.value = DRAIN
         operator.background.stop()
@@ -73,6 +80,8 @@ def play(binary: Path, folder: Path, args: argparse.Namespace, plan: str) -> Non
         cluster.kill(*cluster.running)
         for child in fork.active_children():
             child.kill()
+        if cluster.archive:
+            cluster.archive.close()
         cluster.net.close()
         for log in folder.glob("*.log"):
             panics = [line for line in log.read_text(errors="replace").splitlines() if "panicked" in line]

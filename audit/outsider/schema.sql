@@ -10,6 +10,7 @@ load commands {t: bigint, unit: int, region: int, epoch: ubigint, seq: ubigint, 
     crc: bigint, signed: bool, deadline: bigint, signed_after: bigint, applied: bool, hold_until: bigint, ms: bigint};
 load welcomes {t: bigint, unit: int, trip: bigint, error_ms: bigint};
 load lags {t0: bigint, t1: bigint};
+load powers {t: bigint, feeder: int, w: bigint, response: int, told: int, watts: int};
 
 -- What the API and the exports gave.
 load served {asked: bigint, t: bigint, node: text, via: text, kind: text, id: int, window_start: bigint,
@@ -46,6 +47,9 @@ load outages {t0: bigint, mended: bigint, t1: bigint};
 load leaps {t: bigint, ms: bigint};
 load orders {name: text, region: int, activation: int, asked: bigint, done: bigint, lift_asked: bigint,
     lift_done: bigint};
+load dispatches {region: int, watts: bigint, asked: bigint, done: bigint, lift_asked: bigint, lifted: bigint};
+load limits {feeder: int, watts: bigint, asked: bigint, done: bigint, lift_asked: bigint, lifted: bigint};
+load upsets {t0: bigint, t1: bigint};
 load twice {t: bigint, feeder: int, span: bigint, readings: bigint};
 load facts {t: bigint, name: text, holds: bool, text: text};
 
@@ -110,7 +114,8 @@ create view signed as
     select region, epoch, seq, min(t) as t, max(deadline) as deadline, count(distinct crc) as versions,
         bool_or(applied) as applied,
         max(signed_after) as signed_after, (min(t) + median(ms * 1000 - t)::bigint) // 1000 as ms,
-        min(response + extra) as activation, min(classes) as classes
+        min(greatest(-1000, least(1000, response + extra))) as activation,
+        min(response) as response, min(classes) as classes
     from commands group by all;
 create view handovers as
     select region, epoch, t, max(deadline) over (
@@ -150,3 +155,29 @@ create view ordered as
         case when o.activation is null then c.classes = 0 else c.response + c.extra = o.activation
             and c.classes = 15 end as obeys
     from orders o join commands c on c.region = o.region and c.applied and c.t between o.asked and o.lift_asked;
+
+-- What the appliances truly drew, in each window. Each has a baseline of 2 kW, and 3 kW of headroom either way.
+create table loads as
+    with drawn as (
+        select feeder, feeder % 4 as region, w, min(t) as t, sum(watts) as load_w, 2000 * count(*) as baseline_w,
+            3000 * count(*) as headroom_w, 3 * sum(response) as response_w, 3 * sum(told) as told_w
+        from powers group by all)
+    select d.*, l.watts as limit_w, l.done as limit_done
+    from drawn d left join limits l on l.feeder = d.feeder and d.t between l.asked and l.lift_asked;
+-- Whether control has had `us` to settle since the region's last step, and 5 s since it was stopped or upset.
+create macro settled(r, moment, us) as
+    not exists (from steps s where s.region = r and s.t0 between moment - us and moment + 400000)
+    and not exists (from upsets u where moment between u.t0 - 400000 and u.t1)
+    and not exists (from outages o where moment between o.t0 - 400000 and o.t1 + 5000000)
+    and not exists (from orders o where o.region = r and moment between o.asked - 400000 and o.lift_done + 5000000)
+    and not exists (from lags l where l.t1 - l.t0 > 100000 and l.t0 < moment + 200000 and l.t1 > moment - 1000000);
+-- Under a dispatch: what a region gave and was told to, and what it can give within its limits.
+create view deliveries as
+    with given as (
+        select region, w, min(t) as t, sum(baseline_w - load_w) as given_w, sum(told_w) as told_w,
+            sum(response_w) as response_w, sum(headroom_w) as headroom_w, max(limit_done) as limit_done,
+            -sum(least(headroom_w, 0.97 * limit_w - baseline_w)) as least_w,
+            sum(least(headroom_w, 0.97 * limit_w + baseline_w)) as most_w
+        from loads group by all)
+    select g.*, d.watts as dispatch_w, d.done, greatest(least_w, least(most_w, response_w + d.watts)) as owed_w
+    from given g join dispatches d on d.region = g.region and g.t between d.asked and d.lift_asked - 400000;

@@ -15,8 +15,9 @@ from pathlib import Path
 from typing import Any
 
 from . import wire
+from .appliance import BASELINE_W, HEADROOM_W, Appliance
 from .wire import Address, fast
-from .world import DRAIN, MS, MUTE, OFF, OFFLINE, ON, REGIONS, SECOND, STORM, Grid, Shared, now
+from .world import CALM, DRAIN, MS, MUTE, OFF, OFFLINE, ON, REGIONS, SECOND, STORM, UNHEARD, Grid, Shared, now
 
 
 @dataclass(slots=True)
@@ -29,9 +30,11 @@ class Reading:
 
 class Logs:
     def __init__(self, folder: Path, part: int) -> None:
-        names = ("sent", "acks", "dropped", "commands", "welcomes", "lags")
+        names = ("sent", "acks", "dropped", "commands", "welcomes", "lags", "powers")
         self.files = [(folder / f"{name}-{part}.csv").open("w") for name in names]
-        self.sent, self.ack, self.dropped, self.command, self.welcome, self.lag = (file.write for file in self.files)
+        self.sent, self.ack, self.dropped, self.command, self.welcome, self.lag, self.power = (
+            file.write for file in self.files
+        )
 
 
 class Unit:
@@ -48,6 +51,8 @@ class Unit:
         self.socket.bind((ip, 0))
         self.code = self.rng.choice((1, 2, 3)) if unit % 64 == 5 else 0
         self.boot, self.switch, self.leap_s = keys.get("boot", 0), OFF, 0
+        self.physical: bool = keys["appliance"]
+        self.appliance: Appliance | None = None
         self.pending: dict[int, Reading] = {}  # By 8 * window + slot.
 
     def start(self, t: int) -> None:
@@ -68,7 +73,8 @@ class Unit:
         self.recent: collections.deque[bytes] = collections.deque(maxlen=22)
         self.next_ms = self.silent_until = self.joined = self.retried = self.answered = 0
         self.last_ack, self.credit, self.refused, self.voted = t, 1, False, 50_000
-        self.applied = t
+        self.applied, self.appliance = t, None
+        self.reported_to: Address | None = None
         self.forget_commands()
 
     def forget_commands(self) -> None:
@@ -85,7 +91,7 @@ class Unit:
             self.logs.dropped(f"{t},{self.unit},{key // 8},{key % 8},{why}\n")
 
     def send(self, frame: bytes, to: Address) -> None:
-        if self.switch != OFFLINE:
+        if self.switch != OFFLINE and (self.switch != UNHEARD or to in self.flashed):
             with contextlib.suppress(OSError):  # A cut is loss like any other.
                 self.socket.sendto(frame, to)
 
@@ -133,6 +139,12 @@ class Unit:
         main_slot = ms % 200 // interval == self.phase // interval
         if main_slot and self.rng.random() < 0.003:
             self.silent_until = ms + self.rng.randrange(200, 3000)
+        if self.physical and not self.appliance:
+            self.appliance = Appliance(self.id, slow=self.region == CALM)
+        if self.appliance and main_slot:
+            self.appliance.meter(t, self.frequency(t))
+            response, order = self.appliance.order(t)
+            self.logs.power(f"{t},{self.feeder},{ms // 200},{response},{order},{self.appliance.watts:.0f}\n")
         sampling = mode < DRAIN and self.switch != MUTE and ms >= self.silent_until
         if sampling:
             self.sample(t, ms, main_slot)
@@ -142,13 +154,19 @@ class Unit:
                 self.send(b"".join(self.recent), self.gateways[0])
         return min(self.next_ms * MS - self.offset, t + 200 * MS)
 
+    def frequency(self, t: int) -> int:
+        true = self.grid.mhz(self.feeder % REGIONS, t)
+        return (50_000 if self.shared.stuck[self.feeder] else true) + self.rng.randint(-4, 4)
+
     def sample(self, t: int, ms: int, main_slot: bool) -> None:
         rng, interval = self.rng, 200 >> self.code
-        mhz = self.grid.mhz(self.feeder % REGIONS, t) + rng.randint(-4, 4)
+        mhz = self.frequency(t)
         watts = rng.randint(-11_000, 11_000)
         if rng.random() < 0.001:
             watts = rng.choice((-1_000_001, -1_000_000, 1_000_000, 1_000_001))
         state = rng.getrandbits(8) & ~7 | self.id % 4 | (t < self.hold_until) << 2
+        if self.appliance:
+            watts, state = round(self.appliance.watts) + rng.randint(-20, 20), self.appliance.state(t)
         values, slot = (self.code, ms, mhz, state, watts), ms % 200 // interval
         frame = wire.reading(self.telemetry, self.seat, self.boot, *values)
         self.logs.sent(f"{t},{self.unit},{ms // 200},{slot},{ms},{interval},{mhz},{state},{watts}\n")
@@ -170,7 +188,12 @@ class Unit:
         turn = (window + self.feeder * 61 + self.phase // 20 * 10) % 100
         if turn == 0:
             self.greet(t)
-            self.send_counted(self.telemetry, 0xB0, self.gateways[0], struct.pack("<hHH", 0, 3000, 3000))
+        if no_ack > SECOND:
+            self.reported_to = None
+        if turn == 0 or self.appliance and no_ack <= SECOND and self.reported_to != self.gateways[0]:
+            self.reported_to = self.gateways[0]
+            report = struct.pack("<hHH", BASELINE_W if self.appliance else 0, HEADROOM_W, HEADROOM_W)
+            self.send_counted(self.telemetry, 0xB0, self.gateways[0], report)
         if no_command > 900 * MS:
             self.greet(t, 3 * SECOND if self.disowned else min(no_command // 4, 800 * MS))
         if no_ack > 3 * SECOND or not self.named >= {self.boots.get(relay) for relay in self.relays}:
@@ -195,7 +218,7 @@ class Unit:
 
     def receive(self) -> None:
         data, t = self.socket.recv(2048), now()
-        if self.switch not in (ON, MUTE):
+        if self.switch not in (ON, MUTE, UNHEARD):
             return
         if data[0] >> 4 == wire.COMMAND:
             if data != self.last_command:
@@ -319,6 +342,8 @@ class Unit:
             for clock, issued, slack in c.anchors:
                 if clock in kept:
                     bounds[clock] = min(issued + slack + later, bounds.get(clock, 2**63))
+            if self.appliance:
+                self.appliance.obey(t, c, self.feeder, self.hold_until)
             self.shared.applied[c.region] = t
             if c.epoch > self.shared.epochs[c.region]:
                 self.shared.epochs[c.region] = c.epoch

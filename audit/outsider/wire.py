@@ -31,6 +31,7 @@ class Command(NamedTuple):
     hold_ms: int
     accept: int
     anchors: list[tuple[int, int, int]]  # clock, issued, slack
+    limits: list[tuple[int, int, int]]  # feeder, low, high
     crc: int
     signed: bool
 
@@ -91,7 +92,8 @@ def command(public_key: bytes, data: bytes) -> Command | None:
     except InvalidSignature:
         signed = False
     anchors = list(struct.iter_unpack("<QQI", data[43 : 43 + 20 * data[41]]))
-    return Command._make((*struct.unpack_from("<HHHQQHhhhBBHI", data, 3), anchors, zlib.crc32(data), signed))
+    limits = list(struct.iter_unpack("<Hhh", data[43 + 20 * data[41] : -64]))
+    return Command._make((*struct.unpack_from("<HHHQQHhhhBBHI", data, 3), anchors, limits, zlib.crc32(data), signed))
 
 
 def check_vectors() -> None:

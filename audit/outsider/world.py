@@ -5,6 +5,7 @@ import ctypes
 import random
 import time
 from multiprocessing import RawArray, RawValue
+from typing import NamedTuple
 
 REGIONS, FEEDERS = 4, 20
 MINE = (0, 1, 2)  # The regions of my own devices. The product's simulator drives the last, as background load.
@@ -13,8 +14,18 @@ MS, SECOND = 1000, 1_000_000
 NEVER = 2**62
 LEVELS_MHZ = (-160, -110, -60, 0, 60, 110, 160)
 RUN, STORM, DRAIN, STOP = range(4)  # The whole fleet's modes.
-# One unit's switch. OFFLINE samples without a link, MUTE has a link and takes no samples, and DEAF only sends.
-OFF, ON, OFFLINE, MUTE, DEAF = range(5)
+# One unit's switch. OFFLINE samples without a link, MUTE has a link and takes no samples, DEAF only sends,
+# and UNHEARD reaches its relays but no gateway.
+OFF, ON, OFFLINE, MUTE, DEAF, UNHEARD = range(6)
+CALM = 2  # With appliances, this region's frequency never steps, and its devices are slow.
+
+
+class Setup(NamedTuple):
+    """How a plan's world differs from the usual one."""
+
+    appliances: bool = False  # Devices draw what they are told, and the frequency steps only every 7 s.
+    archive: bool = False
+    retention: str = ""  # The keys of that table in the cluster file.
 
 
 def now() -> int:
@@ -29,6 +40,7 @@ class Shared:
         self.mode = RawValue(ctypes.c_int, RUN)
         self.leap_s = RawValue(ctypes.c_int64, 0)  # How much longer the blackouts have seemed than they took.
         self.switches = RawArray(ctypes.c_int8, units)
+        self.stuck = RawArray(ctypes.c_bool, FEEDERS)  # Whether a feeder's meters show 50 Hz, whatever is true.
         self.epochs = RawArray(ctypes.c_uint64, REGIONS)  # The highest that a device has applied.
         self.applied = RawArray(ctypes.c_uint64, REGIONS)  # Rises with each applied command.
 
@@ -54,16 +66,20 @@ def feeder_sizes(seed: int, devices: int, background: int) -> list[int]:
 
 
 class Grid:
-    """Each region's true frequency, which steps every 0.9 to 1.5 s, whatever else is going on."""
+    """Each region's true frequency. It steps every 0.9 to 1.5 s, or if `slow` every 7 s, whatever else goes on."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, slow: bool) -> None:
         rng, start = random.Random(seed), now()
         self.times: list[list[int]] = [[start] for _ in MINE]
         self.levels: list[list[int]] = [[0] for _ in MINE]
-        for times, levels in zip(self.times, self.levels, strict=True):
-            for _ in range(3000):
-                times.append(times[-1] + rng.randrange(900_000, 1_500_000))
-                levels.append(rng.choice([mhz for mhz in LEVELS_MHZ if mhz != levels[-1]]))
+        for region, times, levels in zip(MINE, self.times, self.levels, strict=True):
+            for n in range(3000):
+                if slow:
+                    times.append(times[-1] + (10**6 if region == CALM else 7) * SECOND)
+                    levels.append((-160, 110, 0)[n % 3])
+                else:
+                    times.append(times[-1] + rng.randrange(900_000, 1_500_000))
+                    levels.append(rng.choice([mhz for mhz in LEVELS_MHZ if mhz != levels[-1]]))
 
     def mhz(self, region: int, t: int) -> int:
         return 50_000 + self.levels[region][bisect.bisect(self.times[region], t) - 1]

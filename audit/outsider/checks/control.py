@@ -1,6 +1,6 @@
 """Commands are fenced, timely and as ordered."""
 
-from .promise import IN_ORDER, QUIET, Promise, one
+from .promise import IN_DISPATCH, IN_ORDER, QUIET, Promise, one
 
 CONTROL = [
     Promise(
@@ -39,7 +39,8 @@ CONTROL = [
         "Without an order, commands follow the law at a frequency of the last 600 ms, while my devices vote in time",
         f"""from signed c where applied and c.t > (select t0 from measured) and not {IN_ORDER}
             and (classes != 15 or not coalesce((
-                select c.activation between min(s.activation) - 40 and max(s.activation) + 40
+                select if({IN_DISPATCH}, c.response, c.activation)
+                    between min(s.activation) - 40 and max(s.activation) + 40
                 from steps s where s.region = c.region and s.t0 < c.t and s.t1 > c.t - 600000), false))
                 and not exists (from lags l where l.t1 - l.t0 > 100000 and l.t0 < c.t and l.t1 > c.t - 600000)""",
         ["update commands set response = 1000 where seq % 5 = 0"],

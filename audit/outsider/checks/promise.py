@@ -32,3 +32,4 @@ SOME_FINAL = one("served", f"{LAST} and final")
 IN_ORDER = "exists (from orders o where o.region = c.region and c.t between o.asked and o.lift_done + 500000)"
 OUTAGE = "exists (from outages o where {0} between o.t0 - 3000000 and o.t1)"
 QUIET = "select 1 from answers having avg(noisy::int) <= 0.15"
+IN_DISPATCH = "exists (from dispatches d where d.region = c.region and c.t between d.asked and d.lifted + 500000)"

@@ -7,6 +7,12 @@ RUNNING = [
         "audit", "Each order that was retried under one key is in the audit log once, in order, and the last one stands"
     ),
     fact("roster", "The roster is what the enrolments' answers said"),
+    fact(
+        "restored", "A restore is noticed, undoes what followed the backup, and is not undone by a node that missed it"
+    ),
+    fact("agreed", "After a change of coordinators, all have one map, and show the true members"),
+    fact("history", "Commands and megawatts survive the loss of one aggregator's disk"),
+    fact("archive", "Files leave the gateways only for an archive that `rebuild` takes, and it names what is missing"),
     fact("tokens", "A revoked token works on no aggregator"),
     Promise(
         "time",

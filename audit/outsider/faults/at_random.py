@@ -17,7 +17,7 @@ def overlap(o: Operator) -> None:
             disk = "same" if role in roles[:n] else rng.choice(("same", "old", "empty"))
             undos.append(o.kill(node, disk=disk, silent=rng.random() < 0.5))
         elif kind == "stall" and role not in ("relay", "controller"):
-            undos.append(o.c.stall(node))
+            undos.append(o.c.ail(node, "stalled"))
         elif kind == "cut" and role in ("gateway", "aggregator"):
             others = rng.sample(o.c.nodes("gateway") + AGGREGATORS + ["devices"], 4)
             undos.append(o.c.cut([node], others, rng.choice(("both", "in", "out"))))

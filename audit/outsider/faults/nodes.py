@@ -35,7 +35,7 @@ def kill(o: Operator, role: str, disk: str = "same") -> None:
 def stall(o: Operator, role: str) -> None:
     """A disk stalls for 3 s, and then its machine loses power"""
     node = victim(o, role)
-    mend = o.c.stall(node)
+    mend = o.c.ail(node, "stalled")
     time.sleep(3)
     o.during(1, mend, o.kill(node, silent=True))
 
