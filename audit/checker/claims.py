@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from .case import Case
 from .record import NEVER, SECOND, Fault, all_readings, group, seconds
-from .rows import Claim
+from .rows import Claim, PastFile, Sealed
 
 ARCHIVE = 65_535
 
@@ -17,6 +17,10 @@ class Gateways(NamedTuple):
     wiped_later: frozenset[int]
     """Nobody knows what their logs held at that time."""
     emptied_us: tuple[tuple[int, int], ...]
+
+
+def retained_files(case: Case) -> list[PastFile]:
+    return [file for file in case.record.past_files if file.from_window >= case.record.run["retained_from_window"]]
 
 
 def name(claim: Claim) -> str:
@@ -64,18 +68,36 @@ def overstated(claims: list[Claim], feeders: Iterable[int], due_us: int, held_fr
                 yield f"{name(claim)}: feeder {min(unnamed)} had {copies} copies, and is not listed so"
 
 
+def former_holders(case: Case) -> list[tuple[range, set[int], list[Sealed]]]:
+    """For each sealed file that a gateway has dropped: its windows, who has kept it, and the dropped copies."""
+    found = []
+    for file, rows in group(case.record.sealed, lambda row: row.file).items():
+        keepers, dropped = {row.gateway for row in rows if row.kept}, [row for row in rows if not row.kept]
+        if keepers and dropped:
+            found.append((range(*map(int, file.split("-")[:2])), keepers, dropped))
+    return found
+
+
 def true_copies(case: Case) -> Iterator[str]:
     """No status has more copies of a feeder than running gateways held of each acked, listed reading."""
-    acked: dict[tuple[int, frozenset[tuple[int, int]]], int] = {}
+    acked: dict[tuple[int, frozenset[tuple[int, int]], frozenset[Sealed]], int] = {}
+    files = former_holders(case)
     for cell in (cell for cell in case.cells.values() if not cell.deleted):
+        of_its_time = [(keepers, dropped) for windows, keepers, dropped in files if cell.window in windows]
         for reading in cell.listed:
             if reading.outcome == "acked" and reading.settled_us is not None:
                 copies = frozenset((copy.gateway, copy.synced_us or -NEVER) for copy in cell.copies_of(reading))
-                acked[cell.feeder, copies] = min(reading.settled_us, acked.get((cell.feeder, copies), NEVER))
+                # A file has no reading that one of its keepers lacks.
+                former = (row for keepers, rows in of_its_time if keepers <= dict(copies).keys() for row in rows)
+                key = cell.feeder, copies, frozenset(former)
+                acked[key] = min(reading.settled_us, acked.get(key, NEVER))
     found = set[str]()
     for gateways, claims in situations(case).items():
-        for (feeder, copies), acked_us in acked.items():
+        for (feeder, copies, dropped), acked_us in acked.items():
             held = dict(sorted(copies, reverse=True)) | dict.fromkeys(gateways.wiped_later, -NEVER)
+            for row in dropped:  # Nobody knows when, and before it had the file its log may have had the readings.
+                if not any(g == row.gateway and (row.named_us or -NEVER) < at_us for g, at_us in gateways.emptied_us):
+                    held[row.gateway] = -NEVER
             running = [at_us - case.clock_error_us for g, at_us in held.items() if g not in gateways.dead]
             found.update(overstated(claims, [feeder], acked_us + case.clock_error_us, running))
     yield from sorted(found)
@@ -86,7 +108,7 @@ def true_copies_of_the_past(case: Case) -> Iterator[str]:
     holders, found = group(case.record.sealed, lambda row: row.file), set[str]()
     first_repair_us = min((f.at_us for f in case.record.faults if gateways_of(f) or f.do == "cut"), default=NEVER)
     for gateways, claims in situations(case).items():
-        for file in case.record.past_files:
+        for file in retained_files(case):
             held: dict[int, int] = {}
             got = [(g, -NEVER) for g in numbers(file.gateways)]
             got += [(g, first_repair_us) for g in gateways.wiped_later]  # Its disk no longer tells.

@@ -100,7 +100,11 @@ def drop_silently(r: Record) -> Record:
 
 
 def leave_unacked(r: Record) -> Record:
-    return replace(r, faults=[], windows=[r.windows[0]._replace(held=r.windows[0].held + 1), *r.windows[1:]])
+    """After a restore: every node stops, and every coordinator gets an old disk."""
+    nodes = [f"{role[:-1]}:{number}" for role, count in r.run["cluster"].items() for number in range(count)]
+    coordinators = [node for node in nodes if node.startswith("coordinator")]
+    faults = [Fault("kill", 0, MS, nodes), Fault("kill", 0, MS, coordinators, disk="old")]
+    return replace(r, faults=faults, windows=[r.windows[0]._replace(held=r.windows[0].held + 1), *r.windows[1:]])
 
 
 def apply_again(r: Record) -> Record:
@@ -391,7 +395,7 @@ def hide_a_death(r: Record) -> Record:
 
 def with_a_file(r: Record, second_checksum: int) -> Record:
     sealed = [Sealed(0, "doctored", 1, None, True, 1, 7), Sealed(1, "doctored", 1, None, True, 1, second_checksum)]
-    return replace(r, sealed=sealed, past_files=[PastFile("doctored", "0 1", "0", 1, 7)])
+    return replace(r, sealed=sealed, past_files=[PastFile("doctored", NEVER, "0 1", "0", 1, 7)])
 
 
 def hide_a_dead_holder(r: Record) -> Record:

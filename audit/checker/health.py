@@ -34,6 +34,19 @@ def relearned_us(record: Record, fault: Fault) -> int:
     return NEVER
 
 
+def rejoined_us(record: Record, fault: Fault) -> int:
+    """From when such a coordinator serves maps again. That may be sooner than its leases can be demanded.
+
+    A restore of most coordinators starts under the emergency stop, but readings must be saved and published.
+    """
+    halts = [f for f in record.faults if f.do in ("kill", "stop") and f.at_us <= fault.until_us < f.until_us + SECOND]
+    everyone = len({node for f in halts for node in f.nodes}) == sum(record.run["cluster"].values())
+    by_the_book = [max(f.until_us for f in halts)] if everyone and fault.disk in ("old", "torn") else []
+    grants = (g.at_us for g in record.grants if f"coordinator:{g.coordinator}" in fault.nodes)
+    seen = [at_us for at_us in grants if at_us > fault.until_us]
+    return min([relearned_us(record, fault), *(at_us + GRACE for at_us in by_the_book + seen)])
+
+
 class Moment:
     """The cluster under one set of faults. A delayed link is not a healthy one, so it counts as cut."""
 
@@ -43,12 +56,9 @@ class Moment:
         halts = (fault for fault in self.active if fault.do in HALTS and fault.at_us + NEW_RELAYS <= at_us)
         self.long_gone = {node for fault in halts for node in fault.nodes}
         self.cuts = [fault for fault in self.active if fault.do == "cut"]
-        self.relearning = {
-            node
-            for fault in record.faults
-            if fault.damaged and fault.until_us <= at_us < relearned_us(record, fault)
-            for node in fault.nodes
-        }
+        back = [fault for fault in record.faults if fault.damaged and fault.until_us <= at_us]
+        self.relearning = {node for fault in back if at_us < relearned_us(record, fault) for node in fault.nodes}
+        self.rejoining = {node for fault in back if at_us < rejoined_us(record, fault) for node in fault.nodes}
 
     def under(self, node: str, *kinds: str) -> bool:
         return any(fault.do in kinds and node in fault.nodes for fault in self.active)
@@ -64,7 +74,8 @@ class Moment:
         return a == b or not any(severs(cut, a, b) or severs(cut, b, a) for cut in self.cuts)
 
     def reaches_majority(self, node: str, writable: bool = False) -> bool:
-        voters = [c for c in self.running("coordinator") if c not in self.relearning and self.linked(node, c)]
+        unready = self.relearning if node.startswith("controller") else self.rejoining
+        voters = [c for c in self.running("coordinator") if c not in unready and self.linked(node, c)]
         if writable:
             voters = [c for c in voters if not self.under(c, "slow_disk", "full_disk")]
         majority = self.record.run["cluster"]["coordinators"] // 2 + 1
@@ -103,6 +114,7 @@ class Health:
     def __init__(self, record: Record, holder: Callable[[int, int], str | None]) -> None:
         self.record, self.holder = record, holder
         changes = {at for f in record.faults for at in (f.at_us, f.until_us, relearned_us(record, f))}
+        changes |= {rejoined_us(record, f) for f in record.faults if f.damaged}
         changes |= {f.at_us + NEW_RELAYS for f in record.faults if any(node.startswith("relay") for node in f.nodes)}
         times = sorted({-NEVER, NEVER} | {at for at in changes if at < NEVER})
         self.periods = [(start, end, Moment(record, start)) for start, end in pairwise(times)]

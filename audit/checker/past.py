@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from .case import Case
-from .claims import ARCHIVE, gateways_of, numbers
+from .claims import ARCHIVE, gateways_of, numbers, retained_files
 from .health import HALTS
 from .record import NEVER, SECOND, WINDOW, group
 from .saved import RESTORE
@@ -25,7 +25,7 @@ def past_is_whole(case: Case) -> Iterator[str]:
         able = all(moment.can_save() for _, end, moment in case.health.periods if end > record.ended_us - RESTORE)
         if f.disk == "corrupt" or due > record.ended_us or not able:
             excused.update(gateways_of(f))
-    for file in record.past_files:
+    for file in retained_files(case):
         rows = holders.get(file.file, [])
         whole = (row for row in rows if row.kept and (row.readings, row.checksum) == (file.readings, file.checksum))
         intact = {row.gateway for row in whole} - gone

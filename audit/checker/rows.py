@@ -254,6 +254,7 @@ class Sealed(NamedTuple):
 
 class PastFile(NamedTuple):
     file: str
+    from_window: int
     gateways: str
     feeders: str
     readings: int

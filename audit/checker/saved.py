@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from .case import Case
+from .claims import gateways_of
 from .health import HALTS
 from .record import NEVER, SECOND, seconds
 from .tally import Cell, name, values
@@ -70,22 +71,22 @@ def readable_at_the_end(case: Case) -> Iterator[str]:
 
 
 def synced_before_ack(case: Case) -> Iterator[str]:
-    """A damaged disk takes the times of its fsyncs with it, so each one after the sample excuses one."""
+    """A damaged disk takes the times of its fsyncs with it, so it may have been one of the two."""
     record = case.record
     if not all(disk.witnessed for disk in record.disks):
         return
-    wipes = [(f.at_us, n) for f in record.faults if f.damaged for n in f.nodes if n.startswith("gateway")]
+    wipes = [(f.at_us, gateway) for f in record.faults if f.damaged for gateway in gateways_of(f)]
     error = case.clock_error_us
     for cell in retained(case):
         start = min((part.start_us for part in cell.parts), default=0)
-        needed = 2 - len({node for at_us, node in wipes if at_us > start})
+        wiped = {gateway for at_us, gateway in wipes if at_us > start}
         for reading in cell.listed:
             if reading.outcome == "acked" and reading.settled_us is not None and (copies := cell.copies_of(reading)):
                 due = reading.settled_us + error
                 synced = {copy.gateway for copy in copies if copy.synced_us is not None and copy.synced_us <= due}
-                if len(synced) < needed:
+                if len(synced | wiped) < 2:
                     yield f"{name(reading)}: acked at {seconds(reading.settled_us)} after {len(synced)} fsyncs"
-        if cell.row is None or needed < 2:
+        if cell.row is None or wiped:
             continue
         unacked = max(0, cell.stored.readings - cell.acked.readings)
         last_ack = max((p.last_acked_us for p in cell.parts if p.last_acked_us is not None), default=NEVER)

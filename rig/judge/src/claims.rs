@@ -7,9 +7,10 @@ use nordlicht_record::{Micros, Outcome, Record, SECOND};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS};
 use rustc_hash::FxHashMap;
 
-use crate::evidence::{Evidence, Held};
+use crate::evidence::{Dropped, Evidence, Held};
 use crate::findings::{Findings, Kind, clock};
 use crate::health::Health;
+use crate::read_back::ARCHIVE_COPIES;
 use crate::spans::{DAWN, NEVER, Spans};
 use crate::windows::WINDOW;
 
@@ -22,8 +23,8 @@ struct Exposure(FxHashMap<FeederId, (Spans, Option<Micros>)>);
 
 /// `slack` is added to the time that a death may take to show.
 pub fn check(record: &Record, health: &Health, evidence: Evidence, slack: Micros, findings: &mut Findings) {
-    let Evidence { mut held, incomplete } = evidence;
-    held.extend(listed(record, health));
+    let Evidence { mut held, dropped, incomplete } = evidence;
+    held.extend(listed(record, health, &dropped));
     held.sort_unstable();
     held.dedup_by(|later, first| (&later.feeders, &later.holders) == (&first.feeders, &first.holders));
     for aggregator in 0..record.run.cluster.aggregators {
@@ -56,7 +57,7 @@ pub fn longest_on_one_copy(record: &Record) -> Micros {
 }
 
 /// The listed readings that were acked, unless they are so old that a gateway may have dropped its copy since.
-fn listed(record: &Record, health: &Health) -> Vec<Held> {
+fn listed(record: &Record, health: &Health, dropped: &[Dropped]) -> Vec<Held> {
     let mut copies: FxHashMap<_, Vec<_>> = FxHashMap::default();
     for copy in &record.copies {
         let holder = (copy.gateway, copy.synced_us.unwrap_or(DAWN), NEVER);
@@ -74,13 +75,17 @@ fn listed(record: &Record, health: &Health) -> Vec<Held> {
             && it.sampled_us >= oldest
             && it.window >= record.run.retained_from_window
     });
-    let held = judged.map(|it| {
+    let held = judged.filter_map(|it| {
         let found = copies.get(&(it.feeder, it.window, it.seat, it.slot)).into_iter().flatten();
-        Held {
-            feeders: vec![it.feeder],
-            holders: found.chain(&unknown).copied().collect(),
-            acked: it.settled_us,
-        }
+        let has_it = |gateway: &u16| found.clone().any(|holder| holder.0 == *gateway);
+        let files = dropped
+            .iter()
+            .filter(|file| file.windows.contains(&it.window) && file.keepers.iter().all(has_it));
+        let former = files.flat_map(|file| &file.former);
+        let holders: Vec<_> = found.clone().chain(&unknown).chain(former).copied().collect();
+        // The gateways that had it before it was archived no longer tell.
+        let archived = holders.iter().any(|holder| ARCHIVE_COPIES.contains(&holder.0));
+        (!archived).then(|| Held { feeders: vec![it.feeder], holders, acked: it.settled_us })
     });
     held.collect()
 }

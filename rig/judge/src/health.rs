@@ -95,8 +95,19 @@ pub struct Outage {
     pub until: Micros,
     /// It came back with less on its disk.
     pub damaged: bool,
+    /// What that took of its sealed files.
+    pub sealed_files: Taken,
     /// It can't know that before it has read it all.
     pub unnoticed: bool,
+}
+
+/// Which sealed files a damaged disk lacks. One that is torn lacks only the end of its log.
+#[derive(Clone, Copy)]
+pub enum Taken {
+    None,
+    /// Those that it got during the drill.
+    New,
+    All,
 }
 
 pub fn gateway_outages(run: &Run) -> impl Iterator<Item = Outage> {
@@ -112,6 +123,11 @@ pub fn gateway_outages(run: &Run) -> impl Iterator<Item = Outage> {
                 down_from: if fault.outside { until } else { from },
                 until,
                 damaged,
+                sealed_files: match fault.disk.as_deref() {
+                    Some("empty") => Taken::All,
+                    Some("old") => Taken::New,
+                    _ => Taken::None,
+                },
                 unnoticed,
             }
         })

@@ -7,9 +7,9 @@ use nordlicht_record::past::{PastFile, PastMinute, SealedCopy};
 use nordlicht_record::{Micros, Record};
 use rustc_hash::FxHashMap;
 
-use crate::evidence::{Evidence, Held};
+use crate::evidence::{Dropped, Evidence, Held};
 use crate::findings::{Findings, Kind};
-use crate::health::{Health, gateways_gone};
+use crate::health::{Health, Outage, Taken, gateways_gone};
 use crate::spans::{DAWN, NEVER};
 
 /// Sealed files are to be copied again at this many bytes a microsecond, or more.
@@ -19,6 +19,17 @@ pub struct Past<'a> {
     record: &'a Record,
     /// By file, sealed during the drill or before.
     copies: FxHashMap<&'a str, Vec<&'a SealedCopy>>,
+}
+
+/// A copy that was not kept may have been there until a fault took it, since nobody knows when one was deleted.
+fn taken(health: &Health, gateway: u16, named: Micros) -> Micros {
+    let takes_it = |outage: &Outage| match outage.sealed_files {
+        Taken::None => false,
+        Taken::New => named > DAWN,
+        Taken::All => true,
+    };
+    let damages = health.gateway_outages().filter(|it| it.gateway == gateway && takes_it(it));
+    damages.map(|outage| outage.until).filter(|at| *at > named).min().unwrap_or(NEVER)
 }
 
 impl<'a> Past<'a> {
@@ -65,7 +76,8 @@ impl<'a> Past<'a> {
         let run = &self.record.run;
         let gone: BTreeSet<_> = gateways_gone(run).map(|gone| gone.0).collect();
         let sites_due = !health.ever_one_site();
-        let mut evidence = Evidence { held: Vec::new(), incomplete: BTreeSet::new() };
+        let mut evidence =
+            Evidence { held: Vec::new(), dropped: self.dropped(health), incomplete: BTreeSet::new() };
         for file in self.record.past_files.iter().filter(|file| file.from_window >= run.retained_from_window)
         {
             let (copies, readings) = (self.copies(file), file.readings.unsigned_abs());
@@ -106,7 +118,23 @@ impl<'a> Past<'a> {
         evidence
     }
 
-    /// A copy that was not kept may have been there until its disk was next damaged.
+    /// The files of the drill's own readings that some gateway had, and has no longer.
+    fn dropped(&self, health: &Health) -> Vec<Dropped> {
+        let of_file = |(file, copies): (&&str, &Vec<&SealedCopy>)| {
+            let mut ends = file.split('-').map(|window| window.parse().ok());
+            let windows = ends.next()??..ends.next()??;
+            let keepers: Vec<_> = copies.iter().filter(|it| it.kept).map(|it| it.gateway).collect();
+            // Before it had the file, it may have had the readings in its log.
+            let former = copies.iter().filter(|it| !it.kept);
+            let former =
+                former.map(|it| (it.gateway, DAWN, taken(health, it.gateway, it.named_us.unwrap_or(DAWN))));
+            let former: Vec<_> = former.collect();
+            (!former.is_empty() && !keepers.is_empty()).then_some(Dropped { windows, keepers, former })
+        };
+        let own = self.record.run.history.map_or(0, |history| history.until_window);
+        self.copies.iter().filter_map(of_file).filter(|file| file.windows.end > own).collect()
+    }
+
     fn held(&self, file: &PastFile, health: &Health) -> Held {
         let first = file.gateways.0.iter().map(|&gateway| (gateway, DAWN));
         let later = self.copies(file).iter().filter_map(|copy| Some((copy.gateway, copy.named_us?)));
@@ -114,10 +142,7 @@ impl<'a> Past<'a> {
             let is_this =
                 |copy: &&SealedCopy| (copy.gateway, copy.named_us.unwrap_or(DAWN)) == (gateway, from);
             let kept = self.copies(file).iter().any(|copy| copy.kept && is_this(copy));
-            let damages =
-                health.gateway_outages().filter(|it| it.gateway == gateway && it.damaged && !it.unnoticed);
-            let damaged = damages.map(|outage| outage.until).filter(|at| *at > from && !kept).min();
-            (gateway, from, damaged.unwrap_or(NEVER))
+            (gateway, from, if kept { NEVER } else { taken(health, gateway, from) })
         };
         Held { feeders: file.feeders.0.clone(), holders: first.chain(later).map(holder).collect(), acked: 0 }
     }

@@ -37,8 +37,8 @@ struct Listing {
 
 struct Storage {
     clock_error: Micros,
-    /// When gateways came back with damaged disks.
-    damaged: Vec<Micros>,
+    /// The gateways that came back with damaged disks, and when.
+    damaged: Vec<(u16, Micros)>,
     /// False if the drill ended before the copies on a damaged disk had to be restored.
     copies_due: bool,
     /// The same for those on a gateway that never came back.
@@ -66,12 +66,13 @@ pub fn check(
     findings: &mut Findings,
 ) -> Evidence {
     let ended = ended(record);
-    let damaged: Vec<_> = health.gateway_outages().filter(|it| it.damaged).map(|it| it.until).collect();
+    let damaged: Vec<_> =
+        health.gateway_outages().filter(|it| it.damaged).map(|it| (it.gateway, it.until)).collect();
     let restorable = |at: &Micros| at + RESTORE <= ended && !health.no_saving.touches(ended - RESTORE, ended);
     // Sealed files are copied later, and rot in them is found later still.
     let (waiting, copying) = ((record.run.repair_after_s * 1e6) as Micros, past.copying_time(health));
     let sealed_due = gateways_gone(&record.run).all(|(_, at)| restorable(&(at + waiting + copying)))
-        && damaged.iter().all(|at| restorable(&(at + copying)))
+        && damaged.iter().all(|(_, at)| restorable(&(at + copying)))
         && health.gateway_outages().all(|outage| !outage.unnoticed);
     let mut evidence = past.check_files(health, sealed_due, findings);
     let mut unread_replaced = true;
@@ -88,7 +89,7 @@ pub fn check(
         due_from: if sealed_due { DAWN } else { ended - HORIZON_WINDOWS as Micros * WINDOW },
         sites_due: !health.ever_one_site(),
         missing: if record.run.unread.len() < 2 { Kind::Lost } else { Kind::Unreadable },
-        copies_due: unread_replaced && damaged.iter().all(restorable),
+        copies_due: unread_replaced && damaged.iter().all(|(_, at)| restorable(at)),
         restored_due: gateways_gone(&record.run).all(|(_, at)| restorable(&at)),
         damaged,
         witnessed: record.disks.iter().all(|disk| disk.witnessed),
@@ -174,14 +175,16 @@ impl Storage {
             |copy: &&&Copy| copy.synced_us.is_some_and(|at| at <= reading.settled_us + self.clock_error);
         let synced = copies.iter().filter(in_time).count();
         // A disk that was damaged since may have held a copy, and its fsync no longer shows.
-        let vanished = self.damaged.iter().filter(|at| **at > reading.sampled_us).count();
+        let vanished = self.damaged.iter().filter(|(_, at)| *at > reading.sampled_us).map(|it| it.0);
+        let possible: BTreeSet<_> =
+            copies.iter().filter(in_time).map(|it| it.gateway).chain(vanished).collect();
         match copies {
             [] if self.missing != Kind::Lost => None,
             [] => Some(format!("was acked at {acked}, but no gateway holds it")),
             [only] if self.copies_due && reading.sampled_us >= self.due_from => {
                 Some(format!("was acked, but only gateway:{} holds it", only.gateway))
             }
-            _ if self.witnessed && synced + vanished < 2 => {
+            _ if self.witnessed && possible.len() < 2 => {
                 Some(format!("was acked at {acked}, when {synced} of 2 gateways had fsynced it"))
             }
             _ => None,
@@ -244,7 +247,7 @@ impl Storage {
 
     /// At least how many of a wholly acked window's readings were acked before their second fsync.
     fn acked_early(&self, account: &Account, stored: &Stored) -> u64 {
-        if !self.witnessed || self.damaged.iter().any(|at| *at > account.start) {
+        if !self.witnessed || self.damaged.iter().any(|(_, at)| *at > account.start) {
             return 0;
         }
         let late = stored

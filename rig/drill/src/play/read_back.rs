@@ -15,7 +15,7 @@ use nordlicht_record::past::PastMinute;
 use nordlicht_record::{read_table, write_table};
 use nordlicht_runtime::RealDisk;
 use nordlicht_scenario::Draws;
-use nordlicht_store::{Block, Store};
+use nordlicht_store::{Archive, Block, Store};
 use nordlicht_wire::{FeederId, WINDOW_MS, Window};
 use rayon::prelude::*;
 
@@ -147,19 +147,24 @@ fn gateways_here(setup: &Setup) -> Vec<GatewayFolder> {
     gateways.map(folder).collect()
 }
 
+/// Only the first host reads it.
+fn archive(setup: &Setup) -> Result<Option<Archive>> {
+    let Some(config) = setup.cluster.spec.archive.as_ref().filter(|_| setup.crew.is_first()) else {
+        return Ok(None);
+    };
+    let secrets = setup.cluster.archive_secrets()?;
+    Ok(Some(nordlicht_archive::open(config, secrets.archive_key()?, &secrets.cluster())?))
+}
+
 /// The gateways must have stopped.
 pub fn local_storage(setup: &Setup) -> Result<()> {
-    nordlicht_judge::read_back(&setup.folders.record, &gateways_here(setup))
+    nordlicht_judge::read_back(&setup.folders.record, &gateways_here(setup), archive(setup)?.as_ref())
 }
 
 /// Every host reads those of its own gateways, once they have stopped. The first also reads the archive.
 pub fn sealed_files(setup: &Setup) -> Result<()> {
     nordlicht_judge::read_sealed(&setup.folders.record, &gateways_here(setup))?;
-    let Some(config) = setup.cluster.spec.archive.as_ref().filter(|_| setup.crew.is_first()) else {
-        return Ok(());
-    };
-    let secrets = setup.cluster.archive_secrets()?;
-    let archive = nordlicht_archive::open(config, secrets.archive_key()?, &secrets.cluster())?;
+    let Some(archive) = archive(setup)? else { return Ok(()) };
     nordlicht_judge::read_archive(&setup.folders.record, &archive).context("cannot read the archive back")
 }
 
@@ -201,7 +206,7 @@ pub fn remote_storage(setup: &Setup) -> Result<BTreeMap<u16, String>> {
             }
         }
     });
-    nordlicht_judge::read_back(&setup.folders.record, &folders)?;
+    nordlicht_judge::read_back(&setup.folders.record, &folders, None)?;
     Ok(unread)
 }
 

@@ -3,6 +3,7 @@
 //! This is the only part of the judge that touches server code: the store finds and decodes blocks.
 //! The sums and checksums are made here, from the decoded rows.
 
+mod archived;
 mod fsyncs;
 mod sealed;
 mod union;
@@ -17,10 +18,11 @@ use nordlicht_record::devices::Listed;
 use nordlicht_record::servers::{Copy, Disk, Stored};
 use nordlicht_record::{Part, Run, read_table, write_table};
 use nordlicht_runtime::RealDisk;
-use nordlicht_store::{Block, Location, SealedFile, Span, locate_blocks_after};
+use nordlicht_store::{Archive, Block, Location, Row, SealedFile, Span, locate_blocks_after};
 use nordlicht_wire::{FeederId, Window};
 use rayon::prelude::*;
 
+pub(crate) use self::archived::COPIES as ARCHIVE_COPIES;
 use self::fsyncs::Fsyncs;
 pub use self::sealed::{read_archive, read_sealed};
 use self::union::{Holder, Union};
@@ -43,11 +45,12 @@ struct Log {
 #[derive(Default)]
 struct Job<'a> {
     blocks: Vec<(&'a Log, &'a Location)>,
+    archived: Vec<Vec<Row>>,
     listed: Vec<&'a Listed>,
 }
 
 /// Writes the tables `stored`, `copies` and `disks`. The record must have its `run.json` and all its parts.
-pub fn read_back(record: &Path, gateways: &[GatewayFolder]) -> anyhow::Result<()> {
+pub fn read_back(record: &Path, gateways: &[GatewayFolder], archive: Option<&Archive>) -> anyhow::Result<()> {
     let run = Run::read(record)?;
     let listed = run.parts.par_iter().map(|part| read_table(&Part::folder(record, part)));
     let listed: Vec<Vec<Listed>> = listed.collect::<Result<_, _>>()?;
@@ -62,6 +65,14 @@ pub fn read_back(record: &Path, gateways: &[GatewayFolder]) -> anyhow::Result<()
         for block in &log.blocks {
             jobs.entry((block.feeder, block.span)).or_default().blocks.push((log, block));
         }
+    }
+    if let Some(archive) = archive {
+        archived::for_each_block(archive, &logs, past_until, |feeder, rows| {
+            if let Some(first) = rows.first() {
+                jobs.entry((feeder, Span::of(first.window))).or_default().archived.push(rows.to_vec());
+            }
+        })
+        .context("cannot read the archive back")?;
     }
     for reading in listed.iter().flatten() {
         if let Some(job) = jobs.get_mut(&(reading.feeder, Span::of(Window(reading.window)))) {
@@ -143,6 +154,9 @@ impl Job<'_> {
             if Block::parse(bytes.into()).and_then(|block| block.rows(&mut rows)).is_ok() {
                 union.add(&rows, holders);
             }
+        }
+        for rows in &self.archived {
+            union.add(rows, archived::COPIES.map(|gateway| Holder { gateway, synced: Some(0) }).into());
         }
         Ok((union.windows(), self.listed.iter().flat_map(|reading| union.copies(reading)).collect()))
     }

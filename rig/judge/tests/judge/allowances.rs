@@ -299,3 +299,22 @@ fn a_whole_window_that_stays_stale_is_not_live_unless_a_gateway_stays_unheard() 
     };
     assert_eq!([stale("aggregator:0"), stale("aggregator")], [vec![("windows left stale", 6)], vec![]]);
 }
+
+#[test]
+fn a_gateway_that_is_damaged_excuses_its_own_fsync_and_no_other() {
+    let lost = |unsynced: &[u16], damaged: &[&str]| {
+        let verdict = judged(Stage::default(), |record| {
+            record
+                .copies
+                .iter_mut()
+                .filter(|it| unsynced.contains(&it.gateway))
+                .for_each(|it| it.synced_us = None);
+            let kill = |node| Fault { disk: Some("torn".into()), ..fault("kill", &[node], 8100..8200) };
+            record.run.faults = damaged.iter().copied().map(kill).collect();
+        });
+        verdict.report.violations.lost > 0
+    };
+    assert!(!lost(&[1], &["gateway:1"]) && !lost(&[0, 1], &["gateway:0", "gateway:1"]));
+    assert!(lost(&[0, 1], &["gateway:1", "gateway:1"]));
+    assert!(lost(&[1], &["gateway:0"]));
+}

@@ -1,7 +1,10 @@
 //! What the API says of copies, losses and pages must be what the disks show.
 
+use std::ops::Range;
+
 use nordlicht_judge::Figure;
-use nordlicht_record::servers::{Claim, Page};
+use nordlicht_record::past::SealedCopy;
+use nordlicht_record::servers::{Claim, Disk, Page};
 use nordlicht_record::{Fault, Numbers, Record};
 
 use crate::stage::{FIRST_WINDOW, Stage, fault, judged};
@@ -96,4 +99,23 @@ fn the_time_on_one_copy_ends_when_any_aggregator_claims_two() {
     let other = Claim { aggregator: 1, ..claim(3000, &[], "") };
     assert_eq!(one_copy_s(vec![claim(1000, &[1], ""), claim(2000, &[2], ""), other]), Figure(2.0));
     assert_eq!(one_copy_s(vec![claim(1000, &[1], ""), claim(8000, &[1], "")]), Figure(7.0));
+}
+
+#[test]
+fn a_gateway_that_has_dropped_a_sealed_file_may_have_been_a_holder() {
+    let with_file = |windows: Range<u64>, keepers: [u16; 2]| {
+        let doctor = |record: &mut Record| {
+            record.run.cluster.gateways = 4;
+            record.disks.extend([2, 3].map(|gateway| Disk { gateway, ..record.disks[0] }));
+            record.run.faults = vec![fault("kill", &["gateway:1"], 2000..4000)];
+            let file = format!("{}-{}-0", windows.start, windows.end);
+            let copy =
+                |gateway, kept| SealedCopy { gateway, kept, file: file.clone(), ..SealedCopy::default() };
+            record.sealed = vec![copy(keepers[0], true), copy(keepers[1], true), copy(2, false)];
+        };
+        is_false(doctor, claim(3500, &[], "10 11"))
+    };
+    assert!(!with_file(FIRST_WINDOW - 10..FIRST_WINDOW + 50, [0, 1]));
+    assert!(with_file(FIRST_WINDOW - 10..FIRST_WINDOW + 5, [0, 1]));
+    assert!(with_file(FIRST_WINDOW - 10..FIRST_WINDOW + 50, [0, 3]));
 }

@@ -83,3 +83,19 @@ fn each_minute_is_published_with_its_sums() {
     assert_eq!(answered(|row| (row.readings, row.stale) = (49, true)), [("windows left stale", 1)]);
     assert_eq!(answered(|row| (row.window, row.readings) = (0, 0)), [("unpublished windows", 1)]);
 }
+
+#[test]
+fn a_file_counts_until_the_fault_that_took_it() {
+    let false_health = |claim_ms| {
+        let verdict = with_past(|record| {
+            let kill =
+                |disk: &str, ms| Fault { disk: Some(disk.into()), ..fault("kill", &["gateway:2"], ms) };
+            record.run.faults =
+                vec![kill("torn", 1000..1100), kill("old", 2000..2100), kill("empty", 4000..4100)];
+            record.sealed[0] = copy(2, Some(6000));
+            record.claims = vec![claim(claim_ms, &[], "")];
+        });
+        verdict.report.violations.false_health
+    };
+    assert_eq!([3500, 5500, 6500].map(false_health), [0, 1, 0]);
+}

@@ -144,7 +144,7 @@ impl Stage {
         write_table::<Claim>(&record, &[]).unwrap();
         write_table::<Page>(&record, &[]).unwrap();
         let gateways = [0, 1].map(|gateway| self.store(dir, gateway, &blocks));
-        read_back(&record, &gateways).unwrap();
+        read_back(&record, &gateways, None).unwrap();
         read_sealed(&record, &gateways).unwrap();
     }
 

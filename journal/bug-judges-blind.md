@@ -1,0 +1,11 @@
+# judges-blind
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| `audit/check` passed a restore after which 67,968 readings were never acked | With most coordinators' disks damaged, none counted as back, ever, so all liveness was excused | Saving and publishing are demanded 2 s after all nodes have restarted together on old or torn logs, or after such a coordinator has granted a lease | The self-test's doctor for `backlog_drains` now leaves a reading unacked after a restore. The record of 0.3.0 that passed now fails |
+| One gateway that was damaged twice excused both fsyncs | The judge counted faults. Both judges also counted a damaged gateway twice if its own fsync was on record | They count the distinct gateways that fsynced in time or were damaged since | `allowances::a_gateway_that_is_damaged_excuses_its_own_fsync_and_no_other` |
+
+The unit tests were not run against the old judge.
+
+**Left.** After a restore the audit still demands no commands, since the cluster starts stopped and a drill can't resume it. The plans `restores` and
+`missed-restores` of `audit/outsider` do. The check of a whole window's last ack is still skipped after any damage.

@@ -1,0 +1,20 @@
+# judges-false-alarms
+
+**How it showed.** Four kinds of sound drill were called unsafe, by `nordlicht check`, by `audit/check` or by both.
+
+| Sound run | Cause | Fix | Test |
+|---|---|---|---|
+| A gateway's disk is torn, and later emptied | A sealed copy that was not kept counted as gone from the gateway's first damage of any kind. A tear takes no sealed file | It counts until a fault that takes it: `empty`, or `old` for a file got during the drill | `past::a_file_counts_until_the_fault_that_took_it` |
+| After a leap of the clocks the drill's own readings are sealed, and a third copy is dropped | Holders were known only from the disks at the end | Both judges count a gateway that has dropped a file as a holder of the readings that all its keepers have | `claims::a_gateway_that_has_dropped_a_sealed_file_may_have_been_a_holder` |
+| Retention deletes files of the past | The audit ignored `retained_from_window` for them | It passes them over, as the judge did | The drills below |
+| The drill's own readings go to the archive | Only gateways were read back | Archived files that have left the gateways are decoded too | The drills below |
+
+`audit/scenarios/` has a drill for each: `torn-then-empty`, `third-copy-dropped`, `retention-of-the-past`, and
+`archive/own-readings-archived`, which needs `.ci/with-archive`. The records that 0.3.0 left of the first three failed before, and pass
+now unchanged. The two unit tests were not run against the old judge.
+
+**Not done.** Leaving out every reading that is past the horizon by its window would have been simpler for the second row. It would have blinded the judge to
+`supplement-torn-disk`, whose readings are just those.
+
+**Left.** The record doesn't say when a file was deleted, so a false claim between a deletion and the next copy is not seen. A former
+holder that trims its log without ever having the sealed file is not counted either, which could still raise a false alarm. No run has shown that.
