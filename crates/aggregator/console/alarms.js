@@ -19,6 +19,14 @@ function some(noun, items) {
   return `${noun}${items.length > 1 ? "s" : ""} ${items.slice(0, 4).join(", ")}${rest}`;
 }
 
+/** The banner grows beyond its two lines only to show every red alarm. */
+function makeRoom() {
+  const grave = /** @type {HTMLElement[]} */ ([...document.querySelectorAll("#alarms .grave")]);
+  const last = grave.at(-1);
+  const needed = last ? last.offsetTop + last.offsetHeight - grave[0].offsetTop : 0;
+  byId("banner").style.setProperty("--needed", `${needed}px`);
+}
+
 export class Alarms {
   /** When each condition began, and when it last held. @type {Map<string, [number, number]>} */
   #spells = new Map();
@@ -41,6 +49,7 @@ export class Alarms {
     const raised = this.#raised.toSorted((a, b) => a.className.localeCompare(b.className));
     const calm = status ? "No alarms." : "Connecting…";
     fill(byId("alarms"), ...(raised.length ? raised : [make("p", "calm", calm)]));
+    makeRoom();
     byId("alarm-count").textContent = raised.length ? `${raised.length} raised` : "";
     document.title = raised.some((it) => it.className === "grave") ? "⚠ Nordlicht" : "Nordlicht";
   }
@@ -98,15 +107,22 @@ export class Alarms {
   /** What operators have set. @param {Status} status @param {Picture} picture */
   #orders(status, { settings }) {
     /** @param {Region} region */
-    const set = (region) => settings[region.id];
+    const set = (region) => settings?.regions[region.id];
     const disarmed = (/** @type {Region} */ it) =>
       status.emergency_stop ? set(it)?.armed === false : !it.armed;
     this.#regions(status, status.regions.every(disarmed) ? "grave" : "warning", "DISARMED", disarmed, 0);
     this.#regions(status, "warning", "MANUAL SETPOINT", (it) => it.basis === "manual", 0);
-    const dispatched = settings.flatMap(({ id, dispatch }) =>
-      dispatch ? `${id} (${signed(dispatch.power_w / 1e6, 2)} MW)` : [],
-    );
-    if (dispatched.length) this.#raise("warning", `DISPATCH: ${some("region", dispatched)}.`);
+    for (const [title, suspended] of /** @type {const} */ ([
+      ["DISPATCH", false],
+      ["DISPATCH SUSPENDED", true],
+    ])) {
+      const dispatched = status.regions.flatMap(({ id, dispatch, armed, basis }) =>
+        dispatch && (!armed || basis === "manual") === suspended
+          ? `${id} (${signed(dispatch.power_w / 1e6, 2)} MW)`
+          : [],
+      );
+      if (dispatched.length) this.#raise("warning", `${title}: ${some("region", dispatched)}.`);
+    }
   }
 
   /** @param {Status} status @param {Picture} picture */

@@ -60,19 +60,23 @@ async function call(origin, path, request) {
 export const get = async (path, patienceMs = 2000) =>
   (await call(current, path, { signal: AbortSignal.timeout(patienceMs) })).json();
 
-/** @param {string} path */
-export const post = (path) => postTo([current], path);
+/** The status, with the cluster time of its reply. @returns {Promise<Status>} */
+export async function getStatus() {
+  const response = await call(current, "status", { signal: AbortSignal.timeout(2000) });
+  return { ...(await response.json()), time: Number(response.headers.get("cluster-time")) };
+}
 
-/** To every aggregator at once. It takes effect once, and the first to confirm it ends the wait. @param {string} path */
-export const postEverywhere = (path) => postTo(aggregators(), path);
-
-/** @param {string[]} origins @param {string} path */
-async function postTo(origins, path) {
-  const over = new AbortController();
-  const signal = AbortSignal.any([over.signal, AbortSignal.timeout(12_000)]);
-  const request = { method: "POST", headers: { "idempotency-key": crypto.randomUUID() }, signal };
+/**
+ * Gives an order. It takes effect once, and the first aggregator to confirm it ends the wait.
+ * @param {string} path
+ * @param {{ everywhere: boolean, givenAt: number, withdrawn: AbortSignal }} how
+ */
+export async function post(path, { everywhere, givenAt, withdrawn }) {
+  const [origins, over] = [everywhere ? aggregators() : [current], new AbortController()];
+  const signal = AbortSignal.any([over.signal, withdrawn, AbortSignal.timeout(12_000)]);
+  const headers = { "idempotency-key": crypto.randomUUID(), "given-at": String(givenAt) };
   try {
-    await Promise.any(origins.map((origin) => call(origin, path, request)));
+    await Promise.any(origins.map((origin) => call(origin, path, { method: "POST", headers, signal })));
   } catch (failure) {
     const { errors } = /** @type {AggregateError} */ (failure);
     const fallback = origins.length > 1 ? new ApiError(0, "no aggregator answers") : errors[0];

@@ -1,10 +1,23 @@
 // The charts, on one time axis and with one cursor.
 
-import { byId, clock, coverage, date, doubt, fill, hatching, make, signed } from "./dom.js";
+import {
+  byId,
+  clock,
+  coverage,
+  date,
+  doubt,
+  fill,
+  hatching,
+  make,
+  mark,
+  megawattDoubt,
+  percent,
+  signed,
+} from "./dom.js";
 import { PROMISED_MS } from "./timeline.js";
 
 /** @typedef {{ name: string, colour: string, value: (point: Point) => number | null | undefined, dash?: number[] }} Line */
-/** @typedef {{ id: string, height: number, least: [number, number], guide?: number, format: (value: number) => string, ofWindows: boolean, lines: Line[] }} Chart */
+/** @typedef {{ id: string, height: number, least: [number, number], guide?: number, format: (value: number) => string, doubt?: (window: Aggregate) => string, lines: Line[] }} Chart */
 
 /** @param {number | null | undefined} watts */
 const mega = (watts) => watts && watts / 1e6;
@@ -18,7 +31,7 @@ const CHARTS = [
     least: [49.9, 50.1],
     guide: 50,
     format: (hertz) => hertz.toFixed(3),
-    ofWindows: true,
+    doubt,
     lines: [
       { name: "median", colour: "#4fd8a4", value: ({ window }) => window?.median_hz },
       // Old history has no median.
@@ -34,7 +47,7 @@ const CHARTS = [
     height: 125,
     least: [-0.01, 0.01],
     format: (mw) => signed(mw, 2),
-    ofWindows: true,
+    doubt: megawattDoubt,
     lines: [
       { name: "asked", colour: "#c39bff", value: ({ window }) => mega(window?.asked_w) },
       { name: "delivered", colour: "#ff9a3d", value: ({ window }) => mega(window?.delivered_w) },
@@ -52,7 +65,6 @@ const CHARTS = [
     height: 70,
     least: [-100, 100],
     format: (share) => signed(share, 0),
-    ofWindows: false,
     lines: [{ name: "", colour: "#c39bff", value: ({ activation }) => activation && activation * 100 }],
   },
   {
@@ -60,7 +72,7 @@ const CHARTS = [
     height: 80,
     least: [Infinity, -Infinity],
     format: (mw) => signed(mw, 2),
-    ofWindows: true,
+    doubt,
     lines: [
       {
         name: "",
@@ -75,16 +87,16 @@ const CHARTS = [
     least: [0, PROMISED_MS],
     guide: PROMISED_MS,
     format: (ms) => ms.toFixed(0),
-    ofWindows: false,
     lines: [{ name: "", colour: "#e6edf3", value: ({ loop }) => loop }],
   },
 ];
 
+/** Why each point is doubtful in this chart, or "". @param {Chart} chart @param {Point[]} points */
+const doubtsOf = ({ doubt }, points) => points.map(({ window }) => (window && doubt?.(window)) || "");
+
 export class Charts {
   /** @type {Point[]} */
   #points = [];
-  /** Why each window is doubtful, or "". @type {string[]} */
-  #doubts = [];
   /** @type {import("uplot")[]} */
   #plots = [];
 
@@ -96,15 +108,13 @@ export class Charts {
   /** @param {Point[]} points */
   draw(points) {
     this.#points = points;
-    this.#doubts = points.map(({ window }) => (window ? doubt(window) : ""));
     const times = points.map(({ end }) => end / 1000);
-    CHARTS.forEach(({ lines, ofWindows }, index) => {
+    CHARTS.forEach((chart, index) => {
+      const doubts = doubtsOf(chart, points);
       // A doubtful window is left out of the solid line, and drawn as loose dots.
-      const columns = lines.flatMap(({ value }) =>
+      const columns = chart.lines.flatMap(({ value }) =>
         [false, true].map((dotted) =>
-          points.map((point, at) =>
-            Boolean(ofWindows && this.#doubts[at]) === dotted ? (value(point) ?? null) : null,
-          ),
+          points.map((point, at) => (Boolean(doubts[at]) === dotted ? (value(point) ?? null) : null)),
         ),
       );
       this.#plots[index].setData([times, ...columns]);
@@ -116,8 +126,12 @@ export class Charts {
   #readOut() {
     const point = this.#points.at(this.#plots[0]?.cursor.idx ?? -1);
     if (!point) return;
-    const { start, end, window } = point;
-    const heard = window ? `coverage ${coverage(window)} ${doubt(window).toUpperCase()}` : "no window";
+    const { start, end, window, lacking } = point;
+    const heard = window
+      ? `coverage ${coverage(window)} ${doubt(window).toUpperCase()}`
+      : lacking
+        ? "UNKNOWN"
+        : "no window";
     byId("cursor").textContent = `${date(start).slice(0, 10)} ${clock(start)} to ${clock(end)}, ${heard}`;
     for (const { id, lines, format } of CHARTS) {
       const values = lines.flatMap(({ name, colour, value }) => {
@@ -126,12 +140,15 @@ export class Charts {
         text.style.color = colour;
         return number === null ? [] : [text];
       });
-      fill(byId(`${id}-values`), ...values);
+      const isPartial = id === "response" && window && megawattDoubt(window);
+      const known = isPartial ? [mark(`partial: known for ${percent(window.headroom_coverage ?? 0)}`)] : [];
+      fill(byId(`${id}-values`), ...known, ...values);
     }
   }
 
   /** @param {Chart} chart @param {(from: number, to: number) => void} zoom */
-  #plot({ id, height, least, guide, ofWindows, lines }, zoom) {
+  #plot(chart, zoom) {
+    const { id, height, least, guide, lines } = chart;
     const axis = { stroke: "#93a4b8", grid: { stroke: "#1f2b3a", width: 1 }, ticks: { show: false } };
     const hasTimes = id === CHARTS[0].id || id === CHARTS.at(-1)?.id;
     /** @type {import("uplot").Range.Function} */
@@ -179,7 +196,10 @@ export class Charts {
         ]),
       ],
       hooks: {
-        drawAxes: [(plot) => ofWindows && this.#hatch(plot), (plot) => guide && dashes(plot, guide)],
+        drawAxes: [
+          (plot) => this.#hatch(plot, doubtsOf(chart, this.#points)),
+          (plot) => guide && dashes(plot, guide),
+        ],
         setCursor: [() => this.#readOut()],
         setSelect: [onSelect],
       },
@@ -191,17 +211,17 @@ export class Charts {
     return plot;
   }
 
-  /** @param {import("uplot")} plot */
-  #hatch(plot) {
+  /** @param {import("uplot")} plot @param {string[]} doubts */
+  #hatch(plot, doubts) {
     const { ctx, bbox } = plot;
     /** @param {number} ms */
     const place = (ms) => Math.max(bbox.left, plot.valToPos(ms / 1000, "x", true));
     ctx.save();
     ctx.font = `bold ${11 * devicePixelRatio}px system-ui`;
     [ctx.textAlign, ctx.textBaseline] = ["left", "top"];
-    for (let from = 0, to = 0; from < this.#doubts.length; from = to) {
-      const kind = this.#doubts[from];
-      while (this.#doubts[to] === kind) to++;
+    for (let from = 0, to = 0; from < doubts.length; from = to) {
+      const kind = doubts[from];
+      while (doubts[to] === kind) to++;
       if (!kind) continue;
       const x = place(this.#points[from].start);
       const width = place(this.#points[to - 1].end) - x;

@@ -59,6 +59,10 @@ export const coverage = ({ devices, enrolled }) => percent(enrolled && devices /
 /** Why a window is not to be taken at face value, or "". Also its CSS class. @param {Aggregate} window */
 export const doubt = (window) => (window.stale ? "stale" : window.partial ? "partial" : "");
 
+/** The same for its megawatts, which rest on other reports than its readings. @param {Aggregate} window */
+export const megawattDoubt = (window) =>
+  doubt(window) || (window.headroom_partial === false ? "" : "partial");
+
 /** @param {string} word */
 export const mark = (word) => (word ? make("span", "mark", word.toUpperCase()) : "");
 

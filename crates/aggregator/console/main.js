@@ -6,6 +6,7 @@ import {
   adoptLinkedToken,
   aggregator,
   get,
+  getStatus,
   learnAggregators,
   setToken,
   stream,
@@ -37,7 +38,7 @@ const [timeline, heat, alarms, orders] = [
 const past = new Past(timeline);
 const charts = new Charts((from, to) => past.show(from, to));
 /** @type {Picture} */
-const picture = { status: null, settings: [], feeders: [], placements: [] };
+const picture = { status: null, settings: null, feeders: [], placements: [] };
 const state = {
   /** @type {number | null} */
   chosen: null,
@@ -50,19 +51,25 @@ const state = {
   trusted: 0,
   /** The past that the charts show. @type {Timeline | null} */
   charted: null,
+  /** The aggregator that the status is from. */
+  statusFrom: "",
   mayOrder: false,
   signedIn: true,
 };
 
 function draw() {
-  if (!state.signedIn) return;
+  if (!state.signedIn) {
+    const unconfirmed = orders.unconfirmed();
+    byId("banner").hidden = !unconfirmed.length;
+    return alarms.draw({ ...picture, status: null }, unconfirmed);
+  }
   const [{ status }, { chosen, mayOrder }, now] = [picture, state, performance.now()];
   const late = SOURCES.find((source) => now - (state.heard[source] ?? 0) > FRESH_MS);
   if (!late && !status?.regions.some((region) => region.stale)) state.trusted = now;
   else if (now - state.trusted > TRIAL_MS) moveOn();
   main.classList.toggle("frozen", Boolean(late));
   const frozen = late ? [`NOT LIVE: ${state.failures[late] ?? "the aggregator has gone silent"}.`] : [];
-  alarms.draw(picture, [...orders.unconfirmed(late ? null : status), ...frozen]);
+  alarms.draw(picture, [...orders.unconfirmed(), ...frozen]);
   byId("stop").hidden = !mayOrder;
   byId("resume").hidden = !(mayOrder && status?.emergency_stop);
   if (!status) return;
@@ -79,7 +86,7 @@ function draw() {
   drawWorst(picture, chosen, state.worstBy);
   drawNodes(status);
   if (past.timeline ? past.timeline !== state.charted : timeline.end)
-    charts.draw((past.timeline ?? timeline).series(chosen));
+    charts.draw((past.timeline ?? timeline).series(chosen, status.regions.length));
   state.charted = past.timeline;
 }
 
@@ -93,7 +100,7 @@ function signOut(cause) {
   if (!state.signedIn) return;
   state.signedIn = false;
   setToken("");
-  main.hidden = byId("stop").hidden = byId("resume").hidden = byId("banner").hidden = true;
+  main.hidden = byId("stop").hidden = byId("resume").hidden = true;
   byId("login").hidden = false;
   byId("login-error").textContent = cause;
   for (const id of ["clock", "caller"]) byId(id).replaceChildren();
@@ -116,12 +123,36 @@ async function keep(source, pauseMs, work) {
   }
 }
 
-/** Fills the charts' past. An aggregator that has just started knows only part of it. */
+/** Fills the charts' past, and takes in what has become known since the stream carried it. */
 async function backfill() {
-  const page = await get(`regions/windows?from=-${LIVE_MS + 2000}ms&limit=100000`, 10_000).catch(() => ({
-    windows: [],
-  }));
-  timeline.addWindows(page.windows);
+  const from = timeline.end
+    ? timeline.firstInDoubt(picture.status?.regions.length ?? 0)
+    : `-${LIVE_MS + 2000}ms`;
+  if (from !== null) timeline.addPage(await get(`regions/windows?from=${from}&limit=100000`, 10_000));
+}
+
+let placementVersion = 0;
+async function fetchPlacement() {
+  const { map_version, feeders } = await get("placement");
+  if (map_version >= placementVersion) [placementVersion, picture.placements] = [map_version, feeders];
+}
+
+/** Loads come first, so that none is held against a limit that had been lifted by then. */
+async function fetchLoadsAndSettings() {
+  const loads = await get("feeders").catch((/** @type {Error} */ error) => error);
+  const [askedAt, origin] = [performance.now(), aggregator()];
+  /** @type {Settings} */
+  const settings = await get("settings");
+  const { status } = picture;
+  const isLive = askedAt - (state.heard.status ?? 0) < FRESH_MS && origin === state.statusFrom;
+  if (isLive && status?.nodes.some((node) => node.leader)) orders.compare(settings, askedAt);
+  const limits = (/** @type {Settings | null} */ it) =>
+    JSON.stringify([it?.limit_w_per_device, it?.feeder_limits_w]);
+  if (limits(settings) !== limits(picture.settings)) await fetchPlacement();
+  picture.settings = settings;
+  if (loads instanceof Error) throw loads;
+  picture.feeders = loads.feeders;
+  heat.draw(picture.feeders, picture.placements);
 }
 
 function watch() {
@@ -131,7 +162,6 @@ function watch() {
     byId("caller").textContent = `${caller.name} (${caller.role})`;
   });
   keep("stream", 0, async () => {
-    backfill();
     await stream("regions/live", (event) => {
       timeline.addWindows(event.windows);
       timeline.advance(event.window_end);
@@ -140,12 +170,12 @@ function watch() {
     throw new Error("the stream has ended");
   });
   keep("status", 400, async () => {
-    /** @type {Status} */
-    const status = await get("status");
+    const [origin, status] = [aggregator(), await getStatus()];
     timeline.addLoop(status.regions[0].window_end, status.loop_time?.total_ms ?? null);
     learnAggregators(status);
-    picture.status = status;
+    [picture.status, state.statusFrom] = [status, origin];
   });
+  keep("backfill", 3000, backfill);
   let from = `-${LIVE_MS}ms`;
   keep("commands", 300, async () => {
     const page = await get(`commands?from=${from}`);
@@ -155,17 +185,8 @@ function watch() {
       ? String(Math.max(page.next ?? timeline.end, timeline.end - LIVE_MS) - (page.next ? 0 : 1000))
       : from;
   });
-  keep("placement", 3000, async () => {
-    picture.placements = (await get("placement")).feeders;
-  });
-  keep("settings", 1000, async () => {
-    picture.settings = (await get("settings")).regions;
-  });
-  keep("feeders", 600, async () => {
-    picture.feeders = (await get("feeders")).feeders;
-    heat.draw(picture.feeders, picture.placements);
-  });
-  setInterval(draw, 200);
+  keep("placement", 3000, fetchPlacement);
+  keep("feeders", 600, fetchLoadsAndSettings);
 }
 
 document.addEventListener("click", ({ target }) => {
@@ -175,7 +196,7 @@ document.addEventListener("click", ({ target }) => {
     state.chosen = state.chosen === Number(choose) ? null : Number(choose);
     past.choose(state.chosen);
   }
-  if (order) orders.give(order, region);
+  if (order) orders.give(order, region, picture.status?.time ?? 0);
   state.worstBy = by ?? state.worstBy;
   draw();
 });
@@ -189,3 +210,5 @@ addEventListener("hashchange", () => adoptLinkedToken() && location.reload());
 adoptLinkedToken();
 if (token()) watch();
 else signOut("");
+draw();
+setInterval(draw, 200);

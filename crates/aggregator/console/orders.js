@@ -1,6 +1,6 @@
 // Asks before an order, gives it, and remembers one that was not confirmed.
 
-import { post, postEverywhere } from "./api.js";
+import { post } from "./api.js";
 import { byId } from "./dom.js";
 
 /** Each order's verb, and what it does. @type {Record<string, string[]>} */
@@ -11,40 +11,75 @@ const ORDERS = {
   resume: ["Resume", "Armed regions will follow the grid's frequency again."],
 };
 
-export class Orders {
-  /** By subject: the last order, while it is under way or has failed. @type {Map<string, { text: string, isDone: (status: Status) => boolean }>} */
-  #open = new Map();
+/** @typedef {{ order: string, region?: string, text: string }} Open */
 
-  /** An order that failed is forgotten once the cluster is as it asked. @param {Status | null} status null unless it is live */
-  unconfirmed(status) {
-    for (const [subject, { isDone }] of this.#open) if (status && isDone(status)) this.#open.delete(subject);
-    return [...this.#open.values()].map(({ text }) => text).filter(Boolean);
+export class Orders {
+  /** By subject: the last order, while it is under way or has failed. It outlives a reload. @type {Map<string, Open>} */
+  #open = new Map(JSON.parse(sessionStorage.getItem("unconfirmed") ?? "[]"));
+  /** Those that are under way. @type {Map<Open, { since: number, request: AbortController }>} */
+  #waiting = new Map();
+  /** What was asked for before this says nothing of an order that has failed. */
+  #failedAt = 0;
+
+  unconfirmed() {
+    return [...this.#open.values()].flatMap((open) => {
+      const since = this.#waiting.get(open)?.since;
+      if (since === undefined) return open.text;
+      return performance.now() - since > 1000 ? `NOT CONFIRMED YET: ${inWords(open)}.` : [];
+    });
   }
 
-  /** @param {string} order @param {string | undefined} region */
-  async give(order, region) {
-    const [[verb, consequence], isStop] = [ORDERS[order], order === "emergency-stop"];
-    const what = `${verb} ${region ? `region ${region}` : "the whole fleet"}`;
-    if (!(await confirmed(what, consequence, verb, isStop))) return;
-    const subject = region ?? "fleet";
-    const entry = { text: "", isDone: (/** @type {Status} */ _) => false };
-    this.#open.set(subject, entry);
-    const slow = setTimeout(() => Object.assign(entry, { text: `NOT CONFIRMED YET: ${what}.` }), 1000);
-    try {
-      await (isStop ? postEverywhere(order) : post(region ? `regions/${region}/${order}` : order));
-      entry.text = "";
-    } catch (error) {
-      const remedy = isStop ? " Run: nordlicht emergency-stop" : "";
-      entry.text = `NOT CONFIRMED: ${what}: ${/** @type {Error} */ (error).message}.${remedy}`;
-      entry.isDone = (status) =>
-        region
-          ? status.regions[Number(region)].armed === (order === "arm")
-          : status.emergency_stop === isStop;
-    } finally {
-      clearTimeout(slow);
+  /**
+   * Forgets the failed orders that the cluster now agrees with.
+   * @param {Settings} settings from an aggregator that is in touch with the coordinators
+   * @param {number} askedAt
+   */
+  compare(settings, askedAt) {
+    for (const [subject, open] of this.#open) {
+      const holds = open.region
+        ? settings.regions[Number(open.region)]?.armed === (open.order === "arm")
+        : settings.emergency_stop === (open.order === "emergency-stop");
+      if (holds && askedAt > this.#failedAt && !this.#waiting.has(open)) this.#open.delete(subject);
     }
+    this.#save();
+  }
+
+  /**
+   * @param {string} order @param {string | undefined} region
+   * @param {number} givenAt the time of the status that the operator saw. No later stop is lifted.
+   */
+  async give(order, region, givenAt) {
+    const [[verb, consequence], isStop] = [ORDERS[order], order === "emergency-stop"];
+    const what = inWords({ order, region });
+    if (!(await confirmed(what, consequence, verb, isStop))) return;
+    const failure = (/** @type {string} */ cause) =>
+      `NOT CONFIRMED: ${what}: ${cause}.${isStop ? " Run: nordlicht emergency-stop" : ""}`;
+    const [subject, request] = [region ?? "fleet", new AbortController()];
+    const [earlier, open] = [this.#open.get(subject), { order, region, text: failure("the page was left") }];
+    if (earlier && earlier.order !== order) this.#waiting.get(earlier)?.request.abort();
+    this.#open.set(subject, open);
+    this.#waiting.set(open, { since: performance.now(), request });
+    this.#save();
+    try {
+      const path = region ? `regions/${region}/${order}` : order;
+      await post(path, { everywhere: isStop, givenAt, withdrawn: request.signal });
+      if (this.#open.get(subject) === open) this.#open.delete(subject);
+    } catch (error) {
+      open.text = failure(/** @type {Error} */ (error).message);
+      this.#failedAt = performance.now();
+    }
+    this.#waiting.delete(open);
+    this.#save();
+  }
+
+  #save() {
+    sessionStorage.setItem("unconfirmed", JSON.stringify([...this.#open]));
   }
 }
+
+/** @param {{ order: string, region?: string }} open */
+const inWords = ({ order, region }) =>
+  `${ORDERS[order][0]} ${region ? `region ${region}` : "the whole fleet"}`;
 
 /** @param {string} what @param {string} consequence @param {string} verb @param {boolean} isStop */
 async function confirmed(what, consequence, verb, isStop) {

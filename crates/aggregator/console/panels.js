@@ -9,6 +9,7 @@ import {
   fillTable,
   make,
   mark,
+  megawattDoubt,
   megawatts,
   percent,
   signed,
@@ -44,12 +45,18 @@ export function drawTiles(status, chosen) {
           now.median_hz.toFixed(3),
           spread || `median, ${signed((now.median_hz - 50) * 1000, 0)} mHz`,
         ),
-    tile("Asked, MW", megawatts(now.asked_w), newestOrder(regions)),
-    tile("Delivered, MW", megawatts(now.delivered_w), `${percent(now.following)} following`),
+    tile("Asked, MW", megawatts(now.asked_w), newestOrder(regions), megawattDoubt(now)),
+    tile(
+      "Delivered, MW",
+      megawatts(now.delivered_w),
+      `${percent(now.following)} following`,
+      megawattDoubt(now),
+    ),
     tile(
       "Reserve, MW",
       `↑${size(now.reserve_up_w)} ↓${size(now.reserve_down_w)}`,
       `known for ${percent(now.headroom_coverage)}`,
+      megawattDoubt(now),
     ),
     tile("Coverage", coverage(now), `${count(now.devices)} of ${count(now.enrolled)}`),
     loop
@@ -78,7 +85,10 @@ function condition(region) {
   if (!region.armed) return mark("disarmed");
   if (region.not_following) return make("span", "mark grave", "IGNORED");
   const other = region.basis === "manual" ? "manual" : region.limited_feeders.length ? "limited" : "";
-  return mark(doubt(region) || other) || `ctl ${region.controller} · ${region.epoch}`;
+  return (
+    mark(doubt(region) || other || (megawattDoubt(region) && "MW partial")) ||
+    `ctl ${region.controller} · ${region.epoch}`
+  );
 }
 
 /** The buttons carry `data-choose` or `data-order`. @param {Status} status @param {number | null} chosen @param {boolean} mayOrder */
@@ -90,7 +100,7 @@ export function drawRegions(status, chosen, mayOrder) {
     const order = make("button", "", region.armed ? "Disarm" : "Arm");
     Object.assign(order.dataset, { order: region.armed ? "disarm" : "arm", region: region.id });
     order.setAttribute("aria-label", `${order.textContent} region ${region.id}`);
-    const { asked_w, delivered_w, reserve_up_w, reserve_down_w } = total([region]);
+    const { asked_w, delivered_w, reserve_up_w, reserve_down_w } = region;
     const cells = [
       choose,
       region.median_hz?.toFixed(3) ?? "–",
@@ -102,7 +112,7 @@ export function drawRegions(status, chosen, mayOrder) {
       condition(region),
       mayOrder && !status.emergency_stop ? order : "",
     ];
-    return { className: doubt(region), cells };
+    return { className: megawattDoubt(region), cells };
   });
   fillTable(byId("regions"), rows);
 }

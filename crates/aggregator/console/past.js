@@ -69,12 +69,16 @@ export class Past {
     const [ids, region] =
       this.#region === null ? ["", ""] : [`&ids=${this.#region}`, `&region=${this.#region}`];
     const windows = await pages(`regions/windows?step=${step}${ids}`, timeline.start, timeline.end);
-    for (const page of windows) timeline.addWindows(page.windows);
-    if (!windows.some((page) => page.windows.length)) return "";
-    if (timeline.step !== WINDOW_MS) return `by ${step}; zoom in for orders`;
+    for (const page of windows) timeline.addPage(page);
+    const lacks = (/** @type {string} */ cause) =>
+      windows.some((page) => page.gaps.some((/** @type {Gap} */ it) => it.cause === cause));
+    if (!windows.some((page) => page.windows.length))
+      return lacks("unknown") ? "UNKNOWN: no owner has this time" : "";
+    const note = `by ${step}${lacks("unknown") || lacks("deleted") ? "; WINDOWS HAVE GAPS" : ""}`;
+    if (timeline.step !== WINDOW_MS) return `${note}; zoom in for orders`;
     const log = await pages(`commands?${region}`, timeline.start - HOLD_MS, timeline.end);
     for (const page of log) timeline.addCommands(page.commands);
-    return `by ${step}${log.some((page) => page.stale) ? "; orders have gaps" : ""}`;
+    return `${note}${log.some((page) => page.stale) ? "; orders have gaps" : ""}`;
   }
 
   #goLive() {

@@ -1,5 +1,7 @@
 // Windows, commands and loop times over one span of time.
 
+import { megawattDoubt } from "./dom.js";
+
 export const LIVE_MS = 60_000;
 export const WINDOW_MS = 200;
 /** The loop time that the system promises. */
@@ -18,8 +20,12 @@ export function total(parts) {
   const [devices, enrolled] = [sum((part) => part.devices) ?? 0, sum((part) => part.enrolled) ?? 0];
   /** @param {(part: Aggregate) => number | null} field */
   const share = (field) => sum(field) && (sum((part) => (field(part) ?? 0) * part.enrolled) ?? 0) / enrolled;
-  /** Where no device has told its headroom, these are unknown and not 0. @param {(part: Aggregate) => number | null} field */
-  const balance = (field) => sum((part) => (part.headroom_coverage ? field(part) : null));
+  // What was asked can be unknown by itself, and a sum of it is then as partial as one of the headroom.
+  const anyAsked = sum((part) => part.asked_w) !== null;
+  const counted = share((part) => (anyAsked && part.asked_w === null ? 0 : part.headroom_coverage));
+  const allWhole = parts.every(
+    (part) => part.headroom_partial === false && (!anyAsked || part.asked_w !== null),
+  );
   return {
     ...parts[0],
     devices,
@@ -30,10 +36,11 @@ export function total(parts) {
     power_w: sum((part) => part.power_w) ?? 0,
     following: share((part) => part.following),
     headroom_coverage: share((part) => part.headroom_coverage),
-    reserve_up_w: balance((part) => part.reserve_up_w),
-    reserve_down_w: balance((part) => part.reserve_down_w),
-    asked_w: balance((part) => part.asked_w),
-    delivered_w: balance((part) => part.delivered_w),
+    headroom_partial: !allWhole && (counted ?? 0) < 0.9,
+    reserve_up_w: sum((part) => part.reserve_up_w),
+    reserve_down_w: sum((part) => part.reserve_down_w),
+    asked_w: sum((part) => part.asked_w),
+    delivered_w: sum((part) => part.delivered_w),
     partial: enrolled === 0 || devices * 10 < enrolled * 9,
     stale: parts.some((part) => part.stale),
   };
@@ -46,6 +53,8 @@ export class Timeline {
   #commands = new Map();
   /** @type {[number, number | null][]} */
   #loops = [];
+  /** When regions are known to have had no window. @type {Gap[]} */
+  #off = [];
 
   /** All in milliseconds. @param {number} span @param {number} step @param {number} end */
   constructor(span, step, end) {
@@ -64,6 +73,25 @@ export class Timeline {
       const row = this.#row(this.#windows, window.window_start);
       if (window.revision >= (row[window.id]?.revision ?? 0)) row[window.id] = window;
     }
+  }
+
+  /** @param {{ windows: Aggregate[], gaps: Gap[] }} page */
+  addPage({ windows, gaps }) {
+    this.addWindows(windows);
+    this.#off = [
+      ...this.#off.filter(({ to }) => to > this.start),
+      ...gaps.filter(({ cause }) => cause === "off"),
+    ];
+  }
+
+  /** The start of the first window of which more may be known by now. @param {number} regions how many there are */
+  firstInDoubt(regions) {
+    const inDoubt = (/** @type {Aggregate} */ it) =>
+      it.stale || (it.enrolled > 0 && megawattDoubt(it) !== "");
+    const first = this.series(null, regions).find(
+      ({ start, lacking }) => lacking || this.#windows.get(start)?.some(inDoubt),
+    );
+    return first?.start ?? null;
   }
 
   /** @param {LoggedCommand[]} commands */
@@ -87,8 +115,13 @@ export class Timeline {
     }
   }
 
-  /** One entry for each window of the span. @param {number | null} region null for the whole fleet @returns {Point[]} */
-  series(region) {
+  /**
+   * One entry for each window of the span. Some regions never pass for the fleet.
+   * @param {number | null} region null for the whole fleet @param {number} regions how many there are
+   * @returns {Point[]}
+   */
+  series(region, regions) {
+    const ids = region === null ? [...Array(regions).keys()] : [region];
     /** @template T @param {T[]} row */
     const chosen = (row) => row.filter((_, id) => region === null || id === region);
     /** @type {LoggedCommand[]} */
@@ -101,10 +134,14 @@ export class Timeline {
       const parts = chosen(this.#windows.get(start) ?? []);
       const ordered = held.reduce((sum, command) => sum + command.activation, 0);
       const end = start + this.step;
+      const wasOff = (/** @type {number} */ id) =>
+        this.#off.some((gap) => gap.region === id && gap.from <= start && end <= gap.to);
+      const lacking = ids.some((id) => !this.#windows.get(start)?.[id] && !wasOff(id));
       series.push({
         start,
         end,
-        window: parts.length ? total(parts) : null,
+        window: parts.length && !lacking ? total(parts) : null,
+        lacking,
         activation: held.length ? ordered / held.length : null,
         loop: this.#loops.findLast(([at]) => at <= end && at > start - 1000)?.[1] ?? null,
       });

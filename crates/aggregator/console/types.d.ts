@@ -14,6 +14,7 @@ interface Aggregate {
   median_hz: number | null;
   following: number | null;
   headroom_coverage: number | null;
+  headroom_partial: boolean | null;
   reserve_up_w: number | null;
   reserve_down_w: number | null;
   asked_w: number | null;
@@ -27,6 +28,7 @@ interface Region extends Aggregate {
   basis: string | null;
   armed: boolean;
   command_frequency_hz: number | null;
+  dispatch: { power_w: number } | null;
   not_following: boolean;
   unreachable: boolean;
   disagreeing_feeders: { feeder: number; median_hz: number }[];
@@ -46,7 +48,23 @@ interface ClusterNode {
   gauges: Record<string, number>;
 }
 
+interface Gap {
+  region: number;
+  from: number;
+  to: number;
+  cause: "off" | "deleted" | "unknown";
+}
+
+interface Settings {
+  emergency_stop: boolean;
+  regions: { armed: boolean }[];
+  limit_w_per_device: number;
+  feeder_limits_w: Record<string, number>;
+}
+
 interface Status {
+  /** From the reply's header. */
+  time: number;
   nodes: ClusterNode[];
   regions: Region[];
   one_copy: number[];
@@ -73,7 +91,7 @@ interface LoggedCommand {
 /** All that the page knows of the present. */
 interface Picture {
   status: Status | null;
-  settings: { id: number; armed: boolean; dispatch: { power_w: number } | null }[];
+  settings: Settings | null;
   feeders: Aggregate[];
   placements: Placement[];
 }
@@ -83,6 +101,8 @@ interface Point {
   start: number;
   end: number;
   window: Aggregate | null;
+  /** A region's window may exist, and the page doesn't have it. */
+  lacking: boolean;
   activation: number | null;
   loop: number | null;
 }

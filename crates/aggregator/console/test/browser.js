@@ -1,0 +1,59 @@
+// Starts a cluster and Chromium for the tests of the file that imports this, and opens pages of 1024 by 768.
+// NORDLICHT names the binary, CHROMIUM the browser, FEEDERS the size, and SCREENSHOTS a folder for pictures.
+
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { after, afterEach, before } from "node:test";
+import { chromium } from "playwright-core";
+import { run, start, stop } from "./cluster.js";
+
+const onPath = process.env.PATH.split(delimiter).map((folder) => join(folder, "chromium"));
+const errors = [];
+let browser;
+/** The first aggregator's URL. */
+export let api;
+
+export async function open(fragment) {
+  const viewport = { width: 1024, height: 768 };
+  const page = await browser.newPage({ viewport, ignoreHTTPSErrors: true, timezoneId: "Asia/Kolkata" });
+  page.setDefaultTimeout(60_000);
+  page.on("pageerror", (error) => errors.push(error));
+  await page.goto(`${api}/${fragment}`);
+  return page;
+}
+
+export async function openAs(role, name = role) {
+  const page = await open(`#token=${run("token", "--role", role, "--name", name)}`);
+  await page.locator("main:not(.frozen) .tile:not(.partial, .stale)", { hasText: "Coverage" }).waitFor();
+  await alarm(page, /^(NO |NOT |DOWN)/).waitFor({ state: "detached" });
+  return page;
+}
+
+export const alarm = (page, hasText, kind = "p") => page.locator(`#alarms ${kind}`, { hasText }).first();
+
+export async function click(page, ...names) {
+  for (const name of names) await page.getByRole("button", { name, exact: true }).last().click();
+}
+
+export async function picture(page, name) {
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+}
+
+export async function finish(page, name) {
+  await picture(page, name);
+  await page.close();
+  assert.deepEqual(errors, []);
+}
+
+before(async () => {
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath.find(existsSync) });
+  api = await start();
+});
+
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
+
+after(async () => {
+  await browser?.close();
+  await stop();
+});
