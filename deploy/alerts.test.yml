@@ -15,6 +15,8 @@ tests:
   - interval: 5s
     input_series:
       - { series: 'nordlicht_region_leased{region="3"}', values: 1x119 0x120 }
+      - { series: 'nordlicht_region_leased{region="4"}', values: 0x240 }
+      - { series: 'nordlicht_region_enrolled_devices{region="4"}', values: 0x240 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="RegionUncontrolled"}', eval_time: 9m, exp_samples: [] }
       - expr: 'ALERTS{alertname="RegionUncontrolled"}'

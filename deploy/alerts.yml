@@ -23,7 +23,9 @@ groups:
           runbook: docs/runbook.md#noaggregator
 
       - alert: RegionUncontrolled
-        expr: max by (region) (nordlicht_region_leased) == 0
+        expr: >-
+          max by (region) (nordlicht_region_leased) == 0 unless on (region)
+          max by (region) (nordlicht_region_enrolled_devices) == 0
         for: 10s
         labels: { severity: critical }
         annotations:

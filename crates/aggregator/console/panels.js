@@ -63,7 +63,7 @@ export function drawTiles(status, chosen) {
       ? tile(
           "Loop, ms",
           loop.total_ms.toFixed(0),
-          `sense ${loop.sense_ms.toFixed(0)}, send ${loop.fan_out_ms.toFixed(0)}, link ${loop.downlink_ms.toFixed(0)}`,
+          `sense ${loop.sense_ms.toFixed(0)}, send ${(loop.command_ms + loop.fan_out_ms).toFixed(0)}, link ${loop.downlink_ms.toFixed(0)}`,
           loop.total_ms > PROMISED_MS ? "late" : "",
         )
       : tile("Loop, ms", "–", "no command timed", ""),

@@ -71,7 +71,13 @@ interface Status {
   no_copy: number[];
   emergency_stop: boolean;
   losses: { at: number; feeders: number[] }[];
-  loop_time: { total_ms: number; sense_ms: number; fan_out_ms: number; downlink_ms: number } | null;
+  loop_time: {
+    total_ms: number;
+    sense_ms: number;
+    command_ms: number;
+    fan_out_ms: number;
+    downlink_ms: number;
+  } | null;
 }
 
 interface Placement {

@@ -9,7 +9,7 @@ use nordlicht_core::catalogue::Holdings;
 use nordlicht_core::message::admin::{HeldLease, Overview};
 use nordlicht_core::message::member::{FeederReport, Report};
 use nordlicht_core::settings::Dispatch;
-use nordlicht_core::{NodeId, Placement, Role};
+use nordlicht_core::{NodeId, NodeState, Placement, Role};
 use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::copies::Copies;
@@ -113,7 +113,12 @@ impl View {
                 role: node.role,
                 id: node.index,
                 pid: gauges.remove("pid").map(|pid| pid as u32),
-                state: info.state,
+                // Without a leader the map stands still.
+                state: if leader.is_none() && self.report(node).is_none() {
+                    NodeState::Down
+                } else {
+                    info.state
+                },
                 site: info.site.clone(),
                 peer: info.peer,
                 public: info.public,
@@ -177,10 +182,11 @@ impl View {
             let all = self.map.nodes.keys().filter_map(|node| self.report(*node)?.gauges.get(gauge));
             all.map(|seconds| seconds * 1000.0).reduce(f64::max)
         };
-        let sense_ms = worst_ms("loop_sense_seconds")?;
+        let (sense_ms, command_ms) = (worst_ms("loop_sense_seconds")?, worst_ms("loop_command_seconds")?);
         let (fan_out_ms, downlink_ms) =
             (worst_ms("loop_fan_out_seconds")?, worst_ms("loop_downlink_seconds")?);
-        Some(LoopTime { total_ms: sense_ms + fan_out_ms + downlink_ms, sense_ms, fan_out_ms, downlink_ms })
+        let total_ms = sense_ms + command_ms + fan_out_ms + downlink_ms;
+        Some(LoopTime { total_ms, sense_ms, command_ms, fan_out_ms, downlink_ms })
     }
 
     pub fn status(&self, copies: &Copies, api: String, regions: Vec<Region>) -> Status {

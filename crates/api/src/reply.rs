@@ -398,8 +398,11 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LoopTime {
     pub total_ms: f64,
-    /// From the sample of the median vote to the signed command, at the slowest controller.
+    /// From the sample of the median vote to its relay, at the slowest controller.
     pub sense_ms: f64,
+    /// From a relay to the controller, and its command back, at the slowest relay.
+    #[serde(default)]
+    pub command_ms: f64,
     /// From a command's arrival to its last copy, at the slowest relay.
     pub fan_out_ms: f64,
     /// Half of the 99th percentile of the devices' round trips.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use nordlicht_api::client::{Client, Error};
 use nordlicht_api::moment;
-use nordlicht_api::reply::{Node, Region, SiteLoss, Status};
+use nordlicht_api::reply::{Basis, Node, Region, SiteLoss, Status};
 use nordlicht_core::{NodeState, Role};
 
 /// Long enough for a cluster that has just been started to publish its first window.
@@ -38,6 +38,9 @@ pub fn render(status: &Status) -> String {
     lines.extend(status.regions.iter().flat_map(remarks));
     lines.push("\nnode            state         pid  work".to_owned());
     lines.extend(status.nodes.iter().map(node));
+    if !status.nodes.iter().any(|node| node.leader) {
+        lines.push("NO LEADER: no order is taken until most coordinators are up and in touch.".to_owned());
+    }
     lines.extend(copies(status));
     lines.extend(sites(&status.site_losses));
     lines.extend(status.restored_to.map(|time| {
@@ -177,8 +180,14 @@ fn remarks(region: &Region) -> Vec<String> {
     let limited = region.limited_feeders.iter().map(|it| format!("{} told {:+.3}", it.feeder, it.activation));
     let apart =
         region.disagreeing_feeders.iter().map(|it| format!("{} at {:.3} Hz", it.feeder, it.median_hz));
-    let dispatch =
-        region.dispatch.map(|it| format!("{} MW until {}", it.power_w as f64 / 1e6, moment::text(it.until)));
+    let suspended = match region.basis {
+        _ if !region.armed => ", SUSPENDED while it is disarmed",
+        Some(Basis::Manual) => ", SUSPENDED by a setpoint",
+        _ => "",
+    };
+    let dispatch = region
+        .dispatch
+        .map(|it| format!("{} MW until {}{suspended}", it.power_w as f64 / 1e6, moment::text(it.until)));
     let remarks = [
         ("dispatch of ", dispatch.unwrap_or_default()),
         ("", some_of(counts)),
@@ -202,8 +211,9 @@ fn some_of(items: impl Iterator<Item = String>) -> String {
 
 fn node(node: &Node) -> String {
     let state = match node.state {
-        NodeState::Up => "up",
         NodeState::Down => "DOWN",
+        _ if node.pid.is_none() => "SILENT",
+        NodeState::Up => "up",
         NodeState::Draining => "draining",
     };
     let work = match node.role {

@@ -1,6 +1,7 @@
 // What is unknown or partial is never drawn as whole, and marks go again.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { alarm, click, finish, openAs } from "./browser.js";
@@ -20,29 +21,21 @@ const alter = (page, path, change) =>
   });
 
 /** Keeps what each chart was last given: the times, and then each line's solid values and its dots. */
-const spy = (page) =>
-  page.addInitScript(() => {
-    let plot;
-    window.drawn = {};
-    const spied = (options, data, element) => {
-      const made = new plot(options, data, element);
-      const { setData } = made;
-      made.setData = (data) => {
-        window.drawn[element.id] = data;
-        setData(data);
-      };
-      return made;
-    };
-    Object.defineProperty(window, "uPlot", {
-      configurable: true,
-      get: () => Object.assign(spied, { tzDate: plot?.tzDate }),
-      set: (it) => (plot = it),
-    });
-  });
+const SPY = `
+  window.drawn = {};
+  uPlot = new Proxy(uPlot, {
+    construct(plot, [options, data, element]) {
+      const made = new plot(options, data, element), { setData } = made;
+      return Object.assign(made, { setData: (data) => setData((window.drawn[element.id] = data)) });
+    },
+  });`;
 
 async function openSpied() {
   const page = await openAs("operator");
-  await spy(page);
+  const library = readFileSync(new URL("../vendor/uPlot.iife.min.js", import.meta.url), "utf8");
+  await page.route("**/uPlot.iife.min.js", (route) =>
+    route.fulfill({ contentType: "text/javascript", body: library + SPY }),
+  );
   await page.reload();
   await page.waitForFunction(() => window.drawn.response?.[5].some((it) => it !== null));
   return page;
@@ -114,20 +107,22 @@ test("the live chart drops its marks once the gateways are back", async () => {
   await finish(page, "mended");
 });
 
-test("a lifted limit raises no alarm, however late the placement is", async () => {
+test("a lifted limit raises no alarm", async () => {
   const page = await openAs("operator");
-  run("disarm", "all");
-  run("feeder-limit", "5", "--watts", "1", "--force");
-  await alarm(page, /OVER LIMIT: feeders? 5 at/).waitFor();
-  // The limit is lifted just after the page has asked for it.
+  let [limit_w, power_w] = [1000, 1100];
+  await alter(page, "settings", (reply) => Object.assign(reply.feeder_limits_w, { 5: limit_w }));
+  await alter(page, "placement", (reply) => Object.assign(reply.feeders[5], { limit_w }));
+  await alter(page, "feeders", (reply) => Object.assign(reply.feeders[5], { power_w }));
+  await alarm(page, /OVER LIMIT: .*5 at 110%/).waitFor();
+  await page.evaluate(() => {
+    const banner = document.getElementById("alarms");
+    window.shown = "";
+    new MutationObserver(() => (window.shown += banner.textContent)).observe(banner, { childList: true });
+  });
   await page.waitForResponse("**/v1/placement");
-  const events = [];
-  page.on("request", (request) => events.push(new URL(request.url()).pathname));
-  run("feeder-limit", "5", "--default");
-  await alarm(page, /OVER LIMIT: feeders? 5 at/).waitFor({ state: "detached" });
-  const loadsBefore = events.slice(0, events.indexOf("/v1/placement")).filter((it) => it === "/v1/feeders");
-  assert.ok(loadsBefore.length <= 2, events.join());
-  run("arm", "all");
+  [limit_w, power_w] = [100_000, 20_000];
+  await alarm(page, /OVER LIMIT: .*5 at \d+%/).waitFor({ state: "detached" });
+  assert.doesNotMatch(await page.evaluate(() => window.shown), /5 at 2000%/);
   await finish(page, "lifted");
 });
 

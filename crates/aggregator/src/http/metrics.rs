@@ -1,12 +1,12 @@
 //! `/metrics`: the whole cluster in Prometheus's text format, from any one aggregator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write};
 
 use axum::http::header;
 use axum::response::IntoResponse;
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Basis, ByClass, SiteLoss};
+use nordlicht_api::reply::{Basis, ByClass, Node, SiteLoss};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_wire::Class;
 use utoipa_axum::routes;
@@ -29,6 +29,7 @@ async fn metrics(caller: Viewer) -> impl IntoResponse {
     let (present, copies) = tokio::join!(present, caller.api.calls.confirm(&caller.view));
     of_copies(&caller.view, &copies, &mut families);
     present.into_iter().for_each(|present| of_windows(&caller.view, present, &mut families));
+    families.add_reported(&caller.view.nodes());
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], families.0.into_values().collect::<String>())
 }
 
@@ -38,7 +39,7 @@ struct Families(BTreeMap<String, String>);
 
 impl Families {
     fn add(&mut self, name: &str, help: &str, labels: &str, value: impl Display) {
-        let name = format!("nordlicht_{}", name.replace(|c: char| !c.is_ascii_alphanumeric(), "_"));
+        let name = full_name(name);
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         let lines = self.0.entry(name.clone());
         let lines = lines.or_insert_with(|| format!("# HELP {name} {help}\n# TYPE {name} {kind}\n"));
@@ -48,21 +49,46 @@ impl Families {
     fn flag(&mut self, name: &str, help: &str, labels: &str, set: bool) {
         self.add(name, help, labels, u8::from(set));
     }
+
+    /// What nodes say of themselves, after all else. Rules merge every series of a name, so a node that could use one
+    /// of the aggregator's own could mute an alert.
+    fn add_reported(&mut self, nodes: &[Node]) {
+        let own = BTreeSet::from_iter(self.0.keys().cloned());
+        let is_free = |name: &str| {
+            let name = full_name(name);
+            !own.contains(&name) && !SOMETIMES_OWN.iter().any(|start| name.starts_with(&full_name(start)))
+        };
+        for node in nodes {
+            let at = &labels(node);
+            let counters = node.counters.iter().map(|(name, count)| (format!("{name}_total"), count));
+            for (name, count) in counters.filter(|(name, _)| is_free(name)) {
+                self.add(&name, "Counted since the node started.", at, count);
+            }
+            for (name, value) in node.gauges.iter().filter(|(name, value)| value.is_finite() && is_free(name))
+            {
+                self.add(name, "As the node last reported it.", at, value);
+            }
+        }
+    }
+}
+
+/// How the names begin that the aggregator gives only when it knows their values.
+const SOMETIMES_OWN: [&str; 4] = ["region_", "feeders_partial", "loop_estimate", "sealed_until"];
+
+fn full_name(name: &str) -> String {
+    format!("nordlicht_{}", name.replace(|c: char| !c.is_ascii_alphanumeric(), "_"))
+}
+
+fn labels(node: &Node) -> String {
+    format!("{{role=\"{}\",node=\"{}\"}}", node.role.name(), node.node_id())
 }
 
 fn of_nodes(view: &View, out: &mut Families) {
     for node in view.nodes() {
-        let id = node.node_id();
-        let at = &format!("{{role=\"{}\",node=\"{id}\"}}", id.role.name());
+        let (id, at) = (node.node_id(), &labels(&node));
         out.flag("node_up", "The coordinators hear this node.", at, node.state != NodeState::Down);
         out.flag("node_draining", "It is handing its work to others.", at, node.state == NodeState::Draining);
         out.flag("node_reporting", "This aggregator hears this node.", at, view.report(id).is_some());
-        for (name, count) in &node.counters {
-            out.add(&format!("{name}_total"), "Counted since the node started.", at, count);
-        }
-        for (name, value) in node.gauges.iter().filter(|(_, value)| value.is_finite()) {
-            out.add(name, "As the node last reported it.", at, value);
-        }
         if node.role == Role::Gateway {
             out.add("gateway_feeders", "Feeders that it owns.", at, node.feeders);
         }
@@ -210,5 +236,27 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
             at,
             region.disagreeing_feeders.len(),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_cannot_report_under_a_name_of_the_aggregator() {
+        let node = serde_json::json!({
+            "role": "relay", "id": 0, "state": "up", "site": "", "peer": "127.0.0.1:1", "leader": false,
+            "regions": [], "history_of": [], "feeders": 0, "counters": {},
+            "gauges": { "feeders with no-copy": 0, "region_leased": 1, "busy": 1 },
+        });
+        let mut families = Families::default();
+        families.add("feeders_with_no_copy", "", "", 3);
+        families.add_reported(&[serde_json::from_value(node).unwrap()]);
+        let series =
+            families.0.values().flat_map(|lines| lines.lines()).filter(|line| !line.starts_with('#'));
+        let expected =
+            ["nordlicht_busy{role=\"relay\",node=\"relay:0\"} 1", "nordlicht_feeders_with_no_copy 3"];
+        assert_eq!(Vec::from_iter(series), expected);
     }
 }
