@@ -95,6 +95,7 @@ impl Copies {
     pub fn one_copy(&self) -> BTreeSet<FeederId> {
         let mut short =
             self.holdings().map(|it| it.feeders(|holders| self.count(holders) < 2)).unwrap_or_default();
+        short.extend(self.catalogue().iter().flat_map(|it| &it.unvouched).flat_map(|it| &it.feeders));
         let is_known = self.catalogue().is_some_and(|catalogue| !self.is_behind(catalogue));
         let all = (0..=FeederId::MAX).take(self.map.placements.len());
         short.extend(all.filter(|feeder| !is_known || !self.is_agreed(*feeder)));
@@ -163,10 +164,11 @@ impl Copies {
         gateways
     }
 
-    /// Whether some acked readings of the feeder's `windows` are lost, or on no gateway that is present.
+    /// Whether some acked readings of the feeder's `windows` are lost, or may be on no gateway that is present.
     pub fn lacks(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
         self.catalogue().is_none_or(|catalogue| {
             catalogue.has_lost(feeder, windows)
+                || catalogue.is_unvouched(feeder, windows)
                 || catalogue.has_unlisted()
                 || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
                 || overlap(&catalogue.unaudited, &(windows.start..windows.end.min(catalogue.sealed_until)))

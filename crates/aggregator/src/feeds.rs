@@ -133,7 +133,9 @@ impl Feeds {
                 .map(move |it| (feeder, it.windows.clone()))
         });
         let lost = catalogue.losses.iter().filter(|loss| !loss.sealed);
+        let unvouched = catalogue.unvouched.iter();
         self.stranded = away
+            .chain(unvouched.flat_map(|doubt| doubt.feeders.iter().map(|it| (*it, doubt.windows.clone()))))
             .chain(lost.flat_map(|loss| loss.feeders.iter().map(|it| (*it, loss.windows.clone()))))
             .filter(|(feeder, _)| self.feeders.binary_search(feeder).is_ok())
             .collect();

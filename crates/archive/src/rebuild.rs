@@ -51,9 +51,11 @@ pub fn rebuild(archive: &Archive, now: ClusterTime, each_file: impl Fn(usize) + 
         feeders,
         windows: complete_until..now.window().max(catalogue.sealed_until),
         sealed: false,
+        tenures: Vec::new(),
     });
     // The catalogue no longer has the files whose return would withdraw them.
-    catalogue.losses = losses.into_iter().map(|loss| Loss { sealed: false, ..loss }).collect();
+    catalogue.losses =
+        losses.into_iter().map(|loss| Loss { sealed: false, tenures: Vec::new(), ..loss }).collect();
     Ok(Rebuilt { catalogue, complete_until, roster, settings })
 }
 

@@ -37,7 +37,8 @@ struct Fetch {
     /// In rising order.
     feeders: Vec<FeederId>,
     windows: Range<Window>,
-    offered: Vec<SpanMark>,
+    /// In the order of feeders, each with the readings that have come of it.
+    offered: Vec<(SpanMark, u64)>,
     asked: Mono,
 }
 
@@ -45,8 +46,8 @@ pub struct Fetcher {
     next_id: u64,
     wants: BTreeMap<Key, Want>,
     fetches: BTreeMap<u64, Fetch>,
-    /// Offered spans that were fetched whole. They may still differ from ours, which can hold more.
-    absorbed: BTreeSet<SpanMark>,
+    /// Offered spans that were fetched whole, with their sources. They may still differ from ours, which can hold more.
+    absorbed: BTreeSet<(u16, SpanMark)>,
 }
 
 impl Fetcher {
@@ -60,7 +61,7 @@ impl Fetcher {
 
     /// False if this very span has been fetched before.
     pub fn want_span(&mut self, source: u16, offered: SpanMark) -> bool {
-        let wanted = !self.absorbed.contains(&offered);
+        let wanted = !self.absorbed.contains(&(source, offered));
         if wanted {
             let want = Want { windows: Span(offered.span).windows(), offered: Some(offered) };
             self.want(source, offered.feeder, want);
@@ -86,6 +87,11 @@ impl Fetcher {
     /// After damage, nothing counts as fetched.
     pub fn forget(&mut self) {
         self.absorbed.clear();
+    }
+
+    /// After its restart or damage, nothing counts as fetched from there.
+    pub fn forget_source(&mut self, source: u16) {
+        self.absorbed.retain(|it| it.0 != source);
     }
 
     /// The feeders of which something from `first` on is still to come.
@@ -129,25 +135,38 @@ impl Fetcher {
             source: first.source,
             feeders,
             windows,
-            offered: offered.into_iter().flatten().collect(),
+            offered: offered.into_iter().flatten().map(|mark| (mark, 0)).collect(),
             asked: now,
         }
     }
 
-    pub fn on_page(&mut self, now: Mono, source: u16, id: u64, next: Option<u64>, out: &mut Outbox) {
-        if self.fetches.get(&id).is_none_or(|fetch| fetch.source != source) {
+    /// `blocks` are the feeder and the number of readings of each block of the page.
+    pub fn on_page(
+        &mut self,
+        now: Mono,
+        (source, id): (u16, u64),
+        blocks: &[(FeederId, u32)],
+        next: Option<u64>,
+        out: &mut Outbox,
+    ) {
+        let Some((_, mut fetch)) = self.fetches.extract_if(id..=id, |_, it| it.source == source).next()
+        else {
             return;
-        }
-        match (self.fetches.remove(&id), next) {
-            (Some(fetch), Some(cursor)) => self.request(Fetch { asked: now, ..fetch }, cursor, out),
-            (Some(fetch), None) => {
-                if self.absorbed.len() >= MOST_ABSORBED {
-                    self.absorbed.clear();
-                }
-                self.absorbed.extend(fetch.offered);
+        };
+        for (feeder, readings) in blocks {
+            if let Ok(place) = fetch.offered.binary_search_by_key(feeder, |(mark, _)| mark.feeder) {
+                fetch.offered[place].1 += u64::from(*readings);
             }
-            (None, _) => {}
         }
+        if let Some(cursor) = next {
+            return self.request(Fetch { asked: now, ..fetch }, cursor, out);
+        }
+        if self.absorbed.len() >= MOST_ABSORBED {
+            self.absorbed.clear();
+        }
+        // A page leaves out the blocks that have turned out to be damaged since the offer.
+        let whole = fetch.offered.into_iter().filter(|(mark, come)| *come >= mark.readings);
+        self.absorbed.extend(whole.map(|(mark, _)| (source, mark)));
     }
 
     fn request(&mut self, fetch: Fetch, cursor: u64, out: &mut Outbox) {
@@ -168,6 +187,20 @@ impl Key {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_offer_counts_as_fetched_only_from_its_source_and_if_the_pages_add_up_to_it() {
+        let (mut fetcher, mut out) = (Fetcher::new(0), Outbox::default());
+        let mark = SpanMark { feeder: 4, span: 9, readings: 30, fingerprint: 1 };
+        for (id, readings) in [(1, 20), (2, 30)] {
+            assert!(fetcher.want_span(3, mark));
+            fetcher.ask(Mono(0), &mut out);
+            fetcher.on_page(Mono(0), (3, id), &[(4, readings), (5, 99)], None, &mut out);
+        }
+        assert!(!fetcher.want_span(3, mark) && fetcher.want_span(2, mark));
+        fetcher.forget_source(3);
+        assert!(fetcher.want_span(3, mark));
+    }
 
     #[test]
     fn a_span_of_a_thousand_feeders_takes_one_round_trip_and_a_lone_window_stays_small() {

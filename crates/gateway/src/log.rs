@@ -1,19 +1,30 @@
 //! The state machine's view of its log: what it has asked to be written, and what is on disk.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use nordlicht_core::Mono;
+use nordlicht_core::catalogue::{DiskStamp, SPAN_WINDOWS};
+use nordlicht_core::message::member::LogReport;
+use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_store::Block;
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
-use crate::storage::{LogState, Ticket, Write};
+use crate::storage::{FoundLog, LogState, Ticket, Write};
 
 /// With more than this waiting for the disk, the gateway takes no more readings or copies.
 const MOST_UNSAVED_BYTES: usize = 128 << 20;
+/// Readings that are saved at the first or second try are no older than this.
+const USUAL_AGE_WINDOWS: u64 = 15;
+/// A backlog is taken to go on for at least this long after its last reading.
+const BACKLOG_LASTS: Duration = Duration::from_secs(5);
 
 pub struct Log {
     pub writes: Vec<Write>,
     pub state: LogState,
-    pub found: u64,
+    report: LogReport,
+    /// The oldest window written since `turned`, and that of the turn before.
+    oldest: [Window; 2],
+    turned: Mono,
     next: Ticket,
     /// Bytes since the last commit was asked for, if anything waits for the next.
     open: Option<usize>,
@@ -24,12 +35,14 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(state: LogState) -> Self {
+    pub fn new(FoundLog { state, runs, was_torn }: FoundLog) -> Self {
         let (writes, open, pending, unsaved_bytes, last_commit_ms) = Default::default();
         Self {
             writes,
             state,
-            found: state.position,
+            report: LogReport { found: runs, was_torn, saved: state.mark, open_from: Window(0) },
+            oldest: [Window::NEVER; 2],
+            turned: Mono(0),
             next: Ticket(1),
             open,
             pending,
@@ -38,20 +51,46 @@ impl Log {
         }
     }
 
+    /// Cluster time had come so far when the log was trimmed.
+    pub fn trimmed_at(&self) -> ClusterTime {
+        let trimmed = Some(self.state.trimmed).filter(|it| *it > Window(0));
+        ClusterTime(trimmed.map_or(0, |it| it.plus(HORIZON_WINDOWS + SPAN_WINDOWS).start_ms() * 1000))
+    }
+
+    /// Whether it is trimmed so far that it would drop readings which are still valid, as after a clock that was ahead.
+    pub fn is_ahead(&self, time: ClusterTime) -> bool {
+        self.state.trimmed > time.window().minus(HORIZON_WINDOWS)
+    }
+
+    pub fn report(&mut self, now: Mono, time: ClusterTime, stamp: DiskStamp) -> LogReport {
+        if now.since(self.turned) >= BACKLOG_LASTS {
+            (self.oldest, self.turned) = ([Window::NEVER, self.oldest[0]], now);
+        }
+        self.report.open_from =
+            self.oldest.into_iter().fold(time.window().minus(USUAL_AGE_WINDOWS), Window::min);
+        // A log that has lost blocks goes on as another. Nobody may take that for whole before the stamp shows the loss.
+        if self.state.lost <= stamp.lost_blocks {
+            self.report.saved = self.state.mark;
+        }
+        self.report.clone()
+    }
+
     pub fn append(&mut self, block: Block) {
-        self.count(block.bytes().len());
+        self.count(&block);
         self.writes.push(Write::Append(block));
     }
 
     pub fn unite(&mut self, block: Block) {
-        self.count(block.bytes().len());
+        self.count(&block);
         match self.writes.last_mut() {
             Some(Write::Unite(blocks)) => blocks.push(block),
             _ => self.writes.push(Write::Unite(vec![block])),
         }
     }
 
-    fn count(&mut self, bytes: usize) {
+    fn count(&mut self, block: &Block) {
+        let bytes = block.bytes().len();
+        self.oldest[0] = self.oldest[0].min(block.windows().start);
         *self.open.get_or_insert(0) += bytes;
         self.unsaved_bytes += bytes;
     }
@@ -75,7 +114,7 @@ impl Log {
     pub fn on_written(&mut self, now: Mono, state: LogState) {
         assert!(state.committed < self.next, "a commit that was never asked for would release acks");
         assert!(
-            state.committed >= self.state.committed && state.position >= self.state.position,
+            state.committed >= self.state.committed && state.mark.position >= self.state.mark.position,
             "what was on disk is gone from the log"
         );
         self.state = state;

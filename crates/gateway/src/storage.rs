@@ -3,12 +3,12 @@
 use std::io;
 use std::ops::Range;
 
-use nordlicht_core::catalogue::FileId;
+use nordlicht_core::catalogue::{FileId, LogMark};
 use nordlicht_core::message::copy::{CopyMessage, Purpose, SpanMark};
 use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
-use nordlicht_core::{Message, NodeId, Role};
+use nordlicht_core::{Message, Mono, NodeId, Role};
 use nordlicht_store::{Block, RawPage, Reader, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
@@ -37,6 +37,8 @@ pub enum Write {
 }
 
 pub enum Read {
+    /// Whether the disk works. It may hang, so its driver gives it a thread of its own.
+    Look(Mono),
     Page {
         to: NodeId,
         id: u64,
@@ -80,6 +82,7 @@ pub enum Read {
 
 pub enum Done {
     Written(LogState),
+    Looked { works: bool },
     Send(NodeId, Message),
     Files(Outcome),
     Compared { from: NodeId, purpose: Purpose, differing: Vec<SpanMark> },
@@ -90,13 +93,26 @@ pub enum Done {
 pub struct LogState {
     pub committed: Ticket,
     pub failed: bool,
-    pub position: u64,
+    pub mark: LogMark,
     pub bytes: u64,
     pub damaged: u64,
+    /// The damaged blocks that had been fsynced.
+    pub lost: u64,
+    /// One of its files can't be opened.
+    pub unreadable: bool,
     /// The log has been trimmed up to here.
     pub trimmed: Window,
     /// Some of its files were deleted from outside, so the gateway has to start again.
     pub vanished: bool,
+}
+
+/// A log as it was opened.
+#[derive(Clone, Debug, Default)]
+pub struct FoundLog {
+    pub state: LogState,
+    /// Where its last runs ended.
+    pub runs: Vec<LogMark>,
+    pub was_torn: bool,
 }
 
 /// The one writer of a gateway's log.
@@ -122,12 +138,24 @@ impl Writer {
         }
     }
 
-    pub fn state(&self) -> LogState {
+    /// Call it before any write.
+    pub fn state(&self) -> FoundLog {
+        FoundLog { state: self.log_state(), runs: self.store.runs(), was_torn: self.store.was_torn() }
+    }
+
+    fn log_state(&self) -> LogState {
         let Self { store, committed, failed, .. } = self;
-        let (position, bytes, damaged, trimmed) =
-            (store.position(), store.bytes(), store.damaged(), store.reader().trimmed());
-        let vanished = store.has_vanished();
-        LogState { committed: *committed, failed: *failed, position, bytes, damaged, trimmed, vanished }
+        LogState {
+            committed: *committed,
+            failed: *failed,
+            mark: store.mark(),
+            bytes: store.bytes(),
+            damaged: store.damaged(),
+            lost: store.reader().lost(),
+            unreadable: store.is_unreadable(),
+            trimmed: store.reader().trimmed(),
+            vanished: store.has_vanished(),
+        }
     }
 
     /// Does these writes with one fsync. What fails is tried again with the next call.
@@ -161,7 +189,7 @@ impl Writer {
             }
             self.unmaintained = outcome.is_err();
         }
-        Done::Written(self.state())
+        Done::Written(self.log_state())
     }
 
     fn commit(&mut self) -> io::Result<()> {
@@ -180,6 +208,7 @@ impl Read {
     pub fn perform(self, stored: &Stored) -> Option<Done> {
         let reader = &stored.log;
         let outcome = match self {
+            Self::Look(now) => Ok(Done::Looked { works: reader.look(now).is_ok() }),
             Self::Page { to, id, feeders, windows, cursor, damaged } => {
                 let bytes = if to.role == Role::Gateway { REPAIR_PAGE_BYTES } else { QUERY_PAGE_BYTES };
                 let answer = match stored.sealed.scan(reader, &feeders, windows, cursor, bytes) {

@@ -69,7 +69,8 @@ fn a_crash_inside_a_deletion_leaves_oldest_true_and_no_litter() {
         assert_whole_since_oldest(&store, &written);
         (0..4).for_each(|_| store.trim(Window(9 * HOUR)).unwrap());
         disk.power_cut();
-        assert_eq!((disk.files().len(), size(&disk)), (1, 0));
+        // The mark, and the one run.
+        assert_eq!((disk.files().len(), size(&disk)), (2, 0));
     }
 }
 
@@ -207,10 +208,10 @@ fn long_history(segments: u64) -> (Store, Arc<Counted>) {
 }
 
 #[test]
-fn a_restart_and_a_query_open_no_more_files_as_history_grows() {
+fn as_history_grows_a_restart_only_looks_for_each_segment_and_a_query_opens_no_more_files() {
     let [(_, short), (store, long)] = [300, 900].map(long_history);
     assert!(long.0.files().len() >= 1800);
-    assert_eq!(long.1.load(Relaxed), short.1.load(Relaxed));
+    assert_eq!(long.1.load(Relaxed), short.1.load(Relaxed) + 600);
 
     let query = |span| ids(&scan(&store.reader(), &[1], Span(span).windows(), 1 << 20)).len();
     assert_eq!(query(899), 3);
@@ -275,7 +276,7 @@ fn opening_tells_rot_from_what_a_power_cut_leaves() {
     store.commit().unwrap();
     let found = |harm: fn(&mut Vec<u8>)| {
         let (mut snapshot, harmed) = (disk.snapshot(), MemoryDisk::new());
-        snapshot.0.values_mut().for_each(harm);
+        snapshot.0.values_mut().filter(|bytes| !bytes.is_empty()).for_each(harm);
         harmed.restore(&snapshot);
         let reader = open(&harmed).reader();
         (reader.damaged(), reader.lost())

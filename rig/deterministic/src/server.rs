@@ -10,7 +10,7 @@ use nordlicht_controller::Controller;
 use nordlicht_coordinator::state::Founding;
 use nordlicht_coordinator::timekeeper::{MARK_EVERY, TimeMark};
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
-use nordlicht_core::disk::{MemoryDisk, Snapshot};
+use nordlicht_core::disk::{MemoryDisk, Snapshot, WatchedDisk};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_gateway::sealed::{Task, Worker, upload};
@@ -132,14 +132,15 @@ impl Server {
         let coordinators = founding.nodes.keys().copied().filter(|it| it.role == Role::Coordinator).collect();
         self.machine = Some(match me.role {
             Role::Gateway => {
-                let Ok(store) = Store::open(Arc::new(self.disk.clone())) else { return };
-                let (reader, writer) = (store.reader(), Writer::new(store));
+                let disk = Arc::new(WatchedDisk::new(Arc::new(self.disk.clone())));
+                let Ok(store) = Store::open(disk.clone()) else { return };
+                let (reader, writer) = (store.reader(), Writer::new(store.with_random(boot)));
                 let Ok(ledgers) = Ledgers::load(&reader) else { return };
                 let gateway = Gateway::new(me, coordinators, TELEMETRY, random, ledgers, writer.state());
                 let (queued, disk_free) = Default::default();
-                let stored = Stored { log: reader.clone(), sealed: Sealed::new(Arc::new(self.disk.clone())) };
+                let stored = Stored { log: reader.clone(), sealed: Sealed::new(disk.clone()) };
                 let worker = Worker::new(
-                    Arc::new(self.disk.clone()),
+                    disk,
                     stored.sealed.clone(),
                     reader,
                     Some(Archive(Arc::new(network.archive.clone()))),

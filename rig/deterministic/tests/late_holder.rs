@@ -35,7 +35,7 @@ fn a_gateway_that_was_away_for_a_sealing_adds_nothing_that_the_files_have() {
     assert!(all.iter().all(|it| !it[0].awaited && !it[0].supplemented && !it[1].supplemented), "{all:?}");
 }
 
-/// The coordinators restart too, so nobody knows that the log of the first gateway to return has lost its end.
+/// The coordinators lose power first, so nobody knows that the log of the first gateway to return has lost its end.
 #[test]
 fn readings_that_only_a_late_holder_has_join_the_history() {
     let is_supplemented = |seed: u64| {
@@ -46,6 +46,10 @@ fn readings_that_only_a_late_holder_has_join_the_history() {
             (dark.clone(), Fault::PowerCut(Role::Gateway.node(0), Damage::Torn)),
             (dark.start..11_500_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact)),
         ];
+        faults
+            .extend((0..5).map(|it| {
+                (1_800_000..dark.end, Fault::PowerCut(Role::Coordinator.node(it), Damage::Intact))
+            }));
         faults.extend((0..6).map(|feeder| (dark.clone(), Fault::DevicesOff(feeder))));
         let plan = Plan { faults, thresholds: None, lone: None, loses_time: true, ..Plan::draw(seed * 1000) };
         play(plan, seed)

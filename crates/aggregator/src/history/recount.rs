@@ -79,10 +79,10 @@ fn had_no_readings(key: ChunkKey, stored: &impl Fn(ChunkKey) -> Option<ChunkSumm
     is_final(parent, whole) && parts.map(|part| part.readings).sum::<u64>() == whole.readings
 }
 
-/// Whether a gateway that was awaited has had its say, or a supplement has moved.
+/// Whether a gateway that was awaited has had its say, a loss is withdrawn, or a supplement has moved.
 fn is_supplemented(old: &Catalogue, new: &Catalogue) -> bool {
     old.version != new.version
-        && (old.awaited != new.awaited
+        && ((&old.awaited, &old.unvouched, &old.losses) != (&new.awaited, &new.unvouched, &new.losses)
             || new.periods.values().any(|period| period.version > old.version && period.is_supplemented()))
 }
 

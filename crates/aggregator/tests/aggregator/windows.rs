@@ -162,7 +162,7 @@ fn what_a_restarted_aggregator_published_before_is_stale_while_its_only_copy_is_
         let before = world.read(0, Step::Window, World::span(5, 6)).unwrap();
         before[..4].iter().map(|feeder| feeder.stale).collect::<Vec<_>>()
     };
-    let away = Tenure { windows: World::span(0, 10), holders: vec![7] };
+    let away = Tenure::new(World::span(0, 10), vec![7]);
     assert_eq!(stale_after(&mut world, 4.0, Some(away)), [false, false, true, false]);
     assert_eq!(stale_after(&mut world, 1.0, None), [false; 4]);
 }
@@ -171,8 +171,7 @@ fn what_a_restarted_aggregator_published_before_is_stale_while_its_only_copy_is_
 fn windows_whose_holders_are_all_gone_are_stale_since_a_late_reading_may_not_have_been_published() {
     let mut world = world();
     world.run_s(20.0);
-    Arc::make_mut(&mut world.catalogue.tenures)[2]
-        .insert(0, Tenure { windows: World::span(0, 10), holders: vec![7, 8] });
+    Arc::make_mut(&mut world.catalogue.tenures)[2].insert(0, Tenure::new(World::span(0, 10), vec![7, 8]));
     world.catalogue.version += 1;
     world.run_s(1.0);
     let stale = |at| {

@@ -5,7 +5,9 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{Change, DiskStamp, FileId};
+use nordlicht_core::catalogue::{
+    Change, CheckedDisk, CheckedLog, DiskStamp, FileId, Restart, SavedLog, settled_before,
+};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::Progress;
 use nordlicht_core::{ClusterTime, Mono, NodeState, Role};
@@ -14,7 +16,7 @@ use crate::state::Cluster;
 
 const REPORT_LIFE: Duration = Duration::from_secs(1);
 /// How often the logs' lengths go into the catalogue, for coordinators that have restarted to compare with.
-const SAVED_EVERY_US: u64 = 60_000_000;
+const SAVED_EVERY_US: u64 = 2_000_000;
 
 /// One gateway's reports.
 struct Heard {
@@ -24,8 +26,59 @@ struct Heard {
     former_boot: Option<u64>,
     /// The boot that the catalogue had checked at the time.
     checked_boot: Option<u64>,
-    /// Since the catalogue's check, it has started with less in its log than it had saved.
-    log_is_short: bool,
+    /// Only until the catalogue has checked this boot.
+    start: Option<Start>,
+}
+
+/// What has become of a log in the restarts since the catalogue's check.
+#[derive(Clone)]
+struct Start {
+    /// It has less than it had saved.
+    is_short: bool,
+    restart: Option<Restart>,
+}
+
+impl Start {
+    /// `last` is what this coordinator heard of the boot before. `is_stocked` if the gateway has ever saved anything.
+    fn new(
+        report: &GatewayReport,
+        last: Option<Heard>,
+        checked: Option<&CheckedDisk>,
+        is_stocked: bool,
+    ) -> Self {
+        let (found, is_torn) = (report.log.found.clone(), report.log.was_torn);
+        let mut is_short = match checked {
+            Some(disk) => !disk.log_mark().is_within(&found),
+            None => is_stocked && found.last().is_none_or(|end| end.position == 0),
+        };
+        let mut restart = checked.map(|disk| Restart {
+            before: Some(disk.log_mark()),
+            open_from: disk.log_open_from,
+            found: found.clone(),
+            is_torn,
+        });
+        let Some(Heard { report: GatewayReport { stamp, log, .. }, start, .. }) = last else {
+            return Self { is_short, restart };
+        };
+        let checked = checked.filter(|disk| disk.stamp.boot == stamp.boot);
+        let was_damaged = stamp.lost_blocks > checked.map_or(0, |disk| disk.stamp.lost_blocks);
+        let unchecked = start.filter(|_| checked.is_none());
+        is_short |=
+            !log.saved.is_within(&found) || was_damaged || unchecked.as_ref().is_some_and(|it| it.is_short);
+        if let Some(restart) = &mut restart {
+            match checked {
+                _ if was_damaged => restart.before = None,
+                // This coordinator may have heard less than the leader.
+                Some(disk) if log.saved.position < disk.log_saved => {}
+                Some(_) => (restart.before, restart.open_from) = (Some(log.saved), log.open_from),
+                None => {
+                    restart.before = None;
+                    restart.is_torn |= unchecked.and_then(|it| it.restart).is_some_and(|it| it.is_torn);
+                }
+            }
+        }
+        Self { is_short, restart }
+    }
 }
 
 #[derive(Default)]
@@ -47,6 +100,7 @@ pub struct Gateways {
 pub struct State<'a> {
     pub site: &'a str,
     machine: IpAddr,
+    /// On a disk that works.
     is_running: bool,
     /// Its last word, if it runs and the catalogue has checked its disk as it is. Only then do its copies count.
     pub present: Option<&'a GatewayReport>,
@@ -128,18 +182,15 @@ impl Gateways {
         // If the catalogue has checked a boot that this coordinator missed, what it heard before says nothing.
         let heard = (gateway.heard.take())
             .filter(|it| [it.checked_boot, Some(it.report.stamp.boot)].contains(&checked_boot));
-        let recorded = checked.map_or(cluster.stocked.contains(&index).into(), |disk| disk.log_saved);
-        let (former_boot, log_is_short) = match heard {
-            Some(heard) if heard.report.stamp.boot == boot => (heard.former_boot, heard.log_is_short),
-            Some(Heard { report: last, log_is_short, .. }) => {
-                let was_short = log_is_short && checked_boot != Some(last.stamp.boot);
-                (Some(last.stamp.boot), was_short || report.log_found < last.log_saved)
-            }
-            None => (None, report.log_found < recorded),
+        let (former_boot, start) = match heard {
+            Some(heard) if heard.report.stamp.boot == boot => (heard.former_boot, heard.start),
+            last => (
+                last.as_ref().map(|last| last.report.stamp.boot),
+                Some(Start::new(report, last, checked, cluster.stocked.contains(&index))),
+            ),
         };
-        let log_is_short = log_is_short && checked_boot != Some(boot);
-        gateway.heard =
-            Some(Heard { at: now, report: report.clone(), former_boot, checked_boot, log_is_short });
+        let start = start.filter(|_| checked_boot != Some(boot));
+        gateway.heard = Some(Heard { at: now, report: report.clone(), former_boot, checked_boot, start });
         if cluster.catalogue.has_checked(index, report.stamp) {
             (gateway.away_since, gateway.inventory) = (now, None);
         }
@@ -158,15 +209,35 @@ impl Gateways {
         let (mut changes, mut saved) = (Vec::new(), Vec::new());
         let mut is_due = at.0 >= self.saved_at.0 + SAVED_EVERY_US;
         for (&gateway, Gateway { heard, inventory, .. }) in &self.all {
-            let Some(Heard { report, log_is_short, .. }) = heard else { continue };
-            let GatewayReport { stamp, log_saved, log_from, .. } = *report;
+            let Some(Heard { report, start, .. }) = heard else { continue };
+            let GatewayReport { stamp, log_from, ref log, .. } = *report;
+            let (run, position, open_from) = (log.saved.run, log.saved.position, log.open_from);
             let disk = cluster.catalogue.disks.get(&gateway);
-            if let Some(disk) = disk.filter(|disk| disk.stamp == stamp) {
-                is_due |= disk.log_saved == 0 && log_saved > 0;
-                saved.extend((log_saved > disk.log_saved).then_some((gateway, log_saved)));
+            if stamp.unreadable {
+                changes
+                    .extend(disk.filter(|it| !it.stamp.unreadable).map(|_| Change::Unreadable { gateway }));
+            } else if let Some(disk) = disk.filter(|disk| disk.stamp == stamp) {
+                let is_news = run != disk.log_run || open_from < disk.log_open_from;
+                if position > disk.log_saved || is_news && position == disk.log_saved {
+                    is_due |= is_news || disk.log_saved == 0;
+                    saved.push(SavedLog { gateway, position, run, open_from });
+                }
             } else if let Some((_, files)) = inventory.clone().filter(|(listed, _)| *listed == stamp) {
-                let log_is_whole = !log_is_short || disk.is_some_and(|disk| disk.stamp.boot == stamp.boot);
-                changes.push(Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, files });
+                let start = start.clone().filter(|_| disk.is_none_or(|disk| disk.stamp.boot != stamp.boot));
+                // Only later coordinators can have had it trimmed so far. What a backup says of it is out of date.
+                let has_gone_on = (cluster.catalogue.sealed_until.plus(1)..=settled_before(at.window()))
+                    .contains(&log_from);
+                let log_is_whole = has_gone_on || start.as_ref().is_none_or(|start| !start.is_short);
+                let log = CheckedLog { run, open_from, restart: start.and_then(|start| start.restart) };
+                changes.push(Change::Checked {
+                    gateway,
+                    stamp,
+                    log_is_whole,
+                    log_saved: position,
+                    log_from,
+                    files,
+                    log,
+                });
             }
         }
         if is_due && !saved.is_empty() {
@@ -179,7 +250,8 @@ impl Gateways {
     pub fn states<'a>(&'a self, now: Mono, cluster: &'a Cluster, repair_after: Duration) -> States<'a> {
         let states = cluster.map.with_role(Role::Gateway).filter_map(|(node, info)| {
             let gateway = self.all.get(&node.index)?;
-            let is_running = info.state != NodeState::Down;
+            let is_unreadable = gateway.heard.as_ref().is_some_and(|it| it.report.stamp.unreadable);
+            let is_running = info.state != NodeState::Down && !is_unreadable;
             let heard =
                 gateway.heard.as_ref().filter(|heard| is_running && now.since(heard.at) < REPORT_LIFE);
             let present =

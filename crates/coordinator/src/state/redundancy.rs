@@ -36,8 +36,12 @@ fn vital_site(cluster: &Cluster, role: Role, leaving: Option<NodeId>) -> Option<
 }
 
 /// A gateway that runs may go once everything has two other copies, and one that is down if everything has one.
+/// One that can't read its disk counts as down.
 pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> {
-    let runs = |node| cluster.map.nodes.get(&node).is_some_and(|info| info.state != NodeState::Down);
+    let runs = |node: NodeId| {
+        cluster.map.nodes.get(&node).is_some_and(|info| info.state != NodeState::Down)
+            && cluster.catalogue.disks.get(&node.index).is_none_or(|disk| !disk.stamp.unreadable)
+    };
     let holdings = Holdings::new(&cluster.catalogue, &(Window(0)..Window::NEVER));
     let with_others_under = |least: usize| {
         move |holders: &[u16]| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use nordlicht_core::catalogue::{DiskStamp, File, FileId, Seal};
+use nordlicht_core::catalogue::{DiskStamp, File, FileId, LogMark, Seal};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{FileJob, Jobs, Progress, SealedMessage, Survey};
 use nordlicht_wire::{FeederId, Window};
@@ -37,7 +37,8 @@ impl Disk {
 
     pub fn report(&mut self, report: &mut GatewayReport) {
         self.log_saved += 1;
-        (report.stamp, report.log_found, report.log_saved) = (self.stamp, self.log_found, self.log_saved);
+        let [found, saved] = [self.log_found, self.log_saved].map(|position| LogMark { run: 0, position });
+        (report.stamp, report.log.found, report.log.saved) = (self.stamp, vec![found], saved);
         report.log_from = self.trimmed;
         self.feeders.extend(report.owned.iter().map(|it| it.feeder));
     }

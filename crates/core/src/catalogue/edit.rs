@@ -8,8 +8,8 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ARCHIVE, ArchiveStock, Catalogue, DiskStamp, File, FileId, Loss, Period, SPAN_WINDOWS, Tenure,
-    settled_before,
+    ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, LogMark,
+    Loss, Period, SPAN_WINDOWS, SavedLog, Tenure, settled_before,
 };
 use crate::ranges::{hull, overlap};
 use crate::{ClusterTime, Placement};
@@ -38,6 +38,8 @@ pub enum Change {
         log_saved: u64,
         log_from: Window,
         files: Arc<Vec<FileId>>,
+        #[serde(default)]
+        log: CheckedLog,
     },
     /// From window `from` on, the owner and the copy of each feeder both have all that these gateways have of it.
     Gathered {
@@ -68,7 +70,17 @@ pub enum Change {
         files: Vec<File>,
     },
     /// These gateways' logs have been this long.
-    Saved(Vec<(u16, u64)>),
+    Saved(Vec<SavedLog>),
+    /// Its disk doesn't work. The next check ends that.
+    Unreadable {
+        gateway: u16,
+    },
+    /// From window `from` on, the owner and the copy of each feeder both have all that this witness has of it.
+    Vouched {
+        from: Window,
+        witness: u16,
+        feeders: Vec<FeederId>,
+    },
     Copied {
         gateway: u16,
         files: Vec<FileId>,
@@ -95,12 +107,13 @@ impl Catalogue {
         if edit.basis == self.version {
             self.version = version;
             edit.changes.iter().for_each(|change| self.change(edit.at, change));
+            self.forget_vouched();
         }
     }
 
     fn change(&mut self, at: ClusterTime, change: &Change) {
         match *change {
-            Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, ref files } => {
+            Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, ref files, ref log } => {
                 let disk = self.disks.entry(gateway).or_default();
                 let is_new = disk.stamp.boot != stamp.boot;
                 let is_damaged = stamp.lost_blocks > if is_new { 0 } else { disk.stamp.lost_blocks };
@@ -114,12 +127,19 @@ impl Catalogue {
                     self.seal_due = settled_before(at.window());
                 }
                 (disk.stamp, disk.log_saved) = (stamp, log_saved);
+                (disk.log_run, disk.log_open_from) = (log.run, log.open_from);
                 let surplus = disk.surplus.clone();
                 self.take_stock(at, gateway, |it| {
                     files.binary_search(&it.id).is_ok() && !surplus.contains(&it.id)
                 });
+                let restart = log.restart.as_ref();
                 if !log_is_whole || is_damaged {
-                    self.lose_log(at, gateway);
+                    self.lose_log(at, gateway, restart.and_then(|it| it.before).filter(|_| !log_is_whole));
+                } else if let Some(restart) = restart {
+                    self.doubt_log(at, gateway, restart);
+                }
+                if let Some(restart) = restart.filter(|_| !is_damaged) {
+                    self.regain_log(at, gateway, &restart.found);
                 }
                 self.advance(gateway, log_from);
                 // A log is trimmed only for files that were accepted.
@@ -164,10 +184,16 @@ impl Catalogue {
                 self.disks.entry(gateway).and_modify(|disk| disk.unlisted.retain(|id| !asked.contains(id)));
             }
             Change::Saved(ref logs) => {
-                for (gateway, saved) in logs {
-                    self.disks.entry(*gateway).and_modify(|disk| disk.log_saved = *saved);
+                for &SavedLog { gateway, position, run, open_from } in logs {
+                    self.disks.entry(gateway).and_modify(|disk| {
+                        (disk.log_saved, disk.log_run, disk.log_open_from) = (position, run, open_from);
+                    });
                 }
             }
+            Change::Unreadable { gateway } => {
+                self.disks.entry(gateway).and_modify(|disk| disk.stamp.unreadable = true);
+            }
+            Change::Vouched { from, witness, ref feeders } => self.vouch(from, witness, feeders),
             Change::Copied { gateway, ref files } => {
                 files.iter().for_each(|id| self.set_holder(*id, gateway, true));
             }
@@ -229,7 +255,7 @@ impl Catalogue {
             let earliest = earliest.unwrap_or(at.window().minus(SPAN_WINDOWS).max(self.sealed_until));
             let from = earliest.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
             end_last(tenures, at);
-            add(tenures, Tenure { windows: from..Window::NEVER, holders });
+            add(tenures, Tenure::new(from..Window::NEVER, holders));
         }
     }
 
@@ -237,7 +263,7 @@ impl Catalogue {
     pub fn remove(&mut self, version: u64, at: ClusterTime, gateway: u16) {
         self.version = version;
         self.take_stock(at, gateway, |_| false);
-        self.lose_log(at, gateway);
+        self.lose_log(at, gateway, self.disks.get(&gateway).map(CheckedDisk::log_mark));
         self.disks.remove(&gateway);
         self.awaited.remove(&gateway);
     }
@@ -274,7 +300,8 @@ impl Catalogue {
 
     /// Notes the holders without which the time up to `until` is being sealed.
     fn await_others(&mut self, until: Window) {
-        for Tenure { windows, holders } in self.tenures.iter().flatten().filter(|it| it.windows.start < until)
+        for Tenure { windows, holders, .. } in
+            self.tenures.iter().flatten().filter(|it| it.windows.start < until)
         {
             let sealed = windows.start..windows.end.min(until);
             for holder in holders {
@@ -319,8 +346,10 @@ impl Catalogue {
         self.record_loss(at, true, lost);
     }
 
-    fn lose_log(&mut self, at: ClusterTime, gateway: u16) {
-        let mut lost = Vec::new();
+    /// A log that has come through `end` would make up for it.
+    fn lose_log(&mut self, at: ClusterTime, gateway: u16, end: Option<LogMark>) {
+        let former = end.filter(|end| end.position > 0).map(|end| FormerLog { gateway, end });
+        let mut lost = self.lose_witness(gateway, former);
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {
             // It stays in office, and has whatever is acked from now on.
             let in_office = tenures.last().filter(|last| last.holders.contains(&gateway)).cloned();
@@ -328,21 +357,22 @@ impl Catalogue {
                 end_last(tenures, at);
             }
             for mut tenure in std::mem::take(tenures) {
+                tenure.formers.extend(former.filter(|_| tenure.holders.contains(&gateway)));
                 tenure.holders.retain(|holder| *holder != gateway);
                 match tenure.holders.is_empty() {
-                    true => lost.push((feeder, tenure.windows)),
+                    true => lost.push((feeder, tenure)),
                     false => add(tenures, tenure),
                 }
             }
-            if let Some(Tenure { windows, holders }) = in_office {
+            if let Some(Tenure { windows, holders, .. }) = in_office {
                 let from = windows.start.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
-                add(tenures, Tenure { windows: from..Window::NEVER, holders });
+                add(tenures, Tenure::new(from..Window::NEVER, holders));
             }
         }
-        self.record_loss(at, false, lost.into_iter());
+        self.lose_tenures(at, lost);
     }
 
-    fn record_loss(
+    pub(super) fn record_loss(
         &mut self,
         at: ClusterTime,
         sealed: bool,
@@ -354,12 +384,13 @@ impl Catalogue {
             all = Some(all.map_or(windows.clone(), |all| hull(&all, &windows)));
         }
         let Some(windows) = all else { return };
-        self.losses.push(Loss { at, feeders: Vec::from_iter(feeders), windows, sealed });
+        self.losses.push(Loss { at, feeders: Vec::from_iter(feeders), windows, sealed, tenures: Vec::new() });
         if self.losses.len() > LOSSES_KEPT {
             let (oldest, next) = (self.losses.remove(0), &mut self.losses[0]);
             next.feeders = Vec::from_iter(BTreeSet::from_iter(next.feeders.drain(..).chain(oldest.feeders)));
             (next.windows, next.sealed) =
                 (hull(&next.windows, &oldest.windows), next.sealed && oldest.sealed);
+            next.tenures.clear();
         }
     }
 }
@@ -374,7 +405,8 @@ fn end_last(tenures: &mut Vec<Tenure>, at: ClusterTime) {
 /// It becomes one with any that has the same holders and overlaps it, so a feeder that goes to and fro has few.
 fn add(tenures: &mut Vec<Tenure>, mut new: Tenure) {
     tenures.retain(|old| {
-        let is_same = old.holders == new.holders && overlap(&old.windows, &new.windows);
+        let is_same = (&old.holders, &old.formers) == (&new.holders, &new.formers)
+            && overlap(&old.windows, &new.windows);
         if is_same {
             new.windows = hull(&old.windows, &new.windows);
         }
@@ -393,6 +425,10 @@ fn gather(tenures: &mut Vec<Tenure>, from: Window, gateways: &[u16]) {
 }
 
 impl Tenure {
+    pub fn new(windows: Range<Window>, holders: Vec<u16>) -> Self {
+        Self { windows, holders, formers: Vec::new() }
+    }
+
     /// Whether [`Change::Gathered`] would shorten this former tenure.
     pub fn is_gathered(&self, from: Window, gateways: &[u16]) -> bool {
         self.windows.end > from && self.holders.iter().any(|holder| gateways.contains(holder))

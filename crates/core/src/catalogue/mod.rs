@@ -6,6 +6,7 @@
 mod edit;
 mod file;
 mod holdings;
+mod logs;
 mod replica;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,6 +16,7 @@ use std::sync::Arc;
 pub use edit::{Change, Edit, LOSSES_KEPT};
 pub use file::{ARCHIVE, ArchiveStock, File, FileId, Seal, has_archive};
 pub use holdings::Holdings;
+pub use logs::{CheckedLog, FormerLog, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 pub use replica::{Cursor, Replica, Update};
 use serde::{Deserialize, Serialize};
@@ -56,6 +58,8 @@ pub struct Catalogue {
     pub disks: BTreeMap<u16, CheckedDisk>,
     /// The gateways that were away when a tenure of theirs was sealed, with the windows that they may yet add to.
     pub awaited: BTreeMap<u16, Range<Window>>,
+    #[serde(default)]
+    pub unvouched: Vec<Unvouched>,
     /// After a restore from a backup: windows of which the archive may have files that are not listed here.
     pub unaudited: Range<Window>,
     /// Oldest first.
@@ -86,6 +90,9 @@ pub struct Tenure {
     pub windows: Range<Window>,
     /// One or two, in rising order.
     pub holders: Vec<u16>,
+    /// Logs that had them all too. If one comes back, its gateway is a holder again.
+    #[serde(default)]
+    pub formers: Vec<FormerLog>,
 }
 
 /// Changes whenever a gateway may have lost something: at each boot, and when it finds damage.
@@ -96,6 +103,9 @@ pub struct DiskStamp {
     pub damaged: u64,
     /// The blocks among them that had been fsynced.
     pub lost_blocks: u64,
+    /// Its disk fails every read, or hangs. Nothing is known to be lost, but its copies don't count.
+    #[serde(default)]
+    pub unreadable: bool,
 }
 
 /// A gateway's disk, as it was last held against the catalogue. Its copies count only while it has this stamp.
@@ -104,12 +114,23 @@ pub struct CheckedDisk {
     pub stamp: DiskStamp,
     /// Its log has been this long.
     pub log_saved: u64,
+    /// As in [`SavedLog`].
+    #[serde(default)]
+    pub log_run: u64,
+    #[serde(default)]
+    pub log_open_from: Window,
     /// All that its log has before this window is in listed files, and may be trimmed.
     pub log_sealed_until: Window,
     /// Files that it is no longer a holder of, and has yet to delete.
     pub surplus: BTreeSet<FileId>,
     /// Its files of sealed time that coordinators from a backup don't know, and have yet to take over.
     pub unlisted: BTreeSet<FileId>,
+}
+
+impl CheckedDisk {
+    pub fn log_mark(&self) -> LogMark {
+        LogMark { run: self.log_run, position: self.log_saved }
+    }
 }
 
 /// At `at`, the last copy of some acked readings of these feeders and windows was found to be gone.
@@ -123,6 +144,9 @@ pub struct Loss {
     /// They were in sealed files. If those all turn up again, the loss is withdrawn.
     #[serde(default)]
     pub sealed: bool,
+    /// If they were in logs that may come back: all that is lost, by feeder.
+    #[serde(default)]
+    pub tenures: Vec<(FeederId, Tenure)>,
 }
 
 fn all_time() -> Range<Window> {
@@ -198,8 +222,8 @@ impl Catalogue {
         self.losses.iter().any(|loss| loss.touches(feeder, windows))
     }
 
-    /// Whether the catalogue has held that very state of the gateway's disk against itself.
+    /// Whether the catalogue has held that very state of the gateway's disk against itself, and the disk works.
     pub fn has_checked(&self, gateway: u16, stamp: DiskStamp) -> bool {
-        self.disks.get(&gateway).is_some_and(|disk| disk.stamp == stamp)
+        !stamp.unreadable && self.disks.get(&gateway).is_some_and(|disk| disk.stamp == stamp)
     }
 }

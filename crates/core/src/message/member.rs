@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Lane;
 use super::lease::Stamp;
 use super::roster::{RosterAnswer, RosterQuestion};
-use crate::catalogue::DiskStamp;
+use crate::catalogue::{DiskStamp, LogMark};
 use crate::map_update::{MapId, MapUpdate};
 use crate::{ClusterMap, ClusterTime, Mono, NodeId, Placement, Witnesses};
 
@@ -195,12 +195,8 @@ pub struct GatewayReport {
     pub busy: f32,
     /// How long the last commit took, or the unfinished one has taken if that is longer.
     pub commit_ms: u32,
-    /// Where its log ended when it started, as a position that only grows while the disk keeps what it was
-    /// given, and is 0 on an empty disk. If that is below an earlier boot's `log_saved`, it has lost readings.
-    pub log_found: u64,
-    /// The position up to which its log is fsynced.
-    pub log_saved: u64,
-    /// Its last write failed.
+    pub log: Box<LogReport>,
+    /// It can't save readings: its last write failed, or it can't read, or its log is trimmed beyond the horizon.
     pub disk_failed: bool,
     /// Gateways that have left its copies unanswered for half a second, and aggregators that it can't reach.
     pub unreachable: Vec<NodeId>,
@@ -208,6 +204,18 @@ pub struct GatewayReport {
     pub owned: Vec<FeederReport>,
     /// Feeders that it doesn't own, with the joins a second from devices that get no acks from the owner.
     pub strays: Vec<(FeederId, u32)>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogReport {
+    /// Where its last runs ended, as it found them. If an earlier boot's `saved` is not within them, it has lost readings.
+    pub found: Vec<LogMark>,
+    /// It found a write cut short at the end.
+    pub was_torn: bool,
+    /// How far it is fsynced.
+    pub saved: LogMark,
+    /// The oldest window that it is taking readings of.
+    pub open_from: Window,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

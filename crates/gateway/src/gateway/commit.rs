@@ -72,6 +72,7 @@ impl Gateway {
             }
             // After a long pause, a commit may have come too late to be sealed.
             let settled = self.member.time(now).map_or(Window::NEVER, |time| settled_before(time.window()));
+            let settled = settled.max(self.log.state.trimmed);
             differing.sort_unstable_by_key(|(feeder, mark)| (*feeder, mark.window));
             for mut pending in sent.pending {
                 if pending.oldest < settled {

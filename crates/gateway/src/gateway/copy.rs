@@ -8,6 +8,7 @@ use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::windows::Copied;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_store::{Block, Span};
+use nordlicht_wire::FeederId;
 
 use super::Gateway;
 use crate::ledger::News;
@@ -50,6 +51,7 @@ impl Gateway {
             CopyMessage::Doubt { .. } if self.view.is_none() => {}
             CopyMessage::Doubt { id, damaged } => {
                 if self.doubt.on_doubt(from.index, id) {
+                    self.fetcher.forget_source(from.index);
                     self.compare_again(from.index);
                     self.offers.plan(from.index, if damaged { Scope::Shared } else { Scope::Former });
                 }
@@ -93,10 +95,23 @@ impl Gateway {
     }
 
     /// Adds what is new in these blocks to the ledgers and the log. Nobody waits for `fetched` ones.
-    fn save_blocks(&mut self, now: Mono, sender: u16, blocks: Vec<Bytes>, fetched: bool) -> Option<()> {
+    /// Returns the feeder and the number of readings of each.
+    fn save_blocks(
+        &mut self,
+        now: Mono,
+        sender: u16,
+        blocks: Vec<Bytes>,
+        fetched: bool,
+    ) -> Option<Vec<(FeederId, u32)>> {
         let time = self.member.time(now).filter(|_| self.view.is_some() && !self.log.is_behind())?;
+        let mut saved = Vec::with_capacity(blocks.len());
         for bytes in blocks {
             let block = Block::parse(bytes).ok()?;
+            // The log would drop it, and a commit that is confirmed is acked.
+            if !fetched && block.windows().start < self.log.state.trimmed {
+                return None;
+            }
+            saved.push((block.feeder(), block.readings()));
             let (feeder, in_ledger) = (block.feeder(), block.span().windows().start >= self.ledgers.floor());
             let news = if in_ledger { self.ledgers.of(feeder).merge(&block) } else { News::Some };
             // After damage, the ledger may list readings that the log has lost.
@@ -117,7 +132,7 @@ impl Gateway {
             }
             self.log.unite(block);
         }
-        Some(())
+        Some(saved)
     }
 
     /// A block from a third gateway has to reach both holders.
@@ -140,10 +155,9 @@ impl Gateway {
                 self.reads.push(Read::Page { to: from, id, feeders, windows, cursor, damaged });
             }
             QueryMessage::Page { id, blocks, next } if from.role == Role::Gateway => {
-                let count = blocks.len() as u64;
-                if self.save_blocks(now, from.index, blocks, true).is_some() {
-                    self.counters.blocks_fetched += count;
-                    self.fetcher.on_page(now, from.index, id, next, out);
+                if let Some(saved) = self.save_blocks(now, from.index, blocks, true) {
+                    self.counters.blocks_fetched += saved.len() as u64;
+                    self.fetcher.on_page(now, (from.index, id), &saved, next, out);
                     self.fetcher.ask(now, out);
                 }
             }

@@ -52,7 +52,7 @@ impl Gateway {
                 rest = &rest[taken..];
             }
         }
-        runs.retain(|run| self.is_for_a_intake(run, replies));
+        runs.retain(|run| self.is_for_a_intake(time, run, replies));
         self.take_runs(time, runs, replies);
     }
 
@@ -62,7 +62,7 @@ impl Gateway {
     }
 
     #[inline]
-    fn is_for_a_intake(&mut self, run: &Run<'_>, replies: &mut impl Replies) -> bool {
+    fn is_for_a_intake(&mut self, time: ClusterTime, run: &Run<'_>, replies: &mut impl Replies) -> bool {
         let owned = self.owned.get(usize::from(run.feeder)).and_then(Option::as_ref);
         if owned.is_none_or(|owned| owned.sends_devices_away(self.ticks)) {
             for frame in run.frames {
@@ -73,7 +73,7 @@ impl Gateway {
         owned.offered += run.frames.len() as u32;
         if owned.table_revision.is_none() {
             self.counters.shed_not_ready += run.frames.len() as u64;
-        } else if self.log.is_behind() {
+        } else if self.log.is_behind() || self.log.is_ahead(time) {
             self.counters.shed_disk_behind += run.frames.len() as u64;
         } else {
             return true;

@@ -2,6 +2,7 @@
 
 mod commit;
 mod copy;
+mod disk_health;
 mod frames;
 mod handover;
 mod placement;
@@ -18,6 +19,7 @@ use nordlicht_core::message::member::{Gathered, Report};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, MasterKey};
 
+use self::disk_health::DiskHealth;
 use crate::counters::Counters;
 use crate::credit::Credit;
 use crate::doubt::Doubt;
@@ -32,7 +34,7 @@ use crate::publisher::Publisher;
 use crate::receipts::{AckQueue, Replies};
 use crate::replication::Replication;
 use crate::sealed::{Files, Task};
-use crate::storage::{Done, LogState, Read, Write};
+use crate::storage::{Done, FoundLog, Read, Write};
 use crate::strays::Strays;
 use crate::unshared::Unshared;
 
@@ -57,6 +59,7 @@ pub struct Gateway {
     ledgers: Ledgers,
     workers: Vec<Worker>,
     log: Log,
+    disk: DiskHealth,
     reads: Vec<Read>,
     replication: Replication,
     ack_queue: AckQueue,
@@ -99,19 +102,21 @@ impl Gateway {
         master: MasterKey,
         random: u128,
         ledgers: Ledgers,
-        log: LogState,
+        log: FoundLog,
     ) -> Self {
-        let boot = (random >> 64) as u64;
+        let (boot, log) = ((random >> 64) as u64, Log::new(log));
+        let saved_until = ledgers.end().max(log.trimmed_at());
         Self {
             me,
             master,
-            member: Member::new(me, coordinators, boot).having_saved(ledgers.end(), ledgers.witnesses()),
+            member: Member::new(me, coordinators, boot).having_saved(saved_until, ledgers.witnesses()),
             live: LiveView::new(me),
             view: None,
             owned: Vec::new(),
             ledgers,
             workers: vec![Worker::default()],
-            log: Log::new(log),
+            log,
+            disk: DiskHealth::default(),
             reads: Vec::new(),
             replication: Replication::new(boot),
             ack_queue: AckQueue::default(),
@@ -177,6 +182,7 @@ impl Gateway {
                 self.log.on_written(now, state);
                 self.release_acks(now, out);
             }
+            Done::Looked { works } => self.disk.on_looked(works),
             Done::Send(to, message) => out.send(to, message),
             Done::Files(outcome) => self.files.on_outcome(now, outcome, out),
             Done::Compared { from, purpose, differing } => {
@@ -200,7 +206,7 @@ impl Gateway {
             self.beat(now, time, out);
         }
         if self.member.report_due(now) {
-            let mut report = self.report(now);
+            let mut report = self.report(now, time);
             add_counters(&mut report);
             self.member.report(now, report, out);
         }
@@ -289,10 +295,21 @@ impl Gateway {
             self.fetcher.ask(now, out);
         }
         self.make_offers(now);
+        self.watch_disk(now);
         self.files.tick(now, &self.log, out);
         self.age_ledgers(time);
         if self.ticks.is_multiple_of(TICKS_A_SECOND) {
             self.log.writes.push(Write::Maintain(time.window()));
+        }
+    }
+
+    fn watch_disk(&mut self, now: Mono) {
+        self.reads.extend(self.disk.beat(now));
+        let unreadable = self.disk.is_unreadable() || self.log.state.unreadable;
+        match (std::mem::replace(&mut self.files.stamp.unreadable, unreadable), unreadable) {
+            (false, true) => tracing::error!("can't read the disk, so its copies don't count"),
+            (true, false) => tracing::info!("the disk can be read again"),
+            _ => {}
         }
     }
 

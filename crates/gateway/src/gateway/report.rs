@@ -25,7 +25,7 @@ impl Gateway {
         Watermark { time, map_version, uncompared, parting: parting.collect(), copied }
     }
 
-    pub(super) fn report(&mut self, now: Mono) -> Report {
+    pub(super) fn report(&mut self, now: Mono, time: ClusterTime) -> Report {
         let seconds = now.since(std::mem::replace(&mut self.reported, now)).as_secs_f32().max(0.001);
         let per_s = |count: u32| (count as f32 / seconds) as u32;
         let (silent, mending) =
@@ -55,9 +55,8 @@ impl Gateway {
             busy: self.busy,
             commit_ms: self.log.commit_ms(now),
             log_from: self.log.state.trimmed,
-            log_found: self.log.found,
-            log_saved: self.log.state.position,
-            disk_failed: self.log.state.failed,
+            log: self.log.report(now, time, self.files.stamp).into(),
+            disk_failed: self.log.state.failed || self.files.stamp.unreadable || self.log.is_ahead(time),
             unreachable: unreachable.chain(self.publisher.unreachable(now)).collect(),
             owned,
             strays: joins.map(|(feeder, joins)| (feeder, per_s(joins))).collect(),
@@ -66,6 +65,7 @@ impl Gateway {
             ("gateway_busy_ratio", f64::from(gateway.busy)),
             ("gateway_commit_seconds", f64::from(gateway.commit_ms) / 1000.0),
             ("gateway_disk_failed", f64::from(u8::from(gateway.disk_failed))),
+            ("gateway_disk_unreadable", f64::from(u8::from(gateway.stamp.unreadable))),
             ("gateway_log_bytes", self.log.state.bytes as f64),
             ("gateway_spare_bytes", self.files.spare_bytes(&self.log) as f64),
             ("gateway_sealed_bytes", self.files.bytes as f64),

@@ -11,14 +11,20 @@ use nordlicht_core::disk::Disk;
 use super::index::{self, Entry};
 use super::names::Name;
 use super::segment::Source;
-use super::{SegmentId, overlap};
+use super::{SegmentId, overlap, unless_missing};
 use crate::{Block, Span};
 
 /// 32 MiB: the whole horizon of a gateway that writes 10 MB a second.
 const CACHED_ENTRIES: usize = 1 << 20;
 
-/// How many are damaged, and how many of those torn.
-type Stretches = (u64, u64);
+/// What the rebuilding of an index has found.
+#[derive(Default)]
+struct Rebuilt {
+    damaged: u64,
+    /// How many of those stretches are torn, and where the first begins.
+    torn: u64,
+    torn_from: Option<u32>,
+}
 
 #[derive(Default)]
 pub struct Segment {
@@ -27,6 +33,10 @@ pub struct Segment {
     pub bytes: u64,
     /// How much of it this process has seen on the disk. What was missing at the start is damage.
     pub present: u64,
+    /// Where the first torn stretch begins, if its index was rebuilt.
+    pub torn_from: Option<u32>,
+    /// It is known to have been committed this far, so no damage before that is a torn write.
+    committed: Option<u32>,
     /// Its index file, if one may exist.
     pub index_name: Option<Name>,
     entries: Option<Arc<Vec<Entry>>>,
@@ -37,7 +47,7 @@ pub struct Segment {
 impl Segment {
     pub fn indexed(name: Name, spans: Range<Span>, bytes: u64) -> Self {
         let spans = Some(spans).into_iter().filter(|spans| !spans.is_empty()).collect();
-        Self { spans, bytes, present: bytes.min(1), index_name: Some(name), ..Self::default() }
+        Self { spans, bytes, index_name: Some(name), ..Self::default() }
     }
 
     pub fn bounds(&self) -> Option<Range<Span>> {
@@ -76,6 +86,22 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Takes the positions at which runs ended. A run commits each of its segments in full before it begins the next.
+    pub fn note_runs(&mut self, ends: impl Iterator<Item = u64>, last: SegmentId) {
+        let ends = BTreeMap::from_iter(
+            ends.filter(|end| *end > 0).map(|end| ((end >> 32) as SegmentId, end as u32)),
+        );
+        let first = ends.keys().next().copied().unwrap_or(last);
+        for (id, segment) in self.segments.range_mut(first..) {
+            segment.committed = ends.get(id).copied().or((*id < last).then_some(u32::MAX));
+        }
+    }
+
+    /// The damaged blocks that had been committed.
+    pub fn lost(&self) -> u64 {
+        self.damaged - self.torn
+    }
+
     /// Makes blocks at the end of a segment visible, and returns how many it has.
     pub fn extend(&mut self, id: SegmentId, entries: &[Entry], bytes: u64) -> usize {
         self.unsaved.insert(id);
@@ -144,26 +170,26 @@ impl Shared {
     /// A segment's index: from memory, from its file, or rebuilt. Empty if the segment has been deleted.
     pub fn entries(&self, id: SegmentId) -> io::Result<Arc<Vec<Entry>>> {
         loop {
-            let (name, revision) = {
+            let (name, committed, revision) = {
                 let mut catalog = self.lock();
                 let Some(segment) = catalog.segments.get(&id) else { return Ok(Arc::default()) };
                 if let Some(entries) = segment.entries.clone() {
                     catalog.touch(id, entries.len());
                     return Ok(entries);
                 }
-                (segment.index_name.clone(), segment.revision)
+                (segment.index_name.clone(), segment.committed, segment.revision)
             };
-            let (entries, rebuilt) = self.load(id, name)?;
+            let (entries, rebuilt) = self.load(id, name, committed.unwrap_or(0))?;
             let mut catalog = self.lock();
             let Some(segment) = catalog.segments.get_mut(&id) else { continue };
             if segment.entries.is_none() && segment.revision == revision {
                 segment.spans.clear();
                 segment.cover(&entries);
                 segment.entries = Some(Arc::new(entries));
-                if let Some((stretches, torn)) = rebuilt {
-                    segment.revision += 1;
+                if let Some(Rebuilt { damaged, torn, torn_from }) = rebuilt {
+                    (segment.revision, segment.torn_from) = (segment.revision + 1, torn_from);
                     catalog.unsaved.insert(id);
-                    catalog.damaged += stretches;
+                    catalog.damaged += damaged;
                     catalog.torn += torn;
                 }
             }
@@ -171,24 +197,46 @@ impl Shared {
     }
 
     /// If the index had to be rebuilt, also what was damaged.
-    fn load(&self, id: SegmentId, name: Option<Name>) -> io::Result<(Vec<Entry>, Option<Stretches>)> {
-        if let Some(name) = name {
-            let source = Source::open(&*self.disk, &name)?;
-            if let Ok(entries) = index::decode(id, &source.read(0, source.size)?) {
-                return Ok((entries, None));
+    fn load(
+        &self,
+        id: SegmentId,
+        name: Option<Name>,
+        committed: u32,
+    ) -> io::Result<(Vec<Entry>, Option<Rebuilt>)> {
+        let mut least_size = if committed == u32::MAX { 0 } else { committed.into() };
+        if let Some(name @ Name::Index(.., bytes)) = &name {
+            let source = Source::open(&*self.disk, name)?;
+            if let Ok((entries, is_sure)) = index::decode(id, &source.read(0, source.size)?) {
+                if is_sure || entries.iter().map(|entry| u64::from(entry.len)).sum::<u64>() >= *bytes {
+                    return Ok((entries, None));
+                }
+                let mut all = Source::open(&*self.disk, &Name::Segment(id))?.walk()?.0;
+                // Those that it lists stay, so that whoever reads a damaged one counts it.
+                all.retain(|found| {
+                    let next = entries.partition_point(|entry| entry.end() <= found.offset.into());
+                    entries.get(next).is_none_or(|entry| found.end() <= entry.offset.into())
+                });
+                all.extend(entries);
+                all.sort_unstable_by_key(|entry| entry.offset);
+                return Ok((all, Some(Rebuilt::default())));
             }
             tracing::warn!(file = %name, "rebuilding a damaged index");
+            least_size = *bytes;
         }
         let source = Source::open(&*self.disk, &Name::Segment(id))?;
-        let ((entries, stretches), mut torn) = (source.walk()?, 0);
+        let (entries, stretches) = source.walk()?;
+        let damaged = stretches.len() as u64 + u64::from(source.size < least_size);
+        let mut found = Rebuilt { damaged, ..Rebuilt::default() };
         for stretch in &stretches {
-            torn += u64::from(source.is_torn(stretch)?);
+            if stretch.start >= committed.into() && source.is_torn(stretch)? {
+                found.torn += 1;
+                found.torn_from.get_or_insert(stretch.start as u32);
+            }
         }
-        let stretches = stretches.len() as u64;
-        if stretches > 0 {
-            tracing::warn!(file = %Name::Segment(id), stretches, torn, "skipped torn or damaged bytes");
+        if damaged > 0 {
+            tracing::warn!(file = %Name::Segment(id), stretches = damaged, torn = found.torn, "skipped torn or damaged bytes");
         }
-        Ok((entries, Some((stretches, torn))))
+        Ok((entries, Some(found)))
     }
 
     /// Passes on the blocks of `wanted`. Those that are damaged leave the index instead.
@@ -218,17 +266,25 @@ impl Shared {
         Ok(())
     }
 
-    /// Writes the index of a segment that takes no more blocks. Only the writer calls this.
-    pub fn save_index(&self, id: SegmentId) -> io::Result<()> {
-        let (name, entries, revision) = {
-            let mut catalog = self.lock();
-            let Some(segment) = catalog.segments.get_mut(&id) else { return Ok(()) };
-            let Some(entries) = segment.entries.clone() else { return Ok(()) };
-            let name = Name::Index(id, segment.bounds().unwrap_or_default(), segment.bytes);
-            (segment.index_name.get_or_insert(name).to_string(), entries, segment.revision)
+    /// Writes the index of a segment that takes no more blocks. Only the writer calls this. An index hides the damage
+    /// that it leaves out, so none is written, and the answer is false, if more than `noted` blocks are damaged.
+    pub fn save_index(&self, id: SegmentId, noted: u64) -> io::Result<bool> {
+        let (old, name, entries, revision) = {
+            let catalog = self.lock();
+            let Some(segment) = catalog.segments.get(&id) else { return Ok(true) };
+            let Some(entries) = segment.entries.clone() else { return Ok(true) };
+            if catalog.damaged > noted {
+                return Ok(false);
+            }
+            let (bounds, old) = (segment.bounds().unwrap_or_default(), segment.index_name.clone());
+            let covers = |name: &Name| matches!(name, Name::Index(_, it, _) if bounds.is_empty() || it.start <= bounds.start && bounds.end <= it.end);
+            let name = old.clone().filter(covers).unwrap_or(Name::Index(id, bounds, segment.bytes));
+            (old.filter(|old| *old != name), name, entries, segment.revision)
         };
+        old.map_or(Ok(()), |old| unless_missing(self.disk.remove(&old.to_string())))?;
+        self.lock().segments.entry(id).and_modify(|segment| segment.index_name = Some(name.clone()));
         // In place: a torn index fails its checksum and is rebuilt.
-        let (file, bytes) = (self.disk.create(&name)?, index::encode(id, &entries));
+        let (file, bytes) = (self.disk.create(&name.to_string())?, index::encode(id, &entries));
         file.write_all_at(&bytes, 0)?;
         file.set_size(bytes.len() as u64)?;
         file.sync()?;
@@ -238,6 +294,6 @@ impl Shared {
             catalog.unsaved.remove(&id);
             catalog.touch(id, entries.len());
         }
-        Ok(())
+        Ok(true)
     }
 }

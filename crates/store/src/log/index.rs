@@ -8,7 +8,10 @@ use super::SegmentId;
 use crate::block::varint::{self, Input};
 use crate::{Block, Damage, Span};
 
-const MAGIC_AND_VERSION: [u8; 4] = [0xD7, b'N', b'I', 1];
+const MAGIC: [u8; 3] = [0xD7, b'N', b'I'];
+const VERSION: u8 = 3;
+/// Of 0.2 and 0.3. It may leave out sound blocks that its writer could not read.
+const FIRST_VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -51,7 +54,8 @@ impl Entry {
 }
 
 pub fn encode(id: SegmentId, entries: &[Entry]) -> Vec<u8> {
-    let mut out = MAGIC_AND_VERSION.to_vec();
+    let mut out = MAGIC.to_vec();
+    out.push(VERSION);
     varint::put(&mut out, id.into());
     let (mut end, mut span) = (0, 0);
     for entry in entries {
@@ -68,13 +72,15 @@ pub fn encode(id: SegmentId, entries: &[Entry]) -> Vec<u8> {
     out
 }
 
-pub fn decode(id: SegmentId, bytes: &[u8]) -> Result<Vec<Entry>, Damage> {
+/// Also says whether whatever it leaves out is known to be damaged.
+pub fn decode(id: SegmentId, bytes: &[u8]) -> Result<(Vec<Entry>, bool), Damage> {
     let (body, checksum) = bytes.split_last_chunk().ok_or(Damage::Length)?;
     if crc32c::crc32c(body) != u32::from_le_bytes(*checksum) {
         return Err(Damage::Checksum);
     }
     let mut input = Input(body);
-    if input.array()? != MAGIC_AND_VERSION || input.varint::<SegmentId>()? != id {
+    let (magic, [version]) = (input.array()?, input.array()?);
+    if magic != MAGIC || ![VERSION, FIRST_VERSION].contains(&version) || input.varint::<SegmentId>()? != id {
         return Err(Damage::Malformed);
     }
     let mut entries = Vec::new();
@@ -90,5 +96,5 @@ pub fn decode(id: SegmentId, bytes: &[u8]) -> Result<Vec<Entry>, Damage> {
         entries.push(entry);
     }
     entries.shrink_to_fit();
-    Ok(entries)
+    Ok((entries, version == VERSION))
 }

@@ -3,6 +3,7 @@
 mod catalog;
 mod index;
 mod inspect;
+mod lineage;
 mod names;
 mod open;
 mod reader;

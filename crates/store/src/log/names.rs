@@ -29,6 +29,11 @@ impl Name {
         Ok(files.into_values().collect())
     }
 
+    pub fn segment(&self) -> SegmentId {
+        let (Self::Segment(id) | Self::Index(id, ..) | Self::Deleted(id, _) | Self::Trimmed(id, _)) = self;
+        *id
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let (numbers, extension) = text.strip_prefix("readings-")?.split_once('.')?;
         let numbers: Vec<u64> =

@@ -1,4 +1,5 @@
-//! Finding out what a folder holds after a restart. It needs no space, so it works on a full disk.
+//! Finding out what a folder holds after a restart, and what it should hold and doesn't. It needs no space, so it works
+//! on a full disk.
 
 use std::io;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use nordlicht_core::disk::Disk;
 
 use super::SegmentId;
 use super::catalog::{Catalog, Segment, Shared};
+use super::lineage::Lineage;
 use super::names::Name;
 use super::segment::Source;
 use super::trim::Trimmer;
@@ -17,45 +19,112 @@ const VERIFIED_AT_OPEN: u64 = 256 << 20;
 
 pub struct Recovered {
     pub shared: Shared,
-    /// The newest segment that there has been, and the end of its last intact block.
+    /// The newest segment that there has been, and how far it is intact.
     pub end: (SegmentId, u32),
+    /// That segment goes on with bytes that are no whole block.
+    pub is_torn: bool,
+    pub lineage: Lineage,
     pub trimmer: Trimmer,
+    /// The highest segment that is missing with its index.
+    pub gap: Option<SegmentId>,
     /// Segments that could not be settled for lack of space. No commit succeeds until they are.
     pub doubtful: Vec<SegmentId>,
 }
 
 pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
-    let names = Name::list(&*disk)?;
-    let mut catalog = Catalog::default();
+    let (names, lineage) = (Name::list(&*disk)?, Lineage::load(&*disk)?);
+    let (mut catalog, mut trimmer) = (Catalog::default(), Trimmer::default());
+    // Segments up to this one may have been deleted on purpose.
+    let (mut deleted, mut last_id) = (0, 0);
     for name in &names {
-        if let Name::Segment(id) = name {
-            catalog.segments.insert(*id, Segment::default());
-        }
-    }
-    let mut last_id = 0;
-    let mut trimmer = Trimmer::default();
-    for name in names {
-        let (Name::Segment(id) | Name::Index(id, ..) | Name::Deleted(id, _) | Name::Trimmed(id, _)) = name;
-        last_id = last_id.max(id);
-        match (&name, catalog.segments.get_mut(&id)) {
-            (Name::Segment(_), _) => {}
-            (Name::Index(_, spans, bytes), Some(segment)) => {
-                *segment = Segment::indexed(name.clone(), spans.clone(), *bytes);
-            }
-            (&Name::Trimmed(id, window), _) => {
+        last_id = last_id.max(name.segment());
+        match *name {
+            Name::Segment(id) => drop(catalog.segments.insert(id, Segment::default())),
+            Name::Index(..) => {}
+            Name::Trimmed(id, window) => {
                 trimmer.leftovers.extend(trimmer.mark.map(|(id, window)| Name::Trimmed(id, window)));
                 (trimmer.mark, catalog.trimmed) = (Some((id, window)), Span::of(window));
+                deleted = deleted.max(id);
             }
-            _ => trimmer.leftovers.push(name),
+            Name::Deleted(id, _) => {
+                trimmer.leftovers.push(name.clone());
+                deleted = deleted.max(id);
+            }
         }
     }
+    let by_retention = names.iter().filter(|it| matches!(it, Name::Deleted(..))).map(Name::segment).max();
+    for name in names {
+        let Name::Index(id, ref spans, bytes) = name else { continue };
+        let is_needed = id > deleted || spans.end > catalog.trimmed && Some(id) > by_retention;
+        if is_needed || catalog.segments.contains_key(&id) {
+            let segment = Segment::indexed(name.clone(), spans.clone(), bytes);
+            trimmer.leftovers.extend(catalog.segments.insert(id, segment).and_then(|old| old.index_name));
+        } else {
+            trimmer.leftovers.push(name);
+        }
+    }
+    // A folder that has never had a reading has nothing to keep apart from those to come.
+    if last_id == 0 && trimmer.mark.is_some() && !has_sealed_files(&*disk)? {
+        catalog.trimmed = Span::default();
+    }
+    let gap = last_gap(&catalog, deleted);
+    if let Some(id) = gap {
+        tracing::error!(file = %Name::Segment(id), "a file of the log is missing");
+        catalog.damaged += 1;
+    }
+    catalog.note_runs(lineage.ends().map(|end| end.position), last_id);
 
     let shared = Shared::new(disk, catalog);
+    let was_open = shared.lock().segments.get(&last_id).is_some_and(|it| it.index_name.is_none());
+    check_sizes(&shared)?;
     let doubtful = verify_newest(&shared)?;
-    let deleted = trimmer.leftovers.iter().any(|name| matches!(name, Name::Deleted(id, _) if *id == last_id));
-    let deleted = deleted || trimmer.mark.is_some_and(|(id, _)| id > 0 && id == last_id);
     let intact = shared.entries(last_id)?.last().map_or(0, |entry| entry.end() as u32);
-    Ok(Recovered { shared, end: (last_id, if deleted { u32::MAX } else { intact }), trimmer, doubtful })
+    let torn_from = shared.lock().segments.get(&last_id).and_then(|it| it.torn_from).filter(|_| was_open);
+    let end =
+        if deleted > 0 && deleted == last_id { u32::MAX } else { torn_from.unwrap_or(intact).min(intact) };
+    Ok(Recovered {
+        shared,
+        end: (last_id, end),
+        is_torn: torn_from.is_some(),
+        lineage,
+        trimmer,
+        gap,
+        doubtful,
+    })
+}
+
+fn has_sealed_files(disk: &dyn Disk) -> io::Result<bool> {
+    let mut found = false;
+    disk.for_each_name(&mut |name| found |= name.ends_with(".sealed") || name.ends_with(".damaged"))?;
+    Ok(found)
+}
+
+/// Segments are numbered without gaps.
+fn last_gap(catalog: &Catalog, deleted: SegmentId) -> Option<SegmentId> {
+    let ids = || catalog.segments.keys().copied().filter(|id| *id > deleted);
+    let pairs = std::iter::once(deleted).chain(ids()).zip(ids());
+    pairs.filter(|(before, id)| id - before > 1).map(|(_, id)| id - 1).last()
+}
+
+/// Drops the blocks that lie beyond the end of their file, or whose file is missing.
+fn check_sizes(shared: &Shared) -> io::Result<()> {
+    let indexed: Vec<_> = (shared.lock().segments.iter())
+        .filter(|(_, segment)| segment.index_name.is_some())
+        .map(|(id, segment)| (*id, segment.bytes, segment.bounds().is_none()))
+        .collect();
+    for (id, bytes, seems_empty) in indexed {
+        let size = Source::open(&*shared.disk, &Name::Segment(id))?.size;
+        shared.lock().segments.entry(id).and_modify(|segment| segment.present = size);
+        // A release that can't read a segment's blocks names its index as if it had none.
+        if size < bytes || seems_empty && size > 0 {
+            let entries = shared.entries(id)?;
+            let cut = Vec::from_iter(entries.iter().filter(|it| it.end() > size).map(|it| it.offset));
+            if !cut.is_empty() {
+                shared.forget(id, &cut)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Checks the newest blocks, and all in segments that have no index. Returns the doubtful segments.
@@ -69,8 +138,6 @@ fn verify_newest(shared: &Shared) -> io::Result<Vec<SegmentId>> {
             Some(_) if verified >= VERIFIED_AT_OPEN => {}
             Some(bytes) => {
                 shared.read(id, &shared.entries(id)?, drop)?;
-                let size = Source::open(&*shared.disk, &Name::Segment(id))?.size;
-                shared.lock().segments.entry(id).and_modify(|segment| segment.present = size);
                 // Each file costs a seek, however small it is.
                 verified += bytes.max(1 << 20);
             }

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_core::Mono;
 use nordlicht_wire::{FeederId, Window};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -107,8 +108,12 @@ impl Reader {
 
     /// The same without what a power cut leaves of an unfinished commit.
     pub fn lost(&self) -> u64 {
-        let catalog = self.0.lock();
-        catalog.damaged - catalog.torn
+        self.0.lock().lost()
+    }
+
+    /// See [`nordlicht_core::disk::Disk::look`].
+    pub fn look(&self, now: Mono) -> io::Result<()> {
+        self.0.disk.look(now)
     }
 
     /// Where the log starts: see [`crate::Store::trim`].

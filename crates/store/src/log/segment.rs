@@ -14,7 +14,7 @@ use crate::Block;
 const CHUNK: u64 = 1 << 20;
 /// The most that is written between two syncs.
 pub const MAX_UNSYNCED: usize = 16 << 20;
-const SECTOR: usize = 4096;
+const SECTOR: u64 = 4096;
 /// The least that a disk writes whole or not at all.
 const SMALLEST_SECTOR: u64 = 512;
 
@@ -34,22 +34,29 @@ impl Source {
     }
 
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Bytes> {
+        Ok(self.read_parts(offset, len)?.0.into())
+    }
+
+    /// Also returns the parts of the buffer that were really read.
+    fn read_parts(&self, offset: u64, len: u64) -> io::Result<(Vec<u8>, Vec<Range<usize>>)> {
         let mut buffer = vec![0; len.min(self.size.saturating_sub(offset)) as usize];
-        if !self.fill(&mut buffer, offset)? {
-            // One bad sector must not cost the blocks around it.
-            let (head, rest) = {
-                let head = (offset.next_multiple_of(SECTOR as u64) - offset).min(buffer.len() as u64);
-                buffer.split_at_mut(head as usize)
-            };
-            let mut offset = offset;
-            for sector in std::iter::once(head).chain(rest.chunks_mut(SECTOR)) {
-                if !self.fill(sector, offset)? {
-                    sector.fill(0);
-                }
-                offset += sector.len() as u64;
-            }
+        let (mut parts, all) = (Vec::<Range<usize>>::new(), 0..buffer.len());
+        if self.fill(&mut buffer, offset)? {
+            return Ok((buffer, vec![all]));
         }
-        Ok(buffer.into())
+        // One bad sector must not cost the blocks around it.
+        let mut start = 0;
+        while start < all.end {
+            let at = offset + start as u64;
+            let end = all.end.min(start + (SECTOR - at % SECTOR) as usize);
+            match (self.fill(&mut buffer[start..end], at)?, parts.last_mut()) {
+                (false, _) => buffer[start..end].fill(0),
+                (true, Some(last)) if last.end == start => last.end = end,
+                (true, _) => parts.push(start..end),
+            }
+            start = end;
+        }
+        Ok((buffer, parts))
     }
 
     /// False if the bytes are gone. Other errors may pass, so they are no reason to give up a block.
@@ -132,7 +139,11 @@ impl Source {
     pub fn settle(&self) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
         let start = self.size.saturating_sub(MAX_UNSYNCED as u64);
-        let written = file.write_all_at(&self.read(start, MAX_UNSYNCED as u64)?, start);
+        let (bytes, parts) = self.read_parts(start, MAX_UNSYNCED as u64)?;
+        // What could not be read is left as it is.
+        let written = parts
+            .into_iter()
+            .try_for_each(|part| file.write_all_at(&bytes[part.clone()], start + part.start as u64));
         file.sync().and(written)
     }
 }

@@ -4,11 +4,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use nordlicht_core::catalogue::LogMark;
 use nordlicht_core::disk::{Disk, DiskFile};
 use nordlicht_wire::{FeederId, Window};
 
 use super::catalog::Shared;
 use super::index::Entry;
+use super::lineage::Lineage;
 use super::names::Name;
 use super::open::{Recovered, recover};
 use super::segment::{MAX_UNSYNCED, Source};
@@ -35,10 +37,17 @@ pub struct Store {
     open: Option<OpenSegment>,
     /// The newest segment, and how much of it is committed.
     end: (SegmentId, u32),
+    was_torn: bool,
+    lineage: Lineage,
+    /// How many damaged blocks the lineage takes account of, and how many of those were lost.
+    noted: (u64, u64),
+    /// The highest segment that opening found missing with its index.
+    gap: Option<SegmentId>,
     doubtful: Vec<SegmentId>,
     segment_bytes: u64,
     trimmer: Trimmer,
     vanished: bool,
+    is_unreadable: bool,
     /// The last segment whose file was looked for.
     looked_for: SegmentId,
 }
@@ -53,7 +62,7 @@ struct OpenSegment {
 impl Store {
     /// It works on a full disk and on damaged files. It fails if the disk can't read or sync; try again later.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let Recovered { shared, end, trimmer, doubtful } = recover(disk)?;
+        let Recovered { shared, end, is_torn, lineage, trimmer, gap, doubtful } = recover(disk)?;
         Ok(Self {
             shared: Arc::new(shared),
             buffer: Vec::new(),
@@ -61,12 +70,23 @@ impl Store {
             joined: Vec::new(),
             open: None,
             end,
+            was_torn: is_torn,
+            lineage,
+            noted: (0, 0),
+            gap,
             doubtful,
             segment_bytes: SEGMENT_BYTES,
             trimmer,
             vanished: false,
+            is_unreadable: false,
             looked_for: 0,
         })
+    }
+
+    /// `random` must be fresh at each start. It tells this run from those on other disks, and on copies of this one.
+    pub fn with_random(mut self, random: u64) -> Self {
+        self.lineage.random = random;
+        self
     }
 
     /// For tests, which want many segments.
@@ -130,7 +150,10 @@ impl Store {
             return Ok(());
         }
         // An index file that still listed a damaged block would, after a crash, count it beside its repair.
-        self.save_indexes(|has_file| has_file)?;
+        self.save_indexes()?;
+        if !self.lineage.is_own {
+            self.lineage.begin(&*self.shared.disk, Some(self.position()))?;
+        }
         let open = match &mut self.open {
             Some(open) => open,
             None => {
@@ -159,7 +182,8 @@ impl Store {
         assert_eq!(bytes.len(), self.buffered_bytes, "the log would end elsewhere than its last block");
         // After a failure the buffer only grows, so the next attempt covers whatever this one leaves.
         for (slice, offset) in bytes.chunks(MAX_UNSYNCED).zip((open.committed..).step_by(MAX_UNSYNCED)) {
-            open.file.write_all_at(slice, offset)?;
+            // Half a block, as a full disk leaves it, would look like the end of a log that has lost more.
+            open.file.write_all_at(slice, offset).inspect_err(|_| drop(open.file.set_size(offset)))?;
             open.file.sync()?;
         }
         let (id, committed) = (open.id, u64::from(end));
@@ -184,7 +208,8 @@ impl Store {
         }
         // None of these may keep the others from running: a full disk needs trimming most.
         let (trimmed, present) = (self.trim(Window(0)), self.look_for_some());
-        let saved = self.settle().and_then(|()| self.save_indexes(|_| true));
+        let saved = self.settle().and_then(|()| self.save_indexes());
+        self.is_unreadable = present.is_err() && !self.vanished;
         trimmed.and(present).and(saved)
     }
 
@@ -198,6 +223,26 @@ impl Store {
     /// A segment's file was deleted or cut short from outside. Every commit fails from then on: open the log again.
     pub fn has_vanished(&self) -> bool {
         self.vanished
+    }
+
+    /// A segment could not be opened at the last try.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable
+    }
+
+    /// Opening found a write cut short at the end of the log.
+    pub fn was_torn(&self) -> bool {
+        self.was_torn
+    }
+
+    /// The [`Store::position`], in the run that has come so far. After blocks were lost, it is that of another log.
+    pub fn mark(&self) -> LogMark {
+        self.lineage.mark(self.position())
+    }
+
+    /// Where each of its last runs ends, oldest first.
+    pub fn runs(&self) -> Vec<LogMark> {
+        self.lineage.ends().chain([self.mark()]).collect()
     }
 
     /// How many damaged blocks have been found since opening. Where there is no index, a stretch counts as one.
@@ -261,12 +306,32 @@ impl Store {
         Ok(())
     }
 
-    fn save_indexes(&self, chosen: impl Fn(bool) -> bool) -> io::Result<()> {
-        let due: Vec<_> = {
+    fn save_indexes(&mut self) -> io::Result<()> {
+        let due = Vec::from_iter(
+            self.shared.lock().unsaved.iter().copied().filter(|&id| Some(id) != self.open_id()),
+        );
+        self.note_damage()?;
+        for id in due {
+            while !self.shared.save_index(id, self.noted.0)? {
+                self.note_damage()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Damage is found once. So before its traces go, the lineage has to show it to whoever knew the log whole.
+    fn note_damage(&mut self) -> io::Result<()> {
+        let found = {
             let catalog = self.shared.lock();
-            let closed = catalog.unsaved.iter().copied().filter(|&id| Some(id) != self.open_id());
-            closed.filter(|id| chosen(catalog.segments[id].index_name.is_some())).collect()
+            (catalog.damaged, catalog.lost())
         };
-        due.into_iter().try_for_each(|id| self.shared.save_index(id))
+        if found.1 > self.noted.1 {
+            self.lineage.begin(&*self.shared.disk, None)?;
+        } else if found.0 > self.noted.0 && !self.lineage.is_own {
+            self.lineage.begin(&*self.shared.disk, Some(self.position()))?;
+        }
+        self.noted = found;
+        self.trimmer.written_off = self.gap.unwrap_or(0);
+        Ok(())
     }
 }

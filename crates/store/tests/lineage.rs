@@ -1,0 +1,224 @@
+//! A log knows which log it is and which segments it must have, and takes no passing error for a loss.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::{Id, block, contents, open};
+use nordlicht_core::Mono;
+use nordlicht_core::catalogue::{LogMark, RUNS_KEPT};
+use nordlicht_core::disk::{BAD_SECTOR_AFTER, Disk, MemoryDisk, WatchedDisk};
+use nordlicht_store::{Block, Store, locate_blocks};
+use nordlicht_wire::Window;
+
+fn readings(window: u64) -> Block {
+    block(&Vec::from_iter((0..40).map(|seat| Id { feeder: 1, window: Window(window), slot: 0, seat })))
+}
+
+fn segment(id: u32) -> String {
+    format!("readings-{id:010}.seg")
+}
+
+fn index(disk: &MemoryDisk, id: u32) -> String {
+    let mut names = disk.list().unwrap().into_iter();
+    names.find(|it| it.starts_with(&format!("readings-{id:010}-")) && it.ends_with(".idx")).unwrap()
+}
+
+/// One run, with a segment for each window.
+fn run(disk: &MemoryDisk, random: u64, windows: impl IntoIterator<Item = u64>) -> LogMark {
+    let mut store = open(disk).with_random(random).with_segment_bytes(1);
+    for window in windows {
+        store.append(readings(window));
+        store.commit().unwrap();
+    }
+    store.mark()
+}
+
+fn has(disk: &MemoryDisk, mark: LogMark) -> bool {
+    mark.is_within(&open(disk).runs())
+}
+
+#[test]
+fn a_longer_log_does_not_pass_for_another() {
+    let (mounted, hidden) = (MemoryDisk::new(), MemoryDisk::new());
+    let on_hidden = run(&hidden, 1, [0]);
+    let first = run(&mounted, 2, 0..3);
+    for random in 3..2 * RUNS_KEPT as u64 {
+        let mark = run(&mounted, random << 20, [random]);
+        assert!(has(&mounted, mark) && has(&mounted, first) && !has(&mounted, on_hidden));
+    }
+    assert!(has(&hidden, on_hidden) && !has(&hidden, first));
+    assert_eq!(mounted.list().unwrap().iter().filter(|it| it.ends_with(".run")).count(), RUNS_KEPT);
+}
+
+#[test]
+fn an_old_copy_that_has_grown_does_not_pass_for_the_original() {
+    let disk = MemoryDisk::new();
+    let (shared, old) = (run(&disk, 1, 0..2), disk.snapshot());
+    let original = run(&disk, 2 << 32, 2..4);
+    disk.restore(&old);
+    assert!(run(&disk, 3 << 32, 4..9).position > original.position);
+    assert!(has(&disk, shared) && !has(&disk, original));
+}
+
+/// It is found at each start until the lineage shows it, and then no more.
+#[test]
+fn any_segment_that_is_missing_or_cut_short_is_a_loss() {
+    let harms: [fn(&MemoryDisk, u32); 5] = [
+        |disk, id| disk.remove(&segment(id)).unwrap(),
+        |disk, id| [index(disk, id), segment(id)].iter().for_each(|it| disk.remove(it).unwrap()),
+        |disk, id| disk.tear(&segment(id), u32::MAX.into()),
+        |disk, id| (disk.tear(&segment(id), 5), disk.remove(&index(disk, id)).unwrap()).1,
+        |disk, id| (disk.tear(&segment(id), u32::MAX.into()), disk.flip_bit(&index(disk, id), 9)).1,
+    ];
+    let disk = MemoryDisk::new();
+    run(&disk, 1, [0]);
+    // More than a start reads.
+    let (mark, whole) = (run(&disk, 2 << 32, 1..300), disk.snapshot());
+    for (number, harm) in harms.into_iter().enumerate() {
+        for id in [1, 2, 298] {
+            disk.restore(&whole);
+            harm(&disk, id);
+            assert!(open(&disk).reader().lost() > 0, "harm {number} to segment {id}");
+            let mut store = open(&disk);
+            assert!(store.reader().lost() > 0);
+            (0..3).for_each(|_| store.maintain(Window(0)).unwrap());
+            disk.power_cut();
+            let store = open(&disk);
+            assert_eq!(
+                (store.damaged(), contents(&store).len()),
+                (0, 299 * 40),
+                "harm {number} to segment {id}"
+            );
+            assert!(!has(&disk, mark));
+        }
+    }
+}
+
+#[test]
+fn trimming_leaves_no_gap_and_hides_none() {
+    let disk = MemoryDisk::new();
+    let mark = run(&disk, 1, [0, 900, 50, 950]);
+    open(&disk).trim(Window(500)).unwrap();
+    assert!(open(&disk).damaged() == 0 && has(&disk, mark));
+    [index(&disk, 2), segment(2)].iter().for_each(|it| disk.remove(it).unwrap());
+    assert_eq!(open(&disk).reader().lost(), 1);
+}
+
+#[test]
+fn one_segment_of_the_future_does_not_keep_all_others() {
+    let disk = MemoryDisk::new();
+    run(&disk, 1, [1 << 30].into_iter().chain(0..200));
+    let mut store = open(&disk);
+    (0..30).for_each(|_| store.trim(Window(500)).unwrap());
+    assert!(disk.list().unwrap().iter().filter(|it| it.ends_with(".seg")).count() < 70);
+    assert_eq!(open(&disk).damaged(), 0);
+    disk.remove(&segment(1)).unwrap();
+    assert_eq!(open(&disk).reader().lost(), 1);
+}
+
+fn one_segment(disk: &MemoryDisk) -> LogMark {
+    let mut store = open(disk);
+    (0..200).for_each(|window| store.append(readings(window)));
+    store.commit().unwrap();
+    store.mark()
+}
+
+#[test]
+fn zeros_in_what_was_saved_shorten_the_log() {
+    let disk = MemoryDisk::new();
+    let mark = one_segment(&disk);
+    disk.open(&segment(1)).unwrap().write_all_at(&[0; 512], 5120).unwrap();
+    let mut store = open(&disk);
+    assert!(store.was_torn() && !mark.is_within(&store.runs()));
+    store.maintain(Window(0)).unwrap();
+    assert!(!open(&disk).was_torn() && !has(&disk, mark));
+}
+
+#[test]
+fn a_full_disk_leaves_no_torn_end() {
+    let disk = MemoryDisk::new();
+    let mut store = open(&disk);
+    store.append(readings(0));
+    store.commit().unwrap();
+    disk.set_full(true);
+    store.append(readings(1));
+    assert!(store.commit().is_err());
+    assert!(!open(&disk).was_torn());
+}
+
+#[test]
+fn a_log_that_never_had_a_reading_forgets_how_far_it_was_trimmed() {
+    for (windows, oldest) in [(0..0, 0), (0..1, 500)] {
+        let disk = MemoryDisk::new();
+        run(&disk, 1, windows);
+        open(&disk).trim(Window(500)).unwrap();
+        open(&disk).maintain(Window(0)).unwrap();
+        assert_eq!(open(&disk).oldest(), Window(oldest));
+    }
+}
+
+/// As 0.2 writes it for a segment of later blocks, which it takes for damage.
+#[test]
+fn an_index_of_an_earlier_release_hides_no_sound_block() {
+    let disk = MemoryDisk::new();
+    run(&disk, 1, 0..300);
+    for (id, is_renamed) in [(1, true), (2, false)] {
+        let mut name = index(&disk, id);
+        disk.remove(&name).unwrap();
+        if is_renamed {
+            name = format!("readings-{id:010}-0-0-{}.idx", readings(0).bytes().len());
+        }
+        let body = [0xD7, b'N', b'I', 1, id as u8];
+        let bytes = [&body[..], &crc32c::crc32c(&body).to_le_bytes()].concat();
+        disk.create(&name).unwrap().write_all_at(&bytes, 0).unwrap();
+    }
+    for _ in 0..2 {
+        let mut store = open(&disk);
+        assert_eq!((contents(&store).len(), store.damaged()), (300 * 40, 0));
+        store.maintain(Window(0)).unwrap();
+    }
+}
+
+/// Tries each second, as a gateway does. Returns the log and how long that took.
+fn open_within(disk: &Arc<WatchedDisk>, seconds: std::ops::Range<u64>) -> Option<(Store, Duration)> {
+    seconds.into_iter().find_map(|second| {
+        disk.look(Mono(second * 1_000_000)).ok();
+        Some((Store::open(disk.clone()).ok()?, Duration::from_secs(second)))
+    })
+}
+
+#[test]
+fn an_outage_of_any_length_costs_no_block() {
+    let disk = MemoryDisk::new();
+    run(&disk, 1, 0..3);
+    let (whole, watched) = (disk.snapshot(), Arc::new(WatchedDisk::new(Arc::new(disk.clone()))));
+    disk.set_failing_reads(true);
+    assert!(open_within(&watched, 0..100).is_none());
+    disk.set_failing_reads(false);
+    let (mut store, _) = open_within(&watched, 100..101).unwrap();
+    assert_eq!(disk.snapshot(), whole);
+
+    disk.set_failing_reads(true);
+    for second in 101..200 {
+        assert!(watched.look(Mono(second * 1_000_000)).is_err());
+        assert!(store.reader().scan(&[], common::ALL_WINDOWS, 0, 1 << 20).is_err());
+        store.maintain(Window(0)).unwrap();
+    }
+    disk.set_failing_reads(false);
+    assert_eq!((contents(&store).len(), store.damaged()), (3 * 40, 0));
+}
+
+#[test]
+fn a_bad_sector_costs_its_own_blocks_in_the_end_and_is_not_overwritten() {
+    let disk = MemoryDisk::new();
+    one_segment(&disk);
+    let (whole, places) = (disk.snapshot(), locate_blocks(&disk).unwrap());
+    let spared =
+        places.iter().filter(|it| it.offset + u64::from(it.len) <= 4096 || it.offset >= 8192).count();
+    disk.spoil_bytes(&segment(1), 5000..5001);
+    let (store, took) = open_within(&Arc::new(WatchedDisk::new(Arc::new(disk.clone()))), 0..100).unwrap();
+    assert!(took >= BAD_SECTOR_AFTER);
+    assert_eq!((contents(&store).len(), disk.snapshot()), (spared * 40, whole));
+}
