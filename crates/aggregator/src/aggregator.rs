@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::homes::Homes;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::admin::AdminMessage;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::lease::LeaseMessage;
 use nordlicht_core::message::member::{MemberMessage, Report};
-use nordlicht_core::message::power::{PowerMessage, RegionPower};
+use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::message::windows::{Publish, WindowsMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
@@ -153,19 +152,17 @@ impl Aggregator {
         self.loads.tick(now, map, &fleet.roster, out);
         self.access.tick(now);
         let checks_leases = self.leases_checked.replace(window) != Some(window);
-        let mut powers = Vec::new();
         for (&id, region) in &mut self.regions {
             self.cluster
                 .catalogue()
                 .into_iter()
                 .for_each(|catalogue| region.feeds.follow_catalogue(catalogue));
-            powers.extend(region.balancer.tick((id, time), &map.settings, &fleet.roster, &mut region.recent));
+            region.balancer.tick(time, &map.settings, &fleet.roster, &mut region.recent);
             region.advance(now, time, &fleet.roster);
             if checks_leases {
                 region.recent.mark_logged(region.recall.tick(id, window, map, &self.signers));
             }
         }
-        send_powers(powers, map, out);
         let served = self.regions.iter().filter(|(id, _)| map.owners(**id).serving.contains(&self.me.index));
         let settled = served.map(|(_, region)| region.current).min();
         fleet.current = fleet.current.max(settled.unwrap_or(ended_before(time, SETTLE_MS)));
@@ -335,24 +332,6 @@ impl Aggregator {
     fn give_up(&mut self, now: Mono, window: Window, kept: &[RegionId]) {
         for (id, region) in self.regions.extract_if(.., |id, _| !kept.contains(id)) {
             self.due.extend(region.close(now, window).into_iter().map(|chunk| (id, chunk)));
-        }
-    }
-}
-
-/// To the controllers in line for each region.
-fn send_powers(powers: Vec<(Window, RegionPower)>, map: &ClusterMap, out: &mut Outbox) {
-    if powers.is_empty() {
-        return;
-    }
-    let (homes, mut batches) = (Homes::of(map), BTreeMap::<_, Vec<_>>::new());
-    for (window, power) in powers {
-        for controller in homes.controllers(power.region) {
-            batches.entry((controller, window)).or_default().push(power);
-        }
-    }
-    for ((controller, window), powers) in batches {
-        for regions in powers.chunks(PowerMessage::MAX_REGIONS).map(<[_]>::to_vec) {
-            out.send(controller, Message::Power(PowerMessage::Regions { window, regions }));
         }
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use nordlicht_api::reply::activation;
-use nordlicht_core::message::power::{FeederPower, Headroom, RegionPower};
+use nordlicht_core::message::power::{FeederPower, Headroom};
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterTime, Roster, Settings};
-use nordlicht_wire::{MAX_HOLD_MS, RegionId, WINDOW_MS, Window};
+use nordlicht_wire::{MAX_HOLD_MS, WINDOW_MS, Window};
 
 use crate::balance::{Balance, Watts};
 use crate::chunk::Logged;
@@ -50,14 +50,7 @@ impl Balancer {
         window < self.next
     }
 
-    /// Returns what the controllers should hear of each new window.
-    pub fn tick(
-        &mut self,
-        (region, time): (RegionId, ClusterTime),
-        settings: &Settings,
-        roster: &Roster,
-        recent: &mut Recent,
-    ) -> Vec<(Window, RegionPower)> {
+    pub fn tick(&mut self, time: ClusterTime, settings: &Settings, roster: &Roster, recent: &mut Recent) {
         let due = Window::of_ms(time.ms().saturating_sub(ARRIVED_MS));
         let first_new = std::mem::replace(&mut self.next, due);
         // A region of which nothing has come has no reserve. Of the time before a start or in a pause, nothing is known.
@@ -66,7 +59,6 @@ impl Balancer {
         }
         let first = *self.first.get_or_insert(time.window().plus(WARMING_WINDOWS));
         self.open.retain(|window, _| *window >= first.max(time.window().minus(OPEN_WINDOWS)));
-        let mut new = Vec::new();
         for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
             open.changed = false;
             let mut sums = Sums::default();
@@ -74,11 +66,9 @@ impl Balancer {
                 let enrolled = roster.feeders()[usize::from(feeder.feeder)].enrolled(window);
                 sums.add(feeder, enrolled, settings.feeder_limit_w(feeder.feeder, enrolled));
             }
-            let (balance, power) = sums.close(region, &in_force(window, recent));
+            let balance = sums.close(&in_force(window, recent));
             recent.revise_balance(window, balance);
-            new.extend((window >= first_new).then_some((window, power)));
         }
-        new
     }
 }
 
@@ -87,8 +77,6 @@ impl Balancer {
 struct Sums {
     known_eighths: u64,
     offered: [Headroom; 4],
-    following: Headroom,
-    overruling: Headroom,
     watts: [Watts; 4],
 }
 
@@ -105,8 +93,6 @@ impl Sums {
         let (up, down) =
             (usable(bound_w + baseline_w, following.up_w), usable(bound_w - baseline_w, following.down_w));
         self.known_eighths += u64::from(feeder.known_eighths);
-        self.following += following;
-        self.overruling += feeder.overruling;
         for (index, class) in feeder.classes.iter().enumerate() {
             self.offered[index] += class.offered;
             self.watts[index] += Watts {
@@ -119,24 +105,19 @@ impl Sums {
     }
 
     /// `commands` are those in force, each with its share of the window.
-    fn close(mut self, region: RegionId, commands: &[(&Logged, f64)]) -> (Balance, RegionPower) {
-        let (offered, mut ordered_w) = (total(self.offered), 0.0);
+    fn close(mut self, commands: &[(&Logged, f64)]) -> Balance {
+        let offered = total(self.offered);
         for &(command, share) in commands {
             let (droop, dispatch_w) =
                 (activation(command.activation - command.dispatch), command.dispatch_w as f64);
-            ordered_w += share * self.following.at(activation(command.activation));
-            ordered_w += share * self.overruling.at(activation(command.dispatch));
             for (watts, class) in self.watts.iter_mut().zip(self.offered) {
                 // Where no headroom is known, the classes share a dispatch alike.
                 let part = (class.towards(dispatch_w) + 0.25) / (offered.towards(dispatch_w) + 1.0);
                 watts.asked += (share * (class.at(droop) + part * dispatch_w)).round() as i64;
             }
         }
-        let headroom = total([self.following, self.overruling]);
         let commanded = (!commands.is_empty()).into();
-        let balance = Balance { windows: 1, eighths: self.known_eighths, commanded, classes: self.watts };
-        let shortfall_w = ordered_w as i64 - balance.total().delivered;
-        (balance, RegionPower { region, known_eighths: self.known_eighths, headroom, shortfall_w })
+        Balance { windows: 1, eighths: self.known_eighths, commanded, classes: self.watts }
     }
 }
 
@@ -177,7 +158,7 @@ mod tests {
         (feeder.load_w, feeder.classes[0]) = (100_000 - delivered_w, batteries);
         let mut sums = Sums::default();
         sums.add(&feeder, 100, limit_w);
-        sums.close(0, &[]).0.total()
+        sums.close(&[]).total()
     }
 
     #[test]

@@ -20,6 +20,10 @@ const HOMECOMING: Duration = Duration::from_secs(3);
 /// Nor may that controller be further from the coordinators by more. It would gain nothing, and lose the claim.
 const MOST_FURTHER: Duration = Duration::from_millis(10);
 
+/// A controller that hears no loads gives way to one that does after this long. A failure of all aggregators, and
+/// their return, reach the controllers less far apart.
+const UNINFORMED: Duration = Duration::from_millis(400);
+
 /// How well a device would be served through its two relays. The second counts too, since a controller can't
 /// tell whether the first still reaches the devices.
 fn points([one, other]: [Contact; 2]) -> u32 {
@@ -42,6 +46,8 @@ pub struct Fitness {
     told: (Mono, Reach),
     /// Since when a rival in a better site has been as fit for each region that this controller holds.
     homesick: BTreeMap<RegionId, Mono>,
+    /// Since when a rival that is as fit has heard each region's loads, while this controller has not.
+    outheard: BTreeMap<RegionId, Mono>,
 }
 
 impl Fitness {
@@ -77,9 +83,10 @@ impl Fitness {
         let Context { now, time, relays, .. } = *context;
         self.rivals.retain(|_, (heard, _)| now.since(*heard) < NEWS_LIFE);
         self.able.retain(|id, _| regions.contains_key(id));
+        self.outheard.retain(|id, _| regions.contains_key(id));
         self.homesick.retain(|id, _| holder.held(*id, now).is_some());
         self.coordinators = holder.contact(now);
-        let mut mine = Reach { points: BTreeMap::new(), round_trip: holder.round_trip() };
+        let mut mine = Reach { round_trip: holder.round_trip(), ..Reach::default() };
         for (&id, region) in regions {
             let worth = |(pair, enrolled): (&[u16; 2], &u32)| {
                 enrolled.saturating_mul(points(pair.map(|relay| relays.contact(now, relay))))
@@ -94,15 +101,28 @@ impl Fitness {
                 _ => 0,
             };
             let outdone = self.rivals.values().any(|(_, theirs)| theirs.points.get(&id) > Some(&reach));
-            let (able, is_holder) = (sighted && reached && !outdone, holder.held(id, now).is_some());
+            let is_informed = region.steering.is_informed(now);
+            let hears_loads = |theirs: &Reach| {
+                theirs.points.get(&id) >= Some(&reach.max(1)) && !theirs.uninformed.contains(&id)
+            };
+            let outheard = if !is_informed && self.rivals.values().any(|(_, theirs)| hears_loads(theirs)) {
+                now.since(*self.outheard.entry(id).or_insert(now)) >= UNINFORMED
+            } else {
+                self.outheard.remove(&id);
+                false
+            };
+            let (able, is_holder) =
+                (sighted && reached && !outdone && !outheard, holder.held(id, now).is_some());
             if self.able.insert(id, able) != Some(able) && is_holder {
                 let change = if able { "renewing its lease" } else { "letting its lease run out" };
                 let coordinators = self.coordinators;
-                tracing::info!(region = id, sighted, reached, outdone, ?coordinators, "{change}");
+                tracing::info!(region = id, sighted, reached, outdone, outheard, ?coordinators, "{change}");
             }
             let mut nearer_home = region.line.nearer_home.iter().filter_map(|rival| self.rivals.get(rival));
             let is_as_fit = |(_, theirs): &(Mono, Reach)| {
-                theirs.points.get(&id) >= Some(&reach) && theirs.round_trip <= mine.round_trip + MOST_FURTHER
+                theirs.points.get(&id) >= Some(&reach)
+                    && !(is_informed && theirs.uninformed.contains(&id))
+                    && theirs.round_trip <= mine.round_trip + MOST_FURTHER
             };
             if is_holder && reach > 0 && nearer_home.any(is_as_fit) {
                 self.homesick.entry(id).or_insert(now);
@@ -110,6 +130,7 @@ impl Fitness {
                 self.homesick.remove(&id);
             }
             mine.points.insert(id, reach);
+            mine.uninformed.extend((!is_informed).then_some(id));
         }
         self.gossip(me, context, regions, mine, out);
     }

@@ -2,16 +2,15 @@
 
 pub mod cli;
 mod clocks;
-pub mod dispatch;
 mod driver;
 pub mod estimator;
 mod fitness;
-pub mod limits;
 mod line;
 mod logbook;
 pub mod pace;
 mod region;
 mod relays;
+pub mod steering;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -111,17 +110,34 @@ impl Controller {
                 self.clocks.on_answer(now, from, probe_sent, Stamp { boot: relay_boot, clock });
             }
             (Role::Aggregator, Message::Control(ControlMessage::Loads(loads))) => {
+                let Some(time) = self.member.sure_time(now) else { return };
                 for load in &loads {
                     if let Some(region) = self.region_of(load.feeder) {
-                        region.limiter.on_load(now, load);
+                        region.steering.on_load(now, time, load);
                     }
                 }
             }
-            (Role::Aggregator, Message::Power(PowerMessage::Regions { window, regions })) => {
-                for power in &regions {
-                    if let Some(region) = self.regions.get_mut(&power.region) {
-                        region.dispatcher.on_power(now, window, power);
+            (Role::Aggregator, Message::Power(PowerMessage::Feeders(feeders))) => {
+                let Some(time) = self.member.sure_time(now) else { return };
+                for power in &feeders {
+                    if let Some(region) = self.region_of(power.feeder) {
+                        region.steering.on_power(now, time, power);
                     }
+                }
+            }
+            (Role::Controller, Message::Power(PowerMessage::Told(told))) => {
+                if let (Some(time), Some(region)) =
+                    (self.member.sure_time(now), self.regions.get_mut(&told.region))
+                    && self.holder.held(told.region, now).is_none()
+                {
+                    region.steering.on_told(now, time, &told);
+                }
+            }
+            (Role::Controller, Message::Power(PowerMessage::Learned { region, feeders })) => {
+                if self.holder.held(region, now).is_none()
+                    && let Some(region) = self.regions.get_mut(&region)
+                {
+                    region.steering.on_learned(now, &feeders);
                 }
             }
             (Role::Aggregator, Message::Control(ControlMessage::Recall { region, from: first })) => {
@@ -158,7 +174,7 @@ impl Controller {
                 region.estimator.update(time);
             }
             if survey {
-                region.follow(&context, lease.is_some());
+                region.follow(&context);
             }
             if let Some(lease) = lease {
                 let changes = region.changes;

@@ -35,20 +35,23 @@ pub const AMPLE_LEASE: Duration = TERM.saturating_sub(Duration::from_millis(60))
 pub struct Content {
     /// `None` is disarmed.
     pub activation: Option<i16>,
+    /// The response and the offset. A device that overrules gives the second alone, so they count apart too.
+    pub parts: [i16; 2],
     pub frequency_mhz: u16,
     pub quota: u8,
 }
 
 impl Content {
-    /// By how much it changes the activation of `before`, if it differs enough to be sent for its own sake.
+    /// By how much it changes an order of `before`, if it differs enough to be sent for its own sake.
     fn change(self, before: Self) -> Option<u16> {
         let (Some(new), Some(old)) = (self.activation, before.activation) else {
             return (self.activation != before.activation).then_some(u16::MAX);
         };
         let is_stirred =
             new == 0 && (old != 0 || self.frequency_mhz.abs_diff(before.frequency_mhz) >= STIR_MHZ);
-        (new.abs_diff(old) >= LEAST_CHANGE || is_stirred || self.quota != before.quota)
-            .then_some(new.abs_diff(old))
+        let change =
+            (0..2).map(|at| self.parts[at].abs_diff(before.parts[at])).fold(new.abs_diff(old), u16::max);
+        (change >= LEAST_CHANGE || is_stirred || self.quota != before.quota).then_some(change)
     }
 }
 
@@ -129,7 +132,7 @@ impl Pace {
 mod tests {
     use super::*;
 
-    const CALM: Content = Content { activation: Some(0), frequency_mhz: 50_000, quota: 16 };
+    const CALM: Content = Content { activation: Some(0), parts: [0; 2], frequency_mhz: 50_000, quota: 16 };
 
     /// The milliseconds at which commands go out in two seconds, after the first and its repeat.
     fn commands_of(devices: u32, content: impl Fn(u64) -> Content) -> Vec<u64> {
@@ -178,6 +181,13 @@ mod tests {
             _ => CALM,
         });
         assert_eq!(sent[..6], [100, 101, 102, 103, 143, 200]);
+    }
+
+    #[test]
+    fn a_response_that_changes_beside_a_large_offset_does_not_wait_for_a_renewal() {
+        let parts = |ms| [if ms < 100 { 1000 } else { 444 }, 900];
+        let sent = commands_of(10_000, |ms| Content { activation: Some(1000), parts: parts(ms), ..CALM });
+        assert_eq!(sent[0], 100);
     }
 
     #[test]

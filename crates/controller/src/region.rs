@@ -4,21 +4,21 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose};
+use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster, Settings};
 use nordlicht_lease::Lease;
 use nordlicht_wire::{
-    Class, Command, CommandHead, FULL_ACTIVATION, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS,
-    MAX_LIMITS, RegionId, SigningKey, drift,
+    Class, Command, CommandHead, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS, MAX_LIMITS, RegionId,
+    SigningKey, drift,
 };
 
 use crate::clocks::Clocks;
-use crate::dispatch::Dispatcher;
 use crate::estimator::Estimator;
-use crate::limits::Limiter;
 use crate::line::Line;
 use crate::logbook::Logbook;
 use crate::pace::{self, Content, Pace, Reason};
 use crate::relays::Relays;
+use crate::steering::{Asked, Steering};
 
 /// What every region needs from its controller.
 pub struct Context<'a> {
@@ -44,17 +44,20 @@ struct Wanted {
 
 impl Wanted {
     /// `None` if no class is to act.
-    fn activation(self) -> Option<i16> {
+    fn asked(self) -> Option<Asked> {
         let is_armed = !matches!(self.basis, Basis::Disarmed | Basis::EmergencyStop);
-        is_armed.then(|| self.response.saturating_add(self.offset).clamp(-FULL_ACTIVATION, FULL_ACTIVATION))
+        is_armed.then_some(Asked {
+            response: self.response,
+            offset: self.offset,
+            is_dispatch: self.basis == Basis::Droop,
+        })
     }
 }
 
 pub struct Region {
     id: RegionId,
     pub estimator: Estimator,
-    pub limiter: Limiter,
-    pub dispatcher: Dispatcher,
+    pub steering: Steering,
     pace: Pace,
     /// Each with the time until which it gets commands.
     relays: BTreeMap<u16, Mono>,
@@ -71,12 +74,11 @@ pub struct Region {
 
 impl Region {
     pub fn new(id: RegionId) -> Self {
-        let (limiter, pace, relays, seq, binds, changes, renewals) = Default::default();
+        let (steering, pace, relays, seq, binds, changes, renewals) = Default::default();
         Self {
             id,
             estimator: Estimator::default(),
-            limiter,
-            dispatcher: Dispatcher::default(),
+            steering,
             pace,
             relays,
             pairs: BTreeMap::new(),
@@ -90,13 +92,13 @@ impl Region {
     }
 
     pub fn configure(&mut self, now: Mono, roster: &Roster, map: &ClusterMap) {
-        self.limiter.configure(self.id, roster, &map.settings);
+        self.steering.configure(self.id, roster, &map.settings);
         let with_relays = |(feeder, enrolled)| Some((feeder, enrolled, map.placement(feeder)?.relays));
-        let feeders: Vec<_> = self.limiter.feeders().filter_map(with_relays).collect();
+        let feeders: Vec<_> = self.steering.feeders().filter_map(with_relays).collect();
         self.estimator.configure(&feeders);
         self.pairs.clear();
         feeders.iter().for_each(|(_, enrolled, pair)| *self.pairs.entry(*pair).or_default() += enrolled);
-        self.pace.configure(self.limiter.feeders().map(|(_, enrolled)| enrolled).sum());
+        self.pace.configure(self.steering.feeders().map(|(_, enrolled)| enrolled).sum());
         self.relays.retain(|_, until| now < *until);
         self.relays.values_mut().for_each(|until| *until = (now + RELAY_PARTING).min(*until));
         self.relays.extend(self.pairs.keys().flatten().map(|relay| (*relay, Mono(u64::MAX))));
@@ -107,15 +109,12 @@ impl Region {
         self.relays.iter().filter(move |(_, until)| now < **until).map(|(relay, _)| *relay)
     }
 
-    /// Keeps the limiter in step. A standby acts as if it gave the orders, so it can take over without a jolt.
-    pub fn follow(&mut self, context: &Context<'_>, is_holder: bool) {
-        self.limiter.follow(context.now);
+    /// Keeps the steering in step.
+    pub fn follow(&mut self, context: &Context<'_>) {
+        self.steering.follow(context.now, self.estimator.meters(context.time));
         let Some(frequency_mhz) = self.estimator.frequency_mhz(context.time) else { return };
-        let wanted = self.wanted(&context.map.settings, context.time, frequency_mhz).activation();
-        self.binds = wanted.is_some_and(|activation| self.limiter.binds(activation));
-        if !is_holder {
-            self.limiter.order(wanted);
-        }
+        let asked = self.wanted(&context.map.settings, context.time, frequency_mhz).asked();
+        self.binds = asked.is_some_and(|asked| self.steering.binds(asked));
     }
 
     /// Issues a command if one is due. Without fresh readings none is, so the devices fall to their defaults.
@@ -124,9 +123,14 @@ impl Region {
         let Some(frequency_mhz) = self.estimator.frequency_mhz(time) else { return };
         let parts @ Wanted { basis, response, answers_mhz, offset, dispatch_w } =
             self.wanted(&map.settings, time, frequency_mhz);
-        let wanted = parts.activation();
+        let wanted = parts.asked();
         let quota = self.estimator.quota();
-        let content = Content { activation: wanted, frequency_mhz, quota };
+        let content = Content {
+            activation: wanted.map(Asked::activation),
+            parts: [response, offset],
+            frequency_mhz,
+            quota,
+        };
         let slot = pace::last_slot(now, time, f32::from(self.id) / map.settings.regions.len().max(1) as f32);
         // A handover begins with a renewal, since one near its end would expire on its way.
         let slot = if self.is_handing_over { now + pace::AMPLE_LEASE / 2 } else { slot };
@@ -134,7 +138,8 @@ impl Region {
         if reason == Reason::Renewal && self.is_handing_over && lease.until.since(now) < pace::AMPLE_LEASE {
             return;
         }
-        let (boost, limits) = self.limiter.order(wanted);
+        let told = self.steering.order(now, time, wanted);
+        let (boost, limits) = (told.boost, &told.limits);
         self.pace.on_sent(now, lease, content, !limits.is_empty());
         let changed = reason == Reason::Change;
         *(if changed { &mut self.changes } else { &mut self.renewals }) += 1;
@@ -142,7 +147,7 @@ impl Region {
         let anchors = context.clocks.anchors(now, self.relays(now));
         assert!(now < lease.until, "a command is signed only within its lease");
 
-        for (first_feeder, last_feeder, limits) in split(&limits) {
+        for (first_feeder, last_feeder, limits) in split(limits) {
             self.seq += 1;
             let (region, fence) = (self.id, Fence { epoch: lease.epoch, seq: self.seq });
             let classes = wanted.map_or(0, |_| Class::ALL.map(Class::bit).iter().sum());
@@ -177,7 +182,7 @@ impl Region {
                 time,
                 frequency_mhz,
                 activation: head.activation(),
-                dispatch: (if basis == Basis::Droop { offset } else { 0 }, dispatch_w),
+                dispatch: (if basis == Basis::Droop { head.activation() - response } else { 0 }, dispatch_w),
                 boost,
                 classes,
                 limits: limits.to_vec(),
@@ -185,6 +190,14 @@ impl Region {
                 changed,
             };
             logbook.enter(issued, map, out);
+        }
+        let feeders = self.steering.share(now);
+        for &standby in &self.line.rivals {
+            out.send(standby, Message::Power(PowerMessage::Told(Box::new(told.clone()))));
+            if !feeders.is_empty() {
+                let learned = PowerMessage::Learned { region: self.id, feeders: feeders.clone() };
+                out.send(standby, Message::Power(learned));
+            }
         }
     }
 
@@ -203,7 +216,7 @@ impl Region {
         let answers_mhz =
             frequency_mhz.clamp(50_000u16.saturating_sub(full_mhz), full_mhz.saturating_add(50_000));
         let response = region.droop.activation(frequency_mhz);
-        let (offset, dispatch_w) = self.dispatcher.offset(region.dispatch, time, response);
+        let (offset, dispatch_w) = self.steering.offset(region.dispatch, time);
         Wanted { basis: Basis::Droop, response, answers_mhz, offset, dispatch_w }
     }
 }

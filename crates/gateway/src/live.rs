@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nordlicht_core::loads::{Receivers, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
-use nordlicht_core::message::power::{FeederPower, Headroom, PowerMessage};
+use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{Class, FeederId, Mode, ReadingHead, RegionId, Values, WINDOW_MS};
 
@@ -47,7 +47,6 @@ pub struct LiveView {
     feeders: Vec<Sums>,
     /// Each feeder's sums of the half window before this one.
     earlier: Vec<Sums>,
-    headroom_kw: Vec<u32>,
     regions: Vec<RegionId>,
     aggregators: Receivers,
     loads_due: Mono,
@@ -58,7 +57,6 @@ impl LiveView {
         Self {
             feeders: Vec::new(),
             earlier: Vec::new(),
-            headroom_kw: Vec::new(),
             regions: Vec::new(),
             aggregators: Receivers::new(),
             loads_due: Mono(0),
@@ -72,7 +70,6 @@ impl LiveView {
         self.regions.extend(roster.feeders().iter().skip(self.regions.len()).map(|roll| roll.region));
         self.feeders.resize(roster.feeders().len(), Sums::default());
         self.earlier.resize(roster.feeders().len(), Sums::default());
-        self.headroom_kw.resize(roster.feeders().len(), 0);
     }
 
     #[inline]
@@ -84,14 +81,8 @@ impl LiveView {
         sums.overruling_eighths += tally.sums.overruling_eighths;
     }
 
-    /// Passes windows on to their regions' aggregators, and notes their headroom for the loads.
-    pub fn send_power(&mut self, feeders: Vec<FeederPower>, out: &mut Outbox) {
-        for feeder in &feeders {
-            let Headroom { up_w, down_w } = feeder.classes.iter().map(|class| class.following).sum();
-            if let Some(known) = self.headroom_kw.get_mut(usize::from(feeder.feeder)) {
-                *known = u32::try_from(up_w.max(down_w) / 1000).unwrap_or(u32::MAX);
-            }
-        }
+    /// Passes windows on to their regions' aggregators.
+    pub fn send_power(&self, feeders: Vec<FeederPower>, out: &mut Outbox) {
         let placed = |power: FeederPower| Some((*self.regions.get(usize::from(power.feeder))?, power));
         let feeders = Vec::from_iter(feeders.into_iter().filter_map(placed));
         for (aggregator, regions) in &self.aggregators {
@@ -119,10 +110,9 @@ impl LiveView {
                 let batteries = (latest.battery_eighths + earlier.battery_eighths + 4) / 8;
                 let overruling = (latest.overruling_eighths + earlier.overruling_eighths + 4) / 8;
                 let power_w = (latest.watt_eighths + earlier.watt_eighths) / 8;
-                let headroom_kw = self.headroom_kw[usize::from(feeder)];
                 loads.push((
                     self.regions[usize::from(feeder)],
-                    Load { feeder, time, devices, batteries, overruling, power_w, headroom_kw },
+                    Load { feeder, time, devices, batteries, overruling, power_w },
                 ));
             }
         }

@@ -54,6 +54,8 @@ struct Census {
     abstained: u32,
     /// All meters that are alive, members or not.
     meters: f32,
+    /// The same, with those that only lack a relay.
+    running: f32,
     /// While enough are heard: the newest sample time.
     known_us: Option<u64>,
     /// Too few votes to move the estimate are still enough to stop it from being acted on.
@@ -157,6 +159,11 @@ impl Estimator {
         self.census.known_us.is_some() && now.0 < self.last_vote_us + silence_us
     }
 
+    /// How many meters are alive, members or not, while there is an estimate.
+    pub fn meters(&self, now: ClusterTime) -> Option<f32> {
+        self.frequency_mhz(now).map(|_| self.census.running)
+    }
+
     /// Devices whose rank is below it are to vote.
     pub fn quota(&self) -> u8 {
         self.quota.unwrap_or(NOMINAL_QUOTA)
@@ -213,7 +220,9 @@ impl Estimator {
         let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
         let (suspected, suspects) = self.members.judge(heard_us);
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
+        let mut running = 0;
         for row in self.members.heard(alive_us) {
+            running += self.schedule.stands_for(row, &self.members, heard_us);
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
             heard += u32::from(row.sampled_us >= heard_us);
@@ -226,7 +235,9 @@ impl Estimator {
         let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota());
         let known_us = is_enough.then_some(newest_us.min(now_us));
         let may_rest = is_enough && heard as usize >= POLL_VOTES && 4 * suspected < heard;
-        self.census = Census { heard, suspects, abstained, meters, known_us, is_doubted: false, may_rest };
+        let running = running as f32 / self.panel.share(self.quota());
+        self.census =
+            Census { heard, suspects, abstained, meters, running, known_us, is_doubted: false, may_rest };
         if is_back && polls {
             self.count_all(now_us);
         }

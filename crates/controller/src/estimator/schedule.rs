@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
-use super::members::Members;
+use super::members::{Member, Members};
 use super::record::Suspects;
 use super::rule::Poll;
 use super::{HEARD_US, STALL_US, WINDOW_US};
@@ -154,6 +154,15 @@ impl Schedule {
                 }
             }
         }
+    }
+
+    /// For how many members one stands, given which relays have reported from `since_us` on. Half of a feeder's
+    /// members vote through each of its two.
+    pub fn stands_for(&self, member: &Member, members: &Members, since_us: u64) -> u32 {
+        let reports =
+            members.feeders[usize::from(member.feeder)].relays.map(|it| self.reported(it) >= since_us);
+        let own = member.seat.index as usize & 1;
+        u32::from(reports[own]) * (2 - u32::from(reports[1 - own]))
     }
 
     /// How far every feeder has been reported by one of its relays, and by both. A feeder with two silent relays is

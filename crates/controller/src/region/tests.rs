@@ -78,7 +78,7 @@ impl Bench {
                 clocks: &self.clocks,
                 key: &key,
             };
-            self.region.follow(&context, true);
+            self.region.follow(&context);
             self.region.command(
                 &context,
                 Lease { epoch: Epoch(4), until: now + Duration::from_millis(380) },
@@ -153,9 +153,8 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
                 devices: 10,
                 batteries: 3,
                 power_w: 100_000,
-                headroom_kw: 0,
             };
-            bench.region.limiter.on_load(Mono(START_MS * 1000), &load);
+            bench.region.steering.on_load(Mono(START_MS * 1000), load.time, &load);
         }
         let sent = bench.run(240, Some(0));
         for feeder in 0..FEEDERS {

@@ -141,8 +141,12 @@ impl World {
             let Some(mhz) = estimate else { return sent };
             let now = Mono(ms * 1000);
             let lease = Lease { epoch: Epoch(1), until: now + TERM };
-            let content =
-                Content { activation: Some(law(mhz)), frequency_mhz: (50_000 + mhz) as u16, quota: 0 };
+            let content = Content {
+                activation: Some(law(mhz)),
+                parts: [0; 2],
+                frequency_mhz: (50_000 + mhz) as u16,
+                quota: 0,
+            };
             if pace.due(now, lease, content, false, Mono(0)).is_some() {
                 pace.on_sent(now, lease, content, false);
                 sent = law(mhz);

@@ -1,6 +1,6 @@
 //! The control loop: digests and loads on the way up, commands on the way down.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -43,8 +43,12 @@ impl ControlMessage {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Issued(_) | Self::Recall { .. } | Self::Recalled { .. } => Lane::Bulk,
-            // A region and its points take at most 8 bytes.
-            Self::Reach(reach) if 8 * reach.points.len() + 32 > Lane::URGENT_BYTES => Lane::Bulk,
+            // A region and its points take at most 8 bytes, and 3 more if it is uninformed.
+            Self::Reach(reach)
+                if 8 * reach.points.len() + 3 * reach.uninformed.len() + 32 > Lane::URGENT_BYTES =>
+            {
+                Lane::Bulk
+            }
             _ => Lane::Urgent,
         }
     }
@@ -55,6 +59,8 @@ impl ControlMessage {
 pub struct Reach {
     /// For each region in whose line it is. More is better.
     pub points: BTreeMap<RegionId, u32>,
+    /// Those of them whose feeders' loads it doesn't hear in time.
+    pub uninformed: BTreeSet<RegionId>,
     /// To a majority of the coordinators.
     pub round_trip: Duration,
 }
@@ -88,8 +94,6 @@ pub struct Load {
     pub overruling: u32,
     /// What they draw together.
     pub power_w: i64,
-    /// What all of the feeder's following devices, heard now or not, have said they can give, or take if that is more.
-    pub headroom_kw: u32,
 }
 
 /// A command that a controller has signed and sent.

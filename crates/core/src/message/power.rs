@@ -1,26 +1,28 @@
 //! Headroom and delivered power: from the gateways to the aggregators, and from there to the controllers.
 
-use nordlicht_wire::{FeederId, RegionId, Window};
+use nordlicht_wire::{FeederId, Limit, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
+use crate::ClusterTime;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PowerMessage {
     /// Gateway to aggregators, and on to controllers. Of two for one feeder and window, the one with more `known_eighths` stands.
     Feeders(Vec<FeederPower>),
-    /// Aggregator to controllers, once for each window. At most [`Self::MAX_REGIONS`].
-    Regions { window: Window, regions: Vec<RegionPower> },
+    /// A region's holder to its standbys, with each command.
+    Told(Box<Told>),
+    /// The same, a few times a second: what it has learned that a standby which has just started can't know.
+    Learned { region: RegionId, feeders: Vec<Learned> },
 }
 
 impl PowerMessage {
-    /// A region takes at most 43 bytes, so this many fit the urgent lane.
-    pub const MAX_REGIONS: usize = 30;
-
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Feeders(_) => Lane::Bulk,
-            Self::Regions { .. } => Lane::Urgent,
+            Self::Feeders(_) | Self::Learned { .. } => Lane::Bulk,
+            // A limit takes at most 9 bytes, and the rest 120.
+            Self::Told(told) if 9 * told.limits.len() + 120 > Lane::URGENT_BYTES => Lane::Bulk,
+            Self::Told(_) => Lane::Urgent,
         }
     }
 }
@@ -91,13 +93,43 @@ impl std::iter::Sum for Headroom {
     }
 }
 
-/// What a dispatch needs to know of its region's window.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RegionPower {
+/// A figure for each class in the order of [`nordlicht_wire::Class::ALL`], up and down.
+pub type ByClass = [[f32; 2]; 4];
+
+/// What a region's devices were told.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Told {
     pub region: RegionId,
-    pub known_eighths: u64,
-    /// Of the devices that hold a command, whatever their feeders' limits.
-    pub headroom: Headroom,
-    /// What the commands in force should have given with that headroom, less what was delivered.
-    pub shortfall_w: i64,
+    pub time: ClusterTime,
+    /// Before limits: the order of the devices that follow, and of those that overrule.
+    pub wanted: [i16; 2],
+    /// False if the commands name no class.
+    pub is_armed: bool,
+    /// It is part of the first.
+    pub boost: i16,
+    /// Sorted by feeder.
+    pub limits: Vec<Limit>,
+    pub dispatching: Dispatching,
+}
+
+/// What a holder has learned of a feeder.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Learned {
+    pub feeder: FeederId,
+    /// What its devices without a report give, over what is assumed of them.
+    pub gain: Option<f32>,
+    /// The share by which the others give more than they say.
+    pub surplus: f32,
+    /// Its last whole window, if many of its devices have gone unheard since.
+    pub whole: Option<FeederPower>,
+}
+
+/// How far a dispatch has got.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Dispatching {
+    pub offset: i16,
+    /// The shares of their headroom that the classes give for the offsets so far.
+    pub response: ByClass,
+    /// The watts of all devices that obey, once any were heard.
+    pub swing: Option<ByClass>,
 }

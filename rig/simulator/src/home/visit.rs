@@ -26,6 +26,8 @@ struct Sampling<'a> {
     now_us: u64,
     due_us: u64,
     true_power_w: i32,
+    /// A command is in force that names its class.
+    acts: bool,
     /// The next reading that it sends is one that it has just taken.
     fresh: bool,
 }
@@ -64,7 +66,7 @@ impl Host for Sampling<'_> {
         Some(Values {
             power_w: (power_w + POWER_NOISE_W * world.gaussian.draw(random >> 24)) as i32,
             frequency_mhz: mhz,
-            state: State::new(household.appliance.class, household.following, household.appliance.charge),
+            state: State::new(household.appliance.class, self.acts, household.appliance.charge),
         })
     }
 
@@ -265,12 +267,24 @@ impl Home {
             }
             _ => {}
         }
-        household.set_following(world, device.order(clock.read(now_us)).is_some());
+        let classes = device.order(clock.read(now_us)).map(|order| order.classes);
+        household.set_following(world, classes.is_some());
+        let acts = classes.is_some_and(|classes| classes & household.appliance.class.bit() != 0);
         device.set_interval(world.network.lines[index as usize].interval);
         let due_us = now_us.saturating_add_signed(clock.until(now_us, due));
         device.wake(
             due,
-            &mut Sampling { world, household, meter, index, now_us, due_us, true_power_w: 0, fresh: false },
+            &mut Sampling {
+                world,
+                household,
+                meter,
+                index,
+                now_us,
+                due_us,
+                true_power_w: 0,
+                acts,
+                fresh: false,
+            },
         );
         self.set_alarm(world, index, now_us);
     }

@@ -1,0 +1,154 @@
+//! One feeder: what it was told and what it has reported, each with its time.
+
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::control::Load;
+use nordlicht_core::message::power::FeederPower;
+use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
+
+use super::gauge::Sample;
+use super::limit::Bounds;
+use super::makeup::{self, Makeup};
+use super::response::{FULL, LAG_S, Past, Swing, side_of, sides};
+
+/// From a command's signing to its devices, and from a sample to its gateway.
+const DOWN: Duration = Duration::from_millis(35);
+const UP: Duration = Duration::from_millis(25);
+/// Delivery says little of the devices' word while it changes by more than this share,
+const CALM: f32 = 0.15;
+/// in this time before and after,
+const AROUND: Duration = Duration::from_millis(300);
+/// or while it is not well above this share of the headroom.
+const FAINT: f32 = 0.01;
+
+/// What a feeder's report needs of its region.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    /// The mean headroom of a device of each class.
+    pub typical: &'a Swing,
+    /// The order in force is known.
+    pub is_told: bool,
+    /// Since when commands that name the classes have been given, and are not seen to fail nearly everywhere.
+    pub armed_since: Option<Mono>,
+    pub is_dispatching: bool,
+}
+
+#[derive(Default)]
+pub struct Feeder {
+    pub id: FeederId,
+    pub enrolled: u32,
+    pub limit_w: f32,
+    pub bounds: Bounds,
+    pub makeup: Makeup,
+    /// What its devices that obey give at full activation, up and down.
+    pub headroom_w: [f32; 2],
+    past: Past,
+    /// The last order of the devices that follow, and of those that overrule.
+    told: [i16; 2],
+    /// The order that its devices were last seen to give, which stands in while none is known.
+    seen: f32,
+    has_reported: bool,
+    limited: Option<Mono>,
+    /// Of the last load: the devices for which it stood, and the shares of batteries and of those that overrule.
+    devices: f32,
+    batteries: f32,
+    overruling: f32,
+}
+
+impl Feeder {
+    /// What it gives for an order. That counts from its order at no activation, so relief is no part of it.
+    pub fn gives_w(&self, order: i16) -> f32 {
+        let at = |order: i16| f32::from(order) / FULL * self.headroom_w[side_of(order.into())];
+        at(self.bounds.apply(order)) - at(self.bounds.apply(0))
+    }
+
+    pub fn on_told(&mut self, now: Mono, wanted: [i16; 2], limit: Option<&Limit>) -> [i16; 2] {
+        let [low, high] = limit.map_or([-FULL_ACTIVATION, FULL_ACTIVATION], |it| [it.low, it.high]);
+        self.told = wanted.map(|order| order.max(low).min(high));
+        self.bounds.on_told([low, high], wanted);
+        self.limited = if self.bounds.acts() { Some(now) } else { self.limited };
+        [low, high]
+    }
+
+    /// Lets a step pass, in which its last order held, or none is known.
+    pub fn step(&mut self, holds: bool) {
+        let [follow, overrule] = self.told.map(|order| sides(if holds { order.into() } else { self.seen }));
+        self.seen *= f32::from(!holds);
+        self.past.step([0, 1].map(|side| follow[side] + self.overruling * (overrule[side] - follow[side])));
+    }
+
+    /// `at` is when the load was measured.
+    pub fn on_load(&mut self, [at, now]: [Mono; 2], load: &Load, typical: &Swing) {
+        let Some(devices) = self.bounds.admit(at, load, self.enrolled as f32) else { return };
+        let share = |count: u32| (count as f32 / load.devices as f32).min(1.0);
+        (self.devices, self.batteries, self.overruling) =
+            (devices, share(load.batteries), share(load.overruling));
+        let load_w = load.power_w as f32 * devices / load.devices as f32;
+        let given_w = self.past.window(now.since(at) + UP + DOWN).watts(&self.swing(typical));
+        self.bounds.on_load([at, now], load.devices, [load_w, given_w, self.limit_w]);
+        self.update_bounds(now, typical);
+    }
+
+    pub fn update_bounds(&mut self, now: Mono, typical: &Swing) {
+        self.bounds.update(now, &self.past.now(), &self.swing(typical), self.limit_w);
+    }
+
+    /// `at` is the end of the window.
+    pub fn on_power(&mut self, [at, now]: [Mono; 2], power: &FeederPower, context: Context<'_>) {
+        let Context { typical, is_told, .. } = context;
+        let is_first = !std::mem::replace(&mut self.has_reported, true);
+        if !self.makeup.on_power(at, power, self.enrolled as f32) {
+            return;
+        }
+        let (offered, obeying) = (makeup::offered(power), makeup::obeying(power));
+        let delivered_w = power.classes.iter().map(|class| class.delivered_w as f32).sum::<f32>();
+        if is_first || !is_told {
+            self.assume_reported(power, is_told);
+            self.seen = offered.order_for(delivered_w).clamp(-FULL, FULL);
+        }
+        let is_commanded = context.armed_since.is_some_and(|since| at >= since + 2 * AROUND);
+        self.makeup.on_obedience(is_commanded.then_some(power));
+        if !is_commanded {
+            return self.makeup.gauge.interrupt();
+        }
+        let (age, is_limited) =
+            (now.since(at) + DOWN, self.limited.is_some_and(|last| at < last + 6 * AROUND));
+        let response = self.past.window(age);
+        let devices = power.classes.iter().map(|class| makeup::devices(class.unreported_eighths)).sum();
+        let sample = Sample { devices, power_w: power.unreported_w as f32, response };
+        self.makeup.gauge.on_sample(sample, &Makeup::unreported(power, typical), is_limited);
+
+        let promised_w = response.watts(&offered);
+        let is_near =
+            |age| (self.past.window(age).watts(&offered) - promised_w).abs() < CALM * promised_w.abs();
+        let side = side_of(promised_w);
+        let (all_w, obeying_w) = (offered.total()[side], obeying[side]);
+        let weight = promised_w.powi(2) / (promised_w.powi(2) + (FAINT * all_w).powi(2));
+        if context.is_dispatching
+            && obeying_w > 0.0
+            && is_near(age + AROUND)
+            && is_near(age.saturating_sub(AROUND))
+        {
+            self.makeup.on_delivery(delivered_w / (promised_w * obeying_w / all_w), weight);
+        }
+    }
+
+    /// What orders before this controller's time have left. Quick classes show a known order sooner than any report.
+    fn assume_reported(&mut self, power: &FeederPower, is_told: bool) {
+        for (index, class) in power.classes.iter().enumerate().filter(|it| !is_told || LAG_S[it.0] > 1.0) {
+            let order = Swing::of([class.offered; 4]).order_for(4.0 * class.delivered_w as f32);
+            self.past.assume(index, sides(order.clamp(-FULL, FULL)));
+        }
+    }
+
+    /// Of one device, if a report or a load has told of any.
+    pub fn each(&self, typical: &Swing) -> Option<Swing> {
+        self.makeup.each(typical).or_else(|| (self.devices > 0.0).then(|| makeup::guess(self.batteries)))
+    }
+
+    /// Of the devices for which its load stands.
+    fn swing(&self, typical: &Swing) -> Swing {
+        self.each(typical).unwrap_or_default() * self.devices
+    }
+}

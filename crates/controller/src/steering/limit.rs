@@ -1,0 +1,159 @@
+//! The orders between which one feeder stays within its load limit.
+//!
+//! A load, plus what the devices had been told to give at its time, is the feeder's own demand. The bounds follow from
+//! that. While a bound acts, a rise of the demand counts at once and a fall slowly, so that devices which are stronger
+//! or slower than is assumed can't make the order ring.
+
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::control::Load;
+use nordlicht_core::settings::LIMIT_TARGET;
+use nordlicht_wire::FULL_ACTIVATION;
+
+use super::makeup::SUBSCRIPTION;
+use super::response::{FULL, OLDEST, Response, Swing};
+
+/// The time constant with which a fall of the demand is believed. It doubles each time that the feeder passes its
+/// limit again, and shrinks back within about the longest.
+const RELEASE: Duration = Duration::from_millis(2500);
+const LONGEST_RELEASE: Duration = Duration::from_secs(80);
+/// A load that is still over the limit this long after an order answered it shows that devices give less than is
+/// assumed. From then on its excess counts double every [`DOUBLING`], up to the full order.
+const PATIENCE: Duration = Duration::from_millis(500);
+const DOUBLING: Duration = Duration::from_millis(150);
+/// Slow classes get up to twice the order that they need in the end.
+const LEAST_QUICK: f32 = 0.5;
+/// Devices that go unheard still draw power. Each one heard stands for at most so many that were never heard.
+const MOST_SCALE: f32 = 10.0;
+/// So many devices can stand for a feeder of any size.
+const SAMPLE: f32 = 30.0;
+/// Towards the limit on load, and towards that on injection.
+const SIGNS: [f32; 2] = [1.0, -1.0];
+
+pub struct Bounds {
+    pub low: i16,
+    pub high: i16,
+    /// The most that the feeder may be drawing of itself, and the most that it may be feeding in.
+    demand_w: Option<[f32; 2]>,
+    /// Since when each limit is known to be passed, and the relief that is asked on top for that.
+    over: [Option<(Mono, f32)>; 2],
+    /// The feeder has been over its limit, and a bound has acted ever since.
+    was_held: bool,
+    /// How often [`RELEASE`] has been doubled.
+    caution: f32,
+    /// Whether each bound changed the last order.
+    acts: [bool; 2],
+    /// When the newest load that counted was measured, or bounds were taken from the holder.
+    known: Mono,
+    /// The most devices heard, and when nearly as many last were.
+    usual: (f32, Mono),
+}
+
+impl Default for Bounds {
+    fn default() -> Self {
+        let (demand_w, over, was_held, caution, acts, known, usual) = Default::default();
+        Self {
+            low: -FULL_ACTIVATION,
+            high: FULL_ACTIVATION,
+            demand_w,
+            over,
+            was_held,
+            caution,
+            acts,
+            known,
+            usual,
+        }
+    }
+}
+
+impl Bounds {
+    pub fn apply(&self, order: i16) -> i16 {
+        order.clamp(self.low, self.high)
+    }
+
+    /// For how many devices a load stands, unless it is old or of too few.
+    pub fn admit(&mut self, at: Mono, load: &Load, enrolled: f32) -> Option<f32> {
+        let heard = load.devices as f32;
+        if self.demand_w.is_some() && at <= self.known {
+            return None;
+        }
+        if heard >= 0.9 * self.usual.0 || at.since(self.usual.1) > SUBSCRIPTION {
+            let most = if heard >= 0.9 * self.usual.0 { self.usual.0.max(heard) } else { heard };
+            self.usual = (most.min(enrolled), at);
+        }
+        let is_enough = heard >= SAMPLE.min(self.usual.0 / MOST_SCALE).max(1.0);
+        is_enough.then(|| (MOST_SCALE * heard).max(self.usual.0).min(enrolled))
+    }
+
+    /// Takes a load that was admitted: `load_w` for the whole feeder, of which orders had taken off `given_w`.
+    pub fn on_load(&mut self, [at, now]: [Mono; 2], heard: u32, [load_w, given_w, limit_w]: [f32; 3]) {
+        let passed = at.since(std::mem::replace(&mut self.known, at));
+        let new_w = SIGNS.map(|sign| sign * (load_w + given_w));
+        let demand_w = self.demand_w.get_or_insert(new_w);
+        self.caution = (self.caution - passed.div_duration_f32(LONGEST_RELEASE)).max(0.0);
+        let (release, acts) = (RELEASE.mul_f32(self.caution.exp2()), self.acts != [false; 2]);
+        for side in 0..2 {
+            let is_passed_again =
+                acts && self.over[side].is_none() && self.was_held && SIGNS[side] * load_w > limit_w;
+            if is_passed_again && release < LONGEST_RELEASE {
+                self.caution += 1.0;
+            }
+            // A few devices can show an overload at once, but not that it has ended.
+            let believed = match 2.0 * heard as f32 >= self.usual.0 {
+                false => passed.div_duration_f32(LONGEST_RELEASE),
+                true if self.acts[side] => passed.div_duration_f32(release),
+                true => 1.0,
+            };
+            // What is not believed yet never takes the load past zero.
+            let doubt_w = (demand_w[side] - new_w[side]) * (1.0 - believed.min(1.0));
+            demand_w[side] = new_w[side] + doubt_w.min(LIMIT_TARGET * limit_w).max(0.0);
+            let since = self.over[side].map_or(now, |(since, _)| since);
+            let doublings = at.since(since + PATIENCE).div_duration_f32(DOUBLING).min(20.0);
+            let excess_w = SIGNS[side] * load_w - LIMIT_TARGET * limit_w;
+            self.over[side] =
+                (SIGNS[side] * load_w > limit_w).then(|| (since, excess_w * (doublings.exp2() - 1.0)));
+        }
+        self.was_held = acts && (self.was_held || load_w.abs() > limit_w);
+    }
+
+    pub fn update(&mut self, now: Mono, response: &Response, swing: &Swing, limit_w: f32) {
+        let Some(demand_w) = self.demand_w else { return };
+        let [low, high] = [0, 1].map(|side| {
+            let over = self.over[side].filter(|_| now.since(self.known) < OLDEST);
+            let needed_w = demand_w[side] + over.map_or(0.0, |(_, more_w)| more_w) - LIMIT_TARGET * limit_w;
+            let (sign, watts) = (SIGNS[side], SIGNS[side] * needed_w);
+            // Slow classes are hurried into relief, but never into load.
+            let orders = [swing.order_for(watts), response.order_for(swing, watts, LEAST_QUICK)];
+            sign * (sign * orders[0]).max(sign * orders[1]).clamp(-FULL, FULL).ceil()
+        });
+        // Under a narrow limit the two can cross.
+        let middle = ((low + high) / 2.0).round();
+        (self.low, self.high) = (low.min(middle) as i16, high.max(middle) as i16);
+    }
+
+    /// Notes the bounds of a command, which were to hold `wanted`.
+    pub fn on_told(&mut self, [low, high]: [i16; 2], wanted: [i16; 2]) {
+        self.acts = [wanted[0].min(wanted[1]) < low, wanted[0].max(wanted[1]) > high];
+    }
+
+    /// Takes the holder's bounds, if it has no fresh load of its own.
+    pub fn inherit(&mut self, now: Mono, [low, high]: [i16; 2]) {
+        if self.demand_w.is_none() || now.since(self.known) > OLDEST {
+            *self = Self { low, high: high.max(low), known: now, usual: self.usual, ..Self::default() };
+        }
+    }
+
+    /// A feeder that is not heard keeps its bounds for as long as its devices may be obeying.
+    pub fn expire(&mut self, now: Mono, unheard_vote: bool) {
+        if unheard_vote {
+            self.usual.1 = now;
+        } else if now.since(self.known) > SUBSCRIPTION {
+            *self = Self { usual: self.usual, ..Self::default() };
+        }
+    }
+
+    pub fn acts(&self) -> bool {
+        self.acts != [false; 2]
+    }
+}

@@ -1,0 +1,173 @@
+//! The headroom of all of a feeder's devices that obey: those that report it, those that don't, and those that are
+//! not heard.
+
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+use nordlicht_core::message::power::{FeederPower, Learned};
+
+use nordlicht_wire::FeederId;
+
+use super::gauge::Gauge;
+use super::response::Swing;
+
+/// What a device of each class is taken to give while none of its class in the region has said.
+const GUESS: Swing = Swing([[5000.0; 2], [300.0; 2], [300.0; 2], [300.0; 2]]);
+/// A report with less than this share of the devices of an earlier one is partial.
+const WHOLE: f32 = 0.9;
+/// A partial report is passed over for this long, which outlasts a gateway's failover.
+pub const FAILOVER: Duration = Duration::from_secs(10);
+/// Relays send commands for this long to a device of which nothing is heard.
+pub const SUBSCRIPTION: Duration = Duration::from_secs(100);
+/// Devices that stop obeying are made up for after so many reports, which are 400 ms apart.
+const LAPSE: usize = 4;
+/// How far one report takes the trust in the devices' word to what it shows.
+const LEARNING: f32 = 0.35;
+/// No report counts as further than this from their word, since its baselines may be stale.
+const MOST_SURPRISE: f32 = 0.6;
+
+pub fn devices(eighths: u32) -> f32 {
+    eighths as f32 / 8.0
+}
+
+pub fn offered(power: &FeederPower) -> Swing {
+    Swing::of(power.classes.map(|class| class.offered))
+}
+
+/// Up and down, of the devices that hold a command.
+pub fn obeying(power: &FeederPower) -> [f32; 2] {
+    let mut classes = power.classes.map(|class| class.following);
+    classes[0] += power.overruling;
+    Swing::of(classes).total()
+}
+
+/// Of one device, if no more is known than the share of batteries.
+pub fn guess(batteries: f32) -> Swing {
+    let others = (1.0 - batteries) / 3.0;
+    GUESS.times([batteries, others, others, others]).hastened()
+}
+
+/// The mean of each class, over the devices that report.
+pub fn typical<'a>(reports: impl Iterator<Item = &'a FeederPower>) -> Swing {
+    let (mut sum, mut known) = (Swing::default(), [0.0; 4]);
+    for power in reports {
+        sum = sum + offered(power);
+        known.iter_mut().zip(power.classes).for_each(|(known, class)| *known += devices(class.known_eighths));
+    }
+    sum.times(known.map(|known: f32| 1.0 / known.max(0.1)))
+        + GUESS.times(known.map(|it| f32::from(it == 0.0)))
+}
+
+#[derive(Default)]
+pub struct Makeup {
+    /// The newest report that counts, with the end of its window.
+    pub latest: Option<(Mono, FeederPower)>,
+    /// The newest that had nearly all of the most devices heard.
+    pub whole: Option<(Mono, FeederPower)>,
+    most: f32,
+    pub gauge: Gauge,
+    /// The share by which the devices that report give more than they say.
+    surplus: f32,
+    /// In each of the last reports: the share of the headroom up and down whose devices held no command.
+    idle: [[f32; 2]; LAPSE],
+}
+
+impl Makeup {
+    /// Returns whether it counts. Each aggregator passes on the same one.
+    pub fn on_power(&mut self, at: Mono, new: &FeederPower, enrolled: f32) -> bool {
+        let is_partial = |old: &FeederPower| {
+            devices(new.heard_eighths) < WHOLE * devices(old.heard_eighths)
+                || devices(new.known_eighths) < WHOLE * devices(old.known_eighths)
+        };
+        if self.latest.is_some_and(|(then, old)| at < then || new.window == old.window || is_partial(&old)) {
+            return false;
+        }
+        let heard = devices(new.heard_eighths);
+        (self.latest, self.most) = (Some((at, *new)), self.most.max(heard).min(enrolled));
+        if heard >= WHOLE * self.most {
+            self.whole = self.latest;
+        }
+        true
+    }
+
+    /// `unheard_vote` says whether most of the region's unheard devices still vote.
+    pub fn expire(&mut self, now: Mono, unheard_vote: bool) {
+        self.latest.take_if(|(at, _)| now.since(*at) > FAILOVER);
+        if !unheard_vote && self.whole.is_some_and(|(at, _)| now.since(at) > SUBSCRIPTION) {
+            (self.whole, self.most) = (self.latest, self.heard());
+        }
+    }
+
+    /// Notes who obeyed in a report, or `None` if that says nothing of who would.
+    pub fn on_obedience(&mut self, power: Option<&FeederPower>) {
+        let idle = |power: &FeederPower| {
+            let (all_w, obeying_w) = (offered(power).total(), obeying(power));
+            [0, 1].map(|side| (all_w[side] - obeying_w[side]) / all_w[side].max(1.0))
+        };
+        self.idle.rotate_right(1);
+        self.idle[0] = power.map_or([0.0; 2], idle);
+    }
+
+    /// The devices that report have given `ratio` times what they promised. `weight` is 1 if that is sure.
+    pub fn on_delivery(&mut self, ratio: f32, weight: f32) {
+        self.surplus +=
+            LEARNING * weight * ((ratio - 1.0).clamp(-MOST_SURPRISE, MOST_SURPRISE) - self.surplus);
+    }
+
+    /// What was measured in one dispatch says little of the next.
+    pub fn forget_delivery(&mut self) {
+        self.surplus = 0.0;
+    }
+
+    pub fn learned(&self, feeder: FeederId) -> Option<Learned> {
+        let whole = self.whole.map(|(_, whole)| whole).filter(|_| self.heard() < WHOLE * self.most);
+        let (gain, surplus) = (self.gauge.gain, self.surplus);
+        (gain.is_some() || surplus != 0.0 || whole.is_some()).then_some(Learned {
+            feeder,
+            gain,
+            surplus,
+            whole,
+        })
+    }
+
+    pub fn adopt(&mut self, now: Mono, learned: &Learned) {
+        (self.gauge.gain, self.surplus) = (learned.gain.or(self.gauge.gain), learned.surplus);
+        if let Some(whole) = learned.whole.filter(|it| WHOLE * devices(it.heard_eighths) > self.most) {
+            (self.whole, self.most) = (Some((now, whole)), devices(whole.heard_eighths));
+        }
+    }
+
+    pub fn heard(&self) -> f32 {
+        self.latest.map_or(0.0, |(_, power)| devices(power.heard_eighths))
+    }
+
+    /// What the devices without a report are taken to give, before the gauge.
+    pub fn unreported(power: &FeederPower, typical: &Swing) -> Swing {
+        typical.times(power.classes.map(|class| devices(class.unreported_eighths))).hastened()
+    }
+
+    fn swing(&self, power: &FeederPower, typical: &Swing, trust: f32) -> Swing {
+        offered(power) * trust + Self::unreported(power, typical) * self.gauge.gain.unwrap_or(1.0)
+    }
+
+    /// Of the mean device, by its own word.
+    pub fn each(&self, typical: &Swing) -> Option<Swing> {
+        let (_, whole) = self.whole?;
+        Some(self.swing(&whole, typical, 1.0) * (1.0 / devices(whole.heard_eighths.max(1))))
+    }
+
+    /// Of the devices that obey: those that are heard, and the share `alive` of the other enrolled ones. Those that
+    /// were never heard are like `each`.
+    pub fn obeying(&self, enrolled: f32, alive: f32, typical: &Swing, each: Swing) -> Swing {
+        let of = |report: Option<(Mono, FeederPower)>| {
+            report.map_or(Swing::default(), |(_, power)| self.swing(&power, typical, 1.0 + self.surplus))
+        };
+        let unheard = (enrolled - self.heard()).max(0.0);
+        let lost = self.whole.map_or(0.0, |(_, whole)| devices(whole.heard_eighths) - self.heard());
+        let remembered = lost.clamp(0.0, unheard);
+        let of_lost = of(self.whole).beyond(of(self.latest)) * (remembered / lost.max(0.1));
+        let of_unknown = each * ((unheard - remembered) * (1.0 + self.surplus));
+        let obeying = [0, 1].map(|side| 1.0 - self.idle.iter().map(|idle| idle[side]).fold(1.0, f32::min));
+        (of(self.latest) + (of_lost + of_unknown) * alive).by_side(obeying)
+    }
+}

@@ -1,0 +1,304 @@
+//! The megawatts of one region: its dispatch, its feeders' limits, and the boost that makes up for those.
+//!
+//! Both loops work from what each feeder was told and what it has reported, each with its time. The holder tells the
+//! standbys every order, so they know the same. `docs/control.md` and `docs/power.md` explain the rules.
+
+mod dispatch;
+mod feeder;
+mod gauge;
+mod limit;
+mod makeup;
+mod peak;
+mod response;
+
+use std::time::Duration;
+
+use nordlicht_core::message::control::Load;
+use nordlicht_core::message::power::{Dispatching, FeederPower, Learned, Told};
+use nordlicht_core::settings::Dispatch;
+use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
+use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
+
+use self::dispatch::Dispatcher;
+use self::feeder::{Context, Feeder};
+use self::peak::Peak;
+use self::response::{FULL, OLDEST, Past, STEP, Swing, side_of};
+
+const HOLD: Duration = Duration::from_millis(MAX_HOLD_MS as u64);
+/// How often the region's headroom is added up.
+const STOCKTAKING: Duration = Duration::from_millis(100);
+/// A sender's clock may be this far ahead.
+const MOST_LEAD_US: u64 = 200_000;
+/// A controller is informed while its newest load is no older.
+const FRESH: Duration = Duration::from_millis(700);
+/// Reports that are older say nothing of who obeys now.
+const RECENT: Duration = Duration::from_millis(1200);
+/// If less of the headroom obeys, commands are not getting through. Their return must not find the full order.
+const LEAST_OBEYING: f32 = 0.1;
+/// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
+const MOST_TAKEN: f32 = 0.2;
+/// How often the holder passes on what it has learned.
+const SHARING: Duration = Duration::from_millis(300);
+
+/// What the law and the operator ask of a region's devices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Asked {
+    pub response: i16,
+    pub offset: i16,
+    /// The offset serves a dispatch, and no setpoint.
+    pub is_dispatch: bool,
+}
+
+impl Asked {
+    pub fn activation(self) -> i16 {
+        self.response.saturating_add(self.offset).clamp(-FULL_ACTIVATION, FULL_ACTIVATION)
+    }
+}
+
+#[derive(Default)]
+pub struct Steering {
+    region: RegionId,
+    /// Sorted by id.
+    feeders: Vec<Feeder>,
+    /// Their ids, apart, so that a search touches few cache lines.
+    ids: Vec<FeederId>,
+    dispatcher: Dispatcher,
+    has_dispatch: bool,
+    /// When the last known order was given, and since when they have named the classes without a gap.
+    told: Option<Mono>,
+    armed_since: Option<Mono>,
+    shared: Mono,
+    newest_load: Option<Mono>,
+    stepped: Mono,
+    counted: Mono,
+    /// The mean headroom of a device of each class.
+    typical: Swing,
+    /// Whether any feeder reports, and whether hardly any of their devices obey.
+    is_heard: bool,
+    is_ignored: bool,
+    meters: Peak,
+    /// The share of the devices that no gateway hears which still vote, and so obey.
+    unheard_alive: f32,
+}
+
+impl Steering {
+    pub fn configure(&mut self, region: RegionId, roster: &Roster, settings: &Settings) {
+        let mut known = std::mem::take(&mut self.feeders).into_iter().peekable();
+        for (id, roll) in (0..=FeederId::MAX).zip(roster.feeders()).filter(|(_, roll)| roll.region == region)
+        {
+            while known.next_if(|feeder| feeder.id < id).is_some() {}
+            let mut feeder = known.next_if(|feeder| feeder.id == id).unwrap_or_default();
+            (feeder.id, feeder.enrolled) = (id, roll.open());
+            feeder.limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
+            self.feeders.push(feeder);
+        }
+        (self.region, self.ids) = (region, self.feeders.iter().map(|feeder| feeder.id).collect());
+    }
+
+    /// Each feeder, with its enrolled devices.
+    pub fn feeders(&self) -> impl Iterator<Item = (FeederId, u32)> + Clone {
+        self.feeders.iter().map(|feeder| (feeder.id, feeder.enrolled))
+    }
+
+    /// Every aggregator passes on the same loads, some of them late. Only a newer one counts.
+    pub fn on_load(&mut self, now: Mono, time: ClusterTime, load: &Load) {
+        if let (Ok(index), Some(at)) = (self.ids.binary_search(&load.feeder), date(now, time, load.time)) {
+            self.step_to(now);
+            self.newest_load = self.newest_load.max(Some(at));
+            self.feeders[index].on_load([at, now], load, &self.typical);
+        }
+    }
+
+    pub fn on_power(&mut self, now: Mono, time: ClusterTime, power: &FeederPower) {
+        let end = ClusterTime(power.window.end_ms().saturating_mul(1000));
+        let (Ok(index), Some(at)) = (self.ids.binary_search(&power.feeder), date(now, time, end)) else {
+            return;
+        };
+        self.step_to(now);
+        let is_told = self.told.is_some_and(|last| now < last + HOLD);
+        let armed_since = self.armed_since.filter(|_| is_told && !self.is_ignored);
+        let is_dispatching = self.dispatcher.state.offset != 0;
+        let context = Context { typical: &self.typical, is_told, armed_since, is_dispatching };
+        self.feeders[index].on_power([at, now], power, context);
+    }
+
+    /// Takes the order of another controller, which holds the lease.
+    pub fn on_told(&mut self, now: Mono, time: ClusterTime, told: &Told) {
+        let is_news = |at: &Mono| self.told.is_none_or(|last| *at >= last);
+        let Some(at) = date(now, time, told.time).filter(is_news) else { return };
+        self.step_to(at);
+        self.note_order(at, told, true);
+        let own = self.dispatcher.state.swing.filter(|_| self.is_heard);
+        self.dispatcher.state = Dispatching { swing: own.or(told.dispatching.swing), ..told.dispatching };
+    }
+
+    /// What the standbys should know, if it is time to tell them.
+    pub fn share(&mut self, now: Mono) -> Vec<Learned> {
+        if now.since(self.shared) < SHARING {
+            return Vec::new();
+        }
+        self.shared = now;
+        self.feeders.iter().filter_map(|feeder| feeder.makeup.learned(feeder.id)).collect()
+    }
+
+    /// Takes what the holder has shared.
+    pub fn on_learned(&mut self, now: Mono, feeders: &[Learned]) {
+        for learned in feeders {
+            if let Ok(index) = self.ids.binary_search(&learned.feeder) {
+                self.feeders[index].makeup.adopt(now, learned);
+            }
+        }
+    }
+
+    /// Lets time pass. Call it every 20 ms or so, with the number of the region's meters that votes show to be alive.
+    pub fn follow(&mut self, now: Mono, meters: Option<f32>) {
+        self.step_to(now);
+        if now.since(self.counted) >= STOCKTAKING {
+            self.counted = now;
+            self.take_stock(now, meters);
+        }
+    }
+
+    /// Whether it hears its feeders' loads in time.
+    pub fn is_informed(&self, now: Mono) -> bool {
+        self.newest_load.is_some_and(|at| now.since(at) < FRESH)
+    }
+
+    /// The offset for a dispatch, and the watts that it stands for.
+    pub fn offset(&mut self, dispatch: Option<Dispatch>, time: ClusterTime) -> (i16, i64) {
+        let (offset, asked_w) = self.dispatcher.offset(dispatch, time);
+        if std::mem::replace(&mut self.has_dispatch, asked_w != 0) && asked_w == 0 {
+            self.feeders.iter_mut().for_each(|feeder| feeder.makeup.forget_delivery());
+        }
+        (offset, asked_w)
+    }
+
+    /// Whether any feeder can't follow this.
+    pub fn binds(&self, asked: Asked) -> bool {
+        self.binds_at(asked.activation()) || self.binds_at(asked.offset)
+    }
+
+    /// The boost and the limits that go with what is asked, or with `None` for a disarmed region. It takes them to be
+    /// ordered now.
+    pub fn order(&mut self, now: Mono, time: ClusterTime, asked: Option<Asked>) -> Told {
+        self.step_to(now);
+        let boost = asked.map_or(0, |asked| self.boost(asked));
+        let wanted = asked.map_or([0; 2], |asked| [asked.activation() + boost, asked.offset]);
+        let is_limited =
+            |feeder: &&Feeder| asked.is_some() && wanted.map(|it| feeder.bounds.apply(it)) != wanted;
+        let limit = |it: &Feeder| Limit { feeder: it.id, low: it.bounds.low, high: it.bounds.high };
+        let limits = self.feeders.iter().filter(is_limited).map(limit).collect();
+        self.dispatcher.state.offset = asked.filter(|it| it.is_dispatch).map_or(0, |it| it.offset);
+        let (region, dispatching, is_armed) = (self.region, self.dispatcher.state, asked.is_some());
+        let told = Told { region, time, wanted, is_armed, boost, limits, dispatching };
+        self.note_order(now, &told, false);
+        told
+    }
+
+    fn note_order(&mut self, at: Mono, told: &Told, is_anothers: bool) {
+        let has_lapsed = self.told.replace(at).is_none_or(|last| at >= last + HOLD);
+        self.armed_since = told.is_armed.then(|| self.armed_since.filter(|_| !has_lapsed).unwrap_or(at));
+        let mut limits = told.limits.iter().peekable();
+        for feeder in &mut self.feeders {
+            while limits.next_if(|limit| limit.feeder < feeder.id).is_some() {}
+            let bounds = feeder.on_told(at, told.wanted, limits.next_if(|limit| limit.feeder == feeder.id));
+            if is_anothers {
+                feeder.bounds.inherit(at, bounds);
+            }
+        }
+    }
+
+    fn step_to(&mut self, now: Mono) {
+        let earliest = now.0.saturating_sub(Past::STEPS as u64 * STEP.as_micros() as u64);
+        self.stepped = self.stepped.max(Mono(earliest));
+        while self.stepped + STEP <= now {
+            self.stepped = self.stepped + STEP;
+            let holds = self.told.is_some_and(|last| self.stepped < last + HOLD);
+            self.feeders.iter_mut().for_each(|feeder| feeder.step(holds));
+            self.dispatcher.step(holds);
+        }
+    }
+
+    /// Adds up the headroom of all devices that obey, heard or not.
+    fn take_stock(&mut self, now: Mono, meters: Option<f32>) {
+        let unheard_vote = self.unheard_alive >= 0.5;
+        for feeder in &mut self.feeders {
+            feeder.makeup.expire(now, unheard_vote);
+            feeder.bounds.expire(now, unheard_vote);
+        }
+        let sum = |part: &dyn Fn(&Feeder) -> f32| self.feeders.iter().map(part).sum::<f32>();
+        let (heard, enrolled) = (sum(&|it| it.makeup.heard()), sum(&|it| it.enrolled as f32));
+        if let Some(meters) = meters {
+            let alive = self.meters.note(now, meters, makeup::FAILOVER / 2);
+            self.unheard_alive = ((alive - heard) / (enrolled - heard).max(0.5)).clamp(0.0, 1.0);
+        }
+        self.typical = makeup::typical(self.feeders.iter().flat_map(|it| &it.makeup.whole).map(|it| &it.1));
+
+        let latest = self.feeders.iter().flat_map(|feeder| &feeder.makeup.latest);
+        let newest = latest.clone().map(|(at, _)| *at).max().unwrap_or_default();
+        let recent = latest.filter(|(at, _)| newest.since(*at) < RECENT).map(|(_, power)| power);
+        let offered_w: f32 = recent.clone().flat_map(|power| makeup::offered(power).total()).sum();
+        self.is_ignored = recent.flat_map(makeup::obeying).sum::<f32>() < LEAST_OBEYING * offered_w;
+        self.is_heard = heard > 0.0;
+
+        let known = self.feeders.iter().filter_map(|it| Some((it.each(&self.typical)?, it.enrolled as f32)));
+        let (sum, devices) =
+            known.fold((Swing::default(), 0.0), |sum, it| (sum.0 + it.0 * it.1, sum.1 + it.1));
+        let mean = if devices > 0.0 { sum * (1.0 / devices) } else { makeup::guess(1.0) };
+        let mut all = Swing::default();
+        for feeder in &mut self.feeders {
+            let each = feeder.makeup.each(&self.typical).unwrap_or(mean);
+            let swing =
+                feeder.makeup.obeying(feeder.enrolled as f32, self.unheard_alive, &self.typical, each);
+            (feeder.headroom_w, all) = (swing.total(), all + swing);
+            feeder.update_bounds(now, &self.typical);
+        }
+        // With no feeder heard, the dispatch holds.
+        if self.is_heard {
+            self.dispatcher.state.swing = Some(all.0);
+        }
+    }
+
+    fn binds_at(&self, order: i16) -> bool {
+        self.feeders.iter().any(|feeder| feeder.bounds.apply(order) != order)
+    }
+
+    /// The least boost with which the region gives the watts of the response and those of the offset. Beside limited
+    /// feeders, it makes up for unequal headroom up and down where the two are opposed.
+    fn boost(&self, asked: Asked) -> i16 {
+        let (activation, are_opposed) =
+            (asked.activation(), asked.response.signum() * asked.offset.signum() < 0);
+        if !are_opposed && (activation == 0 || !(self.binds_at(activation) || self.binds_at(0))) {
+            return 0;
+        }
+        let given_w = |order: i16| self.feeders.iter().map(|feeder| feeder.gives_w(order)).sum::<f32>();
+        let free_w = |order: i16| {
+            let headroom_w = self.feeders.iter().map(|feeder| feeder.headroom_w[side_of(order.into())]);
+            f32::from(order) / FULL * headroom_w.sum::<f32>()
+        };
+        let (wanted_w, least) = if are_opposed {
+            let (response_w, sign) = (free_w(asked.response), asked.offset.signum());
+            let most_w = given_w(sign * FULL_ACTIVATION).abs() + MOST_TAKEN * response_w.abs();
+            (response_w + free_w(asked.offset).clamp(-most_w, most_w), 0)
+        } else {
+            (free_w(activation), activation.abs())
+        };
+        let sign = match (are_opposed, wanted_w) {
+            (true, 0.0) => return 0,
+            (true, _) => wanted_w.signum() as i16,
+            (false, _) => activation.signum(),
+        };
+        // Half a step short is near enough, so that rounding causes no boost.
+        let enough_w = wanted_w.abs() - free_w(sign).abs() / 2.0;
+        let sizes: Vec<i16> = (least..FULL_ACTIVATION).collect();
+        let size = least + sizes.partition_point(|&size| given_w(sign * size).abs() < enough_w) as i16;
+        sign * size - activation
+    }
+}
+
+/// When something of cluster time `then` was, unless that is too long ago or ahead.
+fn date(now: Mono, time: ClusterTime, then: ClusterTime) -> Option<Mono> {
+    let age_us = time.0.saturating_sub(then.0);
+    (then.0 <= time.0 + MOST_LEAD_US && age_us <= OLDEST.as_micros() as u64)
+        .then(|| Mono(now.0.saturating_sub(age_us)))
+}
