@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_archive::Upkeep;
+use nordlicht_archive::{Cluster, Upkeep};
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Role, Roster, lock};
 use nordlicht_runtime::Handle;
@@ -23,15 +23,18 @@ pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> i
                 .block_on(api.roster(|_| true))
                 .map_err(|_| io::Error::other("no coordinator sends the roster"))
         };
-        let mut was_failing = false;
+        let mut known_troubles = 0;
         while !node.stopping() {
             let view = views.borrow().clone();
             if let Some(view) = view {
-                let outcome = tend(&mut upkeep, &view, &node, &api.archive_gauges, whole_roster);
-                if let (Err(error), false) = (&outcome, was_failing) {
-                    tracing::warn!("can't look after the archive, and will try again: {error}");
+                let troubles = tend(&mut upkeep, &view, &node, &api.archive_gauges, whole_roster);
+                if troubles.len() > known_troubles {
+                    tracing::warn!(
+                        "the archive's upkeep is behind, and will try again: {}",
+                        troubles.join("; ")
+                    );
                 }
-                was_failing = outcome.is_err();
+                known_troubles = troubles.len();
             }
             std::thread::sleep(EVERY);
         }
@@ -39,14 +42,15 @@ pub fn start(mut upkeep: Upkeep, views: Views, node: Handle, api: Arc<Api>) -> i
     std::thread::Builder::new().name("archive".into()).spawn(run).map(drop)
 }
 
+/// Returns its troubles.
 fn tend(
     upkeep: &mut Upkeep,
     view: &View,
     node: &Handle,
     gauges: &Gauges,
     whole_roster: impl FnOnce() -> io::Result<Roster>,
-) -> io::Result<()> {
-    let Some(catalogue) = view.copies.catalogue() else { return Ok(()) };
+) -> Vec<String> {
+    let Some(catalogue) = view.copies.catalogue() else { return Vec::new() };
     let (archived, awaited) = view.copies.holdings().map_or((0, 0), |holdings| {
         let bytes = |wanted| {
             holdings.sealed_bytes(|holders| nordlicht_core::catalogue::has_archive(holders) == wanted)
@@ -54,15 +58,25 @@ fn tend(
         (bytes(true), bytes(false))
     });
     let behind = catalogue.sealed_until.minus(upkeep.complete_until(catalogue).0);
-    *lock(&gauges.0) = [archived, awaited, behind.start_ms() / 1000, upkeep.unlisted() as u64];
-    if let Some(stock) = upkeep.audit(node.now(), view.time, catalogue)? {
+    lock(&gauges.0).counts = [archived, awaited, behind.start_ms() / 1000, upkeep.unlisted() as u64];
+    let (now, settings) = (node.now(), &view.map.settings);
+    lock(&gauges.0).unkept_since.get_or_insert(now);
+    let round =
+        upkeep.tend(&Cluster { now, at: view.time, catalogue, roster: &view.roster, settings }, whole_roster);
+    lock(&gauges.0).unkept_since.take_if(|_| round.troubles.is_empty());
+    if let Some(stock) = &round.stock {
         tracing::warn!(
             missing = stock.missing.len(),
+            damaged = stock.damaged.len(),
             back = stock.found.len() + stock.unlisted.len(),
             "the archive differs from the catalogue"
         );
-        let message = Message::Sealed(SealedMessage::ArchiveStock(stock));
+    }
+    let recorded = round.is_recorded.then_some(SealedMessage::ArchiveRecorded(catalogue.version));
+    for message in
+        round.stock.map(SealedMessage::ArchiveStock).into_iter().chain(recorded).map(Message::Sealed)
+    {
         view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
     }
-    upkeep.record(view.time, catalogue, &view.roster, &view.map.settings, whole_roster)
+    round.troubles
 }

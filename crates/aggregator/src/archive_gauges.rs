@@ -2,20 +2,29 @@
 
 use std::sync::{Arc, Mutex};
 
-use nordlicht_core::lock;
 use nordlicht_core::message::member::Report;
+use nordlicht_core::{Mono, lock};
 
 const NAMES: [&str; 4] =
     ["archive_bytes", "archive_awaited_bytes", "archive_behind_seconds", "archive_unlisted_files"];
 
-/// In the order of [`NAMES`]. Without an archive they stay 0.
+/// Without an archive they stay 0.
 #[derive(Clone, Default)]
-pub struct Gauges(pub Arc<Mutex<[u64; 4]>>);
+pub struct Gauges(pub Arc<Mutex<Values>>);
+
+#[derive(Default)]
+pub struct Values {
+    /// In the order of [`NAMES`].
+    pub counts: [u64; 4],
+    /// The start of the first round of upkeep that has failed or not ended, since the last that went well.
+    pub unkept_since: Option<Mono>,
+}
 
 impl Gauges {
-    pub fn add_to(&self, report: &mut Report) {
-        report
-            .gauges
-            .extend(NAMES.map(str::to_owned).into_iter().zip(lock(&self.0).map(|value| value as f64)));
+    pub fn add_to(&self, now: Mono, report: &mut Report) {
+        let values = lock(&self.0);
+        let unkept = values.unkept_since.map_or(0, |since| now.since(since).as_secs());
+        let all = NAMES.into_iter().zip(values.counts).chain([("archive_unkept_seconds", unkept)]);
+        report.gauges.extend(all.map(|(name, value)| (name.to_owned(), value as f64)));
     }
 }

@@ -1,10 +1,15 @@
 //! The archive of sealed files: its object store, its upkeep, and rebuilding a cluster from it. See `docs/archive.md`.
 
+mod audit;
+mod contents;
+mod lives;
 mod rebuild;
 mod record;
+mod recorder;
 mod s3;
+mod scrub;
 mod upkeep;
 
 pub use rebuild::{Rebuilt, rebuild};
 pub use s3::{of_node, open};
-pub use upkeep::Upkeep;
+pub use upkeep::{Cluster, Round, Upkeep};

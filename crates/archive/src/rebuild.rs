@@ -1,76 +1,83 @@
 //! Reading from the archive what a cluster needs to start again.
 
-use std::io;
-use std::sync::Arc;
-
-use anyhow::{Context, Result, ensure};
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Loss};
+use anyhow::{Context, Result};
+use nordlicht_core::catalogue::{Catalogue, Inheritance, Loss};
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{FeederId, Window};
-use rayon::prelude::*;
 
-use crate::record::{Manifest, Record};
-
-/// Each file takes two requests, so they overlap.
-const REQUESTS: usize = 32;
+use crate::contents::{Contents, Search};
+use crate::lives::Lives;
+use crate::record::{Life, Record};
 
 pub struct Rebuilt {
+    /// The files that the archive should have and lacks are in it, with no holder.
     pub catalogue: Catalogue,
     pub complete_until: Window,
     pub roster: Roster,
     pub settings: Settings,
+    /// One line for each file that is missing, damaged or left out.
+    pub faults: Vec<String>,
+    /// False for a manifest of 0.3, which doesn't say which files there must be.
+    pub is_listed: bool,
 }
 
-/// Whatever had not reached the archive is recorded as lost, up to `now`. `each_file` is called with their number.
-pub fn rebuild(archive: &Archive, now: ClusterTime, each_file: impl Fn(usize) + Sync) -> Result<Rebuilt> {
-    let objects = archive.0.objects().context("cannot list the archive")?;
-    let records = Manifest::load(archive, &objects)?.zip(Roster::load(archive, &objects)?);
-    let (Manifest { kept_from, complete_until, mut losses, settings }, roster) =
-        records.context("the archive has no manifest of this cluster; check [archive] url, and that admin/ is the cluster's own")?;
-    let held: Vec<_> = Archive::files(&objects).into_iter().filter(|(id, _)| id.until > kept_from).collect();
-    let files = describe(archive, &held, each_file)?;
-
-    let mut catalogue = Catalogue {
-        kept_from,
-        sealed_until: kept_from.min(files.first().map_or(kept_from, |it| it.id.from)),
-        ..Catalogue::default()
-    };
-    for period in files.chunk_by(|a, b| a.id.windows() == b.id.windows()) {
-        let id = period[0].id;
-        ensure!(
-            catalogue.sealed_until <= id.from,
-            "readings-{id} overlaps an earlier file; move one of them out of the archive"
-        );
-        catalogue.seal(id.until, period.to_vec());
-    }
-    catalogue.sealed_until = catalogue.sealed_until.max(complete_until);
-    let feeders = (0..=FeederId::MAX).take(roster.feeders().len()).collect();
-    losses.push(Loss {
-        at: now,
-        feeders,
-        windows: complete_until..now.window().max(catalogue.sealed_until),
-        sealed: false,
-        tenures: Vec::new(),
-    });
-    // The catalogue no longer has the files whose return would withdraw them.
-    catalogue.losses =
-        losses.into_iter().map(|loss| Loss { sealed: false, tenures: Vec::new(), ..loss }).collect();
-    Ok(Rebuilt { catalogue, complete_until, roster, settings })
-}
-
-/// The catalogue's entries for these files of the archive, which come with their sizes.
-pub fn describe(
+/// Whatever had not reached the archive is recorded as lost, up to `now`. `founded_ms` chooses among clusters that
+/// have shared the archive. `each_file` is called with the number of files that have to be opened.
+pub fn rebuild(
     archive: &Archive,
-    held: &[(FileId, u64)],
+    now: ClusterTime,
+    founded_ms: Option<u64>,
     each_file: impl Fn(usize) + Sync,
-) -> io::Result<Vec<File>> {
-    let read = |&(id, bytes): &(FileId, u64)| {
-        let named = |error| io::Error::other(format!("cannot read readings-{id} in the archive: {error}"));
-        let file = archive.file(id, bytes).map_err(named)?;
-        each_file(held.len());
-        Ok(File { id, feeders: Arc::new(file.feeders().to_vec()), seal: file.seal(), holders: vec![ARCHIVE] })
-    };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUESTS).build().map_err(io::Error::other)?;
-    pool.install(|| held.par_iter().map(read).collect())
+) -> Result<Rebuilt> {
+    let objects = &archive.0.objects("").context("cannot list the archive")?;
+    let lives = Lives::load(archive, objects)?;
+    let (life, manifest) = lives.choose(founded_ms)?;
+    let (_, roster) = Roster::newest(archive, life, objects)?
+        .context("the archive has no roster of this cluster that can be read, so no reading has a device")?;
+    let (is_shared, feeders) = (lives.has_younger(life, Life(None)), roster.feeders().len());
+    let search = Search { archive, objects, manifest: Some((life, manifest)), is_shared, feeders };
+    let Contents { files, unreadable, doubts } = search.run(|_| true, each_file)?;
+
+    let (held, misshapen) = (Archive::files(objects), Archive::misshapen(objects));
+    let (mut files, mut faults) = (Vec::from_iter(files.into_values()), Vec::new());
+    for file in &mut files {
+        let fault = match held.get(&file.id) == Some(&file.seal.bytes) {
+            _ if misshapen.contains_key(&file.id) && !held.contains_key(&file.id) => "has the wrong size",
+            false => "is missing",
+            true if unreadable.contains(&file.id) => "is damaged",
+            true => continue,
+        };
+        faults.push(format!("{} {fault}", Archive::name(file.id, file.seal.bytes)));
+        file.holders.clear();
+    }
+    let (kept_from, complete_until) = (manifest.kept_from, manifest.complete_until);
+    let mut catalogue = Catalogue { kept_from, ..Catalogue::default() };
+    for period in files.chunk_by(|a, b| a.id.windows() == b.id.windows()) {
+        catalogue.seal(period[0].id.until, period.to_vec());
+    }
+    let until = catalogue.sealed_until.max(complete_until).max(kept_from);
+    catalogue.sealed_until = until;
+    catalogue.inherited = Some(Inheritance { of: life.0.unwrap_or_default(), until });
+    // The catalogue no longer has the files whose return would withdraw them.
+    catalogue.losses = manifest
+        .losses
+        .iter()
+        .map(|loss| Loss { sealed: false, tenures: Vec::new(), ..loss.clone() })
+        .collect();
+    let (doubted, reasons): (Vec<_>, Vec<_>) = doubts.into_iter().unzip();
+    let doubted = nordlicht_core::ranges::merged(doubted.into_iter().map(|it| (it.start, it.end.min(until))));
+    for (from, until) in doubted.into_iter().chain([(complete_until, now.window().max(until))]) {
+        let feeders = (0..=FeederId::MAX).take(feeders).collect();
+        catalogue.losses.push(Loss {
+            at: now,
+            feeders,
+            windows: from..until,
+            sealed: false,
+            tenures: Vec::new(),
+        });
+    }
+    faults.extend(reasons);
+    let (settings, is_listed) = (manifest.settings.clone(), manifest.lists.is_some());
+    Ok(Rebuilt { catalogue, complete_until, roster, settings, faults, is_listed })
 }

@@ -1,75 +1,160 @@
-//! What the archive holds beside sealed files, so that a cluster can be rebuilt from it: the roster, and a manifest.
+//! What the archive holds beside sealed files, so that a cluster can be rebuilt from it: rosters, manifests and lists.
 //!
-//! The last of each in the order of names counts, and the others are deleted.
+//! Each life of a cluster, from a founding on, has records of its own. Of those of one kind, the last by name that can
+//! be read counts.
 
 use std::io;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use nordlicht_core::catalogue::Loss;
+use nordlicht_core::catalogue::{ARCHIVE, File, FileId, Loss, Seal};
 use nordlicht_core::{ClusterTime, Roster, Settings};
-use nordlicht_store::Archive;
-use nordlicht_wire::Window;
+use nordlicht_store::{Archive, is_damage};
+use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
-const MAGIC_AND_VERSION: [u8; 4] = [0xD7, b'N', b'A', 2];
+const MAGIC: [u8; 3] = [0xD7, b'N', b'A'];
+const FORMAT: u8 = 3;
+/// That of 0.3, which has no lists, and no life in its names.
+const FORMER_FORMAT: u8 = 2;
+/// Each list has the files that begin in these six hours.
+const LIST_WINDOWS: u64 = 108_000;
+
+/// Names and sizes.
+pub type Objects = [(String, u64)];
+
+/// A life of the cluster, by the time of its founding. The records of 0.3 name none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Life(pub Option<ClusterTime>);
+
+impl Life {
+    pub fn prefix(self) -> String {
+        self.0.map_or(String::new(), |founded| format!("record-{:020}-", founded.0))
+    }
+
+    /// The life whose record this may be.
+    pub fn of_name(name: &str) -> Self {
+        Self(name.strip_prefix("record-").and_then(|rest| rest.get(..20)?.parse().ok()).map(ClusterTime))
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// When it was written.
+    #[serde(default)]
+    pub at: ClusterTime,
+    #[serde(default)]
+    pub was_rebuilt: bool,
     pub kept_from: Window,
-    /// The archive has every reading before this, but for `losses`.
+    /// The archive has every reading before this, but for `losses` and the listed files that it lacks.
     pub complete_until: Window,
     pub losses: Vec<Loss>,
     pub settings: Settings,
+    /// The names of the lists of all files that the archive must have. None in format 2.
+    #[serde(default)]
+    pub lists: Option<Vec<String>>,
+}
+
+/// The files of six hours.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct List(Vec<(FileId, Seal, Arc<Vec<FeederId>>)>);
+
+impl List {
+    pub fn number(window: Window) -> u64 {
+        window.0 / LIST_WINDOWS
+    }
+
+    pub fn windows(number: u64) -> Range<Window> {
+        Window(number.saturating_mul(LIST_WINDOWS))
+            ..Window(number.saturating_add(1).saturating_mul(LIST_WINDOWS))
+    }
+
+    pub fn new<'a>(files: impl Iterator<Item = &'a File>) -> Self {
+        Self(files.map(|file| (file.id, file.seal, file.feeders.clone())).collect())
+    }
+
+    /// It follows from the contents, so aggregators share their lists. None if it is empty.
+    pub fn name(&self, life: Life) -> Option<String> {
+        let number = Self::number(self.0.first()?.0.from);
+        Some(Self::name_of(life, [number, self.0.len() as u64, crc32c::crc32c(&self.encode()).into()]))
+    }
+
+    pub fn into_files(self) -> impl Iterator<Item = File> {
+        self.0.into_iter().map(|(id, seal, feeders)| File { id, feeders, seal, holders: vec![ARCHIVE] })
+    }
 }
 
 pub trait Record: Sized {
-    const PREFIX: &str;
+    const KIND: &str;
+    /// The widths of the numbers that follow the kind in its name, and the same in format 2.
+    const WIDTHS: [&[usize]; 2];
 
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: &[u8]) -> Option<Self>;
 
-    /// What goes into its name before the time.
-    fn rank(&self) -> String {
-        String::new()
+    fn name_of(life: Life, numbers: impl IntoIterator<Item = u64>) -> String {
+        let fields =
+            numbers.into_iter().zip(Self::WIDTHS[0]).map(|(number, width)| format!("-{number:0width$}"));
+        format!("{}{}{}", life.prefix(), Self::KIND, String::from_iter(fields))
     }
 
-    fn save(&self, archive: &Archive, at: ClusterTime) -> io::Result<()> {
-        let mut bytes = [&MAGIC_AND_VERSION, &self.encode()[..]].concat();
+    /// None unless the name has exactly the form of this kind and life.
+    fn numbers(life: Life, name: &str) -> Option<Vec<u64>> {
+        let fields =
+            name.strip_prefix(&life.prefix())?.strip_prefix(Self::KIND)?.strip_prefix('-')?.split('-');
+        let is_number = |field: &str| field.bytes().all(|byte| byte.is_ascii_digit());
+        let widths = Self::WIDTHS[usize::from(life.0.is_none())].iter().copied();
+        let has_form = fields.clone().map(str::len).eq(widths) && fields.clone().all(is_number);
+        has_form.then(|| fields.map(|field| field.parse().ok()).collect())?
+    }
+
+    /// Those of a life among `objects`, the newest first.
+    fn among(life: Life, objects: &Objects) -> Vec<&(String, u64)> {
+        let mut found: Vec<_> = objects.iter().filter(|it| Self::numbers(life, &it.0).is_some()).collect();
+        found.sort_unstable_by(|a, b| b.cmp(a));
+        found
+    }
+
+    /// It succeeds only once it has been read back.
+    fn save(&self, archive: &Archive, name: &str) -> io::Result<()> {
+        let mut bytes = [&MAGIC[..], &[FORMAT], &self.encode()].concat();
         bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-        let (name, bytes) = (format!("{}{}{:020}", Self::PREFIX, self.rank(), at.0), Bytes::from(bytes));
-        archive.0.put(&name, bytes.len() as u64, &|range| {
-            Ok(bytes.slice(range.start as usize..range.end as usize))
-        })
+        let (size, bytes) = (bytes.len() as u64, Bytes::from(bytes));
+        archive.0.put(name, size, &|range| Ok(bytes.slice(range.start as usize..range.end as usize)))?;
+        let unread = || io::Error::other(format!("{name} can't be read back as it was written"));
+        Self::load(archive, &(name.to_owned(), size))?.map(drop).ok_or_else(unread)
     }
 
-    /// The newest among `objects`.
-    fn load(archive: &Archive, objects: &[(String, u64)]) -> io::Result<Option<Self>> {
-        let Some((name, size)) = objects.iter().filter(|it| it.0.starts_with(Self::PREFIX)).max() else {
-            return Ok(None);
+    /// None if it is damaged or gone.
+    fn load(archive: &Archive, (name, size): &(String, u64)) -> io::Result<Option<Self>> {
+        let bytes = match if *size == 0 { Ok(Bytes::new()) } else { archive.0.get(name, 0..*size) } {
+            Err(error) if is_damage(&error) => return Ok(None),
+            outcome => outcome?,
         };
-        let bytes = archive.0.get(name, 0..*size)?;
-        let body = bytes
-            .split_last_chunk()
-            .filter(|(body, checksum)| crc32c::crc32c(body).to_le_bytes() == **checksum);
-        let damaged = || {
-            io::Error::new(io::ErrorKind::InvalidData, format!("{name} is damaged, or of a later release"))
-        };
-        let body = body.and_then(|(body, _)| body.strip_prefix(&MAGIC_AND_VERSION)).ok_or_else(damaged)?;
-        Self::decode(body).map(Some).ok_or_else(damaged)
+        let body = bytes.split_last_chunk().filter(|(body, sum)| crc32c::crc32c(body).to_le_bytes() == **sum);
+        match body.and_then(|(body, _)| body.strip_prefix(&MAGIC)?.split_first()) {
+            Some((&(FORMER_FORMAT | FORMAT), body)) => Ok(Self::decode(body)),
+            Some(_) => Err(io::Error::other(format!("{name} is of a later release"))),
+            None => Ok(None),
+        }
     }
 
-    /// All among `objects` but the newest.
-    fn outdated(objects: &[(String, u64)]) -> Vec<&str> {
-        let mut names: Vec<_> =
-            objects.iter().map(|it| &*it.0).filter(|name| name.starts_with(Self::PREFIX)).collect();
-        names.sort_unstable();
-        names.pop();
-        names
+    /// The newest of a life that can be read, with its name.
+    fn newest<'a>(
+        archive: &Archive,
+        life: Life,
+        objects: &'a Objects,
+    ) -> io::Result<Option<(&'a str, Self)>> {
+        let load = |object: &'a (String, u64)| Ok(Self::load(archive, object)?.map(|it| (&*object.0, it)));
+        Self::among(life, objects).into_iter().find_map(|object| load(object).transpose()).transpose()
     }
 }
 
+/// Named by the versions of the catalogue and the settings, so an aggregator that lags replaces none.
 impl Record for Manifest {
-    const PREFIX: &str = "manifest-";
+    const KIND: &str = "manifest";
+    const WIDTHS: [&[usize]; 2] = [&[20, 20], &[20]];
 
     fn encode(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("its keys are numbers and text")
@@ -80,16 +165,28 @@ impl Record for Manifest {
     }
 }
 
+/// Named by its seats and its version. Seats are never given up, so a roster from a backup doesn't replace the one
+/// that later files need.
 impl Record for Roster {
-    const PREFIX: &str = "roster-";
-
-    /// Seats are never given up. So a roster from a backup doesn't replace the one that later files need.
-    fn rank(&self) -> String {
-        format!("{:012}-", self.feeders().iter().map(|roll| u64::from(roll.seats())).sum::<u64>())
-    }
+    const KIND: &str = "roster";
+    const WIDTHS: [&[usize]; 2] = [&[12, 20], &[12, 20]];
 
     fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a roster always encodes")
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// Named by its number, its count of files and its checksum.
+impl Record for List {
+    const KIND: &str = "list";
+    const WIDTHS: [&[usize]; 2] = [&[10, 10, 10], &[]];
+
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a list always encodes")
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {

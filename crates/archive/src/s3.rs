@@ -3,21 +3,28 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt};
 use nordlicht_runtime::{ArchiveConfig, ArchiveKey, NodeConfig};
 use nordlicht_store::{Archive, Bucket};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, WriteMultipart};
+use object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 
 /// S3 takes at most 10,000 parts, so an object may have 160 GB.
 const PART_BYTES: u64 = 16 << 20;
 const PARTS_IN_FLIGHT: usize = 3;
+/// For the next bytes of an answer, and at first for a whole part of an upload.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// The patience with a part doubles whenever it runs out, at most this often. That is enough for 100 kbit/s.
+const MOST_DOUBLINGS: u64 = 7;
 
 /// The node's archive, if the cluster has one. It asks the store nothing yet.
 pub fn of_node(config: &NodeConfig) -> Result<Option<Archive>> {
@@ -27,41 +34,65 @@ pub fn of_node(config: &NodeConfig) -> Result<Option<Archive>> {
 
 /// Each cluster has a folder of its own in the bucket, so that two can't overwrite each other's files.
 pub fn open(config: &ArchiveConfig, key: &ArchiveKey, cluster: &str) -> Result<Archive> {
+    open_with(PATIENCE, config, key, cluster)
+}
+
+fn open_with(patience: Duration, config: &ArchiveConfig, key: &ArchiveKey, cluster: &str) -> Result<Archive> {
     // It fails only if it has been done before.
     #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
     rustls::crypto::ring::default_provider().install_default().ok();
     let place = config.place().map_err(anyhow::Error::msg)?;
-    let options = ClientOptions::new()
-        .with_allow_http(place.endpoint.starts_with("http://"))
-        .with_connect_timeout(Duration::from_secs(3))
-        .with_timeout(Duration::from_secs(60));
+    let mut options =
+        ClientOptions::new().with_connect_timeout(Duration::from_secs(3)).with_timeout_disabled();
+    if place.endpoint.starts_with("http://") {
+        // Plain text stays on this machine. Only naming a proxy, here for no host, turns off the environment's.
+        options = options
+            .with_allow_http(true)
+            .with_proxy_url(place.endpoint)
+            .with_proxy_excludes("*,0.0.0.0/0,::/0");
+    }
     // With a key given, it looks for no other: neither in the environment nor at a metadata service.
-    let store = AmazonS3Builder::new()
-        .with_client_options(options)
+    let builder = AmazonS3Builder::new()
         .with_endpoint(place.endpoint)
         .with_bucket_name(place.bucket)
         .with_region(config.region.as_deref().unwrap_or("us-east-1"))
         .with_access_key_id(&key.id)
         .with_secret_access_key(&key.secret)
+        // Some stores lack the bulk call, and an odd answer to it panics in the library.
+        .with_disable_bulk_delete(true)
         .with_retry(RetryConfig {
             max_retries: 3,
             retry_timeout: Duration::from_secs(5),
             ..RetryConfig::default()
-        })
-        .build()
-        .with_context(|| format!("cannot use the archive at {}", config.url))?;
+        });
+    let build = |options| {
+        let built = builder.clone().with_client_options(options).build();
+        built.with_context(|| format!("cannot use the archive at {}", config.url))
+    };
+    // The wait for an answer includes the sending of its request, so uploads are timed here.
+    let (store, uploads) = (build(options.clone().with_read_timeout(patience))?, build(options)?);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(1)
         .thread_name("archive")
         .enable_all()
         .build()?;
     let folder = Path::from(format!("{}/{cluster}", place.prefix));
-    Ok(Archive(Arc::new(S3 { store, folder, runtime: Some(runtime) })))
+    Ok(Archive(Arc::new(S3 {
+        store,
+        uploads,
+        folder,
+        patience,
+        doublings: AtomicU64::new(0),
+        runtime: Some(runtime),
+    })))
 }
 
 struct S3 {
     store: AmazonS3,
+    uploads: AmazonS3,
     folder: Path,
+    patience: Duration,
+    doublings: AtomicU64,
     /// Always there, until the drop.
     runtime: Option<Runtime>,
 }
@@ -69,6 +100,46 @@ struct S3 {
 impl S3 {
     fn wait<T>(&self, call: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         self.runtime.as_ref().expect("not dropped").block_on(call)
+    }
+
+    /// One request of an upload. A slow link can't be told from a stalled one, so the next try gets longer.
+    async fn send<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+        let doublings = self.doublings.load(Relaxed);
+        let limit = self.patience * (1 << doublings);
+        tokio::time::timeout(limit, request).await.map_or_else(
+            |_| {
+                self.doublings.store(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
+                Err(io::Error::new(
+                    io::ErrorKind::TimedOut,
+                    format!("a part of an upload took over {limit:?}"),
+                ))
+            },
+            |outcome| Ok(outcome?),
+        )
+    }
+
+    async fn upload(
+        &self,
+        path: &Path,
+        bytes: u64,
+        source: &dyn Fn(Range<u64>) -> io::Result<Bytes>,
+    ) -> io::Result<()> {
+        if bytes <= PART_BYTES {
+            return self.send(self.uploads.put(path, source(0..bytes)?.into())).await.map(drop);
+        }
+        let mut upload = self.send(self.uploads.put_multipart(path)).await?;
+        let parts = futures_util::stream::iter((0..bytes).step_by(PART_BYTES as usize)).map(|start| {
+            let part = source(start..bytes.min(start + PART_BYTES)).map(|part| upload.put_part(part.into()));
+            async { self.send(part?).await }
+        });
+        let outcome = match parts.buffer_unordered(PARTS_IN_FLIGHT).try_collect::<()>().await {
+            Ok(()) => self.send(upload.complete()).await.map(drop),
+            failed => failed,
+        };
+        if outcome.is_err() {
+            tokio::time::timeout(self.patience, upload.abort()).await.ok();
+        }
+        outcome
     }
 
     fn path(&self, name: &str) -> Path {
@@ -83,40 +154,36 @@ impl Bucket for S3 {
         bytes: u64,
         source: &dyn Fn(Range<u64>) -> io::Result<Bytes>,
     ) -> io::Result<()> {
-        self.wait(async {
-            if bytes <= PART_BYTES {
-                self.store.put(&self.path(name), source(0..bytes)?.into()).await?;
-                return Ok(());
-            }
-            let upload = self.store.put_multipart(&self.path(name)).await?;
-            let mut upload = WriteMultipart::new_with_chunk_size(upload, PART_BYTES as usize);
-            let sent: io::Result<()> = async {
-                for start in (0..bytes).step_by(PART_BYTES as usize) {
-                    upload.wait_for_capacity(PARTS_IN_FLIGHT).await?;
-                    upload.put(source(start..bytes.min(start + PART_BYTES))?);
-                }
-                Ok(())
-            }
-            .await;
-            match sent {
-                Ok(()) => Ok(upload.finish().await.map(drop)?),
-                Err(error) => {
-                    upload.abort().await.ok();
-                    Err(error)
-                }
-            }
-        })
+        let began = Instant::now();
+        self.wait(self.upload(&self.path(name), bytes, source))?;
+        if began.elapsed() < self.patience / 4 && bytes > PART_BYTES {
+            self.doublings.store(0, Relaxed);
+        }
+        Ok(())
     }
 
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         self.wait(async { Ok(self.store.get_range(&self.path(name), range).await?) })
     }
 
-    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
-        let listed = self.store.list(Some(&self.folder));
-        let listed =
-            listed.map_ok(|object| (object.location.filename().unwrap_or_default().to_owned(), object.size));
-        self.wait(async { Ok(listed.try_collect().await?) })
+    /// Those in subfolders are not the cluster's, whatever their names.
+    fn objects(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
+        let folder = format!("{}/", self.folder);
+        let (prefix, mut objects, mut page_token) = (format!("{folder}{prefix}"), Vec::new(), None);
+        loop {
+            let options =
+                PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
+            let page = self.wait(async { Ok(self.store.list_paginated(Some(&prefix), options).await?) })?;
+            objects.extend(page.result.objects.into_iter().filter_map(|object| {
+                let name =
+                    object.location.as_ref().strip_prefix(&folder).filter(|name| !name.contains('/'))?;
+                Some((name.to_owned(), object.size))
+            }));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                return Ok(objects);
+            }
+        }
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

@@ -1,62 +1,91 @@
-//! What each aggregator does for the archive: holds it against the catalogue, applies retention, and keeps its records.
+//! What each aggregator does for the archive: holds it against the catalogue, keeps its records, applies retention,
+//! and scrubs it. No duty that fails keeps another from being done, but for the records, which need a listing.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::io;
-use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ArchiveStock, Catalogue, FileId};
-use nordlicht_core::ranges::{hull, overlap};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
 
-use crate::rebuild::describe;
-use crate::record::{Manifest, Record};
+use crate::audit::{Legacy, Listing};
+use crate::lives::Lives;
+use crate::record::Life;
+use crate::recorder::Recorder;
+use crate::scrub::Scrub;
 
 const LIST_EVERY: Duration = Duration::from_secs(3600);
-/// After a listing that failed, or that the catalogue has to learn from.
-const LIST_AGAIN: Duration = Duration::from_secs(10);
-const MOST_REPORTED: usize = 20_000;
-/// A large roster is not written anew for each enrolled device. No reading is sealed within 10 minutes, so it still
-/// has every seat of the files.
-const ROSTER_REST_US_PER_SEAT: u64 = 15;
-const LONGEST_ROSTER_REST_US: u64 = 300_000_000;
+/// After a listing that failed, or that the catalogue has to learn from. Likewise after a deletion that failed.
+const AGAIN: Duration = Duration::from_secs(10);
+const DELETIONS_IN_A_ROUND: usize = 100;
+
+/// The cluster as an aggregator sees it.
+#[derive(Clone, Copy)]
+pub struct Cluster<'a> {
+    pub now: Mono,
+    pub at: ClusterTime,
+    pub catalogue: &'a Catalogue,
+    /// Its counts of seats are enough.
+    pub roster: &'a Roster,
+    pub settings: &'a Settings,
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Round {
+    /// Where the archive differs from the catalogue.
+    pub stock: Option<ArchiveStock>,
+    /// A rebuild would find every archived file of the catalogue, and know their seats.
+    pub is_recorded: bool,
+    /// The duties that are not done, each with its reason.
+    pub troubles: Vec<String>,
+}
 
 pub struct Upkeep {
     archive: Archive,
     max_age: Option<Duration>,
-    /// The time of the last loss, and what was unaudited, at the last call.
-    known: (Option<ClusterTime>, Range<Window>),
-    /// The catalogue's `sealed_until`, if the last listing had later files.
-    ahead_of: Option<Window>,
+    /// The time of the last loss, and whether anything was unaudited, in the last round.
+    known: (Option<ClusterTime>, bool),
     next_listing: Mono,
-    /// Files that the catalogue should know and doesn't, by the last listing. They may be of an earlier life of the
-    /// cluster, and readable only with that life's roster, so no record is replaced while there are any.
-    unlisted: Option<usize>,
-    roster: Option<(u64, ClusterTime)>,
-    manifest: Option<Manifest>,
+    listing_error: Option<String>,
+    legacy: Option<Legacy>,
+    /// Objects that the catalogue doesn't know, by the last listing.
+    unlisted: usize,
+    /// Some of those are of an earlier life that was not rebuilt from. A manifest of this one would hide that one's.
+    is_usurping: bool,
+    recorder: Recorder,
+    scrub: Scrub,
+    doomed: BTreeSet<String>,
+    /// The last deletion, if it failed: its object, its time and its error.
+    refused: Option<(String, Mono, String)>,
     /// By the version of the catalogue that it is for.
     complete_until: Option<(u64, Window)>,
 }
 
 impl Upkeep {
     pub fn new(archive: Archive, max_age: Option<Duration>) -> Self {
+        let (known, next_listing, listing_error, legacy, unlisted, is_usurping) = Default::default();
+        let (recorder, scrub, doomed, refused, complete_until) = Default::default();
         Self {
             archive,
             max_age,
-            known: Default::default(),
-            ahead_of: None,
-            next_listing: Mono(0),
-            unlisted: None,
-            roster: None,
-            manifest: None,
-            complete_until: None,
+            known,
+            next_listing,
+            listing_error,
+            legacy,
+            unlisted,
+            is_usurping,
+            recorder,
+            scrub,
+            doomed,
+            refused,
+            complete_until,
         }
     }
 
     pub fn unlisted(&self) -> usize {
-        self.unlisted.unwrap_or(0)
+        self.unlisted
     }
 
     /// The archive has every file before this window, but for those that are lost.
@@ -69,112 +98,112 @@ impl Upkeep {
         self.complete_until.get_or_insert_with(find).1
     }
 
-    /// Lists the archive if that is due, and returns where it differs from the catalogue. It may take minutes.
-    pub fn audit(
-        &mut self,
-        now: Mono,
-        at: ClusterTime,
-        catalogue: &Catalogue,
-    ) -> io::Result<Option<ArchiveStock>> {
+    /// Call it every few seconds. It may take minutes. `whole_roster` fetches the roster, or a later one, with its seats.
+    pub fn tend(&mut self, cluster: &Cluster, whole_roster: impl FnOnce() -> io::Result<Roster>) -> Round {
+        let &Cluster { now, at, catalogue, .. } = cluster;
+        let (mut round, is_audited) = (Round::default(), catalogue.unaudited.is_empty());
+        self.legacy.take_if(|_| is_audited);
         // The archive may have what was just lost, or what the catalogue has just passed over.
-        let known = (catalogue.losses.last().map(|loss| loss.at), catalogue.unaudited.clone());
-        let has_news = std::mem::replace(&mut self.known, known) != self.known;
-        let has_news = has_news
-            | self.ahead_of.take_if(|sealed_until| *sealed_until != catalogue.sealed_until).is_some();
-        if now < self.next_listing && !has_news {
-            return Ok(None);
+        let known = (catalogue.losses.last().map(|loss| loss.at), is_audited);
+        let has_news = std::mem::replace(&mut self.known, known) != known && self.legacy.is_none();
+        if now >= self.next_listing || has_news {
+            let listed = self.list(cluster);
+            self.listing_error = listed.as_ref().err().map(|error| format!("can't list it: {error}"));
+            round.stock = listed.ok().filter(|stock| *stock != ArchiveStock::default());
+            let is_settled = self.listing_error.is_none() && round.stock.is_none();
+            self.next_listing = now + if is_settled { LIST_EVERY } else { AGAIN };
         }
-        self.next_listing = now + LIST_AGAIN;
-        let objects = self.archive.0.objects()?;
-        let held = Archive::files(&objects);
-        let stock = self.compare(&held, catalogue)?;
+        round.troubles.extend(self.listing_error.clone());
+        if let Some(legacy) = &mut self.legacy {
+            round.stock = Some(legacy.next_stock(catalogue));
+            round.troubles.push("the catalogue has yet to take over its files".to_owned());
+        }
+        if !is_audited {
+            return round;
+        }
+        if self.listing_error.is_none() {
+            match self.record(cluster, whole_roster) {
+                Ok(()) => round.is_recorded = true,
+                Err(error) => round.troubles.push(format!("can't write its records: {error}")),
+            }
+        }
+        self.delete(now);
+        round
+            .troubles
+            .extend(self.refused.iter().map(|(name, _, error)| format!("can't delete {name}: {error}")));
+        let scrubbed = self.scrub.step(&self.archive, (now, at), catalogue);
+        round.troubles.extend(scrubbed.err().map(|error| format!("can't scrub {error}")));
+        self.scrub.report(catalogue, round.stock.get_or_insert_default());
+        round.stock.take_if(|stock| *stock == ArchiveStock::default());
+        round
+    }
+
+    fn list(&mut self, &Cluster { now, at, catalogue, roster, .. }: &Cluster) -> io::Result<ArchiveStock> {
+        let objects = self.archive.0.objects("")?;
+        let (listing, lives) = (Listing::new(&objects), Lives::load(&self.archive, &objects)?);
+        if !catalogue.unaudited.is_empty() {
+            self.legacy =
+                Some(Legacy::find(&self.archive, &objects, &lives, catalogue, roster.feeders().len())?);
+            return Ok(ArchiveStock::default());
+        }
+        let founded = catalogue.founded;
+        let has_history = catalogue.inherited.is_some() || lives.0.contains_key(&Life(Some(founded)));
+        self.is_usurping = !has_history && listing.unlisted(catalogue).any(|id| id.attempt() < founded.ms());
+        self.unlisted = listing.unlisted(catalogue).count();
         // Only age ever expires an archived file. So no mistake elsewhere can make this delete a younger one.
         let aged = self
             .max_age
             .map_or(Window(0), |age| at.window().minus(age.as_secs().saturating_mul(1000 / WINDOW_MS)));
-        for (&id, &bytes) in held.iter().filter(|(id, _)| id.until <= catalogue.kept_from.min(aged)) {
-            self.archive.remove(id, bytes)?;
-        }
-        for name in [Manifest::outdated(&objects), Roster::outdated(&objects)].concat() {
-            self.archive.0.delete(name)?;
-        }
-        // Someone may have deleted the records too.
-        let has = |prefix| objects.iter().any(|object| object.0.starts_with(prefix));
-        self.roster.take_if(|_| !has(Roster::PREFIX));
-        self.manifest.take_if(|_| !has(Manifest::PREFIX));
-        let is_news = stock != ArchiveStock::default() || !catalogue.unaudited.is_empty();
-        if !is_news {
-            self.next_listing = now + LIST_EVERY;
-        }
-        Ok(is_news.then_some(stock))
+        let others =
+            if catalogue.inherited.is_some() { lives.kept_by_others(founded, at) } else { Window::NEVER };
+        let expired = catalogue.kept_from.min(aged).min(others);
+        let all = listing.held.iter().chain(&listing.misshapen);
+        self.doomed =
+            all.filter(|(id, _)| id.until <= expired).map(|(id, bytes)| Archive::name(*id, *bytes)).collect();
+        self.recorder.doubt(now);
+        let damaged = catalogue.damage.copies.get(&ARCHIVE).into_iter().flatten().copied();
+        self.scrub.look_again(damaged.filter(|id| catalogue.file(*id).is_some_and(|file| listing.has(file))));
+        Ok(listing.compare(catalogue))
     }
 
-    fn compare(&mut self, held: &BTreeMap<FileId, u64>, catalogue: &Catalogue) -> io::Result<ArchiveStock> {
-        let mut stock = ArchiveStock::default();
-        for file in catalogue.files() {
-            let is_there = held.get(&file.id) == Some(&file.seal.bytes);
-            if file.is_archived() && !is_there && stock.missing.len() < MOST_REPORTED {
-                stock.missing.push(file.id);
-            } else if file.holders.is_empty() && is_there && stock.found.len() < MOST_REPORTED {
-                stock.found.push(file.id);
-            }
-        }
-        let unlisted =
-            held.iter().filter(|(id, _)| catalogue.kept_from < id.until && catalogue.file(**id).is_none());
-        let unlisted: Vec<_> = unlisted.map(|(id, bytes)| (*id, *bytes)).collect();
-        self.unlisted = Some(unlisted.len());
-        self.ahead_of =
-            Some(catalogue.sealed_until).filter(|sealed| unlisted.iter().any(|(id, _)| id.until > *sealed));
-        let own: Vec<_> = unlisted
-            .iter()
-            .copied()
-            .filter(|(id, _)| id.attempt() >= catalogue.founded.ms() && catalogue.can_adopt(*id))
-            .take(MOST_REPORTED)
-            .collect();
-        if !own.is_empty() {
-            stock.unlisted = describe(&self.archive, &own, |_| ())?;
-        }
-        let is_unaudited = |id: &FileId| {
-            id.attempt() >= catalogue.founded.ms()
-                && overlap(&id.windows(), &catalogue.unaudited)
-                && stock.unlisted.binary_search_by_key(id, |file| file.id).is_err()
-        };
-        let unaudited = unlisted.iter().map(|(id, _)| id).filter(|id| is_unaudited(id)).map(FileId::windows);
-        stock.unaudited = unaudited.reduce(|a, b| hull(&a, &b)).unwrap_or_default();
-        Ok(stock)
-    }
-
-    /// Writes the records that have changed. The roster goes first, so that it has every seat that a manifest covers.
-    /// `counts` is the present roster, and `whole` fetches it, or a later one, with its seats.
-    pub fn record(
+    fn record(
         &mut self,
-        at: ClusterTime,
-        catalogue: &Catalogue,
-        counts: &Roster,
-        settings: &Settings,
-        whole: impl FnOnce() -> io::Result<Roster>,
+        cluster: &Cluster,
+        whole_roster: impl FnOnce() -> io::Result<Roster>,
     ) -> io::Result<()> {
-        if self.unlisted != Some(0) || catalogue.periods.is_empty() {
+        let catalogue = cluster.catalogue;
+        if self.is_usurping {
+            return Err(io::Error::other(
+                "it has files of an earlier cluster, which this one was not rebuilt from",
+            ));
+        } else if catalogue.periods.is_empty() && catalogue.kept_from == Window(0) {
             return Ok(());
         }
-        let seats: u64 = counts.feeders().iter().map(|roll| u64::from(roll.seats())).sum();
-        let rest_us = (seats * ROSTER_REST_US_PER_SEAT).min(LONGEST_ROSTER_REST_US);
-        if self.roster.is_none_or(|(version, saved)| version < counts.version && at.0 >= saved.0 + rest_us) {
-            let roster = whole()?;
-            roster.save(&self.archive, at)?;
-            self.roster = Some((roster.version, at));
-        }
-        let (kept_from, complete_until) = (catalogue.kept_from, self.complete_until(catalogue));
-        let manifest = Manifest {
-            kept_from,
-            complete_until,
-            losses: catalogue.losses.clone(),
-            settings: settings.clone(),
-        };
-        if self.manifest.as_ref() != Some(&manifest) {
-            manifest.save(&self.archive, at)?;
-            self.manifest = Some(manifest);
-        }
+        let complete_until = self.complete_until(catalogue);
+        let outdated = self.recorder.record(&self.archive, cluster, complete_until, whole_roster)?;
+        self.doomed
+            .extend(outdated.ok_or_else(|| io::Error::other("its manifest is ahead of this aggregator"))?);
         Ok(())
+    }
+
+    /// Each try goes on after the object that was refused, so that one which is locked holds up no other.
+    fn delete(&mut self, now: Mono) {
+        if self.refused.as_ref().is_some_and(|(_, at, _)| now.since(*at) < AGAIN) {
+            return;
+        }
+        let refused = self.refused.take();
+        let after = refused.as_ref().map_or("", |(name, ..)| name);
+        let (earlier, later): (Vec<_>, Vec<_>) = self.doomed.iter().partition(|name| name.as_str() <= after);
+        let turn: Vec<String> =
+            later.into_iter().chain(earlier).take(DELETIONS_IN_A_ROUND).cloned().collect();
+        for name in turn {
+            match self.archive.0.delete(&name) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    self.refused = Some((name, now, error.to_string()));
+                    return;
+                }
+                _ => _ = self.doomed.remove(&name),
+            }
+        }
     }
 }

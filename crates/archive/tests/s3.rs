@@ -26,7 +26,7 @@ fn objects_of_any_size_come_back_and_stay_in_their_clusters_folder() {
     theirs.put("other", 1, &pattern).unwrap();
     for (name, bytes) in [("small", 1000), ("large", 40 << 20)] {
         ours.put(name, bytes, &pattern).unwrap();
-        assert_eq!(ours.objects().unwrap(), [(name.to_owned(), bytes)]);
+        assert_eq!(ours.objects("").unwrap(), [(name.to_owned(), bytes)]);
         for range in [0..bytes, bytes - 12..bytes] {
             assert!(ours.get(name, range.clone()).unwrap() == pattern(range).unwrap());
         }
@@ -37,7 +37,7 @@ fn objects_of_any_size_come_back_and_stay_in_their_clusters_folder() {
         if range.start > 20 << 20 { Err(ErrorKind::Other.into()) } else { pattern(range) }
     };
     assert!(ours.put("broken", 40 << 20, &breaks).is_err());
-    assert_eq!(ours.objects().unwrap(), []);
+    assert_eq!(ours.objects("").unwrap(), []);
 }
 
 #[test]
@@ -45,6 +45,6 @@ fn objects_of_any_size_come_back_and_stay_in_their_clusters_folder() {
 fn a_wrong_key_or_bucket_is_an_error_and_not_an_empty_archive() {
     let wrong_key = archive("a", |_, key| key.secret.push('x'));
     let wrong_bucket = archive("a", |config, _| config.url = config.url.replace("/s3-test", "-typo"));
-    assert!(wrong_bucket.0.objects().is_err());
-    assert!(!is_damage(&wrong_key.0.objects().unwrap_err()) && wrong_key.0.put("x", 1, &pattern).is_err());
+    assert!(wrong_bucket.0.objects("").is_err());
+    assert!(!is_damage(&wrong_key.0.objects("").unwrap_err()) && wrong_key.0.put("x", 1, &pattern).is_err());
 }

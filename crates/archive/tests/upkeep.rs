@@ -1,102 +1,364 @@
 //! Holding an archive in memory against a catalogue, and reading a catalogue back from it.
 
-use std::sync::Arc;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use nordlicht_archive::{Upkeep, rebuild};
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId};
-use nordlicht_core::disk::MemoryDisk;
+use bytes::Bytes;
+use nordlicht_archive::{Cluster, Rebuilt, Round, Upkeep, rebuild};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Seal};
+use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
-use nordlicht_store::{Archive, Encoder, Row, Sealed};
+use nordlicht_store::{Archive, Bucket, Encoder, Row, Sealed};
 use nordlicht_wire::Window;
 
 const NOW: ClusterTime = ClusterTime(9_000_000_000);
 
-/// A file in each of these periods, all in the archive.
-fn archived(archive: &Archive, periods: &[u64]) -> Catalogue {
-    let (sealed, mut catalogue) = (Sealed::new(Arc::new(MemoryDisk::new())), Catalogue::default());
-    for period in periods {
-        let id = FileId::new(Window(period * 3000)..Window((period + 1) * 3000), 1, 0);
+/// Clones share the objects, and the verbs that are refused.
+#[derive(Clone, Default)]
+struct Store(MemoryDisk, Arc<Mutex<&'static str>>);
+
+impl Store {
+    fn allows(&self, verb: &str) -> io::Result<&MemoryDisk> {
+        if *self.1.lock().unwrap() == verb {
+            Err(io::ErrorKind::PermissionDenied.into())
+        } else {
+            Ok(&self.0)
+        }
+    }
+
+    fn refuse(&self, verb: &'static str) {
+        *self.1.lock().unwrap() = verb;
+    }
+
+    fn archive(&self) -> Archive {
+        Archive(Arc::new(self.clone()))
+    }
+
+    fn named(&self, part: &str) -> Vec<String> {
+        self.0.files().into_iter().map(|file| file.0).filter(|name| name.contains(part)).collect()
+    }
+
+    /// Seals and uploads a file in each of these periods.
+    fn fill(&self, catalogue: &mut Catalogue, periods: &[u64]) {
+        for period in periods {
+            let file =
+                self.upload(Window(period * 3000)..Window((period + 1) * 3000), catalogue.founded.ms() + 1);
+            catalogue.version += 1;
+            catalogue.seal(file.id.until, vec![file]);
+        }
+    }
+
+    fn upload(&self, windows: Range<Window>, attempt: u64) -> File {
+        let (sealed, id) = (Sealed::new(Arc::new(MemoryDisk::new())), FileId::new(windows, attempt, 0));
         let mut writer = sealed.create(id, &[0]).unwrap();
         writer
             .push(vec![Encoder::default().encode(0, &[Row { window: id.from, ..Row::default() }])])
             .unwrap();
         writer.finish().unwrap();
-        let seal = archive.upload(&sealed, id).unwrap();
-        catalogue.seal(id.until, vec![File { id, feeders: vec![0].into(), seal, holders: vec![ARCHIVE] }]);
+        let seal = self.archive().upload(&sealed, id).unwrap();
+        File { id, feeders: vec![0].into(), seal, holders: vec![ARCHIVE] }
     }
-    catalogue
+
+    fn rebuild(&self) -> Rebuilt {
+        rebuild(&self.archive(), NOW, None, |_| ()).unwrap()
+    }
 }
 
-/// One round of an aggregator that has just started. Also returns how many files it finds unlisted.
-fn tend(archive: &Archive, catalogue: &Catalogue, seats: u32) -> (Option<ArchiveStock>, usize) {
-    let mut upkeep = Upkeep::new(archive.clone(), Some(Duration::from_secs(600)));
-    let stock = upkeep.audit(Mono(0), NOW, catalogue).unwrap();
-    let (roster, settings) = (Roster::numbered(&[seats], 1), Settings::new(1, Droop::default()));
-    upkeep.record(ClusterTime(seats.into()), catalogue, &roster, &settings, || Ok(roster.clone())).unwrap();
-    (stock, upkeep.unlisted())
+impl Bucket for Store {
+    fn put(
+        &self,
+        name: &str,
+        bytes: u64,
+        source: &dyn Fn(Range<u64>) -> io::Result<Bytes>,
+    ) -> io::Result<()> {
+        self.allows("put")?.put(name, bytes, source)
+    }
+
+    fn get(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.allows("get")?.get(name, range)
+    }
+
+    fn objects(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
+        self.allows("list")?.objects(prefix)
+    }
+
+    fn delete(&self, name: &str) -> io::Result<()> {
+        self.allows("delete")?.delete(name)
+    }
+}
+
+/// An aggregator, and the catalogue that learns from it.
+struct Life {
+    store: Store,
+    catalogue: Catalogue,
+    upkeep: Upkeep,
+    seats: u32,
+    now: Mono,
+    at: ClusterTime,
+}
+
+impl Life {
+    fn on(store: &Store, catalogue: Catalogue) -> Self {
+        let upkeep = Upkeep::new(store.archive(), Some(Duration::from_secs(600)));
+        Self {
+            store: store.clone(),
+            at: NOW.max(catalogue.founded),
+            catalogue,
+            upkeep,
+            seats: 7,
+            now: Mono(0),
+        }
+    }
+
+    fn with(periods: &[u64]) -> Self {
+        let mut life = Self::on(&Store::default(), Catalogue::default());
+        life.seal(periods);
+        life
+    }
+
+    /// As the coordinators found it.
+    fn rebuilt(store: &Store, founded: ClusterTime) -> Self {
+        let mut catalogue = Catalogue { founded, ..store.rebuild().catalogue };
+        catalogue.leave_files_to_audit();
+        Self::on(store, catalogue)
+    }
+
+    fn seal(&mut self, periods: &[u64]) {
+        self.store.fill(&mut self.catalogue, periods);
+    }
+
+    fn tend(&mut self, seconds_later: u64) -> Round {
+        self.now = self.now + Duration::from_secs(seconds_later);
+        self.at.0 += seconds_later * 1_000_000;
+        let (roster, settings) = (&Roster::numbered(&[self.seats], 1), &Settings::new(1, Droop::default()));
+        let cluster = Cluster { now: self.now, at: self.at, catalogue: &self.catalogue, roster, settings };
+        let round = self.upkeep.tend(&cluster, || Ok(roster.clone()));
+        if let Some(stock) = round.stock.clone() {
+            let basis = self.catalogue.version;
+            self.catalogue
+                .apply(basis + 1, &Edit { basis, at: self.at, changes: vec![Change::Audited(stock)] });
+        }
+        round
+    }
+
+    /// Returns how many rounds it took.
+    fn settle(&mut self) -> usize {
+        (1..50).find(|_| self.tend(10) == well()).expect("the upkeep settles")
+    }
+
+    fn ids(&self) -> Vec<FileId> {
+        self.catalogue.files().map(|file| file.id).collect()
+    }
+}
+
+fn well() -> Round {
+    Round { is_recorded: true, ..Round::default() }
 }
 
 #[test]
 fn expired_files_go_and_a_missing_one_is_reported() {
-    let archive = Archive(Arc::new(MemoryDisk::new()));
-    let catalogue = Catalogue { kept_from: Window(6000), ..archived(&archive, &[1, 2, 3]) };
-    let files: Vec<File> = catalogue.files().cloned().collect();
-    archive.remove(files[1].id, files[1].seal.bytes).unwrap();
-    assert_eq!(
-        tend(&archive, &catalogue, 1),
-        (Some(ArchiveStock { missing: vec![files[1].id], ..Default::default() }), 0)
-    );
-    assert_eq!(Vec::from_iter(Archive::files(&archive.0.objects().unwrap()).into_keys()), [files[2].id]);
-}
-
-#[test]
-fn a_cluster_formed_anew_by_mistake_leaves_all_that_a_rebuild_needs() {
-    let archive = Archive(Arc::new(MemoryDisk::new()));
-    let old = archived(&archive, &[1, 2]);
-    assert_eq!(tend(&archive, &old, 7), (None, 0));
-    assert_eq!(tend(&archive, &Catalogue { founded: NOW, ..Catalogue::default() }, 8), (None, 2));
-    assert_eq!(tend(&archive, &Catalogue { founded: NOW, ..archived(&archive, &[5]) }, 9), (None, 2));
-
-    let rebuilt = rebuild(&archive, NOW, |_| ()).unwrap();
-    assert!(rebuilt.catalogue.files().take(2).eq(old.files()));
-    assert_eq!(rebuilt.roster.feeders()[0].seats(), 7);
-    assert_eq!(rebuilt.catalogue.losses[0].windows, old.sealed_until..NOW.window());
+    let mut life = Life::with(&[1, 2, 3]);
+    let (ids, names) = (life.ids(), life.store.named(".sealed"));
+    life.catalogue.kept_from = Window(6000);
+    life.store.0.remove(&names[1]).unwrap();
+    assert_eq!(life.tend(0).stock, Some(ArchiveStock { missing: vec![ids[1]], ..Default::default() }));
+    assert_eq!(life.store.named(".sealed"), names[2..]);
 }
 
 #[test]
 fn no_file_younger_than_the_age_is_deleted_whatever_the_catalogue_says() {
-    let archive = Archive(Arc::new(MemoryDisk::new()));
-    let catalogue = Catalogue { kept_from: NOW.window(), ..archived(&archive, &[1, 14]) };
-    let count = || Archive::files(&archive.0.objects().unwrap()).len();
-    Upkeep::new(archive.clone(), None).audit(Mono(0), NOW, &catalogue).unwrap();
-    assert_eq!(count(), 2);
-    tend(&archive, &catalogue, 1);
-    assert_eq!(count(), 1);
+    let mut life = Life::with(&[1, 14]);
+    life.catalogue.kept_from = NOW.window();
+    let mut ageless = Life {
+        upkeep: Upkeep::new(life.store.archive(), None),
+        ..Life::on(&life.store, life.catalogue.clone())
+    };
+    ageless.tend(0);
+    assert_eq!(life.store.named(".sealed").len(), 2);
+    life.tend(0);
+    assert_eq!(life.store.named(".sealed").len(), 1);
+}
+
+#[test]
+fn each_duty_that_the_store_refuses_is_a_trouble_until_it_is_done() {
+    for (verb, is_recorded) in [("list", false), ("put", false), ("get", false), ("delete", true)] {
+        let mut life = Life::with(&[1, 2, 3]);
+        life.catalogue.kept_from = Window(6000);
+        life.store.0.remove(&life.store.named(".sealed")[1]).unwrap();
+        life.store.refuse(verb);
+        for _ in 0..3 {
+            let round = life.tend(10);
+            assert_eq!((round.is_recorded, round.troubles.is_empty()), (is_recorded, false), "{verb}");
+        }
+        assert_eq!(life.catalogue.losses.len(), usize::from(verb != "list"), "{verb}");
+        life.store.refuse("");
+        life.settle();
+        assert_eq!((life.catalogue.losses.len(), life.store.named(".sealed").len()), (1, 1), "{verb}");
+    }
+}
+
+#[test]
+fn a_rebuild_names_what_is_missing_and_takes_back_what_returns() {
+    let mut old = Life::with(&[1, 2, 3]);
+    old.settle();
+    let (store, names, whole) = (&old.store, old.store.named(".sealed"), old.store.0.snapshot());
+    assert!(store.rebuild().faults.is_empty());
+    store.0.remove(&names[0]).unwrap();
+    store.0.tear(&names[2], 1);
+    let faults = [format!("{} is missing", names[0]), format!("{} has the wrong size", names[2])];
+    assert_eq!(store.rebuild().faults, faults);
+
+    let mut new = Life::rebuilt(store, NOW);
+    (0..3).for_each(|_| _ = new.tend(10));
+    let is_lost = |life: &Life, id: FileId| life.catalogue.has_lost(0, &id.windows());
+    assert_eq!(new.ids(), old.ids());
+    assert!(is_lost(&new, new.ids()[0]) && is_lost(&new, new.ids()[2]) && new.catalogue.unaudited.is_empty());
+
+    store.0.restore(&whole);
+    new.tend(3600);
+    new.settle();
+    assert!(new.ids().into_iter().all(|id| !is_lost(&new, id)));
+}
+
+#[test]
+fn one_damaged_record_stops_no_rebuild_and_is_written_again() {
+    for kind in ["manifest-", "roster-", "list-"] {
+        let mut life = Life::with(&[1]);
+        for period in 2..6 {
+            life.seats += 1;
+            life.seal(&[period]);
+            life.upkeep = Upkeep::new(life.store.archive(), None);
+            life.settle();
+        }
+        assert_eq!(["manifest-", "roster-"].map(|kind| life.store.named(kind).len()), [2, 2]);
+        life.store.0.flip_bit(life.store.named(kind).last().unwrap(), 77);
+        let rebuilt = life.store.rebuild();
+        assert!(rebuilt.catalogue.files().eq(life.catalogue.files()) && rebuilt.faults.is_empty(), "{kind}");
+
+        life.tend(25 * 3600);
+        life.store.0.remove(&life.store.named(".sealed")[4]).unwrap();
+        let rebuilt = life.store.rebuild();
+        assert_eq!(
+            (rebuilt.roster.feeders()[0].seats(), rebuilt.catalogue.files().count()),
+            (11, 5),
+            "{kind}"
+        );
+        assert_eq!(rebuilt.faults.len(), 1, "{kind}");
+    }
+}
+
+#[test]
+fn a_stray_name_is_no_record() {
+    let mut life = Life::with(&[1]);
+    life.settle();
+    let strays = life.store.named("record-").into_iter().map(|name| name + ".old");
+    let strays: Vec<_> = strays.chain(["roster-old".into(), "manifest-z".into()]).collect();
+    strays.iter().for_each(|name| drop(life.store.0.create(name).unwrap()));
+    let before = life.store.named("");
+    (0..3).for_each(|_| assert_eq!(life.tend(3600), well()));
+    assert_eq!((life.store.named(""), life.store.rebuild().faults), (before, vec![]));
+}
+
+#[test]
+fn the_scrub_finds_a_flipped_bit_and_the_object_counts_again_once_it_is_put_back() {
+    let mut life = Life::with(&[1, 2, 3]);
+    life.settle();
+    let (whole, id) = (life.store.0.snapshot(), life.ids()[1]);
+    life.store.0.flip_bit(&life.store.named(".sealed")[1], 100);
+    for _ in 0..26 {
+        life.tend(3600);
+    }
+    assert!(life.catalogue.is_damaged_on(ARCHIVE, id) && life.catalogue.has_lost(0, &id.windows()));
+    life.store.0.restore(&whole);
+    life.tend(3600);
+    assert!(life.catalogue.file(id).unwrap().is_archived() && life.catalogue.losses.is_empty());
+}
+
+#[test]
+fn a_cluster_formed_anew_by_mistake_leaves_all_that_a_rebuild_needs() {
+    let mut old = Life::with(&[1, 2]);
+    old.settle();
+    let mut new =
+        Life { seats: 9, ..Life::on(&old.store, Catalogue { founded: NOW, ..Catalogue::default() }) };
+    new.seal(&[5]);
+    assert!(!new.tend(60).is_recorded && new.upkeep.unlisted() == 2);
+
+    let rebuilt = old.store.rebuild();
+    assert!(rebuilt.catalogue.files().take(2).eq(old.catalogue.files()));
+    assert_eq!(rebuilt.roster.feeders()[0].seats(), 7);
+    assert_eq!(rebuilt.catalogue.losses[0].windows, old.catalogue.sealed_until..NOW.window());
 }
 
 #[test]
 fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_later_roster() {
-    let archive = Archive(Arc::new(MemoryDisk::new()));
-    let (mut restored, whole) = (archived(&archive, &[1]), archived(&archive, &[1, 2, 3]));
-    tend(&archive, &whole, 9);
-    let mut upkeep = Upkeep::new(archive.clone(), None);
-    restored.restore(0);
-    let early = upkeep.audit(Mono(0), NOW, &restored).unwrap().unwrap();
-    restored.apply(0, &Edit { basis: 0, at: NOW, changes: vec![Change::Audited(early)] });
-    assert_eq!((restored.files().count(), restored.unaudited.clone()), (1, Window(6000)..Window(12_000)));
+    let mut whole = Life { seats: 9, ..Life::with(&[1, 2]) };
+    let mut restored = Life::on(&whole.store, whole.catalogue.clone());
+    whole.seal(&[3, 4]);
+    let basis = whole.catalogue.version;
+    let changes = vec![Change::Expire { before: Window(6000) }];
+    whole.catalogue.apply(basis + 1, &Edit { basis, at: NOW, changes });
+    whole.settle();
+    restored.catalogue.restore(100);
+    assert!(!restored.tend(0).is_recorded);
+    assert_eq!(
+        (restored.ids().len(), restored.catalogue.unaudited.clone()),
+        (1, Window(9000)..Window(15_000))
+    );
     // The gateways have nothing of that time, so the leader passes over it.
-    restored.seal(whole.sealed_until, Vec::new());
-    let stock = upkeep.audit(Mono(1), NOW, &restored).unwrap().unwrap();
-    for version in 1..3 {
-        restored.apply(
-            version,
-            &Edit { basis: version - 1, at: NOW, changes: vec![Change::Audited(stock.clone())] },
-        );
+    restored.catalogue.seal(whole.catalogue.sealed_until, Vec::new());
+    restored.settle();
+    assert!(restored.catalogue.files().eq(whole.catalogue.files()) && restored.catalogue.losses.is_empty());
+    assert_eq!(whole.store.rebuild().roster.feeders()[0].seats(), 9);
+}
+
+#[test]
+fn a_rehearsal_and_the_real_cluster_leave_each_other_alone() {
+    let mut real = Life::with(&[1, 2]);
+    real.settle();
+    let (backup, store) = (real.catalogue.clone(), real.store.clone());
+    let mut trial = Life { seats: 9, ..Life::rebuilt(&store, ClusterTime(real.at.0 + 1_000_000)) };
+    trial.settle();
+    for life in [&mut real, &mut trial] {
+        life.seal(&[20]);
+        life.tend(3600);
     }
-    assert!(restored.files().eq(whole.files()) && restored.unaudited.is_empty());
-    assert_eq!(tend(&archive, &restored, 7), (None, 0));
-    tend(&archive, &restored, 7);
-    assert_eq!(rebuild(&archive, NOW, |_| ()).unwrap().roster.feeders()[0].seats(), 9);
+    // Its retention is shorter.
+    trial.catalogue.kept_from = Window(9000);
+    trial.tend(3600);
+    real.tend(3600);
+    assert_eq!((real.ids().len(), store.named(".sealed").len(), real.catalogue.losses.len()), (3, 4, 0));
+
+    let mut restored = Life::on(&store, backup);
+    restored.catalogue.restore(100);
+    restored.catalogue.seal(real.catalogue.sealed_until, Vec::new());
+    restored.settle();
+    assert_eq!(restored.ids(), real.ids());
+
+    let refusal = rebuild(&store.archive(), NOW, None, |_| ()).err().unwrap().to_string();
+    assert!(refusal.contains("--founded 0"), "{refusal}");
+    let rebuilt = rebuild(&store.archive(), NOW, Some(0), |_| ()).unwrap();
+    assert!(rebuilt.catalogue.files().eq(real.catalogue.files()) && rebuilt.roster.feeders()[0].seats() == 7);
+}
+
+#[test]
+fn a_long_history_comes_back_in_parts_without_opening_its_files() {
+    let mut old = Life::with(&[]);
+    for period in 0..1000 {
+        let windows = Window(period * 3000)..Window((period + 1) * 3000);
+        let file = |number: u16| {
+            let (id, seal) = (FileId::new(windows.clone(), 1, number), Seal::default());
+            old.store.0.create(&Archive::name(id, 0)).unwrap();
+            File { id, feeders: vec![number].into(), seal, holders: vec![ARCHIVE] }
+        };
+        old.catalogue.seal(windows.end, (0..50).map(file).collect());
+    }
+    let before = old.catalogue.clone();
+    assert!(old.tend(0).is_recorded);
+    let mut new = Life::rebuilt(&old.store, NOW);
+    let parts: Vec<_> = (0..3).map(|_| new.tend(2).stock.unwrap().unlisted.len()).collect();
+    assert_eq!(parts, [20_000, 20_000, 10_000]);
+    assert!(new.catalogue.files().eq(before.files()) && new.catalogue.unaudited.is_empty());
 }

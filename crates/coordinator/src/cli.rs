@@ -24,6 +24,9 @@ pub enum Command {
         /// The cluster's folder, with its old admin/
         #[arg(long)]
         dir: PathBuf,
+        /// Which cluster to rebuild if several have used the archive at once, as the refusal lists them
+        #[arg(long, value_name = "MS")]
+        founded: Option<u64>,
     },
 }
 
@@ -33,7 +36,7 @@ impl Command {
             Self::Coordinator { config, form } => {
                 driver::run(&NodeConfig::load_for(Role::Coordinator, &config)?, form)?
             }
-            Self::Rebuild { dir } => rebuild::run(&dir)?,
+            Self::Rebuild { dir, founded } => rebuild::run(&dir, founded)?,
         }
         Ok(ExitCode::SUCCESS)
     }

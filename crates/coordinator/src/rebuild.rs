@@ -9,6 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use nordlicht_archive::Rebuilt;
+use nordlicht_core::catalogue::File;
 use nordlicht_core::{ClusterTime, Role, Settings};
 use nordlicht_runtime::{ClusterDir, FORM_CLUSTER};
 
@@ -17,7 +18,10 @@ use crate::state::Founding;
 
 const MAGIC_AND_VERSION: [u8; 4] = [0xD7, b'N', b'F', 2];
 
-pub fn run(dir: &Path) -> Result<()> {
+/// So many faults of the archive are named one by one.
+const FAULTS_SHOWN: usize = 100;
+
+pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<()> {
     let cluster = ClusterDir::open(dir)?;
     let config =
         cluster.spec.archive.as_ref().context("the cluster file has no [archive] to rebuild from")?;
@@ -29,8 +33,8 @@ pub fn run(dir: &Path) -> Result<()> {
     let (secrets, bar) = (cluster.archive_secrets()?, ProgressBar::no_length());
     let archive = nordlicht_archive::open(config, secrets.archive_key()?, &secrets.cluster())?;
     let now = ClusterTime(SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64);
-    let Rebuilt { catalogue, complete_until, roster, settings } =
-        nordlicht_archive::rebuild(&archive, now, |files| {
+    let Rebuilt { mut catalogue, complete_until, roster, settings, faults, is_listed } =
+        nordlicht_archive::rebuild(&archive, now, founded_ms, |files| {
             bar.set_length(files as u64);
             bar.inc(1);
         })?;
@@ -39,12 +43,26 @@ pub fn run(dir: &Path) -> Result<()> {
         catalogue.sealed_until <= now.window(),
         "the archive has readings of the future; set this machine's clock"
     );
-    let summary = format!(
-        "The archive has {} readings in {} files, and is complete up to {} s ago.",
-        catalogue.files().map(|file| file.seal.readings).sum::<u64>(),
-        catalogue.files().count(),
-        now.ms().saturating_sub(complete_until.start_ms()) / 1000
-    );
+    let (lacking, held): (Vec<_>, Vec<_>) = catalogue.files().partition(|file| file.holders.is_empty());
+    let readings = |files: &[&File]| files.iter().map(|file| file.seal.readings).sum::<u64>();
+    let ago = now.ms().saturating_sub(complete_until.start_ms()) / 1000;
+    let mut summary = format!("The archive has {} readings in {} files, ", readings(&held), held.len());
+    summary += &match (&faults[..], is_listed) {
+        ([], true) => format!("and is complete up to {ago} s ago."),
+        ([], false) => format!("and ends {ago} s ago."),
+        _ => format!(
+            "and ends {ago} s ago. It is NOT COMPLETE, and lacks at least {} readings:\n  {}\n\
+             These {} faults will be reported as losses. An object that is put back counts again.",
+            readings(&lacking),
+            faults[..faults.len().min(FAULTS_SHOWN)].join("\n  "),
+            faults.len()
+        ),
+    };
+    if !is_listed {
+        summary +=
+            "\nIts manifest is of release 0.3 and names no files, so one that is missing can't be noticed.";
+    }
+    catalogue.leave_files_to_audit();
     let founding = Founding {
         nodes: cluster.spec.nodes.iter().map(|node| (node.id, node.info())).collect(),
         roster,
@@ -90,9 +108,10 @@ pub fn founding(data: &Path) -> Result<Option<Founding>> {
         bytes.split_last_chunk().filter(|(body, checksum)| crc32c::crc32c(body).to_le_bytes() == **checksum);
     let founding =
         body.and_then(|(body, _)| ciborium::from_reader(body.strip_prefix(&MAGIC_AND_VERSION)?).ok());
-    founding
-        .with_context(|| {
-            format!("{} is damaged; run `nordlicht rebuild` again, and copy it whole", path.display())
-        })
-        .map(Some)
+    let mut founding: Founding = founding.with_context(|| {
+        format!("{} is damaged; run `nordlicht rebuild` again, and copy it whole", path.display())
+    })?;
+    // `rebuild` of 0.3 put every file in.
+    founding.archived.iter_mut().for_each(|(catalogue, _)| catalogue.leave_files_to_audit());
+    Ok(Some(founding))
 }

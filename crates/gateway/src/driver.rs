@@ -7,8 +7,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use nordlicht_core::catalogue::FileId;
 use nordlicht_core::message::member::Report;
+use nordlicht_core::message::sealed::ArchiveJob;
 use nordlicht_core::{Outbox, Role};
 use nordlicht_runtime::{DeviceSocket, Handle, Node, NodeConfig, RecvBatch, SendBatch, random, thread_time};
 use nordlicht_store::{Archive, Sealed, Store};
@@ -182,7 +182,7 @@ struct DiskThreads {
     vets: SyncSender<Read>,
     /// Bounded by the state machine too.
     tasks: Sender<Task>,
-    uploads: Sender<FileId>,
+    uploads: Sender<ArchiveJob>,
     done: Receiver<Done>,
     /// Those that write.
     threads: [JoinHandle<()>; 2],

@@ -321,7 +321,7 @@ fn the_archive_takes_only_sound_files_and_answers_as_a_gateway_does() {
     assert!(archive.upload(&partner.sealed, FILE).is_err());
     assert_eq!(partner.sealed.damaged(), 1);
 
-    let files = Archive::files(&archive.0.objects().unwrap());
+    let files = Archive::files(&archive.0.objects("").unwrap());
     assert_eq!(files, [(FILE, seal.bytes)].into());
     let scan = |cursor| archive.scan(files.clone().into_iter(), &[1], Window(150)..Window::NEVER, cursor, 1);
     let first = scan(0).unwrap();
@@ -329,7 +329,7 @@ fn the_archive_takes_only_sound_files_and_answers_as_a_gateway_does() {
     let blocks: Vec<_> = blocks.into_iter().map(|bytes| Block::parse(bytes).unwrap()).collect();
     assert_eq!(ids(&blocks), only(&all, |id| id.feeder == 1 && id.window.0 >= 150));
 
-    archive.remove(FILE, seal.bytes).unwrap();
+    archive.0.delete(&Archive::name(FILE, seal.bytes)).unwrap();
     assert!(scan(0).unwrap_err().to_string().contains(&gateway.file(".sealed").0));
 }
 

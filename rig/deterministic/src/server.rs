@@ -12,6 +12,7 @@ use nordlicht_coordinator::timekeeper::{MARK_EVERY, TimeMark};
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::disk::{MemoryDisk, Snapshot, WatchedDisk};
 use nordlicht_core::message::member::Report;
+use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_gateway::sealed::{Task, Worker, upload};
 use nordlicht_gateway::storage::{Done, Write, Writer};
@@ -244,7 +245,15 @@ impl Server {
                 if network.now >= *next_view {
                     *next_view = network.now + 200 * MS;
                     aggregator.take_logs().into_iter().for_each(|(region, log)| writer.save_log(region, log));
-                    aggregator.view(now).into_iter().for_each(|view| writer.follow(view.assignment()));
+                    for view in aggregator.view(now).iter() {
+                        writer.follow(view.assignment());
+                        // The archive's upkeep is not simulated, so its records count as written.
+                        let Some(catalogue) = view.copies.catalogue() else { continue };
+                        let recorded = Message::Sealed(SealedMessage::ArchiveRecorded(catalogue.version));
+                        view.map
+                            .with_role(Role::Coordinator)
+                            .for_each(|(to, _)| out.send(to, recorded.clone()));
+                    }
                 }
                 writer.tick(now, out);
                 if aggregator.member().report_due(now) {

@@ -5,14 +5,20 @@
 
 mod gateways;
 mod gathering;
+mod inventories;
+mod mending;
 mod repair;
 mod retention;
 mod sealing;
+mod shedding;
 mod supplement;
+mod uploads;
 
 use std::time::Duration;
 
 use gateways::Gateways;
+use inventories::Inventories;
+use mending::Mending;
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{Jobs, SealedMessage};
@@ -53,11 +59,13 @@ impl Default for Thresholds {
 pub struct History {
     thresholds: Thresholds,
     gateways: Gateways,
-    /// The term in which the next four began their jobs.
+    inventories: Inventories,
+    /// The term in which the next five began their jobs.
     term: u64,
     sealing: Sealing,
     supplements: Supplements,
     repair: Repair,
+    mending: Mending,
     retention: Retention,
     next_round: Mono,
     pace: ProposalGate,
@@ -73,6 +81,8 @@ impl History {
             sealing,
             supplements,
             repair,
+            mending: Mending::default(),
+            inventories: Inventories::default(),
             retention: Retention::new(thresholds.limits),
             next_round,
             pace,
@@ -90,9 +100,10 @@ impl History {
     pub fn on_message(&mut self, from: NodeId, message: SealedMessage, cluster: &Cluster, out: &mut Outbox) {
         match (from.role, message) {
             (Role::Gateway, SealedMessage::Progress(progress)) => {
-                self.gateways.on_progress(from.index, progress)
+                self.gateways.on_progress(from.index, *progress)
             }
-            (Role::Gateway, SealedMessage::Inventory { stamp, files }) => {
+            (Role::Gateway, SealedMessage::Inventory { stamp, files, damaged, kept_from }) => {
+                self.inventories.on_inventory(from.index, stamp, damaged, kept_from);
                 self.gateways.on_inventory(from.index, stamp, files);
             }
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {
@@ -101,6 +112,9 @@ impl History {
                 }
             }
             (Role::Aggregator, SealedMessage::ArchiveStock(stock)) => self.retention.on_stock(stock),
+            (Role::Aggregator, SealedMessage::ArchiveRecorded(version)) => {
+                self.retention.uploads.on_recorded(self.next_round, version);
+            }
             _ => {}
         }
     }
@@ -119,11 +133,12 @@ impl History {
         }
         self.next_round = now + ROUND;
         if std::mem::replace(&mut self.term, term) != term {
-            (self.sealing, self.supplements, self.repair) = Default::default();
+            (self.sealing, self.supplements, self.repair, self.mending) = Default::default();
             self.retention.start_term();
         }
         let catalogue = &cluster.catalogue;
         let mut changes = self.gateways.changes(at, cluster);
+        self.inventories.add_to(catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         gathering::plan(at, cluster, &states, &mut changes);
         sealing::adopt_unlisted(catalogue, &states, &mut changes);
@@ -136,6 +151,7 @@ impl History {
         }
         let of_sealing = changes.len();
         self.repair.plan(now, cluster, &states, &mut changes);
+        self.mending.plan((now, at), catalogue, &states, &mut changes);
         self.retention.plan((now, at), catalogue, &states, &mut changes);
         // Files stay where they are while a supplement is compared with them.
         for change in &mut changes[of_sealing..] {
@@ -146,7 +162,7 @@ impl History {
         changes.retain(|change| !matches!(change, Change::Surplus { files, .. } if files.is_empty()));
         for (gateway, state) in states.running() {
             let disk = catalogue.disks.get(&gateway);
-            let jobs = Jobs {
+            let mut jobs = Jobs {
                 version: catalogue.version,
                 checked: disk.map(|disk| disk.stamp),
                 kept_from: catalogue.kept_from,
@@ -154,13 +170,17 @@ impl History {
                 trimmable: catalogue.trimmable(gateway),
                 unlisted: disk.iter().flat_map(|disk| &disk.unlisted).take(MOST_DESCRIBED).copied().collect(),
                 abandoned: catalogue.abandoned.iter().copied().collect(),
+                due: self.sealing.due(),
                 seal: self.sealing.job(gateway, catalogue).or(self.supplements.job(gateway, catalogue)),
                 copies: self.supplements.copies(gateway).unwrap_or_else(|| self.repair.copies(gateway)),
-                uploads: self.retention.uploads(gateway),
+                uploads: self.retention.uploads.of(gateway),
+                verifies: self.repair.shedding.verifies(gateway),
+                salvage: None,
                 deletes: disk.iter().flat_map(|disk| &disk.surplus).copied().collect(),
                 recorded: repair::recorded(gateway, state, catalogue),
             };
-            out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::Jobs(jobs)));
+            self.mending.add_to(now, gateway, &mut jobs);
+            out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::Jobs(jobs.into())));
         }
         // Each change is worked out afresh in every round, so one that is not proposed now is not forgotten.
         let is_due = !changes.is_empty() && self.pace.take(now, catalogue.version);

@@ -12,6 +12,7 @@ use nordlicht_core::message::sealed::CopyJob;
 use nordlicht_wire::Window;
 
 use super::gateways::{State, States};
+use super::shedding::Shedding;
 use crate::state::Cluster;
 
 /// A month of the full fleet is swept in 8 s.
@@ -42,6 +43,7 @@ pub struct Repair {
     /// This sweep has met a file with one copy that can be mended. Likewise for the last one.
     is_urgent: bool,
     was_calm: bool,
+    pub shedding: Shedding,
 }
 
 /// What became of a file's need for another copy.
@@ -67,8 +69,8 @@ impl Repair {
                 progress.deleted.iter().copied().filter(|id| disk.surplus.contains(id)).collect();
             changes.extend((!files.is_empty()).then_some(Change::Deleted { gateway, files }));
         }
-        let surplus = self.sweep(cluster, states);
-        changes.extend(surplus.into_iter().map(|(gateway, files)| Change::Surplus { gateway, files }));
+        self.shedding.plan(catalogue, states, changes);
+        self.sweep(cluster, states);
     }
 
     pub fn copies(&self, gateway: u16) -> Vec<CopyJob> {
@@ -101,42 +103,35 @@ impl Repair {
         self.loads.get(&gateway).copied().unwrap_or_default()
     }
 
-    /// Newest first. Returns the copies that are too many.
-    fn sweep(&mut self, cluster: &Cluster, states: &States) -> BTreeMap<u16, Vec<FileId>> {
-        let (mut surplus, mut seen) = (BTreeMap::<u16, Vec<FileId>>::new(), 0);
+    /// Newest first.
+    fn sweep(&mut self, cluster: &Cluster, states: &States) {
+        let mut seen = 0;
         for (from, period) in cluster.catalogue.periods.range(..self.cursor.unwrap_or(Window::NEVER)).rev() {
             let mut must_wait = false;
             for file in period.files.iter().filter(|file| !is_in_order(file, states)) {
-                must_wait |= !self.mend(file, cluster, states, &mut surplus);
+                must_wait |= !self.mend(file, cluster, states);
             }
             seen += period.files.len();
             // The sweep stays at the first period that has to wait, and keeps the other gateways busy beyond it.
             if must_wait && seen <= FILES_IN_A_ROUND {
                 let rest = cluster.catalogue.periods.range(..*from).rev().flat_map(|(_, it)| &it.files);
                 for file in rest.take(FILES_IN_A_ROUND - seen).filter(|file| !is_in_order(file, states)) {
-                    self.mend(file, cluster, states, &mut surplus);
+                    self.mend(file, cluster, states);
                 }
             }
             if must_wait {
-                return surplus;
+                return;
             }
             self.cursor = Some(*from);
             if seen >= FILES_IN_A_ROUND {
-                return surplus;
+                return;
             }
         }
         (self.cursor, self.was_calm) = (None, !std::mem::take(&mut self.is_urgent));
-        surplus
     }
 
     /// False if the file has to wait for its turn.
-    fn mend(
-        &mut self,
-        file: &File,
-        cluster: &Cluster,
-        states: &States,
-        surplus: &mut BTreeMap<u16, Vec<FileId>>,
-    ) -> bool {
+    fn mend(&mut self, file: &File, cluster: &Cluster, states: &States) -> bool {
         let is_urgent = file.holders.iter().filter(|holder| !states.is_lost(**holder)).count() < 2;
         let staying: Vec<u16> = file.holders.iter().copied().filter(|holder| states.stays(*holder)).collect();
         let is_spread = staying.iter().any(|holder| states.site(*holder) != states.site(staying[0]));
@@ -154,12 +149,7 @@ impl Repair {
                 }
             }
         }
-        if let Some(gateway) = one_too_many(file, &staying, states) {
-            let waiting = cluster.catalogue.disks.get(&gateway).map_or(0, |disk| disk.surplus.len());
-            if waiting + surplus.get(&gateway).map_or(0, Vec::len) < MOST_SURPLUS {
-                surplus.entry(gateway).or_default().push(file.id);
-            }
-        }
+        self.shedding.consider(file, states);
         true
     }
 
@@ -225,17 +215,6 @@ fn is_in_order(file: &File, states: &States) -> bool {
     states.stays(one)
         && states.stays(other)
         && (states.site(one) != states.site(other) || !states.several_sites)
-}
-
-/// A holder without which two present ones are left, in as many sites: one that drains, or else the fullest.
-fn one_too_many(file: &File, staying: &[u16], states: &States) -> Option<u16> {
-    let is_present = |holder: &u16| states.present(*holder).is_some();
-    let is_spread = |holders: &[u16]| holders.iter().any(|it| states.site(*it) != states.site(holders[0]));
-    let spare = file.holders.iter().copied().filter(is_present).filter(|holder| {
-        let rest: Vec<u16> = staying.iter().copied().filter(|it| it != holder && is_present(it)).collect();
-        rest.len() >= 2 && is_spread(&rest) == is_spread(staying)
-    });
-    spare.min_by_key(|holder| (states.stays(*holder), states.progress(*holder).map(|it| it.spare_bytes)))
 }
 
 fn is_recorded(id: FileId, gateway: u16, catalogue: &Catalogue) -> bool {

@@ -7,16 +7,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, Change, File, FileId};
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File};
+use nordlicht_core::message::sealed::ArchiveWork;
 use nordlicht_core::time::Ageing;
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_wire::Window;
 
 use super::gateways::States;
-use super::repair::{FILES_IN_A_ROUND, MOST_SURPLUS};
-
-/// What one gateway is given to upload at a time.
-const MOST_UPLOADS: usize = 64;
+use super::repair::FILES_IN_A_ROUND;
+use super::uploads::Uploads;
 
 /// None sets no limit.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,8 +45,7 @@ pub struct Retention {
     /// What ends by these is to be given up, and to leave the gateways once it is archived.
     expired: Window,
     leaving: Window,
-    /// Each with the gateway that does it.
-    uploads: BTreeMap<FileId, u16>,
+    pub uploads: Uploads,
     stock: Option<ArchiveStock>,
 }
 
@@ -65,10 +63,6 @@ impl Retention {
         *self = Self { ageing: std::mem::take(&mut self.ageing), ..Self::new(self.limits) };
     }
 
-    pub fn uploads(&self, gateway: u16) -> Vec<FileId> {
-        self.uploads.iter().filter(|(_, uploader)| **uploader == gateway).map(|(id, _)| *id).collect()
-    }
-
     pub fn plan(
         &mut self,
         (now, at): (Mono, ClusterTime),
@@ -77,15 +71,15 @@ impl Retention {
         changes: &mut Vec<Change>,
     ) {
         self.ageing.follow(now, at.window());
-        let is_open = |file: &File, gateway| !file.is_archived() && file.holders.contains(&gateway);
-        self.uploads.retain(|id, gateway| {
-            states.present(*gateway).is_some()
-                && catalogue.file(*id).is_some_and(|file| is_open(file, *gateway))
-        });
-        let is_done = |id, gateway| states.progress(gateway).is_some_and(|it| it.uploaded.contains(id));
-        let files: Vec<_> =
-            self.uploads.iter().filter(|(id, gateway)| is_done(id, **gateway)).map(|(id, _)| *id).collect();
-        changes.extend((!files.is_empty()).then_some(Change::Copied { gateway: ARCHIVE, files }));
+        let leaving = self.uploads.review(now, catalogue, states, changes);
+        // An object that a gateway has found damaged is no copy.
+        let bad =
+            states.all_present().filter_map(|(_, state, _)| state.progress).flat_map(|it| &it.bad_objects);
+        let bad = bad.copied().find(|id| catalogue.file(*id).is_some_and(File::is_archived));
+        if let Some(id) = bad {
+            let (missing, damaged, unaudited) = (vec![id], vec![id], catalogue.unaudited.clone());
+            self.stock.get_or_insert(ArchiveStock { missing, damaged, unaudited, ..ArchiveStock::default() });
+        }
         if self.limits.archive_after.is_none() && !catalogue.unaudited.is_empty() {
             self.stock.get_or_insert_default();
         }
@@ -94,46 +88,33 @@ impl Retention {
             // No file may leave a gateway in the edit that finds it missing from the archive.
             return changes.push(Change::Audited(stock));
         }
-        let leaving = self.sweep(catalogue, states);
+        self.sweep(catalogue, states);
         changes.extend(leaving.into_iter().map(|(gateway, files)| Change::Surplus { gateway, files }));
         let periods = catalogue.periods.range(..self.expired).rev();
         let before = periods.map(|(_, period)| period.files[0].id.until).find(|until| *until <= self.expired);
         changes.extend(before.map(|before| Change::Expire { before }));
     }
 
-    /// Returns the copies that gateways no longer need.
-    fn sweep(&mut self, catalogue: &Catalogue, states: &States) -> BTreeMap<u16, Vec<FileId>> {
-        let (mut leaving, mut seen) = (BTreeMap::<u16, Vec<FileId>>::new(), 0);
-        let mut loads: BTreeMap<u16, usize> =
-            states.all_present().map(|(gateway, ..)| (gateway, 0)).collect();
-        self.uploads.values().for_each(|gateway| *loads.entry(*gateway).or_default() += 1);
+    fn sweep(&mut self, catalogue: &Catalogue, states: &States) {
+        let mut seen = 0;
         let cursor = self.sweep.recorded.last().map_or(Window::NEVER, |period| period.start);
         for period in catalogue.periods.range(..cursor).rev().map(|(_, period)| period) {
             if seen >= FILES_IN_A_ROUND {
-                return leaving;
+                return;
             }
             seen += period.files.len();
             self.sweep.recorded.push(period.files[0].id.windows());
             for file in &period.files {
                 self.count(file, states);
-                let present = file.holders.iter().copied().filter(|holder| states.present(*holder).is_some());
                 if file.is_archived() {
                     self.sweep.met_archived = true;
                     // Only gateways can count its windows again, once they are no longer awaited.
                     let may_leave = file.id.until <= self.leaving && !catalogue.awaits(&file.id.windows());
-                    for gateway in present.filter(|_| may_leave) {
-                        let waiting = catalogue.disks.get(&gateway).map_or(0, |disk| disk.surplus.len());
-                        if waiting + leaving.get(&gateway).map_or(0, Vec::len) < MOST_SURPLUS {
-                            leaving.entry(gateway).or_default().push(file.id);
-                        }
+                    if may_leave && file.holders.len() > 1 && self.uploads.is_recorded(file, catalogue) {
+                        self.uploads.order(file, ArchiveWork::Check, states);
                     }
-                } else if self.limits.archive_after.is_some()
-                    && !self.uploads.contains_key(&file.id)
-                    && let Some(gateway) =
-                        present.min_by_key(|it| loads[it]).filter(|it| loads[it] < MOST_UPLOADS)
-                {
-                    self.uploads.insert(file.id, gateway);
-                    *loads.entry(gateway).or_default() += 1;
+                } else if self.limits.archive_after.is_some() {
+                    self.uploads.order(file, ArchiveWork::Upload, states);
                 }
             }
         }
@@ -147,7 +128,6 @@ impl Retention {
             None if met_archived => (aged, overflow),
             None => (aged.max(overflow), Window(0)),
         };
-        leaving
     }
 
     /// A third copy is about to go, and so is one on a gateway that drains, so neither may push history out.

@@ -2,15 +2,16 @@
 //!
 //! Both first fetch whatever any running gateway has and they lack. The period is sealed once their seals agree.
 //! One holder of each tenure is enough, since the other can [supplement](super::supplement) the period later.
+//! So a gateway that holds sealing up is left out, as if it were away.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::{Catalogue, Change, File, FileId, SPAN_WINDOWS, Tenure, settled_before};
 use nordlicht_core::message::sealed::{FileJob, SealJob, Survey};
 use nordlicht_core::ranges::overlap;
-use nordlicht_core::{ClusterTime, Placement};
+use nordlicht_core::{ClusterTime, Role};
 use nordlicht_wire::{FeederId, Window};
 
 use super::gateways::States;
@@ -18,6 +19,8 @@ use crate::state::Cluster;
 
 /// An attempt that takes longer is given up, in case other gateways would do better.
 pub const PATIENCE_US: u64 = 600_000_000;
+/// For a gateway's survey.
+const SURVEY_PATIENCE_US: u64 = 15_000_000;
 
 struct Attempt {
     began: ClusterTime,
@@ -31,11 +34,21 @@ struct Attempt {
 #[derive(Default)]
 pub struct Sealing {
     attempt: Option<Attempt>,
+    /// What the next attempt is to seal. The gateways first say which feeders they have of it.
+    due: Range<Window>,
+    /// Since when each gateway's survey has been out of date.
+    late: BTreeMap<u16, ClusterTime>,
+    /// Those that have held up an attempt. They are done without where others will do, until sealing has caught up.
+    ailing: BTreeSet<u16>,
 }
 
 impl Sealing {
     pub fn is_busy(&self) -> bool {
         self.attempt.is_some()
+    }
+
+    pub fn due(&self) -> Window {
+        self.due.end
     }
 
     pub fn plan(
@@ -47,14 +60,29 @@ impl Sealing {
         changes: &mut Vec<Change>,
     ) {
         let catalogue = &cluster.catalogue;
+        if let Some(gateway) = self.attempt.as_ref().and_then(|it| it.held_up_by(at, &self.ailing, states)) {
+            tracing::warn!(gateway, "a gateway holds up sealing; trying without it");
+            // If it was tried without already, the fault is elsewhere.
+            if !self.ailing.insert(gateway) {
+                self.ailing = BTreeSet::from([gateway]);
+            }
+            self.attempt = None;
+            return;
+        }
         if self.attempt.take_if(|attempt| !attempt.goes_on(at, catalogue, states)).is_some() {
             return;
         }
-        if self.attempt.is_none() {
-            match next_step(at, period_windows, catalogue, states) {
-                None => {}
+        if self.attempt.is_none()
+            && let Some(surveys) = self.surveys(at, catalogue, states)
+        {
+            match next_step(at, period_windows, &surveys, cluster, states) {
+                None => self.ailing.clear(),
                 Some(Step::Known(periods)) => changes.extend(periods),
-                Some(Step::Seal(windows)) => self.attempt = Attempt::new(at, windows, cluster, states),
+                Some(Step::Seal(windows)) if self.due.start == windows.start && !self.due.is_empty() => {
+                    self.attempt =
+                        Attempt::new(at, self.due.clone(), &surveys, &self.ailing, cluster, states);
+                }
+                Some(Step::Seal(windows)) => self.due = windows,
             }
         }
         let Some(attempt) = &mut self.attempt else { return };
@@ -73,6 +101,25 @@ impl Sealing {
                 self.attempt = None;
             }
         }
+    }
+
+    /// None while one is still awaited. Any gateway that runs is, since it may have readings that were never acked.
+    fn surveys<'a>(
+        &mut self,
+        at: ClusterTime,
+        catalogue: &Catalogue,
+        states: &States<'a>,
+    ) -> Option<Surveys<'a>> {
+        let (mut surveys, mut late) = (Surveys::new(), BTreeMap::new());
+        for (gateway, state) in states.running().filter(|(_, state)| !state.is_lost) {
+            let is_current = |it: &&Survey| (it.after, it.due.0) == (catalogue.sealed_until, self.due.end);
+            match state.progress.and_then(|it| it.survey.as_ref()).filter(is_current) {
+                Some(survey) => _ = surveys.insert(gateway, survey),
+                None => _ = late.insert(gateway, self.late.get(&gateway).copied().unwrap_or(at)),
+            }
+        }
+        self.late = late;
+        self.late.values().all(|since| at.0 >= since.0 + SURVEY_PATIENCE_US).then_some(surveys)
     }
 
     pub fn job(&self, gateway: u16, catalogue: &Catalogue) -> Option<SealJob> {
@@ -95,6 +142,8 @@ impl Sealing {
     }
 }
 
+type Surveys<'a> = BTreeMap<u16, &'a Survey>;
+
 enum Step {
     /// Periods that need no sealing: they have these files already, or no readings.
     Known(Vec<Change>),
@@ -107,18 +156,37 @@ fn is_covered(catalogue: &Catalogue, windows: &Range<Window>, is_source: impl Fn
     tenures.all(|tenure| tenure.holders.iter().any(&is_source))
 }
 
-fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states: &States) -> Option<Step> {
+fn next_step(
+    at: ClusterTime,
+    period_windows: u64,
+    surveys: &Surveys,
+    cluster: &Cluster,
+    states: &States,
+) -> Option<Step> {
+    let catalogue = &cluster.catalogue;
     let (from, settled) = (catalogue.sealed_until, settled_before(at.window()));
     let period_of = |window: Window| window.minus(window.0 % period_windows);
-    // Any gateway that runs is waited for, since it may have readings that were never acked.
-    let heard = states.running().filter(|(_, state)| !state.is_lost).map(|(gateway, state)| {
-        Some((gateway, state.progress?.survey.as_ref().filter(|survey| survey.after == from)?))
-    });
-    let surveys: Vec<_> = heard.collect::<Option<_>>()?;
-    if let Some(step) = adopt(&surveys) {
-        return states.have_every_file().then_some(step);
+    // Files of that time may be with any gateway. One that gives no survey may be missed if it is the only one.
+    let unheard = cluster.map.with_role(Role::Gateway).filter(|(node, _)| !surveys.contains_key(&node.index));
+    let unheard: Vec<_> = unheard.map(|(node, _)| node.index).collect();
+    let knows_every_file = match unheard[..] {
+        [only] if states.present(only).is_some() => true,
+        _ => states.have_every_file() && unheard.iter().all(|it| states.present(*it).is_none()),
+    };
+    if let Some(step) = adopt(surveys) {
+        return knows_every_file.then_some(step);
     }
-    let first = surveys.iter().map(|(_, survey)| survey.log_from).min()?.min(settled).max(from);
+    // Time that a log was trimmed for, or that the archive has, was sealed before a restore. A new file would overlap.
+    let trimmed = surveys.keys().filter_map(|gateway| states.present(*gateway)).map(|report| report.log_from);
+    let archived = Some(catalogue.unaudited.end).filter(|end| *end != Window::NEVER);
+    let sealed_before = trimmed.chain(archived).max()?.min(settled);
+    if sealed_before > from {
+        let sources =
+            surveys.iter().filter(|(_, it)| it.log_from >= sealed_before).map(|(it, _)| *it).collect();
+        let passed = Change::Sealed { until: sealed_before, files: Vec::new(), sources };
+        return knows_every_file.then_some(Step::Known(vec![passed]));
+    }
+    let first = surveys.values().map(|survey| survey.log_from).min()?.min(settled).max(from);
     let first = first.minus(first.0 % SPAN_WINDOWS);
     // Only sealing restores the second copy of what is too old for a move to have taken along.
     let is_short = |it: &Tenure| it.holders.iter().filter(|holder| states.stays(**holder)).count() < 2;
@@ -127,7 +195,7 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
     let end = if is_urgent { settled } else { period_of(settled) };
     let (step, until) = match period_of(first) > from || first == settled {
         true => {
-            let (until, sources) = (first.min(end), surveys.iter().map(|(gateway, _)| *gateway).collect());
+            let (until, sources) = (first.min(end), surveys.keys().copied().collect());
             (Step::Known(vec![Change::Sealed { until, files: Vec::new(), sources }]), until)
         }
         false => {
@@ -135,12 +203,12 @@ fn next_step(at: ClusterTime, period_windows: u64, catalogue: &Catalogue, states
             (Step::Seal(from..until), until)
         }
     };
-    let is_present = |holder: &u16| states.present(*holder).is_some();
-    (from < until && is_covered(catalogue, &(from..until), is_present)).then_some(step)
+    (from < until && is_covered(catalogue, &(from..until), |holder| surveys.contains_key(holder)))
+        .then_some(step)
 }
 
 /// Takes over the periods that the gateways have sealed and the catalogue doesn't know.
-fn adopt(surveys: &[(u16, &Survey)]) -> Option<Step> {
+fn adopt(surveys: &Surveys) -> Option<Step> {
     let cut_short = surveys.iter().filter(|(_, survey)| survey.has_more);
     let end =
         cut_short.filter_map(|(_, it)| Some(it.unlisted.last()?.id.until)).min().unwrap_or(Window::NEVER);
@@ -183,11 +251,35 @@ enum Outcome {
 
 impl Attempt {
     /// None without two gateways that can write.
-    fn new(at: ClusterTime, windows: Range<Window>, cluster: &Cluster, states: &States) -> Option<Self> {
+    fn new(
+        at: ClusterTime,
+        windows: Range<Window>,
+        surveys: &Surveys,
+        ailing: &BTreeSet<u16>,
+        cluster: &Cluster,
+        states: &States,
+    ) -> Option<Self> {
+        let catalogue = &cluster.catalogue;
+        let mut sources: BTreeSet<u16> = surveys.keys().copied().collect();
+        for gateway in ailing {
+            if sources.len() > 2
+                && is_covered(catalogue, &windows, |it| it != gateway && sources.contains(it))
+            {
+                sources.remove(gateway);
+            }
+        }
+        // A source trims its log of every feeder, even of those whose enrolment a restore has undone.
+        let logged = sources.iter().flat_map(|gateway| &surveys[gateway].due.1).copied();
+        let feeders =
+            BTreeSet::from_iter((0..=FeederId::MAX).take(cluster.map.placements.len()).chain(logged));
         let mut groups = BTreeMap::<Vec<u16>, Vec<FeederId>>::new();
-        for (feeder, placement) in (0..=FeederId::MAX).zip(&cluster.map.placements) {
-            let tenures = cluster.catalogue.tenures(feeder);
-            groups.entry(sealers(tenures, placement, &windows, states)?).or_default().push(feeder);
+        for feeder in feeders {
+            let is_holder = |gateway: u16| match cluster.map.placement(feeder) {
+                Some(placement) => [placement.owner, placement.copy].contains(&gateway),
+                None => surveys[&gateway].due.1.binary_search(&feeder).is_ok(),
+            };
+            let pair = sealers(catalogue.tenures(feeder), is_holder, &windows, (&sources, ailing), states)?;
+            groups.entry(pair).or_default().push(feeder);
         }
         let files = (0..).zip(groups).map(|(number, (holders, feeders))| File {
             id: FileId::new(windows.clone(), at.ms(), number),
@@ -195,12 +287,33 @@ impl Attempt {
             holders,
             ..File::default()
         });
-        let sources = states.all_present().map(|(gateway, _, report)| (gateway, report.stamp.boot)).collect();
+        let sources = sources.iter().filter_map(|it| Some((*it, states.present(*it)?.stamp.boot))).collect();
         Some(Self { began: at, files: files.collect(), windows, sources })
     }
 
     fn id(&self) -> u64 {
         self.began.ms()
+    }
+
+    /// A sealer that fails, or a source that gives nothing. If that is `ailing` and yet needed, it is the one that waits.
+    fn held_up_by(&self, at: ClusterTime, ailing: &BTreeSet<u16>, states: &States) -> Option<u16> {
+        // Until then a report may be of the attempt before, and a failure may pass.
+        let is_due = at.0 >= self.began.0 + SURVEY_PATIENCE_US;
+        let mut parts = self
+            .files
+            .iter()
+            .filter(|_| is_due)
+            .flat_map(|file| file.holders.iter().map(|it| (*it, file.id)));
+        parts.find_map(|(sealer, id)| {
+            let progress = states.progress(sealer)?;
+            let is_last = at.0 >= self.began.0 + PATIENCE_US && !progress.sealed.iter().any(|it| it.0 == id);
+            match progress.waits_for {
+                _ if progress.failed.contains(&id) => Some(sealer),
+                Some(source) if !ailing.contains(&source) => Some(source),
+                Some(_) => Some(sealer),
+                None => is_last.then_some(sealer),
+            }
+        })
     }
 
     fn goes_on(&mut self, at: ClusterTime, catalogue: &Catalogue, states: &States) -> bool {
@@ -227,9 +340,7 @@ impl Attempt {
                 return Outcome::Differs(file.id);
             }
             // Each has another reading in some slot, which no fetching changes. The first stands, and is copied.
-            rivals.extend(
-                (one != other).then(|| Change::Surplus { gateway: file.holders[1], files: vec![file.id] }),
-            );
+            rivals.extend((one != other).then(|| Change::Rival { gateway: file.holders[1], file: file.id }));
             files.extend(one.map(|seal| File { seal, ..file.clone() }));
         }
         Outcome::Agreed(files, rivals)
@@ -239,8 +350,9 @@ impl Attempt {
 /// Two gateways in rising order: those that have most of the feeder's `windows`, and else its holders of today.
 fn sealers(
     tenures: &[Tenure],
-    placement: &Placement,
+    is_holder: impl Fn(u16) -> bool,
     windows: &Range<Window>,
+    (sources, ailing): (&BTreeSet<u16>, &BTreeSet<u16>),
     states: &States,
 ) -> Option<Vec<u16>> {
     let held = |gateway: u16| -> u64 {
@@ -250,14 +362,21 @@ fn sealers(
     let best = |first: Option<u16>| {
         let able = states.all_present().filter(|(gateway, _, report)| {
             !report.disk_failed
+                && sources.contains(gateway)
                 && first.is_none_or(|first| first != *gateway && !states.share_a_machine(first, *gateway))
         });
         let ranked = able.map(|(gateway, state, _)| {
             let elsewhere = first.is_some_and(|first| states.site(first) != state.site);
-            let in_office = [placement.owner, placement.copy].contains(&gateway);
-            (!state.is_draining, held(gateway), elsewhere, in_office, gateway)
+            (
+                !ailing.contains(&gateway),
+                !state.is_draining,
+                held(gateway),
+                elsewhere,
+                is_holder(gateway),
+                gateway,
+            )
         });
-        ranked.max().map(|rank| rank.4)
+        ranked.max().map(|rank| rank.5)
     };
     let first = best(None)?;
     let second = best(Some(first))?;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{Catalogue, Change, File, FileId};
 use nordlicht_core::message::sealed::{CopyJob, FileJob, SealJob, Survey};
+use nordlicht_core::ranges::overlap;
 use nordlicht_wire::{FeederId, Window};
 
 use super::gateways::States;
@@ -17,6 +18,8 @@ use super::sealing::PATIENCE_US;
 
 /// After an attempt that failed, ordinary sealing has its turn for this long.
 const PAUSE_US: u64 = 1_000_000;
+/// For how long in a row ordinary sealing waits for a gateway's next survey.
+const BETWEEN_STEPS_US: u64 = 5_000_000;
 
 struct Attempt {
     gateway: u16,
@@ -36,6 +39,7 @@ pub struct Supplements {
     /// The last gateway that was tried. They take turns, so that one that fails holds up no other.
     last: u16,
     paused_until: ClusterTime,
+    between_steps_since: Option<ClusterTime>,
 }
 
 impl Supplements {
@@ -80,7 +84,11 @@ impl Supplements {
             self.attempt =
                 due.into_iter().find_map(|it| Attempt::new(at, period_windows, it, catalogue, states));
         }
-        let Some(attempt) = &self.attempt else { return is_between_steps };
+        self.between_steps_since.take_if(|_| !is_between_steps || self.attempt.is_some());
+        let Some(attempt) = &self.attempt else {
+            return is_between_steps
+                && at.0 < self.between_steps_since.get_or_insert(at).0 + BETWEEN_STEPS_US;
+        };
         self.last = attempt.gateway;
         if catalogue.attempt == Some(attempt.id()) {
             changes.extend(attempt.outcome(catalogue, states).into_iter().flatten());
@@ -123,8 +131,9 @@ fn period_of(window: Window, period_windows: u64, catalogue: &Catalogue) -> Rang
 }
 
 /// Whether the gateway can read the file without a copy from another. One that it has yet to delete will do.
-fn is_at_hand(file: &File, gateway: u16, catalogue: &Catalogue) -> bool {
-    file.is_archived()
+fn is_at_hand(file: &File, gateway: u16, catalogue: &Catalogue, states: &States) -> bool {
+    let is_on_a_gateway = file.holders.iter().any(|holder| states.present(*holder).is_some());
+    file.is_archived() && !is_on_a_gateway
         || file.holders.contains(&gateway)
         || catalogue.disks[&gateway].surplus.contains(&file.id)
 }
@@ -139,6 +148,10 @@ impl Attempt {
         states: &States,
     ) -> Option<Self> {
         let windows = period_of(survey.trimmable, period_windows, catalogue);
+        // The archive may have a period here, and a file with other bounds would shut it out.
+        if overlap(&windows, &catalogue.unaudited) && catalogue.files_in(&windows).next().is_none() {
+            return None;
+        }
         let listed: Vec<_> = catalogue.files_in(&windows).filter(|file| !file.holders.is_empty()).collect();
         let mut groups = BTreeMap::<Vec<FileId>, Vec<FeederId>>::new();
         for &feeder in &survey.feeders {
@@ -152,7 +165,7 @@ impl Attempt {
             Some(CopyJob { file: file.id, seal: file.seal, source })
         };
         let lacking =
-            listed.into_iter().filter(is_needed).filter(|file| !is_at_hand(file, gateway, catalogue));
+            listed.into_iter().filter(is_needed).filter(|file| !is_at_hand(file, gateway, catalogue, states));
         let copies = lacking.map(fetch).collect::<Option<_>>()?;
         let files = (0..).zip(groups).map(|(number, (without, feeders))| {
             let id = FileId::new(windows.clone(), at.ms(), number);
@@ -179,7 +192,8 @@ impl Attempt {
         else {
             return false;
         };
-        let has = |id| catalogue.file(id).is_some_and(|file| is_at_hand(file, self.gateway, catalogue));
+        let has =
+            |id| catalogue.file(id).is_some_and(|file| is_at_hand(file, self.gateway, catalogue, states));
         self.fetched.extend(self.copies.extract_if(.., |job| has(job.file)).map(|job| job.file));
         let is_coming =
             |job: &CopyJob| states.present(job.source).is_some() && !progress.failed.contains(&job.file);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use nordlicht_core::catalogue::{DiskStamp, File, FileId, LogMark, Seal};
 use nordlicht_core::message::member::GatewayReport;
-use nordlicht_core::message::sealed::{FileJob, Jobs, Progress, SealedMessage, Survey};
+use nordlicht_core::message::sealed::{ArchiveWork, FileJob, Jobs, Progress, SealedMessage, Survey};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::world::WALL_US;
@@ -21,8 +21,19 @@ pub struct Disk {
     pub fetched: usize,
     /// Its log has readings that the other holders lack, so its supplements are not empty.
     pub has_more: bool,
+    /// It gives no survey.
+    pub cannot_tidy: bool,
+    /// It seals nothing, and says so.
+    pub cannot_seal: bool,
+    /// Gateways that it can't fetch from.
+    pub cut_from: Vec<u16>,
+    /// Files that count until they are read.
+    pub rotten: BTreeSet<FileId>,
+    /// The objects that it has read back before their files left.
+    pub checked: BTreeSet<FileId>,
+    kept_from: Window,
     /// All that it has ever owned.
-    feeders: BTreeSet<FeederId>,
+    pub feeders: BTreeSet<FeederId>,
     trimmed: Window,
     log_found: u64,
     log_saved: u64,
@@ -48,6 +59,8 @@ impl Disk {
             return SealedMessage::Inventory {
                 stamp: self.stamp,
                 files: Vec::from_iter(self.files.clone()).into(),
+                damaged: Vec::new(),
+                kept_from: self.kept_from,
             };
         }
         let seal = |file: &FileJob| {
@@ -56,7 +69,17 @@ impl Disk {
             let is_new = file.without.is_empty() || self.has_more;
             (file.id, is_new.then_some(Seal { readings, fingerprint: 0, bytes: 2 * readings }))
         };
-        let sealed: Vec<_> = jobs.seal.iter().flat_map(|job| &job.files).map(seal).collect();
+        let mut sources = jobs.seal.iter().flat_map(|job| &job.sources).map(|(source, _)| *source);
+        let waits_for = sources.find(|source| self.cut_from.contains(source));
+        let files = || jobs.seal.iter().flat_map(|job| &job.files);
+        let sealed: Vec<_> = files().filter(|_| waits_for.is_none() && !self.cannot_seal).map(seal).collect();
+        for id in jobs.verifies.iter().filter(|id| self.rotten.remove(id)) {
+            self.files.remove(id);
+            self.stamp.damaged += 1;
+        }
+        let checks = jobs.uploads.iter().filter(|job| job.work == ArchiveWork::Check);
+        self.checked.extend(checks.map(|job| job.file));
+        self.kept_from = self.kept_from.max(jobs.kept_from);
         self.files.extend(sealed.iter().filter(|(_, seal)| seal.is_some()).map(|(id, _)| id));
         self.trimmed = self.trimmed.max(jobs.trimmable);
         for job in &jobs.copies {
@@ -70,7 +93,7 @@ impl Disk {
         let is_silent = self.silent_from.is_some_and(|from| from <= jobs.trimmable);
         let log_from = if is_silent { Window::NEVER } else { Window::of_ms(WALL_US / 1000) };
         let describe = |&id: &FileId| File { id, feeders: vec![0].into(), ..File::default() };
-        SealedMessage::Progress(Progress {
+        SealedMessage::Progress(Box::new(Progress {
             stamp: self.stamp,
             spare_bytes: if self.is_full { 0 } else { 1 << 40 },
             survey: Some(Survey {
@@ -78,6 +101,7 @@ impl Disk {
                 trimmable: jobs.trimmable,
                 log_from,
                 feeders: self.feeders.iter().copied().collect(),
+                due: (jobs.due, self.feeders.iter().copied().collect()),
                 unlisted: self
                     .files
                     .iter()
@@ -86,12 +110,18 @@ impl Disk {
                     .collect(),
                 described: (jobs.unlisted.clone(), jobs.unlisted.iter().map(describe).collect()),
                 has_more: false,
-            }),
+            })
+            .filter(|_| !self.cannot_tidy),
             sealed,
             copied: self.unrecorded.iter().copied().collect(),
-            failed: Vec::new(),
+            failed: files().filter(|_| self.cannot_seal).map(|file| file.id).collect(),
+            waits_for,
+            cannot_upload: self.archive_is_down,
+            verified: jobs.verifies,
+            salvaged: None,
+            bad_objects: Vec::new(),
             uploaded: if self.archive_is_down { Vec::new() } else { jobs.uploads },
             deleted: jobs.deletes,
-        })
+        }))
     }
 }

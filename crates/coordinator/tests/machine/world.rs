@@ -92,6 +92,8 @@ pub struct World {
     marks: [TimeMark; 3],
     pub disks: BTreeMap<u16, Disk>,
     pub thresholds: Thresholds,
+    /// The archive's manifest follows the catalogue.
+    pub keeps_records: bool,
     copied_at: Vec<u64>,
 }
 
@@ -120,6 +122,7 @@ impl World {
             founding: founding.clone(),
             marks: Default::default(),
             disks: BTreeMap::new(),
+            keeps_records: true,
             thresholds,
         };
         founding.nodes.keys().for_each(|&node| world.boot(node));
@@ -305,7 +308,13 @@ impl World {
                     member.on_message(now, from, message, &mut replies)
                 }
                 (Some(_), _, Message::Sealed(SealedMessage::Jobs(jobs))) => {
-                    let answer = self.disks.entry(to.index).or_default().on_jobs(jobs);
+                    let answer = self.disks.entry(to.index).or_default().on_jobs(*jobs.clone());
+                    // As an aggregator would say.
+                    if self.keeps_records {
+                        let mut word = Outbox::default();
+                        word.send(from, Message::Sealed(SealedMessage::ArchiveRecorded(jobs.version)));
+                        self.send(Role::Aggregator.node(0), word);
+                    }
                     replies.send(from, Message::Sealed(answer));
                 }
                 (_, Some(coordinator), message)

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, LogMark,
-    Loss, Period, SPAN_WINDOWS, SavedLog, Tenure, settled_before,
+    Loss, Period, Remains, SPAN_WINDOWS, SavedLog, Tenure, settled_before,
 };
 use crate::ranges::{hull, overlap};
 use crate::{ClusterTime, Placement};
@@ -99,6 +99,22 @@ pub enum Change {
     Expire {
         before: Window,
     },
+    /// The gateway has set exactly these files aside.
+    Damaged {
+        gateway: u16,
+        files: Vec<FileId>,
+    },
+    /// The gateway has sealed the sound blocks of a file that nobody can mend.
+    Salvaged {
+        gateway: u16,
+        damaged: FileId,
+        remains: Remains,
+    },
+    /// The gateway is to delete its file of this id, which has other readings than the listed one.
+    Rival {
+        gateway: u16,
+        file: FileId,
+    },
 }
 
 impl Catalogue {
@@ -108,6 +124,8 @@ impl Catalogue {
             self.version = version;
             edit.changes.iter().for_each(|change| self.change(edit.at, change));
             self.forget_vouched();
+            self.spare_needed(None);
+            self.tidy_damage();
         }
     }
 
@@ -128,7 +146,8 @@ impl Catalogue {
                 }
                 (disk.stamp, disk.log_saved) = (stamp, log_saved);
                 (disk.log_run, disk.log_open_from) = (log.run, log.open_from);
-                let surplus = disk.surplus.clone();
+                self.spare_needed(Some(gateway));
+                let surplus = self.disks[&gateway].surplus.clone();
                 self.take_stock(at, gateway, |it| {
                     files.binary_search(&it.id).is_ok() && !surplus.contains(&it.id)
                 });
@@ -168,7 +187,7 @@ impl Catalogue {
                         self.advance(gateway, until);
                     }
                 }
-                self.await_others(until);
+                self.await_others(until, sources);
                 self.seal(until, files.clone());
             }
             Change::Supplemented { gateway, until, ref files } => {
@@ -182,6 +201,7 @@ impl Catalogue {
                     self.set_holder(file.id, gateway, true);
                 }
                 self.disks.entry(gateway).and_modify(|disk| disk.unlisted.retain(|id| !asked.contains(id)));
+                self.review_losses();
             }
             Change::Saved(ref logs) => {
                 for &SavedLog { gateway, position, run, open_from } in logs {
@@ -196,17 +216,24 @@ impl Catalogue {
             Change::Vouched { from, witness, ref feeders } => self.vouch(from, witness, feeders),
             Change::Copied { gateway, ref files } => {
                 files.iter().for_each(|id| self.set_holder(*id, gateway, true));
+                self.review_losses();
             }
             Change::Surplus { gateway, ref files } => {
-                files.iter().for_each(|id| self.set_holder(*id, gateway, false));
-                let is_held = |id: &FileId| self.file(*id).is_none_or(|file| !file.holders.is_empty());
-                assert!(files.iter().all(is_held), "the last copy of a file is never surplus");
-                self.disks.entry(gateway).or_default().surplus.extend(files);
+                files.iter().for_each(|id| self.shed(*id, gateway));
             }
+            Change::Rival { gateway, file } => {
+                self.damage.rivals.insert((gateway, file));
+                self.shed(file, gateway);
+            }
+            Change::Damaged { gateway, ref files } => self.note_damaged(gateway, files),
+            Change::Salvaged { gateway, damaged, ref remains } => self.salvage(gateway, damaged, remains),
             Change::Deleted { gateway, ref files } => {
                 self.disks.entry(gateway).or_default().surplus.retain(|id| !files.contains(id));
             }
-            Change::Audited(ArchiveStock { ref missing, ref found, ref unlisted, ref unaudited }) => {
+            Change::Audited(ref stock) => {
+                let ArchiveStock { missing, damaged, found, unlisted, unaudited, kept_from } = stock;
+                self.expire(*kept_from);
+                self.damage.copies.entry(ARCHIVE).or_default().extend(damaged);
                 self.unaudited =
                     self.unaudited.start.max(unaudited.start)..self.unaudited.end.min(unaudited.end);
                 unlisted.iter().for_each(|file| self.adopt(file));
@@ -215,10 +242,20 @@ impl Catalogue {
                     it.is_archived() && !is_in(missing, it) || is_in(found, it)
                 });
             }
-            Change::Expire { before } => {
-                self.kept_from = self.kept_from.max(before.min(self.sealed_until));
-                self.forget_expired();
-            }
+            Change::Expire { before } => self.expire(before),
+        }
+    }
+
+    fn expire(&mut self, before: Window) {
+        self.kept_from = self.kept_from.max(before.min(self.sealed_until));
+        self.forget_expired();
+    }
+
+    /// The last copy is never surplus, even if an earlier change of the same edit has made it the last.
+    fn shed(&mut self, id: FileId, gateway: u16) {
+        if self.file(id).is_none_or(|file| file.holders.iter().any(|holder| *holder != gateway)) {
+            self.set_holder(id, gateway, false);
+            self.disks.entry(gateway).or_default().surplus.insert(id);
         }
     }
 
@@ -266,6 +303,8 @@ impl Catalogue {
         self.lose_log(at, gateway, self.disks.get(&gateway).map(CheckedDisk::log_mark));
         self.disks.remove(&gateway);
         self.awaited.remove(&gateway);
+        self.spare_needed(None);
+        self.tidy_damage();
     }
 
     pub(super) fn forget_expired(&mut self) {
@@ -276,7 +315,7 @@ impl Catalogue {
         }
     }
 
-    fn adopt(&mut self, file: &File) {
+    pub(super) fn adopt(&mut self, file: &File) {
         if self.can_adopt(file.id) {
             let empty = || Arc::new(Period { version: 0, files: Vec::new() });
             let period =
@@ -299,12 +338,12 @@ impl Catalogue {
     }
 
     /// Notes the holders without which the time up to `until` is being sealed.
-    fn await_others(&mut self, until: Window) {
+    fn await_others(&mut self, until: Window, sources: &[u16]) {
         for Tenure { windows, holders, .. } in
             self.tenures.iter().flatten().filter(|it| it.windows.start < until)
         {
             let sealed = windows.start..windows.end.min(until);
-            for holder in holders {
+            for holder in holders.iter().filter(|holder| !sources.contains(holder)) {
                 if self.disks.get(holder).is_none_or(|disk| disk.log_sealed_until < sealed.end) {
                     let awaited = self.awaited.entry(*holder).or_insert(sealed.clone());
                     *awaited = hull(awaited, &sealed);
@@ -335,12 +374,7 @@ impl Catalogue {
         let changed = self.files().filter(|file| has(file) != file.holders.contains(&gateway));
         let changed: Vec<File> = changed.cloned().collect();
         changed.iter().for_each(|file| self.set_holder(file.id, gateway, has(file)));
-        let mut losses = std::mem::take(&mut self.losses);
-        losses.retain(|loss| {
-            let is_expired = loss.windows.start < self.kept_from;
-            !loss.sealed || is_expired || self.files_in(&loss.windows).any(|file| file.holders.is_empty())
-        });
-        self.losses = losses;
+        self.review_losses();
         let lost = changed.iter().filter(|file| file.holders == [gateway]);
         let lost = lost.flat_map(|file| file.feeders.iter().map(|feeder| (*feeder, file.id.windows())));
         self.record_loss(at, true, lost);

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
+use crate::ClusterTime;
+
 /// The archive, as a holder. No gateway has this number. It stands for two copies, and outlives any site.
 pub const ARCHIVE: u16 = u16::MAX;
 
@@ -19,12 +21,27 @@ pub fn has_archive(holders: &[u16]) -> bool {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ArchiveStock {
     pub missing: Vec<FileId>,
+    /// Those among them that are there, and damaged.
+    #[serde(default)]
+    pub damaged: Vec<FileId>,
     /// Files that had been lost.
     pub found: Vec<FileId>,
-    /// Files that were sealed after the backup from which the coordinators have been restored.
+    /// Files that were sealed after the backup from which the coordinators have been restored, or before a rebuild.
     pub unlisted: Vec<File>,
     /// What is left of [`super::Catalogue::unaudited`]: the windows of such files that can't be listed yet.
     pub unaudited: Range<Window>,
+    /// After a restore: how far retention had gone, by the archive's manifest.
+    #[serde(default)]
+    pub kept_from: Window,
+}
+
+/// What a rebuilt cluster has from the one whose archive it took over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// When that one was founded.
+    pub of: ClusterTime,
+    /// The end of its last file.
+    pub until: Window,
 }
 
 /// Names a sealed file on every gateway. No two contents ever have the same name.
@@ -58,11 +75,21 @@ impl fmt::Display for FileId {
 }
 
 /// What a sealed file must hold. Files with equal seals hold the same readings.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Seal {
     pub readings: u64,
     pub fingerprint: u64,
     pub bytes: u64,
+}
+
+/// The file that has the sound blocks of one that can't be mended, and where the other blocks were.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remains {
+    pub id: FileId,
+    pub seal: Seal,
+    /// In rising order.
+    pub lost_feeders: Vec<FeederId>,
+    pub lost_windows: Range<Window>,
 }
 
 /// An entry of the catalogue.

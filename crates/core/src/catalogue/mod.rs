@@ -3,6 +3,7 @@
 //! Time before `sealed_until` is in sealed [`File`]s. Later time is in the gateways' logs, and each feeder's
 //! [`Tenure`]s say in whose. The coordinators agree on it through Raft, and aggregators keep a [`Replica`].
 
+mod damage;
 mod edit;
 mod file;
 mod holdings;
@@ -13,8 +14,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub use damage::Damage;
 pub use edit::{Change, Edit, LOSSES_KEPT};
-pub use file::{ARCHIVE, ArchiveStock, File, FileId, Seal, has_archive};
+pub use file::{ARCHIVE, ArchiveStock, File, FileId, Inheritance, Remains, Seal, has_archive};
 pub use holdings::Holdings;
 pub use logs::{CheckedLog, FormerLog, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
@@ -39,9 +41,14 @@ pub fn settled_before(now: Window) -> Window {
 pub struct Catalogue {
     /// Rises with every change, and is at least the epoch of each placement that it has followed.
     pub version: u64,
-    /// Files of the archive that were sealed earlier, and that it lacks, name the seats of another roster.
+    /// Names this life of the cluster in the archive. Files that were sealed earlier name the seats of another roster.
     #[serde(default)]
     pub founded: ClusterTime,
+    /// Set if it was rebuilt.
+    #[serde(default)]
+    pub inherited: Option<Inheritance>,
+    #[serde(default)]
+    pub damage: Damage,
     /// Retention has given up every period that ends by this window.
     pub kept_from: Window,
     pub sealed_until: Window,
@@ -193,7 +200,8 @@ impl Catalogue {
 
     /// Sets of holders. Whoever reads from one of each has every acked reading of the feeder's `windows`.
     pub fn holders(&self, feeder: FeederId, windows: &Range<Window>) -> impl Iterator<Item = &[u16]> {
-        let sealed = self.files_in(windows).filter(move |file| file.has_feeder(feeder));
+        let is_read = |file: &&File| !self.damage.salvaged.contains_key(&file.id);
+        let sealed = self.files_in(windows).filter(move |file| file.has_feeder(feeder)).filter(is_read);
         let open = self.tenures(feeder).iter().filter(move |tenure| overlap(&tenure.windows, windows));
         sealed.map(|file| &file.holders[..]).chain(open.map(|tenure| &tenure.holders[..]))
     }
@@ -216,6 +224,14 @@ impl Catalogue {
     /// It has come from a backup, and may lack any file.
     pub fn restore(&mut self, version: u64) {
         (self.version, self.unaudited) = (version, all_time());
+    }
+
+    /// Leaves the files of a rebuilt catalogue for the aggregators to bring back, a part at a time: a year of them
+    /// doesn't fit into an entry of the log.
+    pub fn leave_files_to_audit(&mut self) {
+        let of = self.inherited.map(|it| it.of).unwrap_or_default();
+        self.inherited = Some(Inheritance { of, until: self.sealed_until });
+        (self.periods, self.unaudited) = (Arc::default(), all_time());
     }
 
     pub fn has_lost(&self, feeder: FeederId, windows: &Range<Window>) -> bool {

@@ -7,18 +7,22 @@ use bytes::Bytes;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{ArchiveStock, Cursor, DiskStamp, File, FileId, Seal, Update};
+use crate::catalogue::{ArchiveStock, Cursor, DiskStamp, File, FileId, Remains, Seal, Update};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SealedMessage {
     /// The coordinators' leader to each gateway, a few times a second.
-    Jobs(Jobs),
+    Jobs(Box<Jobs>),
     /// The answer to each.
-    Progress(Progress),
+    Progress(Box<Progress>),
     /// Another answer, if the catalogue has not checked this stamp: all of the gateway's files, in rising order.
     Inventory {
         stamp: DiskStamp,
         files: Arc<Vec<FileId>>,
+        /// Those that it has set aside.
+        damaged: Vec<FileId>,
+        /// Retention has made it delete files that end by this window.
+        kept_from: Window,
     },
     /// Gateway to gateway.
     FetchPiece {
@@ -37,6 +41,8 @@ pub enum SealedMessage {
     /// Aggregator to coordinator.
     FetchCatalogue(Cursor),
     ArchiveStock(ArchiveStock),
+    /// The archive has a roster, and a manifest that lists every archived file of this version of the catalogue.
+    ArchiveRecorded(u64),
     Catalogue(Box<Update>),
 }
 
@@ -53,11 +59,17 @@ pub struct Jobs {
     /// Files to describe in its survey.
     pub unlisted: Vec<FileId>,
     pub abandoned: Vec<u64>,
+    /// The next attempt is to seal up to here.
+    pub due: Window,
     pub seal: Option<SealJob>,
     /// The most urgent first.
     pub copies: Vec<CopyJob>,
-    /// To the archive, in rising order.
-    pub uploads: Vec<FileId>,
+    /// In rising order, like the next.
+    pub uploads: Vec<ArchiveJob>,
+    /// Files to read whole.
+    pub verifies: Vec<FileId>,
+    /// A damaged file, and the id under which to seal its sound blocks.
+    pub salvage: Option<(FileId, FileId)>,
     pub deletes: Vec<FileId>,
     /// Copies that it need no longer report.
     pub recorded: Vec<FileId>,
@@ -89,6 +101,22 @@ pub struct CopyJob {
     pub source: u16,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArchiveJob {
+    pub file: FileId,
+    pub seal: Seal,
+    pub work: ArchiveWork,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ArchiveWork {
+    Upload,
+    /// Read the object whole, and upload it again unless it is sound.
+    Check,
+    /// Bring the damaged object here.
+    Fetch,
+}
+
 /// What a gateway has done since its disk got this stamp.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -101,7 +129,16 @@ pub struct Progress {
     pub copied: Vec<FileId>,
     /// Copies that it has given up, and files that it could not seal at the last try.
     pub failed: Vec<FileId>,
-    pub uploaded: Vec<FileId>,
+    /// A source from which its sealing has got nothing for long.
+    pub waits_for: Option<u16>,
+    pub uploaded: Vec<ArchiveJob>,
+    /// Its last job for the archive has failed.
+    pub cannot_upload: bool,
+    pub verified: Vec<FileId>,
+    /// The id that the job gave, and what came of it.
+    pub salvaged: Option<(FileId, Option<Remains>)>,
+    /// Objects that a supplement has found damaged.
+    pub bad_objects: Vec<FileId>,
     pub deleted: Vec<FileId>,
 }
 
@@ -116,6 +153,8 @@ pub struct Survey {
     pub log_from: Window,
     /// Those of which its log has readings between `trimmable` and `after`, in rising order.
     pub feeders: Vec<FeederId>,
+    /// As in the jobs, and the feeders of which its log has readings between `after` and that, in rising order.
+    pub due: (Window, Vec<FeederId>),
     /// Its files of the next periods, if the coordinators are new or restored from a backup. No period is cut short.
     pub unlisted: Vec<File>,
     /// The jobs' `unlisted`, and those of them that it has.

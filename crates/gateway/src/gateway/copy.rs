@@ -193,6 +193,9 @@ impl Gateway {
     ) {
         let kept = differing.iter().filter(|mark| Span(mark.span).windows().start >= self.log.state.trimmed);
         let wanted = kept.filter(|mark| self.fetcher.want_span(from.index, **mark)).count();
+        if let Purpose::Seal { attempt } = purpose {
+            self.files.sealing.on_wanted(now, attempt, from.index, wanted);
+        }
         match purpose {
             _ if wanted > 0 || self.log.state.failed => {}
             Purpose::HandOver { id, boot, map_version } => {

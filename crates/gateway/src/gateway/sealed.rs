@@ -16,7 +16,7 @@ impl Gateway {
     ) {
         match (from.role, message, self.member.time(now)) {
             (Role::Coordinator, SealedMessage::Jobs(jobs), Some(time)) => {
-                self.files.on_jobs((now, time), from, jobs, &mut self.log, out);
+                self.files.on_jobs((now, time), from, *jobs, &mut self.log, out);
             }
             (Role::Gateway, SealedMessage::FetchPiece { file, offset, len }, _) => {
                 self.reads.push(Read::Piece { to: from, file, offset, len });

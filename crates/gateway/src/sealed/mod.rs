@@ -5,18 +5,21 @@
 mod copying;
 mod sealing;
 mod uploading;
+mod verifying;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use copying::Copying;
-use nordlicht_core::catalogue::{DiskStamp, FileId, settled_before};
+use nordlicht_core::catalogue::{DiskStamp, FileId, Remains, settled_before};
 use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
 pub use sealing::Sealing;
 use uploading::Uploading;
-pub use worker::upload;
+pub use uploading::upload;
+use verifying::Verifying;
+use worker::Listing;
 pub use worker::{Damaged, Outcome, Task, Tidy, Worker};
 
 use crate::log::Log;
@@ -27,6 +30,8 @@ const RETRY: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A file outlasts its entry in the catalogue by this, for queries that were planned with the entry.
 const GRACE: Duration = Duration::from_secs(5);
+/// A disk or a source that has given nothing for so long is reported, so that the leader can do without it.
+const PATIENCE: Duration = Duration::from_secs(15);
 /// Copies leave this share of the disk free, and room for the log to double.
 const RESERVE: u64 = 20;
 /// Three hours of a busy gateway's sealed files.
@@ -60,6 +65,13 @@ pub struct Files {
     pub bytes: u64,
     copying: Copying,
     uploading: Uploading,
+    verifying: Verifying,
+    /// The new id of the last job of salvage, and what came of it.
+    salvage: Option<(FileId, Option<Option<Remains>>)>,
+    /// With the time of the finding, which is told for a second.
+    bad_object: Option<(FileId, Mono)>,
+    /// When the worker was given the look that it has yet to answer.
+    look_given: Option<Mono>,
     /// The newest catalogue that jobs have come from, the stamp that it has checked, and its leader.
     version: u64,
     checked: Option<DiskStamp>,
@@ -74,7 +86,6 @@ pub struct Files {
     tidying: TaskGate,
     deleting: TaskGate,
     looking: TaskGate,
-    verifying: TaskGate,
 }
 
 impl Files {
@@ -121,15 +132,31 @@ impl Files {
             seal,
             copies,
             uploads,
+            verifies,
             deletes,
             recorded,
             ..
         } = jobs;
+        let is_stuck = self.look_given.is_some_and(|given| now.since(given) > PATIENCE);
+        let given_up: Vec<_> = match is_stuck {
+            true => copies
+                .iter()
+                .map(|it| it.file)
+                .chain(seal.iter().flat_map(|it| &it.files).map(|it| it.id))
+                .collect(),
+            false => Vec::new(),
+        };
         self.sealing.follow(seal, &mut self.tasks);
         self.copying.follow(copies, &recorded, &mut self.tasks);
         self.uploading.follow(uploads);
+        self.verifying.follow(verifies);
+        if self.salvage.as_ref().map(|(new, _)| *new) != jobs.salvage.map(|(_, new)| new) {
+            self.salvage = jobs.salvage.map(|(_, new)| (new, None));
+            self.tasks.extend(jobs.salvage.map(|(damaged, new)| Task::Salvage(damaged, new)));
+        }
         self.delete(now, deletes);
-        let tidy = Tidy { kept_from, sealed_until, trimmable, unlisted: jobs.unlisted, abandoned };
+        let tidy =
+            Tidy { kept_from, sealed_until, trimmable, due: jobs.due, unlisted: jobs.unlisted, abandoned };
         if self.tidied.as_ref().is_none_or(|(done, _)| *done != tidy) {
             let settled = settled_before(time.window());
             self.tasks.extend(self.tidying.take(now).then_some(Task::Tidy(tidy, settled)));
@@ -139,15 +166,27 @@ impl Files {
         }
         let progress = Progress {
             stamp: self.stamp,
-            spare_bytes: self.spare_bytes(log),
+            spare_bytes: if is_stuck { 0 } else { self.spare_bytes(log) },
             survey: self.tidied.as_ref().map(|(_, survey)| survey.clone()),
             sealed: self.sealing.seals(),
             copied: self.copying.copied.iter().copied().collect(),
-            failed: self.copying.failed.iter().copied().chain(self.sealing.failed()).collect(),
-            uploaded: self.uploading.uploaded.iter().copied().collect(),
+            failed: self
+                .copying
+                .failed
+                .iter()
+                .copied()
+                .chain(self.sealing.failed(now))
+                .chain(given_up)
+                .collect(),
+            waits_for: self.sealing.waits_for(now),
+            uploaded: self.uploading.done.iter().copied().collect(),
+            cannot_upload: is_stuck || self.uploading.is_ailing(now),
+            verified: self.verifying.verified.iter().copied().collect(),
+            salvaged: self.salvage.clone().and_then(|(new, outcome)| Some((new, outcome?))),
+            bad_objects: Vec::from_iter(self.bad_object.map(|(file, _)| file)),
             deleted: self.deleted.iter().copied().collect(),
         };
-        out.send(from, Message::Sealed(SealedMessage::Progress(progress)));
+        out.send(from, Message::Sealed(SealedMessage::Progress(progress.into())));
     }
 
     fn delete(&mut self, now: Mono, mut files: Vec<FileId>) {
@@ -167,7 +206,8 @@ impl Files {
 
     /// Another gateway has found its copy of this file damaged.
     pub fn verify(&mut self, now: Mono, file: FileId) {
-        self.tasks.extend(self.verifying.take(now).then_some(Task::Verify(file)));
+        self.verifying.suspect(file);
+        self.verifying.tick(now, &mut self.tasks);
     }
 
     pub fn on_outcome(&mut self, now: Mono, outcome: Outcome, out: &mut Outbox) {
@@ -175,15 +215,17 @@ impl Files {
         match outcome {
             Outcome::Looked { damaged, bytes, space } => {
                 self.looking.end(now + LOOK_EVERY);
+                self.look_given = None;
                 self.on_damaged(damaged);
                 (self.bytes, self.spare_bytes) =
                     (bytes, space.free.saturating_sub((space.total / RESERVE).min(MOST_RESERVE_BYTES)));
             }
             Outcome::Listed(listed) => {
                 self.listing.end(now + RETRY);
-                let (Some((damaged, files)), Some(leader)) = (listed, self.leader) else { return };
+                let (Some((damaged, listing)), Some(leader)) = (listed, self.leader) else { return };
                 self.on_damaged(damaged);
-                let inventory = SealedMessage::Inventory { stamp: self.stamp, files: files.into() };
+                let (Listing { files, damaged, kept_from }, stamp) = (listing, self.stamp);
+                let inventory = SealedMessage::Inventory { stamp, files: files.into(), damaged, kept_from };
                 out.send(leader, Message::Sealed(inventory));
             }
             Outcome::Tidied(tidied) => {
@@ -195,7 +237,16 @@ impl Files {
                 self.deleted.extend(files);
             }
             Outcome::Uploaded(file, worked) => self.uploading.on_uploaded(now, file, worked),
-            Outcome::Verified => self.verifying.end(now),
+            Outcome::Verified(file, is_sound) => {
+                self.verifying.on_verified(now, file, is_sound);
+                self.verifying.tick(now, &mut self.tasks);
+            }
+            Outcome::Salvaged(new, remains) => {
+                if let Some((_, outcome)) = self.salvage.as_mut().filter(|(wanted, _)| *wanted == new) {
+                    *outcome = Some(remains);
+                }
+            }
+            Outcome::BadObject(file) => self.bad_object = Some((file, now)),
             Outcome::Sealed(file, seal, damaged) => {
                 // A file that lacks a damaged block must not pass for one with other readings.
                 self.on_damaged(damaged);
@@ -214,11 +265,17 @@ impl Files {
         if std::mem::replace(&mut self.stamp, stamp) != stamp {
             self.sealing.follow(None, &mut self.tasks);
             self.copying.copied.clear();
+            self.verifying.verified.clear();
         }
     }
 
     pub fn tick(&mut self, now: Mono, log: &Log, out: &mut Outbox) {
-        self.tasks.extend(self.looking.take(now).then_some(Task::Look(now)));
+        if self.looking.take(now) {
+            self.look_given = Some(now);
+            self.tasks.push(Task::Look(now));
+        }
+        self.bad_object.take_if(|(_, found)| now.since(*found) > 2 * RETRY);
+        self.verifying.tick(now, &mut self.tasks);
         self.uploading.tick(now, &mut self.tasks);
         self.sealing.tick(now, log, &mut self.tasks, out);
         self.copying.ask(now, &mut self.tasks, out);

@@ -8,7 +8,7 @@ use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::message::sealed::SealJob;
 use nordlicht_core::{Message, Mono, Outbox, Role};
 
-use super::{RETRY, Task, TaskGate};
+use super::{PATIENCE, RETRY, Task, TaskGate};
 use crate::log::Log;
 use crate::storage::Ticket;
 
@@ -16,9 +16,11 @@ struct Attempt {
     job: SealJob,
     /// The sources of which nothing is left to fetch.
     gathered: BTreeSet<u16>,
+    /// For each of the others: the fewest spans that were left to fetch, and since when.
+    left: BTreeMap<u16, (usize, Mono)>,
     next_ask: Mono,
-    /// The commit that holds all that was fetched.
-    after: Option<Ticket>,
+    /// The commit that holds all that was fetched, and since when that is awaited, if it still is.
+    after: Option<(Ticket, Option<Mono>)>,
     seals: BTreeMap<FileId, Option<Seal>>,
     failed: Option<FileId>,
     writing: TaskGate,
@@ -33,25 +35,29 @@ impl Sealing {
             (Some(attempt), Some(job)) if attempt.job.attempt == job.attempt => attempt.job = job,
             (attempt, job) => {
                 tasks.extend(attempt.is_some().then_some(Task::StopSealing));
-                let (gathered, next_ask, after, seals, failed, writing) = Default::default();
-                *attempt = job.map(|job| Attempt { job, gathered, next_ask, after, seals, failed, writing });
+                let (gathered, left, next_ask, after, seals, failed, writing) = Default::default();
+                *attempt =
+                    job.map(|job| Attempt { job, gathered, left, next_ask, after, seals, failed, writing });
             }
         }
     }
 
     pub(super) fn tick(&mut self, now: Mono, log: &Log, tasks: &mut Vec<Task>, out: &mut Outbox) {
-        let Some(Attempt { job, gathered, next_ask, after, seals, writing, .. }) = &mut self.0 else {
+        let Some(Attempt { job, gathered, left, next_ask, after, seals, writing, .. }) = &mut self.0 else {
             return;
         };
         let open = job.sources.iter().filter(|(source, _)| !gathered.contains(source)).collect_vec();
         if open.is_empty() {
             let next = job.files.iter().find(|file| !seals.contains_key(&file.id));
-            let is_saved = log.state.committed >= *after.get_or_insert(log.barrier());
+            let (ticket, awaited) = after.get_or_insert((log.barrier(), Some(now)));
+            let is_saved = log.state.committed >= *ticket;
+            awaited.take_if(|_| is_saved);
             tasks.extend(next.filter(|_| is_saved && writing.take(now)).cloned().map(Task::Seal));
         } else if now >= *next_ask {
             *next_ask = now + RETRY;
             let feeders = job.files.iter().flat_map(|file| file.feeders.iter().copied()).collect_vec();
             for &(source, boot) in open {
+                left.entry(source).or_insert((usize::MAX, now));
                 let (id, feeders, windows) = (job.attempt, feeders.clone(), job.windows.clone());
                 let ask = CopyMessage::Summarize { id, boot, feeders, windows };
                 out.send(Role::Gateway.node(source), Message::Copy(ask));
@@ -66,6 +72,21 @@ impl Sealing {
         }
     }
 
+    /// So many spans of `source` are still to be fetched.
+    pub fn on_wanted(&mut self, now: Mono, attempt: u64, source: u16, spans: usize) {
+        let own = self.0.as_mut().filter(|own| own.job.attempt == attempt);
+        if let Some(left) = own.and_then(|own| own.left.get_mut(&source)).filter(|left| spans < left.0) {
+            *left = (spans, now);
+        }
+    }
+
+    /// A source of which no more has come for long.
+    pub(super) fn waits_for(&self, now: Mono) -> Option<u16> {
+        let Attempt { job, gathered, left, .. } = self.0.as_ref()?;
+        let mut open = job.sources.iter().map(|(source, _)| *source).filter(|it| !gathered.contains(it));
+        open.find(|source| left.get(source).is_some_and(|(_, since)| now.since(*since) > PATIENCE))
+    }
+
     /// The outer None is a failure.
     pub(super) fn on_sealed(&mut self, now: Mono, file: FileId, seal: Option<Option<Seal>>) {
         if let Some(attempt) = self.0.as_mut().filter(|attempt| attempt.job.attempt == file.attempt()) {
@@ -75,8 +96,11 @@ impl Sealing {
         }
     }
 
-    pub(super) fn failed(&self) -> Option<FileId> {
-        self.0.as_ref()?.failed
+    pub(super) fn failed(&self, now: Mono) -> Option<FileId> {
+        let Attempt { job, after, failed, .. } = self.0.as_ref()?;
+        let is_stuck =
+            after.and_then(|(_, awaited)| awaited).is_some_and(|since| now.since(since) > PATIENCE);
+        failed.or(job.files.first().map(|file| file.id).filter(|_| is_stuck))
     }
 
     pub(super) fn seals(&self) -> Vec<(FileId, Option<Seal>)> {

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use nordlicht_core::Mono;
-use nordlicht_core::catalogue::{File, FileId, Seal};
+use nordlicht_core::catalogue::{File, FileId, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
-use nordlicht_core::message::sealed::{FileJob, Survey};
+use nordlicht_core::message::sealed::{ArchiveJob, FileJob, Survey};
 use nordlicht_store::{
     Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
 };
@@ -25,8 +25,10 @@ pub enum Task {
     /// No reading before the window will come to the log any more.
     Tidy(Tidy, Window),
     Delete(Vec<FileId>),
+    /// The sound blocks of the first become the second.
+    Salvage(FileId, FileId),
+    /// This and the next are done in steps, between other tasks.
     Verify(FileId),
-    /// It is done in steps, between other tasks.
     Seal(FileJob),
     StopSealing,
     Receive {
@@ -37,7 +39,7 @@ pub enum Task {
     },
     StopReceiving(FileId),
     /// It is not for the [`Worker`], but for [`super::upload`].
-    Upload(FileId),
+    Upload(ArchiveJob),
 }
 
 /// What the catalogue says of files that it doesn't list.
@@ -46,6 +48,7 @@ pub struct Tidy {
     pub kept_from: Window,
     pub sealed_until: Window,
     pub trimmable: Window,
+    pub due: Window,
     pub unlisted: Vec<FileId>,
     pub abandoned: Vec<u64>,
 }
@@ -65,18 +68,27 @@ pub enum Outcome {
         bytes: u64,
         space: Space,
     },
-    /// The files that were left after so many had been found damaged.
-    Listed(Option<(Damaged, Vec<FileId>)>),
+    /// The folder as it was after so much had been found damaged.
+    Listed(Option<(Damaged, Listing)>),
     Tidied(Option<(Tidy, Survey)>),
     Deleted(Vec<FileId>),
-    Verified,
-    Uploaded(FileId, bool),
+    Verified(FileId, bool),
+    Salvaged(FileId, Option<Remains>),
+    /// The archive's copy of this file is damaged.
+    BadObject(FileId),
+    Uploaded(ArchiveJob, bool),
     Sealed(FileId, Option<Option<Seal>>, Damaged),
     Written {
         file: FileId,
         bytes: u64,
         result: Written,
     },
+}
+
+pub struct Listing {
+    pub files: Vec<FileId>,
+    pub damaged: Vec<FileId>,
+    pub kept_from: Window,
 }
 
 pub enum Written {
@@ -100,6 +112,8 @@ pub struct Worker {
     archive: Option<Archive>,
     scrub: Scrub,
     sealing: Option<(FileJob, Option<Stage>)>,
+    verifying: Option<(FileId, Option<Box<Verifier>>)>,
+    bad_object: Option<FileId>,
     incoming: BTreeMap<FileId, Incoming>,
 }
 
@@ -112,6 +126,8 @@ impl Worker {
             log,
             archive,
             sealing: None,
+            verifying: None,
+            bad_object: None,
             incoming: BTreeMap::new(),
         }
     }
@@ -125,7 +141,7 @@ impl Worker {
             }
             Task::List => {
                 let damaged = self.damaged();
-                let files = logged("list", self.sealed.list()).filter(|_| self.damaged() == damaged);
+                let files = logged("list", self.list()).filter(|_| self.damaged() == damaged);
                 Outcome::Listed(files.map(|files| (damaged, files)))
             }
             Task::Tidy(tidy, settled) => {
@@ -135,9 +151,9 @@ impl Worker {
                 files.retain(|file| logged("delete", self.sealed.remove(*file)).is_some());
                 Outcome::Deleted(files)
             }
-            Task::Verify(file) => {
-                logged("verify", self.sealed.verify(file, Check::Bytes));
-                Outcome::Verified
+            Task::Verify(file) => return self.verifying.replace((file, None)).and(None),
+            Task::Salvage(damaged, new) => {
+                Outcome::Salvaged(new, logged("salvage", self.sealed.salvage(damaged, new)).flatten())
             }
             Task::Receive { file, seal, offset, bytes } => {
                 let result = match self.receive(file, seal, offset, &bytes) {
@@ -159,6 +175,11 @@ impl Worker {
         Damaged { all: self.log.damaged() + self.sealed.changes(), in_log }
     }
 
+    fn list(&self) -> io::Result<Listing> {
+        let files = self.sealed.list()?;
+        Ok(Listing { files, damaged: self.sealed.list_damaged()?, kept_from: self.sealed.kept_from()? })
+    }
+
     fn set_sealing(&mut self, job: Option<FileJob>) -> Option<Outcome> {
         self.sealing = job.map(|job| (job, None));
         None
@@ -166,19 +187,48 @@ impl Worker {
 
     /// Whether [`Self::step`] has work.
     pub fn is_busy(&self) -> bool {
-        self.sealing.is_some()
+        self.sealing.is_some() || self.verifying.is_some() || self.bad_object.is_some()
     }
 
-    /// Some milliseconds of sealing.
+    /// Some milliseconds of sealing, or else of verifying.
     pub fn step(&mut self) -> Option<Outcome> {
-        let (job, stage) = self.sealing.take()?;
-        match logged("seal", self.advance(&job, stage)) {
+        if let Some(file) = self.bad_object.take() {
+            return Some(Outcome::BadObject(file));
+        }
+        let Some((job, stage)) = self.sealing.take() else { return self.verify() };
+        let outcome = self.advance(&job, stage);
+        if outcome.as_ref().is_err_and(is_damage) {
+            self.bad_object = self.find_bad_object(&job);
+        }
+        match logged("seal", outcome) {
             Some(Err(stage)) => {
                 self.sealing = Some((job, Some(stage)));
                 None
             }
             done => Some(Outcome::Sealed(job.id, done.and_then(Result::ok), self.damaged())),
         }
+    }
+
+    fn verify(&mut self) -> Option<Outcome> {
+        let (file, begun) = self.verifying.take()?;
+        let begin = || Ok(Box::new(Verifier::new(self.sealed.file(file)?, Check::Bytes)));
+        let stepped = begun.map_or_else(begin, Ok).and_then(|mut verifier| {
+            Ok(self.sealed.watch(file, verifier.step())?.is_none().then_some(verifier))
+        });
+        match logged("verify", stepped) {
+            Some(Some(verifier)) => self.verifying.replace((file, Some(verifier))).and(None),
+            done => Some(Outcome::Verified(file, done.is_some())),
+        }
+    }
+
+    /// Among the files that a supplement leaves out.
+    fn find_bad_object(&self, job: &FileJob) -> Option<FileId> {
+        let archive = self.archive.as_ref()?;
+        let is_bad = |(id, seal): &&(FileId, Seal)| {
+            self.sealed.has(*id).is_ok_and(|has| !has)
+                && archive.verify(*id, *seal).is_err_and(|it| is_damage(&it))
+        };
+        job.without.iter().find(is_bad).map(|(id, _)| *id)
     }
 
     /// The seal, or else the stage to go on with.
@@ -232,9 +282,14 @@ impl Worker {
         let is_rubbish = |id: &FileId| {
             id.until <= tidy.kept_from || id.until > trimmed && tidy.abandoned.contains(&id.attempt())
         };
-        for id in intact.iter().chain(&self.sealed.list_damaged()?).filter(|id| is_rubbish(id)) {
-            self.sealed.remove(*id)?;
+        let rubbish =
+            intact.iter().copied().chain(self.sealed.list_damaged()?).filter(is_rubbish).collect_vec();
+        if rubbish.iter().any(|id| id.until <= tidy.kept_from) {
+            logged("note the expiry of", self.sealed.keep_from(tidy.kept_from));
         }
+        // What can't be deleted only takes room, and is tried again with the next period.
+        let removed = rubbish.iter().map(|id| self.sealed.remove(*id)).fold(Ok(()), Result::and);
+        logged("delete", removed);
         let describe = |&id: &FileId| {
             let file = self.sealed.file(id)?;
             Ok(File { id, feeders: file.feeders().to_vec().into(), seal: file.seal(), ..File::default() })
@@ -246,13 +301,17 @@ impl Worker {
         let has_more = intact.last().is_some_and(|id| id.from > last);
         let unlisted = intact.iter().take_while(|id| id.from <= last).map(describe);
         let first = self.log.first_span(Span::of(tidy.trimmable))?;
-        let left = self.log.summarize(&[], Span::of(tidy.trimmable)..Span::of(tidy.sealed_until))?;
+        let feeders_of = |from: Window, until: Window| -> io::Result<Vec<_>> {
+            let summaries = self.log.summarize(&[], Span::of(from)..Span::of(until.max(from)))?;
+            Ok(summaries.iter().map(|summary| summary.feeder).dedup().collect())
+        };
         let log_from = first.map_or(settled, |span| span.windows().start.min(settled));
         Ok(Survey {
             after: tidy.sealed_until,
             trimmable: tidy.trimmable,
             log_from,
-            feeders: left.iter().map(|summary| summary.feeder).dedup().collect(),
+            feeders: feeders_of(tidy.trimmable, tidy.sealed_until)?,
+            due: (tidy.due, feeders_of(tidy.sealed_until, tidy.due)?),
             described,
             has_more,
             unlisted: unlisted.collect::<io::Result<_>>()?,
@@ -262,14 +321,4 @@ impl Worker {
 
 fn logged<T>(verb: &str, outcome: io::Result<T>) -> Option<T> {
     outcome.inspect_err(|error| tracing::warn!("can't {verb} sealed files: {error}")).ok()
-}
-
-/// Does [`Task::Upload`]. An archive that is down makes it wait, so its driver gives it a thread of its own.
-pub fn upload(archive: Option<&Archive>, sealed: &Sealed, file: FileId) -> Outcome {
-    let missing = || std::io::Error::other("this gateway's config has no [archive]");
-    let outcome = archive.ok_or_else(missing).and_then(|archive| archive.upload(sealed, file));
-    Outcome::Uploaded(
-        file,
-        outcome.inspect_err(|error| tracing::warn!(%file, "can't archive: {error}")).is_ok(),
-    )
 }

@@ -13,11 +13,12 @@ use nordlicht_wire::{FeederId, Window};
 use super::file::{ReadAt, read};
 use super::name::Held;
 use super::scan::{Scan, Source, key_of};
-use super::{Check, RawPage, Sealed, SealedFile, Verifier};
+use super::{Check, RawPage, Sealed, SealedFile, Verifier, is_damage};
 use crate::Damage;
-use crate::log::{Feeders, unless_missing};
+use crate::log::Feeders;
 
 const FILES_IN_A_PAGE: usize = 4;
+const PIECE_BYTES: u64 = 2 << 20;
 
 /// A flat set of objects. Every call may block, and a missing object is [`io::ErrorKind::NotFound`].
 pub trait Bucket: Send + Sync {
@@ -25,8 +26,8 @@ pub trait Bucket: Send + Sync {
     fn put(&self, name: &str, bytes: u64, source: &dyn Fn(Range<u64>) -> io::Result<Bytes>)
     -> io::Result<()>;
     fn get(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
-    /// Each object's name and size.
-    fn objects(&self) -> io::Result<Vec<(String, u64)>>;
+    /// The name and size of each object whose name begins so.
+    fn objects(&self, prefix: &str) -> io::Result<Vec<(String, u64)>>;
     fn delete(&self, name: &str) -> io::Result<()>;
 }
 
@@ -39,14 +40,42 @@ fn name(id: FileId, bytes: u64) -> String {
 }
 
 impl Archive {
+    /// Of the object of a file of this size.
+    pub fn name(id: FileId, bytes: u64) -> String {
+        name(id, bytes)
+    }
+
     /// Succeeds only once the whole object has been read back and checked.
     pub fn upload(&self, from: &Sealed, id: FileId) -> io::Result<Seal> {
         // Another holder may have uploaded it meanwhile, and a damaged copy must not replace that.
         let seal = from.verify(id, Check::Bytes)?;
         let file = from.open(id)?;
         self.0.put(&name(id, seal.bytes), seal.bytes, &|range| read(&*file, range))?;
+        self.verify(id, seal).map(|()| seal)
+    }
+
+    /// Reads the whole object.
+    pub fn verify(&self, id: FileId, seal: Seal) -> io::Result<()> {
         let found = Verifier::new(self.file(id, seal.bytes)?, Check::Bytes).finish()?;
-        if found == seal { Ok(seal) } else { Err(Damage::Malformed.into()) }
+        if found == seal { Ok(()) } else { Err(Damage::Malformed.into()) }
+    }
+
+    /// Brings a damaged object into a folder, where a damaged copy may mend it. The folder's next list tells.
+    pub fn fetch(&self, into: &Sealed, id: FileId, seal: Seal) -> io::Result<()> {
+        let (mut incoming, name) = (into.receive(id, seal)?, name(id, seal.bytes));
+        let held = self.0.objects(&name)?.into_iter().find(|it| it.0 == name).map_or(0, |it| it.1);
+        for start in (0..seal.bytes).step_by(PIECE_BYTES as usize) {
+            let end = seal.bytes.min(start + PIECE_BYTES);
+            let mut piece =
+                if start < held { self.0.get(&name, start..end.min(held))?.into() } else { Vec::new() };
+            piece.resize((end - start) as usize, 0);
+            incoming.write(start, &piece)?;
+        }
+        match incoming.finish_keeping(true) {
+            Err(error) if !is_damage(&error) => return Err(error),
+            _ => into.note_change(),
+        }
+        Ok(())
     }
 
     pub fn file(&self, id: FileId, bytes: u64) -> io::Result<SealedFile> {
@@ -66,8 +95,10 @@ impl Archive {
         objects.iter().filter_map(file).collect()
     }
 
-    pub fn remove(&self, id: FileId, bytes: u64) -> io::Result<()> {
-        unless_missing(self.0.delete(&name(id, bytes)))
+    /// The files among them that have another size than their name says, with the size that they should have.
+    pub fn misshapen(objects: &[(String, u64)]) -> BTreeMap<FileId, u64> {
+        let file = |(name, size): &(String, u64)| SealedFile::named(name).filter(|(_, bytes)| bytes != size);
+        objects.iter().filter_map(file).collect()
     }
 
     /// No page from `cursor` on has anything before this window.
@@ -135,8 +166,8 @@ impl Bucket for MemoryDisk {
         read(&*self.open(name)?, range)
     }
 
-    fn objects(&self) -> io::Result<Vec<(String, u64)>> {
-        Ok(self.files())
+    fn objects(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.files().into_iter().filter(|file| file.0.starts_with(prefix)).collect())
     }
 
     fn delete(&self, name: &str) -> io::Result<()> {

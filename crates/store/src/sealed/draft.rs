@@ -7,6 +7,7 @@ use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::{Disk, DiskFile};
 
 use super::Sealed;
+use super::name::Held;
 
 /// Small enough that a sync of the log never waits long behind one of these.
 const MAX_UNSYNCED: u64 = 8 << 20;
@@ -41,7 +42,16 @@ impl Draft {
 
     pub fn publish(mut self, id: FileId, bytes: u64) -> io::Result<()> {
         self.sync()?;
-        self.folder.publish(&self.name, id, bytes)
+        self.folder.publish(&self.name, id, Held::sound(bytes))
+    }
+
+    pub fn publish_damaged(mut self, id: FileId, bytes: u64) -> io::Result<()> {
+        self.sync()?;
+        self.folder.publish(&self.name, id, Held { bytes, damaged: true, marked: true })
+    }
+
+    pub fn folder(&self) -> &Sealed {
+        &self.folder
     }
 
     fn sync(&mut self) -> io::Result<()> {

@@ -13,6 +13,7 @@ use nordlicht_core::lock;
 use nordlicht_wire::Window;
 
 use super::index::Entry;
+use super::mend::read_leniently;
 use super::name::{Held, is_draft};
 use super::{Check, SealedFile, Verifier, file, is_damage};
 use crate::Location;
@@ -83,13 +84,22 @@ impl Sealed {
         SealedFile::open(self.open(id)?, id)
     }
 
-    /// Up to `len` bytes of a file as it is, for another folder's [`Incoming`], which checks them.
+    /// Up to `len` bytes of a file as it is, for another folder's [`Incoming`], which checks them. One that has been
+    /// set aside gives what it can.
     pub fn read_piece(&self, id: FileId, offset: u64, len: usize) -> io::Result<Bytes> {
-        let read = |file: Box<dyn DiskFile>| {
-            let size = file.size()?;
-            file::read(&*file, offset.min(size)..offset.saturating_add(len as u64).min(size))
-        };
-        self.watch(id, self.open(id).and_then(read))
+        let range = |size: u64| offset.min(size)..offset.saturating_add(len as u64).min(size);
+        if let Some((file, size)) = self.open_damaged(id)? {
+            return read_leniently(&*file, range(size)).map(Bytes::from);
+        }
+        self.watch(id, self.open(id).and_then(|file| file::read(&*file, range(file.size()?))))
+    }
+
+    /// The file if it has been set aside, with the size that it should have.
+    pub(super) fn open_damaged(&self, id: FileId) -> io::Result<Option<(Box<dyn DiskFile>, u64)>> {
+        self.with_files(|files| {
+            let held = files.get(&id).filter(|held| held.damaged);
+            Ok(held.and_then(|held| Some((self.0.disk.open(&held.name(id)).ok()?, held.bytes))))
+        })
     }
 
     /// Checks a whole file in one go. For steps, give [`Self::file`] to a [`Verifier`], and errors to [`Self::watch`].
@@ -134,7 +144,7 @@ impl Sealed {
         if std::mem::take(&mut held.damaged) {
             self.mark(id, held, false);
             tracing::info!(file = held.name(id), "a sealed file that was set aside is sound");
-            self.0.returned.fetch_add(1, Relaxed);
+            self.note_change();
         }
     }
 
@@ -170,20 +180,29 @@ impl Sealed {
         }
     }
 
-    /// Gives a draft that is whole and synced its name.
-    pub(super) fn publish(&self, draft: &str, id: FileId, bytes: u64) -> io::Result<()> {
+    /// Gives a draft that is synced its name. Whatever had that id goes only afterwards.
+    pub(super) fn publish(&self, draft: &str, id: FileId, held: Held) -> io::Result<()> {
         self.with_files(|files| {
-            let held = Held::sound(bytes);
-            self.forget(files, id)?;
-            self.0.disk.rename(draft, &held.name(id))?;
-            if let Err(error) = self.0.disk.sync_folder() {
+            let (disk, before) = (&self.0.disk, files.get(&id).copied());
+            let replaces = before.is_some_and(|it| it.has_name_of(held));
+            disk.rename(draft, &held.name(id))?;
+            if let Err(error) = disk.sync_folder() {
                 // No list may show a name that a power cut would take back.
-                return self.0.disk.remove(&held.name(id)).and(Err(error));
+                return if replaces { Err(error) } else { disk.remove(&held.name(id)).and(Err(error)) };
+            }
+            if let Some(before) = before.filter(|_| !replaces) {
+                disk.remove(&before.name(id)).ok();
             }
             files.insert(id, held);
-            self.0.bytes.fetch_add(bytes, Relaxed);
+            self.0.bytes.fetch_add(held.bytes, Relaxed);
+            self.0.bytes.fetch_sub(before.map_or(0, |it| it.bytes), Relaxed);
             Ok(())
         })
+    }
+
+    /// The folder has changed in a way that only its next list tells.
+    pub(super) fn note_change(&self) {
+        self.0.returned.fetch_add(1, Relaxed);
     }
 
     fn forget(&self, files: &mut BTreeMap<FileId, Held>, id: FileId) -> io::Result<()> {
@@ -211,10 +230,22 @@ impl Sealed {
         if known.as_ref().is_some_and(|files| counts == [0, files.len()]) {
             return Ok(known.get_or_insert_default());
         }
-        let (mut found, mut drafts) = (BTreeMap::new(), Vec::new());
+        let (mut found, mut drafts) = (BTreeMap::<FileId, Held>::new(), Vec::new());
         disk.for_each_name(&mut |name| {
             drafts.extend((known.is_none() && is_draft(name)).then(|| name.to_owned()));
-            found.extend(Held::parse(name));
+            let Some((id, held)) = Held::parse(name) else { return };
+            // A crash can leave a file beside the one that replaces it.
+            let rank = |it: Held| {
+                (
+                    known.as_ref().and_then(|known| known.get(&id)).is_some_and(|own| own.has_name_of(it)),
+                    !it.marked,
+                )
+            };
+            let kept = found.entry(id).or_insert(held);
+            if *kept != held {
+                let outdated = if rank(held) > rank(*kept) { std::mem::replace(kept, held) } else { held };
+                drafts.push(outdated.name(id));
+            }
         })?;
         // One that can't be removed only takes room.
         drafts.iter().for_each(|name| _ = disk.remove(name));
@@ -228,7 +259,7 @@ impl Sealed {
                 Some(before) => {
                     held.damaged |= before.is_some_and(|it| it.damaged);
                     lock(&self.0.doubts).insert(*id, held.damaged);
-                    self.0.returned.fetch_add(1, Relaxed);
+                    self.note_change();
                 }
                 None => lock(&self.0.doubts).extend(held.damaged.then_some((*id, true))),
             }

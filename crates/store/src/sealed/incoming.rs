@@ -7,7 +7,8 @@ use nordlicht_core::catalogue::{FileId, Seal};
 
 use super::draft::Draft;
 use super::folder::Sealed;
-use super::{Check, SealedFile, Verifier};
+use super::mend::patch;
+use super::{Check, SealedFile, Verifier, is_damage};
 use crate::Damage;
 
 /// A copy in the making. Dropping it, or a power cut, leaves nothing behind. After an error, start again.
@@ -50,13 +51,37 @@ impl Incoming {
     }
 
     /// Checks every byte, and makes the file durable under its name. On damage, it is the sender's copy that has it.
+    ///
+    /// A damaged copy in this folder mends what came, and in turn gets the blocks that it lacked.
     pub fn finish(self) -> io::Result<()> {
-        if Verifier::new(SealedFile::open(self.draft.reopen()?, self.id)?, Check::Bytes).finish()?
-            != self.seal
-        {
-            return Err(Damage::Malformed.into());
+        self.finish_keeping(false)
+    }
+
+    /// With `keeps_damaged`, the folder gets a damaged copy if it has none.
+    pub(super) fn finish_keeping(mut self, keeps_damaged: bool) -> io::Result<()> {
+        let (id, bytes) = (self.id, self.seal.bytes);
+        let (mut outcome, mut is_gain) = (self.check(), false);
+        if outcome.as_ref().is_err_and(is_damage) {
+            is_gain = match self.draft.folder().open_damaged(id)? {
+                Some((own, _)) => patch(&mut self.draft, &*own, id, bytes)?,
+                None => {
+                    keeps_damaged && !self.draft.folder().with_files(|files| Ok(files.contains_key(&id)))?
+                }
+            };
+            outcome = if is_gain { self.check() } else { outcome };
         }
-        self.draft.publish(self.id, self.seal.bytes)
+        match outcome {
+            Ok(()) => self.draft.publish(id, bytes),
+            Err(error) if is_gain && is_damage(&error) => {
+                self.draft.publish_damaged(id, bytes).and(Err(error))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn check(&self) -> io::Result<()> {
+        let found = Verifier::new(SealedFile::open(self.draft.reopen()?, self.id)?, Check::Bytes).finish()?;
+        if found == self.seal { Ok(()) } else { Err(Damage::Malformed.into()) }
     }
 }
 

@@ -9,6 +9,8 @@ mod file;
 mod folder;
 mod incoming;
 mod index;
+mod kept;
+mod mend;
 mod name;
 mod retrial;
 mod scan;

@@ -18,7 +18,7 @@ pub fn for_each_block(
     past_until: Window,
     mut take: impl FnMut(FeederId, &[Row]),
 ) -> io::Result<()> {
-    for (id, bytes) in Archive::files(&archive.0.objects()?) {
+    for (id, bytes) in Archive::files(&archive.0.objects("")?) {
         let has_it = |log: &&Log| log.files.keys().any(|name| SealedFile::named(name) == Some((id, bytes)));
         if id.until > past_until && logs.iter().filter(has_it).count() < 2 {
             archive.file(id, bytes)?.for_each_block(&mut take)?;

@@ -54,7 +54,7 @@ pub fn read_archive(record: &Path, archive: &Archive) -> anyhow::Result<()> {
         let copy = SealedCopy { gateway: ARCHIVE, bytes, kept: true, ..SealedCopy::default() };
         decode(copy, id, past_until, || archive.file(id, bytes))
     };
-    let files = Archive::files(&archive.0.objects()?).into_par_iter();
+    let files = Archive::files(&archive.0.objects("")?).into_par_iter();
     let copies = files.map(describe).collect::<anyhow::Result<Vec<_>>>()?;
     Ok(write_table(record, &[read_table(record)?, copies].concat())?)
 }

@@ -1,0 +1,126 @@
+//! The files that one life of the cluster has put into the archive, whether or not they are still there.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_core::catalogue::{ARCHIVE, File, FileId, Seal};
+use nordlicht_store::{Archive, is_damage};
+use nordlicht_wire::{FeederId, Window};
+use rayon::prelude::*;
+
+use crate::record::{Life, List, Manifest, Objects, Record};
+
+/// Each file that no list has takes two requests, so they overlap.
+const REQUESTS: usize = 32;
+
+#[derive(Default)]
+pub struct Contents {
+    /// No two overlap unless they are of one period.
+    pub files: BTreeMap<FileId, File>,
+    /// Those that no list has and whose index is damaged. Each is taken to have every feeder.
+    pub unreadable: BTreeSet<FileId>,
+    /// Time of which some files are left out, each with the reason.
+    pub doubts: Vec<(Range<Window>, String)>,
+}
+
+pub struct Search<'a> {
+    pub archive: &'a Archive,
+    pub objects: &'a Objects,
+    /// None takes every object for a file of this life.
+    pub manifest: Option<(Life, &'a Manifest)>,
+    /// Objects that are newer than the manifest may be another life's.
+    pub is_shared: bool,
+    pub feeders: usize,
+}
+
+impl Search<'_> {
+    /// The files that are `wanted`. `each_file` is called with the number of those that no list has.
+    pub fn run(
+        &self,
+        wanted: impl Fn(FileId) -> bool,
+        each_file: impl Fn(usize) + Sync,
+    ) -> io::Result<Contents> {
+        let kept_from = self.manifest.map_or(Window(0), |(_, manifest)| manifest.kept_from);
+        let wanted = |id: FileId| id.until > kept_from && wanted(id);
+        let mut held = Archive::files(self.objects);
+        held.extend(Archive::misshapen(self.objects));
+        let (mut contents, mut unlisted) = (Contents::default(), BTreeSet::new());
+        let sizes = BTreeMap::from_iter(List::among(self.life(), self.objects).into_iter().cloned());
+        for name in self.manifest.iter().flat_map(|(_, manifest)| &manifest.lists).flatten() {
+            let object = (name.clone(), sizes.get(name).copied().unwrap_or(0));
+            if let Some(list) = List::load(self.archive, &object)? {
+                contents.files.extend(list.into_files().filter(|it| wanted(it.id)).map(|it| (it.id, it)));
+            } else if let Some(&[number, count, _]) = List::numbers(self.life(), name).as_deref() {
+                let found = held.keys().filter(|id| List::number(id.from) == number).count() as u64;
+                let doubt =
+                    format!("{name} is damaged or gone, and {found} objects stand for its {count} files");
+                contents.doubts.extend((found != count).then_some((List::windows(number), doubt)));
+                unlisted.insert(number);
+            }
+        }
+        let is_own = |id: FileId| match self.manifest {
+            Some((Life(Some(founded)), manifest)) => {
+                let is_newer = id.until > manifest.complete_until && id.attempt() >= founded.ms();
+                unlisted.contains(&List::number(id.from)) || is_newer && !self.is_shared
+            }
+            _ => true,
+        };
+        held.retain(|id, _| wanted(*id) && is_own(*id) && !contents.files.contains_key(id));
+        let mut described = self.describe(&Vec::from_iter(held), each_file)?;
+        // Of two that overlap, the first to be sealed stays. The other is from a restored cluster of 0.3.
+        described.sort_by_key(|(file, _)| file.id.tag);
+        for (file, is_readable) in described {
+            contents.add(file, is_readable);
+        }
+        Ok(contents)
+    }
+
+    fn life(&self) -> Life {
+        self.manifest.map_or(Life(None), |(life, _)| life)
+    }
+
+    /// Each with whether its index could be read.
+    fn describe(
+        &self,
+        held: &[(FileId, u64)],
+        each_file: impl Fn(usize) + Sync,
+    ) -> io::Result<Vec<(File, bool)>> {
+        if held.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (misshapen, all) = (Archive::misshapen(self.objects), (0..=FeederId::MAX).take(self.feeders));
+        let read = |&(id, bytes): &(FileId, u64)| {
+            let opened = match (!misshapen.contains_key(&id))
+                .then(|| self.archive.file(id, bytes))
+                .transpose()
+            {
+                Err(error) if is_damage(&error) => None,
+                other => other.map_err(|it| io::Error::other(format!("cannot read readings-{id}: {it}")))?,
+            };
+            each_file(held.len());
+            let (feeders, seal) = match &opened {
+                Some(file) => (file.feeders().to_vec(), file.seal()),
+                None => (all.clone().collect(), Seal { bytes, ..Seal::default() }),
+            };
+            Ok((File { id, feeders: Arc::new(feeders), seal, holders: vec![ARCHIVE] }, opened.is_some()))
+        };
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUESTS).build().map_err(io::Error::other)?;
+        pool.install(|| held.par_iter().map(read).collect())
+    }
+}
+
+impl Contents {
+    fn add(&mut self, file: File, is_readable: bool) {
+        let id = file.id;
+        let before = self.files.range(..FileId { from: id.until, ..FileId::default() }).next_back();
+        if before.is_some_and(|(other, _)| other.until > id.from && other.windows() != id.windows()) {
+            return self
+                .doubts
+                .push((id.windows(), format!("readings-{id} overlaps an earlier file, and is left out")));
+        }
+        self.unreadable.extend((!is_readable).then_some(id));
+        self.files.insert(id, file);
+    }
+}

@@ -1,0 +1,187 @@
+//! Keeps the roster, the manifest and its lists in the archive up to date, and readable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::Duration;
+
+use nordlicht_core::catalogue::Catalogue;
+use nordlicht_core::{ClusterTime, Mono, Roster};
+use nordlicht_store::Archive;
+use nordlicht_wire::Window;
+
+use crate::record::{Life, List, Manifest, Objects, Record};
+use crate::upkeep::Cluster;
+
+/// A large roster is not written anew for each enrolled device. No reading is sealed within 10 minutes, so it still
+/// has every seat of the files.
+const ROSTER_REST_US_PER_SEAT: u64 = 15;
+const LONGEST_ROSTER_REST_US: u64 = 300_000_000;
+/// Of rosters and of manifests, so that one damaged object stops no rebuild.
+const KEPT: usize = 2;
+/// A list that no manifest names may be one that another aggregator is about to name.
+const STRAY_LIFE: Duration = Duration::from_secs(600);
+const READ_LISTS_EVERY: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Default)]
+pub struct Recorder {
+    /// By their numbers: the highest version and the count of their periods, and their names.
+    lists: BTreeMap<u64, ((u64, usize), Option<String>)>,
+    /// What the archive was last seen to have.
+    manifest: Option<Manifest>,
+    roster: Option<(u64, ClusterTime)>,
+    /// The rosters and lists that have been read whole, and when.
+    read: BTreeMap<String, Mono>,
+    strays: BTreeMap<String, Mono>,
+}
+
+impl Recorder {
+    /// The next call looks whether the records are still there and sound.
+    pub fn doubt(&mut self, now: Mono) {
+        (self.manifest, self.roster) = (None, None);
+        let is_list = |name: &str| List::numbers(Life::of_name(name), name).is_some();
+        self.read.retain(|name, at| is_list(name) && now.since(*at) < READ_LISTS_EVERY);
+    }
+
+    /// Writes what has changed. The roster goes first, so that it has every seat that a manifest covers.
+    ///
+    /// Returns the records that are no longer needed, or None if the archive has a manifest that is ahead.
+    pub fn record(
+        &mut self,
+        archive: &Archive,
+        cluster: &Cluster,
+        complete_until: Window,
+        whole_roster: impl FnOnce() -> io::Result<Roster>,
+    ) -> io::Result<Option<Vec<String>>> {
+        let &Cluster { now, at, catalogue, roster, settings } = cluster;
+        let life = Life(Some(catalogue.founded));
+        // The lists tell of the others.
+        let losses =
+            catalogue.losses.iter().filter(|it| !it.sealed || it.windows.start < catalogue.kept_from);
+        let manifest = Manifest {
+            at: ClusterTime(0),
+            was_rebuilt: catalogue.inherited.is_some(),
+            kept_from: catalogue.kept_from,
+            complete_until,
+            losses: losses.cloned().collect(),
+            settings: settings.clone(),
+            lists: Some(self.name_lists(life, catalogue)),
+        };
+        let rest_us = (seats(roster) * ROSTER_REST_US_PER_SEAT).min(LONGEST_ROSTER_REST_US);
+        let is_roster_due =
+            self.roster.is_none_or(|(version, saved)| version < roster.version && at.0 >= saved.0 + rest_us);
+        if !is_roster_due && self.manifest.as_ref() == Some(&manifest) {
+            return Ok(Some(Vec::new()));
+        }
+        self.manifest = None;
+        let objects = archive.0.objects(&life.prefix())?;
+        self.read.retain(|name, _| objects.iter().any(|object| object.0 == *name));
+        if is_roster_due {
+            self.save_roster(archive, cluster, &objects, whole_roster)?;
+            self.roster = Some((roster.version, at));
+        }
+        let name = Manifest::name_of(life, [catalogue.version, settings.version]);
+        let newest = Manifest::newest(archive, life, &objects)?;
+        let is_same =
+            newest.as_ref().is_some_and(|(_, it)| Manifest { at: manifest.at, ..it.clone() } == manifest);
+        if !is_same && newest.is_some_and(|(newest, _)| *newest > *name) {
+            return Ok(None);
+        }
+        self.save_lists(archive, cluster, &objects)?;
+        if !is_same {
+            Manifest { at, ..manifest.clone() }.save(archive, &name)?;
+        }
+        let outdated = self.outdated(archive, now, life)?;
+        self.manifest = Some(manifest);
+        Ok(Some(outdated))
+    }
+
+    /// Only the lists whose periods have changed are encoded.
+    fn name_lists(&mut self, life: Life, catalogue: &Catalogue) -> Vec<String> {
+        let mut states = BTreeMap::<u64, (u64, usize)>::new();
+        for (from, period) in catalogue.periods.iter() {
+            let state = states.entry(List::number(*from)).or_default();
+            *state = (state.0.max(period.version), state.1 + 1);
+        }
+        self.lists.retain(|number, (state, _)| states.get(number) == Some(state));
+        for (number, state) in states {
+            self.lists.entry(number).or_insert_with(|| (state, list(number, catalogue).name(life)));
+        }
+        self.lists.values().filter_map(|(_, name)| name.clone()).collect()
+    }
+
+    fn save_lists(&mut self, archive: &Archive, cluster: &Cluster, objects: &Objects) -> io::Result<()> {
+        for (number, name) in self.lists.iter().filter_map(|(number, it)| Some((*number, it.1.as_ref()?))) {
+            if self.read.contains_key(name) {
+                continue;
+            }
+            let (list, object) = (list(number, cluster.catalogue), objects.iter().find(|it| it.0 == *name));
+            if object.map(|it| List::load(archive, it)).transpose()?.flatten().is_none_or(|it| it != list) {
+                list.save(archive, name)?;
+            }
+            self.read.insert(name.clone(), cluster.now);
+        }
+        Ok(())
+    }
+
+    fn save_roster(
+        &mut self,
+        archive: &Archive,
+        cluster: &Cluster,
+        objects: &Objects,
+        whole: impl FnOnce() -> io::Result<Roster>,
+    ) -> io::Result<()> {
+        let life = Life(Some(cluster.catalogue.founded));
+        let name_of = |roster: &Roster| Roster::name_of(life, [seats(roster), roster.version]);
+        let least = name_of(cluster.roster);
+        for object in Roster::among(life, objects).into_iter().take_while(|object| object.0 >= least) {
+            if self.read.contains_key(&object.0) || Roster::load(archive, object)?.is_some() {
+                self.read.insert(object.0.clone(), cluster.now);
+                return Ok(());
+            }
+        }
+        let roster = whole()?;
+        roster.save(archive, &name_of(&roster))?;
+        self.read.insert(name_of(&roster), cluster.now);
+        Ok(())
+    }
+
+    /// A record goes only once [`KEPT`] later ones have been read.
+    fn outdated(&mut self, archive: &Archive, now: Mono, life: Life) -> io::Result<Vec<String>> {
+        let objects = archive.0.objects(&life.prefix())?;
+        let (mut outdated, mut named, mut sound) = (Vec::new(), BTreeSet::new(), [0, 0]);
+        for object in Manifest::among(life, &objects) {
+            if sound[0] == KEPT {
+                outdated.push(object.0.clone());
+            } else if let Some(manifest) = Manifest::load(archive, object)? {
+                named.extend(manifest.lists.into_iter().flatten());
+                sound[0] += 1;
+            }
+        }
+        let rosters = Roster::among(life, &objects);
+        for object in rosters.iter().filter(|_| rosters.len() > KEPT) {
+            if sound[1] == KEPT {
+                outdated.push(object.0.clone());
+            } else if self.read.contains_key(&object.0) || Roster::load(archive, object)?.is_some() {
+                self.read.entry(object.0.clone()).or_insert(now);
+                sound[1] += 1;
+            }
+        }
+        let strays =
+            List::among(life, &objects).into_iter().filter(|it| sound[0] > 0 && !named.contains(&it.0));
+        self.strays =
+            strays.map(|it| (it.0.clone(), self.strays.get(&it.0).copied().unwrap_or(now))).collect();
+        let old = self.strays.iter().filter(|(_, since)| now.since(**since) >= STRAY_LIFE);
+        outdated.extend(old.map(|(name, _)| name.clone()));
+        Ok(outdated)
+    }
+}
+
+/// A file that has no holder is listed too, so that a restore or a rebuild names it as lost.
+fn list(number: u64, catalogue: &Catalogue) -> List {
+    let files = catalogue.periods.range(List::windows(number)).flat_map(|(_, period)| &period.files);
+    List::new(files.filter(|file| file.is_archived() || file.holders.is_empty()))
+}
+
+fn seats(roster: &Roster) -> u64 {
+    roster.feeders().iter().map(|roll| u64::from(roll.seats())).sum()
+}

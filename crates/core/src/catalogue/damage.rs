@@ -1,0 +1,114 @@
+//! Files that are short of sound copies: the damaged ones that may mend them, and copies that were to be deleted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use nordlicht_wire::{FeederId, Window};
+use serde::{Deserialize, Serialize};
+
+use super::{ARCHIVE, Catalogue, File, FileId, Remains};
+use crate::ranges::hull;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Damage {
+    /// By gateway, or the [`ARCHIVE`]. They count as no copy, and yet have most of their blocks.
+    pub copies: BTreeMap<u16, BTreeSet<FileId>>,
+    /// Files that nobody could mend. Their sound blocks are in another.
+    pub salvaged: BTreeMap<FileId, Remains>,
+    /// Surplus files that have other readings than the listed file of their id, each with its gateway.
+    pub rivals: BTreeSet<(u16, FileId)>,
+}
+
+impl Catalogue {
+    pub fn is_damaged_on(&self, holder: u16, id: FileId) -> bool {
+        self.damage.copies.get(&holder).is_some_and(|files| files.contains(&id))
+    }
+
+    /// Whether it has no sound copy, and its sound blocks are in no other file.
+    pub fn is_wanted(&self, file: &File) -> bool {
+        file.holders.is_empty() && !self.damage.salvaged.contains_key(&file.id)
+    }
+
+    /// The files of which the holder has a damaged copy, and nobody a sound one.
+    pub fn last_blocks_on(&self, holder: u16) -> impl Iterator<Item = &File> {
+        let damaged = self.damage.copies.get(&holder).into_iter().flatten();
+        damaged.filter_map(|id| self.file(*id)).filter(|file| self.is_wanted(file))
+    }
+
+    /// A copy that repair has long replaced is left out, so that a ruined disk doesn't swell the catalogue.
+    pub(super) fn note_damaged(&mut self, gateway: u16, files: &[FileId]) {
+        let matters = |id: &FileId| self.file(*id).is_none_or(|file| file.holders.len() <= 2);
+        let files = files.iter().copied().filter(matters).collect();
+        self.damage.copies.insert(gateway, files);
+        self.damage.copies.retain(|_, files| !files.is_empty());
+    }
+
+    pub(super) fn salvage(&mut self, gateway: u16, damaged: FileId, remains: &Remains) {
+        let Some(old) = self.file(damaged).filter(|file| self.is_wanted(file)) else { return };
+        let (id, feeders, seal) = (remains.id, old.feeders.clone(), remains.seal);
+        self.adopt(&File { id, feeders, seal, holders: vec![gateway] });
+        self.damage.salvaged.insert(damaged, remains.clone());
+        self.review_losses();
+    }
+
+    /// Narrows each loss of sealed files to what is still gone, and withdraws it if that is nothing.
+    pub(super) fn review_losses(&mut self) {
+        let mut losses = std::mem::take(&mut self.losses);
+        losses.retain_mut(|loss| {
+            if !loss.sealed || loss.windows.start < self.kept_from {
+                return true;
+            }
+            let (mut feeders, mut windows) = (BTreeSet::<FeederId>::new(), None::<Range<Window>>);
+            for file in self.files_in(&loss.windows).filter(|file| file.holders.is_empty()) {
+                let (gone, during) = match self.damage.salvaged.get(&file.id) {
+                    Some(remains) => (&remains.lost_feeders[..], remains.lost_windows.clone()),
+                    None => (&file.feeders[..], file.id.windows()),
+                };
+                let named: Vec<_> = gone.iter().filter(|feeder| loss.touches(**feeder, &during)).collect();
+                if !named.is_empty() {
+                    feeders.extend(named);
+                    windows = Some(windows.map_or(during.clone(), |all| hull(&all, &during)));
+                }
+            }
+            let Some(windows) = windows else { return false };
+            loss.feeders = Vec::from_iter(feeders);
+            loss.windows = loss.windows.start.max(windows.start)..loss.windows.end.min(windows.end);
+            true
+        });
+        self.losses = losses;
+    }
+
+    /// Calls off the deletion of copies that are needed after all. Each counts again once its gateway has listed it
+    /// anew, since it may be gone already. `checking` is doing so now.
+    pub(super) fn spare_needed(&mut self, checking: Option<u16>) {
+        let surplus =
+            self.disks.iter().flat_map(|(gateway, disk)| disk.surplus.iter().map(|id| (*gateway, *id)));
+        let is_short = |id| self.file(id).is_some_and(|file| file.holders.len() < 2 && !file.is_archived());
+        let needed: Vec<_> =
+            surplus.filter(|it| is_short(it.1) && !self.damage.rivals.contains(it)).collect();
+        for (gateway, id) in needed {
+            let disk = self.disks.entry(gateway).or_default();
+            disk.surplus.remove(&id);
+            if checking != Some(gateway) {
+                disk.stamp.damaged = u64::MAX;
+            }
+        }
+    }
+
+    /// Forgets what concerns no file or copy any more.
+    pub(super) fn tidy_damage(&mut self) {
+        let mut damage = std::mem::take(&mut self.damage);
+        for (holder, files) in &mut damage.copies {
+            let is_mended = |id: &FileId| self.file(*id).is_some_and(|file| file.holders.contains(holder));
+            files.retain(|id| id.until > self.kept_from && !is_mended(id));
+        }
+        damage
+            .copies
+            .retain(|it, files| !files.is_empty() && (*it == ARCHIVE || self.disks.contains_key(it)));
+        damage.salvaged.retain(|id, _| self.file(*id).is_some_and(|file| file.holders.is_empty()));
+        damage
+            .rivals
+            .retain(|(gateway, id)| self.disks.get(gateway).is_some_and(|it| it.surplus.contains(id)));
+        self.damage = damage;
+    }
+}
