@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use nordlicht_core::loads::Receivers;
 use nordlicht_core::message::control::{ControlMessage, Reach};
 use nordlicht_core::{Message, Mono, NodeId, NodeState, Outbox};
 use nordlicht_lease::{Contact, Holder};
@@ -19,10 +20,6 @@ const NEWS_LIFE: Duration = Duration::from_millis(70);
 const HOMECOMING: Duration = Duration::from_secs(3);
 /// Nor may that controller be further from the coordinators by more. It would gain nothing, and lose the claim.
 const MOST_FURTHER: Duration = Duration::from_millis(10);
-
-/// A controller that hears no loads gives way to one that does after this long. A failure of all aggregators, and
-/// their return, reach the controllers less far apart.
-const UNINFORMED: Duration = Duration::from_millis(400);
 
 /// How well a device would be served through its two relays. The second counts too, since a controller can't
 /// tell whether the first still reaches the devices.
@@ -46,8 +43,6 @@ pub struct Fitness {
     told: (Mono, Reach),
     /// Since when a rival in a better site has been as fit for each region that this controller holds.
     homesick: BTreeMap<RegionId, Mono>,
-    /// Since when a rival that is as fit has heard each region's loads, while this controller has not.
-    outheard: BTreeMap<RegionId, Mono>,
 }
 
 impl Fitness {
@@ -68,6 +63,12 @@ impl Fitness {
             .collect()
     }
 
+    /// The rivals that lack loads, each with the regions.
+    pub fn uninformed(&self) -> Receivers {
+        let lacking = self.rivals.iter().filter(|(_, (_, reach))| !reach.uninformed.is_empty());
+        lacking.map(|(rival, (_, reach))| (*rival, reach.uninformed.iter().copied().collect())).collect()
+    }
+
     pub fn on_reach(&mut self, now: Mono, rival: NodeId, reach: Reach) {
         self.rivals.insert(rival, (now, reach));
     }
@@ -83,7 +84,6 @@ impl Fitness {
         let Context { now, time, relays, .. } = *context;
         self.rivals.retain(|_, (heard, _)| now.since(*heard) < NEWS_LIFE);
         self.able.retain(|id, _| regions.contains_key(id));
-        self.outheard.retain(|id, _| regions.contains_key(id));
         self.homesick.retain(|id, _| holder.held(*id, now).is_some());
         self.coordinators = holder.contact(now);
         let mut mine = Reach { round_trip: holder.round_trip(), ..Reach::default() };
@@ -101,28 +101,15 @@ impl Fitness {
                 _ => 0,
             };
             let outdone = self.rivals.values().any(|(_, theirs)| theirs.points.get(&id) > Some(&reach));
-            let is_informed = region.steering.is_informed(now);
-            let hears_loads = |theirs: &Reach| {
-                theirs.points.get(&id) >= Some(&reach.max(1)) && !theirs.uninformed.contains(&id)
-            };
-            let outheard = if !is_informed && self.rivals.values().any(|(_, theirs)| hears_loads(theirs)) {
-                now.since(*self.outheard.entry(id).or_insert(now)) >= UNINFORMED
-            } else {
-                self.outheard.remove(&id);
-                false
-            };
-            let (able, is_holder) =
-                (sighted && reached && !outdone && !outheard, holder.held(id, now).is_some());
+            let (able, is_holder) = (sighted && reached && !outdone, holder.held(id, now).is_some());
             if self.able.insert(id, able) != Some(able) && is_holder {
                 let change = if able { "renewing its lease" } else { "letting its lease run out" };
                 let coordinators = self.coordinators;
-                tracing::info!(region = id, sighted, reached, outdone, outheard, ?coordinators, "{change}");
+                tracing::info!(region = id, sighted, reached, outdone, ?coordinators, "{change}");
             }
             let mut nearer_home = region.line.nearer_home.iter().filter_map(|rival| self.rivals.get(rival));
             let is_as_fit = |(_, theirs): &(Mono, Reach)| {
-                theirs.points.get(&id) >= Some(&reach)
-                    && !(is_informed && theirs.uninformed.contains(&id))
-                    && theirs.round_trip <= mine.round_trip + MOST_FURTHER
+                theirs.points.get(&id) >= Some(&reach) && theirs.round_trip <= mine.round_trip + MOST_FURTHER
             };
             if is_holder && reach > 0 && nearer_home.any(is_as_fit) {
                 self.homesick.entry(id).or_insert(now);
@@ -130,7 +117,7 @@ impl Fitness {
                 self.homesick.remove(&id);
             }
             mine.points.insert(id, reach);
-            mine.uninformed.extend((!is_informed).then_some(id));
+            mine.uninformed.extend((now >= region.informed_until).then_some(id));
         }
         self.gossip(me, context, regions, mine, out);
     }

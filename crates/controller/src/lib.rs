@@ -10,6 +10,7 @@ mod logbook;
 pub mod pace;
 mod region;
 mod relays;
+mod reports;
 pub mod steering;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -109,21 +110,11 @@ impl Controller {
                 self.relays.on_answer(now, from.index, probe_sent);
                 self.clocks.on_answer(now, from, probe_sent, Stamp { boot: relay_boot, clock });
             }
-            (Role::Aggregator, Message::Control(ControlMessage::Loads(loads))) => {
-                let Some(time) = self.member.sure_time(now) else { return };
-                for load in &loads {
-                    if let Some(region) = self.region_of(load.feeder) {
-                        region.steering.on_load(now, time, load);
-                    }
-                }
+            (Role::Aggregator | Role::Controller, Message::Control(ControlMessage::Loads(loads))) => {
+                self.on_loads(now, from.role, &loads, out);
             }
-            (Role::Aggregator, Message::Power(PowerMessage::Feeders(feeders))) => {
-                let Some(time) = self.member.sure_time(now) else { return };
-                for power in &feeders {
-                    if let Some(region) = self.region_of(power.feeder) {
-                        region.steering.on_power(now, time, power);
-                    }
-                }
+            (Role::Aggregator | Role::Controller, Message::Power(PowerMessage::Feeders(powers))) => {
+                self.on_powers(now, from.role, &powers, out);
             }
             (Role::Controller, Message::Power(PowerMessage::Told(told))) => {
                 if let (Some(time), Some(region)) =

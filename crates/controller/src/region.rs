@@ -58,6 +58,8 @@ pub struct Region {
     id: RegionId,
     pub estimator: Estimator,
     pub steering: Steering,
+    /// Until when the loads that aggregators have sent are fresh.
+    pub informed_until: Mono,
     pace: Pace,
     /// Each with the time until which it gets commands.
     relays: BTreeMap<u16, Mono>,
@@ -79,6 +81,7 @@ impl Region {
             id,
             estimator: Estimator::default(),
             steering,
+            informed_until: Mono(0),
             pace,
             relays,
             pairs: BTreeMap::new(),

@@ -29,8 +29,6 @@ const HOLD: Duration = Duration::from_millis(MAX_HOLD_MS as u64);
 const STOCKTAKING: Duration = Duration::from_millis(100);
 /// A sender's clock may be this far ahead.
 const MOST_LEAD_US: u64 = 200_000;
-/// A controller is informed while its newest load is no older.
-const FRESH: Duration = Duration::from_millis(700);
 /// Reports that are older say nothing of who obeys now.
 const RECENT: Duration = Duration::from_millis(1200);
 /// If less of the headroom obeys, commands are not getting through. Their return must not find the full order.
@@ -68,7 +66,6 @@ pub struct Steering {
     told: Option<Mono>,
     armed_since: Option<Mono>,
     shared: Mono,
-    newest_load: Option<Mono>,
     stepped: Mono,
     counted: Mono,
     /// The mean headroom of a device of each class.
@@ -104,7 +101,6 @@ impl Steering {
     pub fn on_load(&mut self, now: Mono, time: ClusterTime, load: &Load) {
         if let (Ok(index), Some(at)) = (self.ids.binary_search(&load.feeder), date(now, time, load.time)) {
             self.step_to(now);
-            self.newest_load = self.newest_load.max(Some(at));
             self.feeders[index].on_load([at, now], load, &self.typical);
         }
     }
@@ -157,11 +153,6 @@ impl Steering {
             self.counted = now;
             self.take_stock(now, meters);
         }
-    }
-
-    /// Whether it hears its feeders' loads in time.
-    pub fn is_informed(&self, now: Mono) -> bool {
-        self.newest_load.is_some_and(|at| now.since(at) < FRESH)
     }
 
     /// The offset for a dispatch, and the watts that it stands for.
