@@ -5,9 +5,11 @@ use nordlicht_record::{Micros, Record, SECOND, Tally};
 use nordlicht_wire::{FeederId, RegionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::doubts;
 use crate::findings::{Findings, Kind};
 use crate::health::Health;
 use crate::percentile::Times;
+use crate::spans::Spans;
 use crate::windows::{WINDOW, Windows};
 
 /// A window is due this long after its end, so a fault until then can keep it from being published.
@@ -121,6 +123,14 @@ impl<'a> Aggregates<'a> {
     fn check_final(&self, rows: Vec<&Published>, health: &Health, findings: &mut Findings) {
         let can_settle = health.can_settle(crate::throughput::ended(self.record));
         let may_be_stale = !can_settle || health.stays_out_of_touch();
+        let mut doubts: FxHashMap<_, Spans> = FxHashMap::default();
+        for (feeder, spans) in doubts::of(self.record, health) {
+            let region = self.record.run.feeders[usize::from(feeder)].region;
+            for scope in [Scope::Feeder(feeder), Scope::Region(region)] {
+                let known = doubts.entry(scope).or_default();
+                *known = known.or(&spans);
+            }
+        }
         // Whether some answer was not stale.
         let mut answers: FxHashMap<_, bool> = FxHashMap::default();
         for row in rows {
@@ -140,6 +150,11 @@ impl<'a> Aggregates<'a> {
                 let best = self.windows.names(window).filter_map(|name| answers.get(&(scope, name))).max();
                 let (kind, fault) = match best {
                     Some(true) => continue,
+                    Some(false)
+                        if doubts.get(&scope).is_some_and(|it| it.contains(self.windows.start(window))) =>
+                    {
+                        continue;
+                    }
                     Some(false) => (Kind::LeftStale, "it was still stale after the run"),
                     None => (Kind::Unpublished, "no aggregator had it, or all of it, after the run"),
                 };

@@ -6,6 +6,7 @@ mod aggregates;
 mod claims;
 pub mod cli;
 mod complete;
+mod doubts;
 mod edges;
 mod evidence;
 mod findings;

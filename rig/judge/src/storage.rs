@@ -16,7 +16,7 @@ use crate::spans::DAWN;
 use crate::windows::{Account, WINDOW, Windows};
 
 /// The time that the cluster has to restore a lost copy.
-const RESTORE: Micros = 5 * SECOND;
+pub const RESTORE: Micros = 5 * SECOND;
 
 /// The listed readings of one feeder and window that were not acked. They may be stored or not.
 #[derive(Clone, Copy, Default)]

@@ -2,7 +2,7 @@
 
 use nordlicht_judge::{Figure, Verdict};
 use nordlicht_record::devices::Listed;
-use nordlicht_record::servers::Disk;
+use nordlicht_record::servers::{Disk, Published};
 use nordlicht_record::{Fault, Outcome, Record};
 use nordlicht_wire::Reading;
 
@@ -317,4 +317,30 @@ fn a_gateway_that_is_damaged_excuses_its_own_fsync_and_no_other() {
     assert!(!lost(&[1], &["gateway:1"]) && !lost(&[0, 1], &["gateway:0", "gateway:1"]));
     assert!(lost(&[0, 1], &["gateway:1", "gateway:1"]));
     assert!(lost(&[1], &["gateway:0"]));
+}
+
+#[test]
+fn only_the_last_seconds_before_a_restart_may_stay_stale_and_only_if_their_other_holder_is_gone() {
+    let left_stale = |feeder, window, faults: &[Fault]| {
+        let verdict = judged(Stage::default(), |record| {
+            record.run.cluster.gateways = 3;
+            record.disks.push(Disk { gateway: 2, ..record.disks[0] });
+            record
+                .stored
+                .iter_mut()
+                .filter(|row| row.feeder == 0)
+                .for_each(|row| row.gateways = "0 1 2".into());
+            record.run.faults = faults.to_vec();
+            let chosen =
+                |row: &&mut Published| (row.feeder, row.window) == (Some(feeder), FIRST_WINDOW + window);
+            record.published.iter_mut().filter(chosen).for_each(|row| row.stale = true);
+        });
+        found(&verdict).contains(&("windows left stale", 1))
+    };
+    let gone = |ms| Fault { until_us: None, ..fault("kill", &["gateway:2"], ms..ms) };
+    let blackout = |ms| [gone(ms), fault("kill", &["gateway:0", "gateway:1"], ms..ms + 100)];
+    assert_eq!([5, 30, 31].map(|window| left_stale(0, window, &blackout(1000))), [false, false, true]);
+    assert_eq!([0, 1].map(|window| left_stale(0, window, &blackout(6100))), [true, false]);
+    assert!(left_stale(1, 5, &blackout(1000)));
+    assert!(blackout(1000).into_iter().all(|alone| left_stale(0, 5, &[alone])));
 }
