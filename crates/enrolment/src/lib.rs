@@ -1,7 +1,14 @@
 //! Reading an enrolment from CSV, as people and spreadsheets save it.
 
-use csv::{ByteRecord, ReaderBuilder};
+mod records;
+
+use std::borrow::Cow;
+
+use csv::ByteRecord;
+use encoding_rs::{Encoding, UTF_8};
 use nordlicht_core::message::admin::{MAX_ROWS_PER_ENROLMENT, Row};
+
+use crate::records::{MAX_RECORD_BYTES, Records, TooLong};
 
 /// How many bad lines are named. The rest are counted.
 pub const MAX_NAMED_LINES: usize = 1000;
@@ -45,19 +52,22 @@ struct Header {
 }
 
 pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
-    let (text, _, _) = encoding_rs::UTF_8.decode(bytes);
-    let text = text.as_bytes();
-    let mut record = ByteRecord::new();
+    // Only UTF-16 is copied. Fields that are not UTF-8 are mended one at a time.
+    let text = match Encoding::for_bom(bytes) {
+        Some((encoding, mark)) if encoding != UTF_8 => {
+            match encoding.decode_without_bom_handling(&bytes[mark..]).0 {
+                Cow::Owned(text) => Cow::Owned(text.into_bytes()),
+                Cow::Borrowed(text) => Cow::Borrowed(text.as_bytes()),
+            }
+        }
+        found => Cow::Borrowed(&bytes[found.map_or(0, |(_, mark)| mark)..]),
+    };
+    let (text, mut record) = (&text[..], ByteRecord::new());
     let readers = b",;\t|".map(|delimiter| {
-        let mut reader =
-            ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text);
-        let header = (0..MAX_TITLE_ROWS).find_map(|_| {
-            reader
-                .read_byte_record(&mut record)
-                .ok()
-                .filter(|more| *more)
-                .and_then(|_| Header::of(&record, delimiter))
-        });
+        let mut reader = Records::new(text, delimiter);
+        let records = (0..MAX_TITLE_ROWS)
+            .map_while(|_| reader.read(&mut record).ok()?.then(|| Header::of(&record, delimiter)));
+        let header = { records }.find_map(|header| header);
         header.map(|header| (header, reader))
     });
     let (header, mut reader) = readers.into_iter().flatten().next().ok_or_else(|| {
@@ -68,9 +78,18 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
 
     let mut enrolment = Enrolment::default();
     let (mut bad, mut named, mut lines) = (0, Vec::new(), Lines { text, counted: 0, line: 1 });
-    while reader.read_byte_record(&mut record).map_err(|error| error.to_string())? {
+    while reader.read(&mut record).map_err(|TooLong { offset }| {
+        let line = lines.at(offset);
+        format!("line {line} takes over {} KiB; a quotation mark may be left open", MAX_RECORD_BYTES >> 10)
+    })? {
         if record.iter().all(|field| field.trim_ascii().is_empty()) {
             continue;
+        }
+        if enrolment.rows.len() + bad == MAX_ROWS_PER_ENROLMENT {
+            return Err(format!(
+                "the file has more than the {MAX_ROWS_PER_ENROLMENT} rows that one may have"
+            )
+            .into());
         }
         let line = lines.at(record.position().map_or(0, |position| position.byte() as usize));
         match header.row(&record) {
@@ -87,11 +106,7 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
     match enrolment.rows.len() {
         _ if bad > 0 => Err(BadFile::of_lines(bad, named)),
         0 => Err("the file has a header and no rows".to_owned().into()),
-        1..=MAX_ROWS_PER_ENROLMENT => Ok(enrolment),
-        rows => {
-            Err(format!("{rows} rows are more than the {MAX_ROWS_PER_ENROLMENT} that one file may have")
-                .into())
-        }
+        _ => Ok(enrolment),
     }
 }
 
@@ -213,6 +228,21 @@ mod tests {
         Row::Move { device: 8, feeder: 2, region: None },
         Row::Revoke { device: 9 },
     ];
+
+    #[test]
+    fn an_endless_line_is_refused_before_it_is_read() {
+        for filler in [",", "\"", "x"] {
+            let line = filler.repeat(32 << 20);
+            let refusal = parse(format!("device,feeder\n1,1\n{line}\n2,2\n").as_bytes()).unwrap_err();
+            assert!(refusal.cause.starts_with("line 3 takes over 256 KiB"), "{}", refusal.cause);
+            assert!(
+                parse(format!("{line}\ndevice,feeder\n1,1\n").as_bytes())
+                    .unwrap_err()
+                    .cause
+                    .starts_with("no header")
+            );
+        }
+    }
 
     #[test]
     fn spreadsheets_forms_give_the_same_rows_and_their_own_lines() {
