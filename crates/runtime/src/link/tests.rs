@@ -91,3 +91,18 @@ async fn a_certificate_speaks_only_for_the_node_that_it_names() {
         assert_eq!((call.is_ok(), answer.is_ok()), (accepted, accepted));
     }
 }
+
+#[test]
+fn datagrams_of_old_starts_do_not_reopen_the_present_one_to_replays() {
+    let secrets = cluster();
+    let mut opener = Sealer::new(CONTROLLER, secrets[&CONTROLLER].clone()).opener();
+    let start = |_| Sealer::new(GATEWAY, secrets[&GATEWAY].clone()).seal(CONTROLLER, b"beat", false).to_vec();
+    let starts = Vec::from_iter((0..17).map(start));
+    assert!(starts.iter().all(|datagram| opener.open(datagram).is_ok()));
+    let mut replayed = 0;
+    for _ in 0..100 {
+        starts[..16].iter().for_each(|datagram| _ = opener.open(datagram));
+        replayed += usize::from(opener.open(&starts[16]).is_ok());
+    }
+    assert_eq!(replayed, 0, "replays of the present start that were accepted, of 100");
+}

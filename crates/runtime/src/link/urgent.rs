@@ -7,6 +7,8 @@
 //! The cipher is AEGIS-128L, under a key for each ordered pair of nodes. The nonce is the session, drawn at
 //! each start, and the counter. So there is no handshake, and nothing to save.
 
+use std::collections::VecDeque;
+
 use aegis::aegis128l::Aegis128L;
 use nordlicht_core::NodeId;
 use rustc_hash::FxHashMap;
@@ -21,8 +23,8 @@ const WAITS: u8 = 2;
 const HEADER: usize = 22;
 const NONCE_AT: usize = 6;
 const TAG: usize = 16;
-/// The starts of one peer whose datagrams can't be replayed.
-const SESSIONS: usize = 16;
+/// The starts of one peer whose datagrams can't be replayed. Only whoever has its key can add one, of about 70 bytes.
+const SESSIONS: usize = 1 << 18;
 
 fn key(secrets: &LinkSecrets, generation: u16, peer: NodeId, sender: NodeId) -> Option<[u8; 16]> {
     let keys = secrets.accepts.iter().find(|keys| keys.generation == generation)?;
@@ -90,12 +92,13 @@ pub struct Opener {
 
 struct Heard {
     key: [u8; 16],
-    /// The last one heard comes first.
-    sessions: Vec<Session>,
+    sessions: FxHashMap<[u8; 8], Session>,
+    /// In the order in which they were first heard, which no replay changes.
+    starts: VecDeque<[u8; 8]>,
 }
 
+#[derive(Default)]
 struct Session {
-    id: [u8; 8],
     highest: u64,
     /// Bit `n` is set if `highest - n` has come.
     seen: u128,
@@ -116,7 +119,11 @@ impl Opener {
         self.plain.extend_from_slice(body);
         cipher(&key, header).decrypt_in_place(&mut self.plain, tag, header).map_err(|_| Refused::Forged)?;
 
-        let heard = self.peers.entry((from, generation)).or_insert(Heard { key, sessions: Vec::new() });
+        let heard = self.peers.entry((from, generation)).or_insert_with(|| Heard {
+            key,
+            sessions: FxHashMap::default(),
+            starts: VecDeque::new(),
+        });
         let ([session, counter], _) = nonce.as_chunks::<8>() else { unreachable!("a nonce has 16 bytes") };
         let fresh = heard.session(*session).is_new(u64::from_le_bytes(*counter));
         if fresh { Ok((from, &self.plain)) } else { Err(Refused::Replayed) }
@@ -125,14 +132,13 @@ impl Opener {
 
 impl Heard {
     fn session(&mut self, id: [u8; 8]) -> &mut Session {
-        match self.sessions.iter().position(|session| session.id == id) {
-            Some(position) => self.sessions[..=position].rotate_right(1),
-            None => {
-                self.sessions.truncate(SESSIONS - 1);
-                self.sessions.insert(0, Session { id, highest: 0, seen: 0 });
+        if !self.sessions.contains_key(&id) {
+            self.starts.push_back(id);
+            if self.starts.len() > SESSIONS {
+                self.starts.pop_front().and_then(|oldest| self.sessions.remove(&oldest));
             }
         }
-        &mut self.sessions[0]
+        self.sessions.entry(id).or_default()
     }
 }
 
