@@ -1,5 +1,8 @@
 //! docs/deployment.md, followed with the real binary and without drill mode.
 
+#[path = "deployment/mistakes.rs"]
+mod mistakes;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::{Child, Command, Output};
@@ -47,6 +50,17 @@ fn init() -> (TempDir, Vec<NodeId>) {
         .unwrap();
     succeeds(folder.path(), "init c.toml --dir dir");
     (folder, ids)
+}
+
+/// Returns the complaint.
+fn fails(folder: &Path, arguments: &str) -> String {
+    let Output { status, stderr, .. } = nordlicht(folder, arguments).output().unwrap();
+    assert_eq!(status.code(), Some(2), "{arguments}");
+    String::from_utf8(stderr).unwrap()
+}
+
+fn edit(file: &Path, change: impl FnOnce(String) -> String) {
+    std::fs::write(file, change(std::fs::read_to_string(file).unwrap())).unwrap();
 }
 
 struct Process(Child);

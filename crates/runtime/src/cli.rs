@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anstream::{eprintln, println};
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use nordlicht_core::NodeInfo;
 use nordlicht_wire::DeviceId;
 
@@ -19,6 +19,9 @@ pub enum Command {
         cluster_file: PathBuf,
         #[arg(long)]
         dir: PathBuf,
+        /// Take the file even if it looks like a mistake.
+        #[arg(long)]
+        force: bool,
     },
     /// Work with config files.
     #[command(subcommand)]
@@ -59,15 +62,18 @@ pub enum Rotated {
     Command,
     /// The key that signs API tokens. Every token ends.
     Tokens,
-    /// The API's certificates and their authority.
+    /// The API's certificates and their authority. A second run, or a day, ends the trust in the old ones.
     Api,
 }
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
-            Self::Init { cluster_file, dir } => {
+            Self::Init { cluster_file, dir, force } => {
                 let spec = ClusterSpec::load(&cluster_file)?;
+                if !force {
+                    refuse_mistakes(&spec, None, Some(&dir))?;
+                }
                 let moved: Vec<_> = spec.nodes.iter().filter_map(|node| readdressed(&dir, node)).collect();
                 let cluster = provision(&spec, &dir)?;
                 let outlook = spec.outlook(None);
@@ -93,6 +99,21 @@ impl Command {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// Only those that the configs in `dir` don't have yet.
+fn refuse_mistakes(spec: &ClusterSpec, devices: Option<u64>, dir: Option<&Path>) -> Result<()> {
+    let cluster = dir.and_then(|dir| ClusterDir::open(dir).ok());
+    let config = |cluster: ClusterDir| {
+        cluster.spec.nodes.iter().find_map(|node| NodeConfig::load(&cluster.config_path(node.id)).ok())
+    };
+    let mistakes = spec.mistakes(devices, cluster.and_then(config).map(|config| config.retention));
+    ensure!(
+        mistakes.is_empty(),
+        "{}; if you mean it, run `nordlicht init` with --force",
+        mistakes.join("; ")
+    );
+    Ok(())
 }
 
 /// Compares a node with the config that it has so far.
@@ -126,6 +147,7 @@ fn check(file: &Path, devices: Option<u64>) -> Result<String> {
         format!("valid for concentrator {}", ConcentratorConfig::load(file)?.name)
     } else {
         let spec = ClusterSpec::load(file)?;
+        refuse_mistakes(&spec, devices, file.parent()).with_context(|| file.display().to_string())?;
         let outlook = spec.outlook(devices);
         outlook.warnings.iter().for_each(|warning| eprintln!("warning: {}: {warning}", file.display()));
         if !outlook.faults.is_empty() {
@@ -140,6 +162,8 @@ fn check(file: &Path, devices: Option<u64>) -> Result<String> {
 }
 
 fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
+    // It writes the configs anew, and so would take up an edit of the cluster file.
+    refuse_mistakes(&ClusterDir::open(dir)?.spec, None, Some(dir))?;
     let again = "When all have restarted, and not before, run this command again.";
     let (done, nodes, then) = match keys {
         Rotated::Links => match ClusterDir::rotate_links(dir)? {
@@ -172,11 +196,16 @@ fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
             )
         }
         Rotated::Api => {
-            ClusterDir::rotate_api(dir)?;
+            if ClusterDir::rotate_api(dir)? == RotationStep::Retire {
+                return Ok("Step 2 of 2: the subcommands no longer trust the old API authority. No key has changed.\n\
+                           Take it away from other clients too."
+                    .to_owned());
+            }
             (
-                "There is a new API authority.",
+                "Step 1 of 2: there is a new API authority.",
                 "aggregator",
-                "Other clients need the new api-ca.pem, beside the old until all have restarted.",
+                "Other clients need the new api-ca.pem, beside the old until all have restarted. Then run this \
+                 command again; after a theft, do so at once. Otherwise the old one is trusted for a day.",
             )
         }
     };

@@ -26,9 +26,10 @@ impl<'a> Source<'a> {
         Ok(Self { path, text })
     }
 
-    /// An error quotes no line of the file, which may hold a key.
+    /// An error quotes no line of the file, and no text in it that may be a key.
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
-        toml::from_str(&self.text).map_err(|error| self.error(error.span(), error.message().trim()))
+        toml::from_str(&self.text)
+            .map_err(|error| self.error(error.span(), without_keys(error.message().trim())))
     }
 
     pub fn error(&self, span: Option<Range<usize>>, cause: impl Display) -> anyhow::Error {
@@ -36,6 +37,20 @@ impl<'a> Source<'a> {
         let line = 1 + before.iter().filter(|&&byte| byte == b'\n').count();
         anyhow!("{}:{line}: {cause}", self.path.display())
     }
+}
+
+/// Leaves out every string that is quoted as a value, and every word that is long enough to be a key.
+fn without_keys(message: &str) -> String {
+    let value = message.find("string \"").zip(message.rfind(", expected")).filter(|(start, end)| start < end);
+    let message = value.map_or(message.to_owned(), |(start, end)| {
+        format!("{}a string{}", &message[..start], &message[end..])
+    });
+    let in_key = |c: char| c.is_ascii_alphanumeric() || "+/".contains(c);
+    let plain = |word: &'_ str| match word.strip_suffix(|c| !in_key(c)).unwrap_or(word).len() {
+        length @ 20.. => format!("…{}", &word[length..]),
+        _ => word.to_owned(),
+    };
+    message.split_inclusive(|c| !in_key(c)).map(plain).collect()
 }
 
 pub fn write_toml(path: &Path, comment: &str, value: &impl Serialize, mode: u32) -> Result<()> {

@@ -8,7 +8,8 @@ use bytes::Bytes;
 use nordlicht_api::reply::{AuditEntry, AuditPage, Done, activation};
 use nordlicht_api::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
 use nordlicht_core::message::admin::{MAX_AUDIT_PAGE, Order, Refusal, Reply, Request};
-use nordlicht_core::{NodeId, NodeInfo, NodeState, settings};
+use nordlicht_core::{NodeId, settings};
+use nordlicht_runtime::NodeSpec;
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -177,8 +178,9 @@ async fn revoke_token(caller: Admin, Path(id): Path<String>) -> Outcome {
     responses((status = OK, body = Done)))]
 async fn add_node(caller: Admin, Path(id): Path<String>, body: Bytes) -> Outcome {
     let NewNode { peer, public, site } = json(&body)?;
-    let info = NodeInfo { peer, public, site, state: NodeState::Up };
-    give(caller, Order::AddNode { node: node(&id)?, info }).await
+    let spec = NodeSpec { id: node(&id)?, peer, public, listen: None, site: Some(site) };
+    spec.check().map_err(Failure::invalid)?;
+    give(caller, Order::AddNode { node: spec.id, info: spec.info() }).await
 }
 
 /// Hands a node's work to the others. Admin.

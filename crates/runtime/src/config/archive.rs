@@ -64,16 +64,17 @@ pub struct ArchiveKey {
 
 impl ArchiveKey {
     pub const VARIABLES: [&str; 2] = ["NORDLICHT_ARCHIVE_KEY_ID", "NORDLICHT_ARCHIVE_SECRET"];
+    pub const GATEWAY_VARIABLES: [&str; 2] =
+        ["NORDLICHT_ARCHIVE_GATEWAY_KEY_ID", "NORDLICHT_ARCHIVE_GATEWAY_SECRET"];
 
-    /// The one in the environment, or else the one that is `kept`.
-    pub(crate) fn current(kept: Option<Self>) -> Result<Self> {
+    pub(crate) fn in_environment(variables: [&str; 2]) -> Result<Option<Self>> {
         let given = |name| {
             std::env::var(name).ok().map(|text| text.trim().to_owned()).filter(|text| !text.is_empty())
         };
-        match (Self::VARIABLES.map(given), kept) {
-            ([Some(id), Some(secret)], _) => Ok(Self { id, secret }),
-            ([None, None], Some(kept)) => Ok(kept),
-            _ => bail!("the archive needs an access key; set both {}", Self::VARIABLES.join(" and ")),
+        match variables.map(given) {
+            [Some(id), Some(secret)] => Ok(Some(Self { id, secret })),
+            [None, None] => Ok(None),
+            _ => bail!("the archive needs an access key; set both {}", variables.join(" and ")),
         }
     }
 }

@@ -26,9 +26,6 @@ impl ClusterSpec {
             let (id, here) = (node.id, Table::Node(index));
             here.blame(node.check())?;
             here.blame(require(ids.insert(id), || format!("{id} is listed twice")))?;
-            here.blame(require(![OPERATOR, Role::Gateway.node(u16::MAX)].contains(&id), || {
-                format!("the name {id} is reserved")
-            }))?;
             for address in [Some(node.peer), node.public].into_iter().flatten() {
                 if let Some(other) = owners.insert(address, id) {
                     return here.blame(Err(format!("{id} uses {address}, which {other} has already")));
@@ -58,11 +55,6 @@ impl ClusterSpec {
             let (name, here) = (&concentrator.name, Table::Concentrator(index));
             here.blame(concentrator.check())?;
             here.blame(require(names.insert(name), || format!("concentrator {name} is listed twice")))?;
-            for feeder in &concentrator.feeders {
-                here.blame(require(*feeder < self.fleet.feeders, || {
-                    format!("there is no feeder {feeder}; the last is {}", self.fleet.feeders - 1)
-                }))?;
-            }
             for node in self.with_role(Role::Gateway).chain(self.with_role(Role::Relay)) {
                 here.blame(require(node.public.is_some_and(|to| concentrator.may_forward_to(to)), || {
                     format!("`servers` of concentrator {name} leaves out the `public` address of {}", node.id)
@@ -74,8 +66,14 @@ impl ClusterSpec {
 }
 
 impl NodeSpec {
-    pub(super) fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), String> {
         let id = self.id;
+        require(![OPERATOR, Role::Gateway.node(u16::MAX)].contains(&id), || {
+            format!("the name {id} is reserved")
+        })?;
+        require(!self.site().contains(char::is_control), || {
+            format!("the site of {id} has a control character")
+        })?;
         let reachable = |address: SocketAddr| {
             require(!address.ip().is_unspecified() && address.port() != 0, || {
                 format!("others can't reach {id} at {address}; give a real address and port")

@@ -5,6 +5,7 @@ mod check;
 mod cluster;
 mod concentrator;
 mod loopback;
+mod mistakes;
 mod node;
 mod outlook;
 mod problem;

@@ -15,6 +15,9 @@ const COMMAND_BYTES_PER_REGION_S: f64 = 150.0;
 /// The horizon, a period that is filling, and the time to seal and trim.
 const LOG_S: f64 = 1500.0;
 const DEVICES_ON_A_FEEDER: u64 = 1700;
+const HOUR_S: f64 = 3600.0;
+/// Below this, a size is most likely meant in megabytes or more, however small the fleet is at first.
+const LEAST_BYTES: f64 = 500_000.0;
 const DAY_S: f64 = 86_400.0;
 
 #[derive(Default)]
@@ -24,6 +27,8 @@ pub struct Outlook {
     pub warnings: Vec<String>,
     /// The same, where losing one site would stop the cluster, and the file has enough sites to avoid that.
     pub faults: Vec<String>,
+    /// Size limits that hold under an hour, by their keys. They look like a slip of the unit.
+    pub tiny_limits: Vec<(&'static str, u64)>,
 }
 
 impl ClusterSpec {
@@ -36,6 +41,15 @@ impl ClusterSpec {
             devices.unwrap_or(if enrolled > 0 { enrolled } else { usual }).max(1),
             &mut outlook,
         );
+        for concentrator in &self.concentrators {
+            let later = concentrator.feeders.iter().filter(|feeder| **feeder >= self.fleet.feeders).max();
+            outlook.warnings.extend(later.map(|feeder| {
+                format!(
+                    "concentrator {} has feeder {feeder}, which exists only if an enrolment has made it",
+                    concentrator.name
+                )
+            }));
+        }
         self.foresee_windows(&mut outlook);
         self.foresee_sites(&mut outlook);
         outlook
@@ -55,6 +69,8 @@ impl ClusterSpec {
             (_, age) => age.map(|age| ("readings_age_s", age)),
         };
         let lasts = readings_bytes.map(|bytes| bytes as f64 / rate);
+        let is_tiny = |bytes: &u64| (*bytes as f64) < (rate * HOUR_S).max(LEAST_BYTES);
+        outlook.tiny_limits.extend(readings_bytes.filter(is_tiny).map(|bytes| ("readings_bytes", bytes)));
         outlook.notes.push(match (wanted, lasts) {
             (Some((key, age)), _) => {
                 let (age, needed) = (age as f64, log + age as f64 * rate);
@@ -92,6 +108,8 @@ impl ClusterSpec {
         let Retention { history_bytes, windows_age_s, seconds_age_s, minutes_age_s, commands_age_s, .. } =
             self.retention;
         let rate = |step: usize| f64::from(self.fleet.feeders) * WINDOW_BYTES[step] / [0.2, 1.0, 60.0][step];
+        let is_tiny = |bytes: &u64| (*bytes as f64) < (rate(1) * HOUR_S).max(LEAST_BYTES);
+        outlook.tiny_limits.extend(history_bytes.filter(is_tiny).map(|bytes| ("history_bytes", bytes)));
         // In the order in which `history_bytes` spares them.
         let kinds = [
             ("commands", commands_age_s, f64::from(self.fleet.regions) * COMMAND_BYTES_PER_REGION_S),

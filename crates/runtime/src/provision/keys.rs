@@ -30,10 +30,15 @@ pub struct RootKeys {
     pub key_list: Option<ListKeys>,
     /// Every node ever provisioned, oldest first. The order decides how two nodes derive their key.
     seniority: Vec<String>,
+    /// The steps that have been taken here, and that a failure has kept from the nodes' files or from the operator.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub unfinished: BTreeMap<String, RotationStep>,
     link_speaks: u16,
     /// Oldest first.
     link_roots: Vec<LinkRoot>,
     pub archive: Option<ArchiveKey>,
+    /// What gateways get in its place, so that the store can deny them listing and deleting.
+    gateways_archive: Option<ArchiveKey>,
     pub api_authority: ApiTls,
     api_certificates: BTreeMap<String, ApiCertificate>,
     /// The subcommands trust these for a while, since aggregators keep their certificates until they restart.
@@ -75,7 +80,7 @@ struct FormerAuthority {
 }
 
 /// Those at two neighbouring steps understand each other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RotationStep {
     /// The new keys are accepted, and the old still used.
     Accept,
@@ -90,6 +95,8 @@ impl RootKeys {
         Ok(Self {
             cluster: None,
             archive: None,
+            gateways_archive: None,
+            unfinished: BTreeMap::new(),
             former_tokens: Vec::new(),
             former_api_authorities: Vec::new(),
             telemetry: Key32::random(),
@@ -109,7 +116,13 @@ impl RootKeys {
     pub fn admit(&mut self, spec: &ClusterSpec) -> Result<()> {
         self.list_keys();
         if spec.archive.is_some() {
-            self.archive = Some(ArchiveKey::current(self.archive.take())?);
+            let variables = ArchiveKey::VARIABLES;
+            let key = ArchiveKey::in_environment(variables)?.or(self.archive.take());
+            self.archive = Some(key.with_context(|| {
+                format!("the archive needs an access key; set both {}", variables.join(" and "))
+            })?);
+            self.gateways_archive =
+                ArchiveKey::in_environment(ArchiveKey::GATEWAY_VARIABLES)?.or(self.gateways_archive.take());
         }
         if self.cluster.is_none() {
             self.cluster = Some(self.link_secrets(OPERATOR)?.cluster_name());
@@ -178,9 +191,10 @@ impl RootKeys {
         })
     }
 
-    pub fn rotate_tokens(&mut self) {
+    pub fn rotate_tokens(&mut self) -> Result<RotationStep> {
         self.former_tokens.insert(0, std::mem::replace(&mut self.token, Key32::random()));
         self.former_tokens.truncate(FORMER_TOKEN_KEYS);
+        Ok(RotationStep::Speak)
     }
 
     /// In PEM: the authority, and those that it has lately replaced.
@@ -189,13 +203,16 @@ impl RootKeys {
         former.fold(self.api_authority.certificate.clone(), |pem, former| pem + &former.certificate)
     }
 
-    pub fn rotate_api(&mut self) -> Result<()> {
+    /// The first of two steps makes a new authority. The second, or a day, ends the trust in the old one.
+    pub fn rotate_api(&mut self) -> Result<RotationStep> {
+        if std::mem::take(&mut self.former_api_authorities).iter().any(|former| now_s() < former.until_s) {
+            return Ok(RotationStep::Retire);
+        }
         let certificate = std::mem::replace(&mut self.api_authority, api_authority()?).certificate;
-        self.former_api_authorities.retain(|former| now_s() < former.until_s);
         self.former_api_authorities
             .push(FormerAuthority { certificate, until_s: now_s() + FORMER_AUTHORITY_S });
         self.api_certificates.clear();
-        Ok(())
+        Ok(RotationStep::Speak)
     }
 
     pub fn secrets(&self, id: NodeId) -> Result<Secrets> {
@@ -204,7 +221,11 @@ impl RootKeys {
         let rotated = self.signed_list().map(|(_, list)| list).filter(|list| list.number() > 1);
         Ok(Secrets {
             cluster: self.cluster.clone(),
-            archive_key: self.archive.clone().filter(|_| matches!(id.role, Role::Gateway | Role::Aggregator)),
+            archive_key: match id.role {
+                Role::Gateway => self.gateways_archive.clone().or_else(|| self.archive.clone()),
+                Role::Aggregator => self.archive.clone(),
+                _ => None,
+            },
             telemetry_key: only(&[Role::Gateway], self.telemetry),
             control_key: only(&[Role::Relay], self.control),
             signing_key: only(&[Role::Controller], self.command),

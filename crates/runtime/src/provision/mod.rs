@@ -32,6 +32,7 @@ pub const FORM_CLUSTER: &str = "form-cluster";
 const CLUSTER: &str = "cluster.toml";
 const KEYS: &str = "admin/keys.toml";
 const INITIAL: &str = "admin/initial.toml";
+const IN_FORCE: &str = "admin/cluster.toml";
 const MADE: &str = "Made by `nordlicht init`, which overwrites it.";
 
 /// Writes every node's config and secrets under `dir`. Keys that exist are kept.
@@ -65,37 +66,45 @@ impl ClusterDir {
         dir.join(CLUSTER).exists() && dir.join(KEYS).exists()
     }
 
+    /// A faulty edit of the cluster file keeps no order from being given.
     pub fn open(dir: &Path) -> Result<Self> {
+        Self::open_with(dir, |path| {
+            ClusterSpec::load(path).or_else(|fault| {
+                let Ok(spec) = ClusterSpec::load(&dir.join(IN_FORCE)) else { return Err(fault) };
+                crate::eprintln!("warning: {fault:#}; going by the file that `init` last ran on");
+                Ok(spec)
+            })
+        })
+    }
+
+    fn open_with(dir: &Path, load: impl Fn(&Path) -> Result<ClusterSpec>) -> Result<Self> {
         ensure!(
             Self::exists(dir),
             "{} holds no cluster; make one with `nordlicht init` or `up`",
             dir.display()
         );
-        let spec = ClusterSpec::load(&dir.join(CLUSTER))?;
+        let spec = load(&dir.join(CLUSTER))?;
         Ok(Self { path: std::path::absolute(dir)?, spec, keys: read_private(&dir.join(KEYS))?.parse()? })
     }
 
     /// Takes the next of the three steps that replace every certificate and link key.
     pub fn rotate_links(dir: &Path) -> Result<RotationStep> {
-        Self::change_keys(dir, RootKeys::rotate_links)
+        Self::rotate(dir, "links", RootKeys::rotate_links)
     }
 
     /// Takes the next of the three steps that replace the command key.
     pub fn rotate_command(dir: &Path) -> Result<RotationStep> {
-        Self::change_keys(dir, RootKeys::rotate_command)
+        Self::rotate(dir, "command", RootKeys::rotate_command)
     }
 
     /// Replaces the key that signs tokens, which ends every token.
-    pub fn rotate_tokens(dir: &Path) -> Result<()> {
-        Self::change_keys(dir, |keys| {
-            keys.rotate_tokens();
-            Ok(())
-        })
+    pub fn rotate_tokens(dir: &Path) -> Result<RotationStep> {
+        Self::rotate(dir, "tokens", RootKeys::rotate_tokens)
     }
 
-    /// Replaces the API's authority and certificates.
-    pub fn rotate_api(dir: &Path) -> Result<()> {
-        Self::change_keys(dir, RootKeys::rotate_api)
+    /// Takes the next of the two steps that replace the API's authority and certificates.
+    pub fn rotate_api(dir: &Path) -> Result<RotationStep> {
+        Self::rotate(dir, "api", RootKeys::rotate_api)
     }
 
     /// The folder with a node's config and secrets.
@@ -138,9 +147,11 @@ impl ClusterDir {
         self.keys.api_authorities()
     }
 
-    /// What this cluster's gateways know of the archive.
+    /// What this cluster's aggregators know of the archive.
     pub fn archive_secrets(&self) -> Result<Secrets> {
-        self.keys.secrets(self.spec.with_role(Role::Gateway).next().context("the cluster has no gateway")?.id)
+        self.keys.secrets(
+            self.spec.with_role(Role::Aggregator).next().context("the cluster has no aggregator")?.id,
+        )
     }
 
     pub fn relay_addresses(&self) -> Vec<SocketAddr> {
@@ -178,19 +189,37 @@ impl ClusterDir {
         self.keys.link_secrets(id)
     }
 
-    fn change_keys<T>(dir: &Path, change: impl FnOnce(&mut RootKeys) -> Result<T>) -> Result<T> {
-        Self::open(dir)?;
+    /// A step that was not written out in full is finished, and no other is taken.
+    fn rotate(
+        dir: &Path,
+        name: &str,
+        take_step: fn(&mut RootKeys) -> Result<RotationStep>,
+    ) -> Result<RotationStep> {
+        Self::open_with(dir, ClusterSpec::load)?;
         let _only_writer = lock_admin(dir)?;
-        let mut cluster = Self::open(dir)?;
-        let outcome = change(&mut cluster.keys)?;
-        cluster.write()?;
-        Ok(outcome)
+        let mut cluster = Self::open_with(dir, ClusterSpec::load)?;
+        cluster.initial()?;
+        let step =
+            cluster.keys.unfinished.get(name).copied().map_or_else(|| take_step(&mut cluster.keys), Ok)?;
+        cluster.keys.unfinished.insert(name.to_owned(), step);
+        let finish = |cluster: &mut Self| {
+            cluster.write()?;
+            cluster.keys.unfinished.remove(name);
+            cluster.write_keys()
+        };
+        finish(&mut cluster)
+            .context("the step is not finished; mend this, and run the same command again")?;
+        Ok(step)
+    }
+
+    fn write_keys(&self) -> Result<()> {
+        write_toml(&self.path.join(KEYS), "The cluster's root keys. Back them up.", &self.keys, OWNER_ONLY)
     }
 
     /// The root keys go first, so that nothing made from them exists without them.
     fn write(&mut self) -> Result<()> {
         self.keys.admit(&self.spec)?;
-        write_toml(&self.path.join(KEYS), "The cluster's root keys. Back them up.", &self.keys, OWNER_ONLY)?;
+        self.write_keys()?;
         let initial = self.initial()?;
         replace(&self.path.join("api-ca.pem"), self.api_ca_pem(), PUBLIC)?;
         for node in &self.spec.nodes {
@@ -203,6 +232,7 @@ impl ClusterDir {
             fs::create_dir_all(self.path.join("concentrators"))?;
             write_toml(&self.concentrator_path(&concentrator.name), MADE, concentrator, PUBLIC)?;
         }
+        write_toml(&self.path.join(IN_FORCE), MADE, &self.spec, PUBLIC)?;
         // The operator may keep the cluster file here, with comments.
         let path = self.path.join(CLUSTER);
         if ClusterSpec::load(&path).is_ok_and(|kept| kept == self.spec) {

@@ -25,7 +25,6 @@ fn a_mistake_in_the_cluster_file_is_named_with_its_line() {
         ("10.0.2.21:7000", "0.0.0.0:7000", "can't reach", "[[node]]\nid = \"gateway:1\""),
         ("public = \"10.1.2.21:7100\"", "", "needs `public`", "[[node]]\nid = \"gateway:1\""),
         ("\"south\"", "\"North \"", "two sites", "[[node]]\nid = \"coordinator:1\""),
-        ("feeders = [0, 1]", "feeders = [2400]", "no feeder 2400", "[[concentrator]]"),
         ("10.1.0.0/16", "10.9.0.0/16", "leaves out", "[[concentrator]]"),
         ("\"harbour\"", "\"../x\"", "names a file", "[[concentrator]]"),
     ];

@@ -1,0 +1,122 @@
+//! What `init` and `rotate` do when they fail, or are given a slip.
+
+use std::fs;
+
+use nordlicht_runtime::ClusterDir;
+
+use crate::{edit, fails, init, nordlicht, succeeds};
+
+#[test]
+fn a_rotation_that_fails_is_finished_by_the_next_run_and_not_passed_over() {
+    let (folder, _) = init();
+    let (folder, obstacle) = (folder.path(), folder.path().join("dir/nodes/relay-1/node.new"));
+    for keys in ["links", "command", "api", "tokens"] {
+        fs::remove_file(obstacle.with_extension("toml")).unwrap();
+        fs::create_dir(&obstacle).unwrap();
+        for _ in 0..3 {
+            assert!(
+                fails(folder, &format!("rotate {keys} --dir dir")).contains("run the same command again")
+            );
+        }
+        fs::remove_dir(&obstacle).unwrap();
+        let printed = succeeds(folder, &format!("rotate {keys} --dir dir"));
+        assert!(keys == "tokens" || printed.starts_with("Step 1"), "{printed}");
+    }
+    assert_eq!(ClusterDir::open(&folder.join("dir")).unwrap().former_token_keys().count(), 1);
+    assert!(succeeds(folder, "rotate command --dir dir").starts_with("Step 2"));
+}
+
+#[test]
+fn a_second_run_ends_the_trust_in_a_replaced_api_authority() {
+    let (folder, _) = init();
+    let trusted = || ClusterDir::open(&folder.path().join("dir")).unwrap().api_authorities_pem();
+    let old = trusted();
+    succeeds(folder.path(), "rotate api --dir dir");
+    let new = trusted().strip_suffix(&old).unwrap().to_owned();
+    succeeds(folder.path(), "rotate api --dir dir");
+    assert_eq!(trusted(), new);
+}
+
+#[test]
+fn a_size_limit_in_the_wrong_unit_needs_force() {
+    for limit in ["readings_bytes = 22", "readings_bytes = 1", "history_bytes = 22000"] {
+        let (folder, _) = init();
+        let folder = folder.path();
+        edit(&folder.join("c.toml"), |text| format!("[retention]\n{limit}\n{text}"));
+        fs::copy(folder.join("c.toml"), folder.join("dir/cluster.toml")).unwrap();
+        for arguments in ["init c.toml --dir dir", "rotate links --dir dir", "config check dir/cluster.toml"]
+        {
+            assert!(fails(folder, arguments).contains("--force"), "{limit}: {arguments}");
+        }
+        assert!(
+            !fs::read_to_string(folder.join("dir/nodes/coordinator-0/node.toml")).unwrap().contains(limit)
+        );
+        succeeds(folder, "init c.toml --dir dir --force");
+        succeeds(folder, "init c.toml --dir dir");
+    }
+    let (folder, _) = init();
+    edit(&folder.path().join("c.toml"), |text| format!("[retention]\nreadings_bytes = 22\n{text}"));
+    assert!(fails(folder.path(), "init c.toml --dir new").contains("--force"));
+}
+
+#[test]
+fn more_ids_than_systemd_loads_need_force() {
+    let (folder, _) = init();
+    let fleet = format!(
+        "data_root = \"/var/lib/nordlicht\"\n[fleet]\ndevices = 120000\nids = {:?}",
+        Vec::from_iter(4_000_000..4_120_000)
+    );
+    edit(&folder.path().join("c.toml"), |text| text.replace("[fleet]", &fleet));
+    assert!(fails(folder.path(), "init c.toml --dir new").contains("systemd loads 1 MB"));
+}
+
+#[test]
+fn a_concentrator_takes_a_later_feeder_and_a_faulty_edit_blocks_no_subcommand() {
+    let (folder, _) = init();
+    let table = "[[concentrator]]\nname = \"a\"\nlisten = \"127.0.0.1:7300\"\nfeeders = [6]\nservers = [\"127.0.0.0/8\"]\n";
+    edit(&folder.path().join("c.toml"), |text| text + table);
+    succeeds(folder.path(), "init c.toml --dir dir");
+    edit(&folder.path().join("dir/cluster.toml"), |text| text + "nonsense");
+    succeeds(folder.path(), "token --role operator --dir dir");
+    fails(folder.path(), "rotate links --dir dir");
+}
+
+#[test]
+fn no_error_quotes_a_key() {
+    let key = "0123456789abcdef".repeat(4);
+    for line in [
+        format!("former_tokens = \"{key}\""),
+        "former_tokens = \"0123456789\"".to_owned(),
+        format!("{key} = 1"),
+    ] {
+        let (folder, _) = init();
+        edit(&folder.path().join("dir/admin/keys.toml"), |text| {
+            format!("{line}\n{}", text.replace("former_tokens = []", ""))
+        });
+        let complaint = fails(folder.path(), "token --role viewer --dir dir");
+        assert!(complaint.contains("keys.toml:1: ") && !complaint.contains("0123456789"), "{complaint}");
+    }
+}
+
+#[test]
+fn gateways_can_have_an_archive_key_of_their_own() {
+    let (folder, _) = init();
+    edit(&folder.path().join("c.toml"), |text| text + "[archive]\nurl = \"http://127.0.0.1:1/bucket\"\n");
+    let keys = [
+        ("KEY_ID", "all"),
+        ("SECRET", "may-delete"),
+        ("GATEWAY_KEY_ID", "few"),
+        ("GATEWAY_SECRET", "may-put"),
+    ];
+    let variables = keys.map(|(name, value)| (format!("NORDLICHT_ARCHIVE_{name}"), value));
+    assert!(
+        nordlicht(folder.path(), "init c.toml --dir dir").envs(variables).output().unwrap().status.success()
+    );
+    for (node, has, lacks) in
+        [("gateway-0", "may-put", "may-delete"), ("aggregator-0", "may-delete", "may-put")]
+    {
+        let secrets =
+            fs::read_to_string(folder.path().join(format!("dir/nodes/{node}/secrets.toml"))).unwrap();
+        assert!(secrets.contains(has) && !secrets.contains(lacks), "{node}");
+    }
+}

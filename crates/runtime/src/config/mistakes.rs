@@ -1,0 +1,33 @@
+//! What a cluster file may say, and yet most likely doesn't mean. `init` takes it only with `--force`.
+
+use super::{ClusterSpec, Retention};
+
+/// systemd gives a unit 1 MB of credentials, which also hold a coordinator's nodes and secrets.
+const MOST_FLEET_BYTES: usize = 900_000;
+
+impl ClusterSpec {
+    /// Only those that are new, if the cluster's nodes have configs with this retention.
+    pub fn mistakes(&self, devices: Option<u64>, in_force: Option<Retention>) -> Vec<String> {
+        let is_meant = |key: &str, bytes: u64| match in_force {
+            _ if self.drill => true,
+            Some(old) => {
+                Some(bytes) == if key == "readings_bytes" { old.readings_bytes } else { old.history_bytes }
+            }
+            // That is how to keep no sealed file, and a new cluster has none to lose.
+            None => (key, bytes) == ("readings_bytes", 1),
+        };
+        let tiny =
+            self.outlook(devices).tiny_limits.into_iter().filter(|(key, bytes)| !is_meant(key, *bytes));
+        let mut mistakes = Vec::from_iter(tiny.map(|(key, bytes)| {
+            format!("`{key}` is {bytes} bytes, which is under an hour of a fleet, and whatever is older is deleted")
+        }));
+        let fleet_bytes = toml::to_string(&self.fleet).map_or(0, |text| text.len());
+        if in_force.is_none() && self.data_root.is_some() && fleet_bytes > MOST_FLEET_BYTES {
+            mistakes.push(format!(
+                "[fleet] takes {fleet_bytes} bytes of each coordinator's config, and systemd loads 1 MB at most; \
+                 leave out `ids` and the devices, and add them with `nordlicht enrol`"
+            ));
+        }
+        mistakes
+    }
+}
