@@ -67,9 +67,13 @@ fn a_released_strangers_log_is_refused_after_a_blackout_too() {
     [emptied, whole].into_iter().for_each(|node| cluster.start_node(node));
     eventually("the others to wait", || cluster.log(whole).contains("not serving yet").then_some(()));
     assert!(cluster.refuses_to_start(stranger).contains("of another cluster"));
-    cluster.put_files(stranger, &Files::new());
+    // One log of three may lack confirmed orders, so it takes a restore.
+    let mut files = cluster.files(whole);
+    files.retain(|name, _| name == "raft.log");
+    cluster.put_files(stranger, &files);
     cluster.start_all();
-    assert_eq!(cluster.audit(), ["emergency stop"]);
+    let audit = cluster.audit();
+    assert!(audit.len() == 2 && audit[0] == "emergency stop" && audit[1].contains("restored"), "{audit:?}");
 }
 
 #[test]

@@ -145,14 +145,15 @@ impl Links {
     }
 
     pub fn stop(&self) {
-        self.end(false);
+        self.stopping.store(true, Ordering::Relaxed);
+        self.waker.wake();
     }
 
+    /// Stops the node, and settles whether its process is then started anew.
     fn end(&self, again: bool) {
         self.starts_again.store(again, Ordering::Relaxed);
         crate::again::ask(again);
-        self.stopping.store(true, Ordering::Relaxed);
-        self.waker.wake();
+        self.stop();
     }
 
     pub fn set_peers(&self, map: &ClusterMap) {

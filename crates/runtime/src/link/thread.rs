@@ -28,7 +28,7 @@ impl LinkThread {
         runtime.spawn(accept::serve(links.clone(), socket.listen(1024)?));
         for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
             let (mut signals, links) = (signal(kind)?, links.clone());
-            runtime.spawn(async move { signals.recv().await.map(|()| links.stop()) });
+            runtime.spawn(async move { signals.recv().await.map(|()| links.end(false)) });
         }
         drop(entered);
         let (end, ended) = oneshot::channel();
