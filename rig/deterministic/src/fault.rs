@@ -13,6 +13,8 @@ pub enum Damage {
     Old,
     Torn,
     Corrupt,
+    /// A gateway's oldest segment is deleted, with or without its index, or emptied.
+    Segment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,10 @@ pub enum Fault {
     SlowDisk(u16, Micros),
     FullDisk(u16),
     FailingSyncs(u16),
+    /// Every read fails, while writes work. No byte is lost.
+    FailingReads(u16),
+    /// Every call fails. No byte is lost.
+    DeadDisk(u16),
     DevicesOff(FeederId),
     Rate(FeederId, Interval),
     Stuck(FeederId),

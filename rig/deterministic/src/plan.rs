@@ -23,8 +23,6 @@ use crate::party::Party;
 use crate::{MS, Micros, SECOND, STEP};
 
 const FAULTY_FOR: Micros = 10 * SECOND;
-/// Time for two gateways to compare all that they share.
-const REPAIR: Micros = SECOND;
 /// One seed in this many runs past the ten-minute horizon before its faults begin.
 const LONG_ONE_IN: u64 = 500;
 /// One seed in this many has a past.
@@ -34,6 +32,8 @@ const LONE_ONE_IN: u64 = 8;
 const REPLACES_ONE_IN: u64 = 4;
 /// One seed in this many cuts the power of servers and devices together.
 const ALL_DARK_ONE_IN: u64 = 16;
+/// One seed in this many has disks that can't be read, and segments that go missing.
+const AILING_ONE_IN: u64 = 5;
 
 pub struct Plan {
     pub nodes: Vec<NodeId>,
@@ -83,6 +83,9 @@ impl Plan {
         }
         if seed % REPLACES_ONE_IN == 2 {
             plan.add_replacements(&mut SmallRng::seed_from_u64(seed ^ 0xa663));
+        }
+        if seed % AILING_ONE_IN == 2 {
+            plan.add_ailing_disks(&mut SmallRng::seed_from_u64(seed ^ 0xd15c));
         }
         if seed % ALL_DARK_ONE_IN == 9 {
             plan.add_all_dark(rng);
@@ -194,11 +197,36 @@ impl Plan {
     /// Until when the other gateways may still count on what one lost `at` this time: a commit's time, unless
     /// something holds up their disks or messages.
     pub fn unnoticed_until(&self, at: Micros) -> Micros {
+        self.held_up_until(at, |_| true)
+    }
+
+    /// Until when a gateway's report of this time may not have been heard.
+    pub fn unheard_until(&self, at: Micros) -> Micros {
+        self.held_up_until(at, |fault| matches!(fault, Fault::Pause(_) | Fault::Cut { .. }))
+    }
+
+    /// When a gateway that gets power `at` this time is sure to have it still.
+    pub fn back_by(&self, at: Micros) -> Micros {
+        let is_off = |fault: &Fault| match fault {
+            Fault::PowerCut(node, _) => node.role == Role::Gateway,
+            _ => *fault == Fault::Blackout,
+        };
+        let mut off =
+            self.faults.iter().filter(|(during, fault)| is_off(fault) && during.start < at + SECOND);
+        off.find(|(during, _)| during.end > at).map_or(at, |(during, _)| self.back_by(during.end))
+    }
+
+    fn held_up_until(&self, at: Micros, counts: impl Fn(&Fault) -> bool) -> Micros {
         let hold_up = |(during, fault): &(Range<Micros>, Fault)| match *fault {
+            _ if !counts(fault) => None,
             Fault::SlowDisk(_, delay) | Fault::Cut { delay: Some(delay), .. } => {
                 Some(during.start..during.end + delay)
             }
-            Fault::Pause(_) | Fault::FullDisk(_) | Fault::FailingSyncs(_) => Some(during.clone()),
+            Fault::Pause(_)
+            | Fault::FullDisk(_)
+            | Fault::FailingSyncs(_)
+            | Fault::FailingReads(_)
+            | Fault::DeadDisk(_) => Some(during.clone()),
             _ => None,
         };
         let mut hold_ups: Vec<_> = self.faults.iter().filter_map(hold_up).collect();
@@ -224,33 +252,35 @@ impl Plan {
         self.faults.iter().filter_map(delay).sum()
     }
 
-    /// Whether a damaged disk has met another gateway's absence, and the two may not have compared since. Then
-    /// nobody who is heard knows what is missing.
-    pub fn has_two_bad_copies(&self, at: Micros) -> bool {
-        let gateway = |party: Option<Party>| match party {
-            Some(Party::Node(node)) => Some(node).filter(|node| node.role == Role::Gateway),
+    /// Disks that fail reads or die for a while, also over a restart, and a segment that goes missing.
+    fn add_ailing_disks(&mut self, rng: &mut SmallRng) {
+        let gateways = Vec::from_iter(self.nodes.iter().copied().filter(|node| node.role == Role::Gateway));
+        let start = self.healed - FAULTY_FOR;
+        for _ in 0..rng.random_range(1..=2) {
+            let gateway = *gateways.choose(rng).expect("a cluster has gateways");
+            let from = rng.random_range(start..self.healed - 2 * SECOND);
+            let during = from..self.healed.min(from + rng.random_range(SECOND / 10..6 * SECOND));
+            if rng.random_ratio(1, 3) {
+                self.faults.push((from..from + 50 * MS, Fault::PowerCut(gateway, Damage::Intact)));
+            }
+            let faults = [Fault::FailingReads(gateway.index), Fault::DeadDisk(gateway.index)];
+            self.faults.push((during, faults[rng.random_range(0..2)]));
+        }
+        let damaged = self.faults.iter().find_map(|(_, fault)| match *fault {
+            Fault::PowerCut(node, damage) if node.role == Role::Gateway && damage != Damage::Intact => {
+                Some(node)
+            }
             _ => None,
-        };
-        let away = |fault: Fault| match fault {
-            Fault::PowerCut(node, _) | Fault::Pause(node) => gateway(Some(Party::Node(node))),
-            Fault::Cut { from, to, .. } => gateway(from).or(gateway(to)),
-            _ => None,
-        };
-        self.faults.iter().any(|(down, fault)| {
-            let Fault::PowerCut(damaged, damage) = *fault else { return false };
-            // It can compare only once it has power, and can write.
-            let is_held_up = |fault| [Fault::Blackout, Fault::FullDisk(damaged.index)].contains(&fault);
-            let hold_ups =
-                self.faults.iter().filter(|(during, it)| during.contains(&down.end) && is_held_up(*it));
-            let back = hold_ups.map(|(during, _)| during.end).fold(down.end, Micros::max);
-            let meets = |(absence, other): &(Range<Micros>, Fault)| {
-                away(*other).is_some_and(|other| other != damaged)
-                    && absence.start < back + REPAIR
-                    && down.end < absence.end
-                    && (down.end.max(absence.start)..absence.end + REPAIR).contains(&at)
-            };
-            damaged.role == Role::Gateway && damage != Damage::Intact && self.faults.iter().any(meets)
-        })
+        });
+        if rng.random() {
+            let gateway = damaged.unwrap_or(*gateways.choose(rng).expect("a cluster has gateways"));
+            // The first restart begins a second segment.
+            for (at, damage) in [(start, Damage::Intact), (start + 3 * SECOND, Damage::Segment)] {
+                let from = at + rng.random_range(0..2 * SECOND);
+                self.faults
+                    .push((from..from + rng.random_range(50 * MS..SECOND), Fault::PowerCut(gateway, damage)));
+            }
+        }
     }
 
     /// One or two aggregators more, and drains and long absences of the first ones.

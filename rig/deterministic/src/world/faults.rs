@@ -31,6 +31,8 @@ impl World {
             let gateway_has = |fault| id.role == Role::Gateway && faults.contains(&fault);
             server.disk.set_full(gateway_has(Fault::FullDisk(id.index)));
             server.disk.set_failing_syncs(gateway_has(Fault::FailingSyncs(id.index)));
+            server.disk.set_failing_reads(gateway_has(Fault::FailingReads(id.index)));
+            server.disk.set_dead(gateway_has(Fault::DeadDisk(id.index)));
             server.has_power = !faults.iter().any(cuts);
         }
         for begun in faults.iter().filter(|fault| !before.contains(fault)) {
@@ -94,6 +96,19 @@ impl World {
             (Damage::Torn, Some((name, size))) => server.disk.tear(name, (*size).min(4096)),
             (Damage::Corrupt, Some((name, size))) => {
                 (0..8).for_each(|_| server.disk.flip_bit(name, rng.random_range(0..size * 8)));
+            }
+            (Damage::Segment, _) => {
+                let mut left = server.disk.snapshot();
+                if let Some(name) = left.0.keys().find(|name| name.ends_with(".seg")).cloned() {
+                    match rng.random_range(0..3) {
+                        0 => drop(left.0.insert(name, Vec::new())),
+                        1 => drop(left.0.remove(&name)),
+                        _ => left.0.retain(|it, _| {
+                            !it.starts_with(name.trim_end_matches(".seg")) || it.ends_with(".trimmed")
+                        }),
+                    }
+                }
+                server.disk.restore(&left);
             }
             _ => {}
         }

@@ -25,6 +25,8 @@ const PERIOD: u64 = 3000;
 const LOGGED_SPANS: Range<i64> = -6..3;
 /// How long a claim of two copies may outlive one of them.
 const TO_SHOW: Micros = 1200 * SECOND / 1000;
+const TO_LOOK: Micros = SECOND / 2;
+const TO_SCRUB: Micros = SECOND / 2;
 const TO_RESTORE: Micros = 7 * SECOND;
 
 fn span_at(offset: i64) -> Window {
@@ -80,10 +82,10 @@ impl World {
         all.map(|bytes| Block::parse(bytes).expect("a checked block")).collect()
     }
 
-    /// For each feeder, the fewest gateways that hold any of its spans whole. The archive counts as two.
-    fn copies_of_the_past(&self) -> Vec<usize> {
+    /// For each feeder, the fewest of the `counted` gateways that hold any of its spans whole. The archive counts as two.
+    fn copies_of_the_past(&self, counted: impl Fn(u16) -> bool) -> Vec<usize> {
         let mut copies = BTreeMap::<(FeederId, Window), usize>::new();
-        for server in self.servers.iter().filter(|server| server.id.role == Role::Gateway) {
+        for server in self.servers.iter().filter(|it| it.id.role == Role::Gateway && counted(it.id.index)) {
             let (mut union, mut readings) = (Union::default(), BTreeMap::<_, u32>::new());
             for block in crate::copies::durable_blocks(&server.disk).iter().filter(|it| is_past(it)) {
                 let new = union.add_new(block).expect("a parsed block decodes").map_or(0, |it| it.readings());
@@ -122,18 +124,25 @@ impl World {
         }
         // The archive is down for two seconds in every five, while anything else may be.
         self.network.archive.set_full(now < self.plan.healed && now % (5 * SECOND) >= 3 * SECOND);
-        let copies = self.copies_of_the_past();
+        let copies = self.copies_of_the_past(|_| true);
         self.oracle.require(!copies.contains(&0), now, || format!("the past has only {copies:?} copies"));
-        // Damage within a file shows only once that is read. A report that is held up speaks of its own time.
+        // A report that is held up speaks of its own time. Damage within a sealed file shows once the scrub has read it.
         let may_hide = self.plan.faults.iter().any(|(during, fault)| match *fault {
-            Fault::PowerCut(node, Damage::Torn | Damage::Corrupt) => {
-                node.role == Role::Gateway && during.start <= now
-            }
-            Fault::PowerCut(_, Damage::Empty | Damage::Old) => {
-                (during.start..self.plan.unnoticed_until(during.start) + TO_SHOW).contains(&now)
+            Fault::PowerCut(node, damage) if node.role == Role::Gateway && damage != Damage::Intact => {
+                let is_within = matches!(damage, Damage::Torn | Damage::Corrupt);
+                let found = if is_within { self.plan.back_by(during.end) + TO_SCRUB } else { during.start };
+                (during.start..self.plan.unnoticed_until(found) + TO_SHOW).contains(&now)
             }
             _ => false,
         });
+        let is_unreadable = |gateway| {
+            let mut outages = self.plan.faults.iter().filter(|(during, _)| during.contains(&now));
+            outages.any(|(during, fault)| {
+                [Fault::FailingReads(gateway), Fault::DeadDisk(gateway)].contains(fault)
+                    && now >= self.plan.unheard_until(during.start) + TO_LOOK + TO_SHOW
+            })
+        };
+        let copies = self.copies_of_the_past(|gateway| !is_unreadable(gateway));
         let is_false = |short: &BTreeSet<FeederId>| {
             (0..).zip(&copies).any(|(it, count)| *count < 2 && !short.contains(&it))
         };
@@ -153,7 +162,7 @@ impl World {
         if self.plan.thresholds.is_none() {
             return;
         }
-        let (copies, catalogue) = (self.copies_of_the_past(), self.log.cluster().catalogue.clone());
+        let (copies, catalogue) = (self.copies_of_the_past(|_| true), self.log.cluster().catalogue.clone());
         self.oracle
             .require(copies.iter().all(|it| *it >= 2), now, || format!("the past has {copies:?} copies"));
         let due = spans().filter(|window| *window < catalogue.sealed_until).count() as u64;

@@ -109,11 +109,9 @@ impl World {
                 shown(&view, |current| current.minus(LOOK_BACK_WINDOWS - 1)).into_iter().flat_map(|it| it.1)
             {
                 let least = self.told.least(server.id, &shown);
-                self.oracle.require(
-                    shown.stale || shown.revision >= least || self.plan.has_two_bad_copies(now),
-                    now,
-                    || format!("{least} readings were published, but {} shows {shown:?}", server.id),
-                );
+                self.oracle.require(shown.stale || shown.revision >= least, now, || {
+                    format!("{least} readings were published, but {} shows {shown:?}", server.id)
+                });
             }
         }
     }
