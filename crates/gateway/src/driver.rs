@@ -1,12 +1,14 @@
 //! Runs a gateway on real sockets and a real disk: one thread for the state machine, a few that help it
-//! under load, one that writes the log, one for sealed files, and two that read.
+//! under load, one that writes the log, one for sealed files, two that read, and one that looks whether the disk works.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nordlicht_core::disk::{Disk, WatchedDisk};
 use nordlicht_core::message::member::Report;
 use nordlicht_core::message::sealed::ArchiveJob;
 use nordlicht_core::{Outbox, Role};
@@ -60,13 +62,14 @@ pub fn run(config: &NodeConfig) -> Result<()> {
         .thread_name(|_| "intake".into())
         .build_global()?;
     let socket = node.device_socket()?.divided(SOCKETS)?;
-    while let Some((ledgers, store)) = open_log(&node) {
-        let stored = Stored { log: store.reader(), sealed: Sealed::new(node.disk()) };
-        let worker = Worker::new(node.disk(), stored.sealed.clone(), store.reader(), archive.clone());
+    let folder: Arc<dyn Disk> = Arc::new(WatchedDisk::new(node.disk()));
+    while let Some((ledgers, store)) = open_log(&node, &folder) {
+        let stored = Stored { log: store.reader(), sealed: Sealed::new(folder.clone()) };
+        let worker = Worker::new(folder.clone(), stored.sealed.clone(), store.reader(), archive.clone());
         let (master, random) = (config.secrets.telemetry_key()?, u128::from_le_bytes(random()));
-        let writer = Writer::new(store);
+        let writer = Writer::new(store.with_random(random as u64));
         let mut gateway =
-            Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.state());
+            Gateway::new(node.id, config.coordinator_ids(), master, random, ledgers, writer.found());
         gateway.set_threads(threads);
         let disk = DiskThreads::start(writer, worker, &stored, archive.clone(), &node.handle())?;
         serve(&mut gateway, &mut node, &socket, &disk)?;
@@ -82,9 +85,10 @@ pub fn run(config: &NodeConfig) -> Result<()> {
 }
 
 /// None once the node is stopping.
-fn open_log(node: &Node) -> Option<(Ledgers, Store)> {
+fn open_log(node: &Node, folder: &Arc<dyn Disk>) -> Option<(Ledgers, Store)> {
     while !node.stopping() {
-        match Store::open(node.disk()).and_then(|it| Ok((Ledgers::load(&it.reader())?, it))) {
+        let opened = folder.look(node.now()).and_then(|()| Store::open(folder.clone()));
+        match opened.and_then(|it| Ok((Ledgers::load(&it.reader())?, it))) {
             Ok(opened) => return Some(opened),
             Err(error) => tracing::error!("can't open the log, and will try again: {error}"),
         }
@@ -179,6 +183,7 @@ struct DiskThreads {
     /// Repairs, exports and the vetting of duplicates don't queue behind each other.
     repairs: SyncSender<Read>,
     queries: SyncSender<Read>,
+    looks: SyncSender<Read>,
     vets: SyncSender<Read>,
     /// Bounded by the state machine too.
     tasks: Sender<Task>,
@@ -218,6 +223,7 @@ impl DiskThreads {
         let (repairs, queries) =
             (start_reader("repairs", QUEUED_READS)?, start_reader("queries", QUEUED_READS)?);
         let vets = start_reader("vetting", QUEUED_VETS)?;
+        let looks = start_reader("looks", 1)?;
         let (uploads, queue) = mpsc::channel();
         let (sealed, report) = (stored.sealed.clone(), deliver.clone());
         let send = move || {
@@ -243,7 +249,7 @@ impl DiskThreads {
                 deliver(writer.write(first.into_iter().chain(queue.try_iter().flatten())));
             }
         })?;
-        Ok(Self { writes, repairs, queries, vets, tasks, uploads, done, threads: [log, files] })
+        Ok(Self { writes, repairs, queries, looks, vets, tasks, uploads, done, threads: [log, files] })
     }
 
     /// Returns once nothing writes to the folder any more.
@@ -267,6 +273,7 @@ impl DiskThreads {
         }
         let dropped = reads.into_iter().map(|read| match &read {
             Read::Page { to, .. } if to.role == Role::Aggregator => self.queries.try_send(read).is_err(),
+            Read::Look(_) => self.looks.try_send(read).is_err(),
             Read::Recount { .. } => self.queries.try_send(read).is_err(),
             Read::Vet { .. } => self.vets.try_send(read).is_err(),
             _ => self.repairs.try_send(read).is_err(),

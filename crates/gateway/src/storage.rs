@@ -139,11 +139,11 @@ impl Writer {
     }
 
     /// Call it before any write.
-    pub fn state(&self) -> FoundLog {
-        FoundLog { state: self.log_state(), runs: self.store.runs(), was_torn: self.store.was_torn() }
+    pub fn found(&self) -> FoundLog {
+        FoundLog { state: self.state(), runs: self.store.runs(), was_torn: self.store.was_torn() }
     }
 
-    fn log_state(&self) -> LogState {
+    fn state(&self) -> LogState {
         let Self { store, committed, failed, .. } = self;
         LogState {
             committed: *committed,
@@ -189,7 +189,7 @@ impl Writer {
             }
             self.unmaintained = outcome.is_err();
         }
-        Done::Written(self.log_state())
+        Done::Written(self.state())
     }
 
     fn commit(&mut self) -> io::Result<()> {

@@ -137,7 +137,7 @@ impl Server {
                 let Ok(store) = Store::open(disk.clone()) else { return };
                 let (reader, writer) = (store.reader(), Writer::new(store.with_random(boot)));
                 let Ok(ledgers) = Ledgers::load(&reader) else { return };
-                let gateway = Gateway::new(me, coordinators, TELEMETRY, random, ledgers, writer.state());
+                let gateway = Gateway::new(me, coordinators, TELEMETRY, random, ledgers, writer.found());
                 let (queued, disk_free) = Default::default();
                 let stored = Stored { log: reader.clone(), sealed: Sealed::new(disk.clone()) };
                 let worker = Worker::new(
