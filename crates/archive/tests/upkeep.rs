@@ -362,3 +362,39 @@ fn a_long_history_comes_back_in_parts_without_opening_its_files() {
     assert_eq!(parts, [20_000, 20_000, 10_000]);
     assert!(new.catalogue.files().eq(before.files()) && new.catalogue.unaudited.is_empty());
 }
+
+/// As release 0.3.0 left it: 98 readings of six feeders, in three files.
+fn former() -> Store {
+    let store = Store::default();
+    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/0.3.0")).unwrap().flatten() {
+        let bytes = Bytes::from(std::fs::read(entry.path()).unwrap());
+        store.put(entry.file_name().to_str().unwrap(), bytes.len() as u64, &|_| Ok(bytes.clone())).unwrap();
+    }
+    store
+}
+
+#[test]
+fn an_archive_of_0_3_rebuilds_and_then_gets_a_manifest_that_lists_its_files() {
+    let (store, later) = (former(), ClusterTime(1_799_200_000_000_000));
+    let rebuilt = store.rebuild();
+    assert_eq!(rebuilt.catalogue.files().map(|file| file.seal.readings).sum::<u64>(), 98);
+    assert_eq!((rebuilt.roster.feeders().len(), rebuilt.is_listed, rebuilt.faults.len()), (6, false, 0));
+
+    let mut new = Life::rebuilt(&store, later);
+    new.settle();
+    let again = store.rebuild();
+    assert!(again.is_listed && again.catalogue.files().eq(rebuilt.catalogue.files()));
+    assert_eq!(store.named(".sealed").len(), 3);
+}
+
+#[test]
+fn of_an_archive_of_0_3_a_rebuild_names_what_is_damaged_or_overlaps() {
+    let store = former();
+    let (names, id) = (store.named(".sealed"), store.rebuild().catalogue.files().next().unwrap().id);
+    store.0.tear(&names[0], 1);
+    store.0.flip_bit(&names[1], 8 * 280);
+    store.upload(id.from..id.until.plus(50), id.attempt() + 1);
+    let Rebuilt { faults, catalogue, .. } = store.rebuild();
+    assert_eq!(faults[..2], [format!("{} has the wrong size", names[0]), format!("{} is damaged", names[1])]);
+    assert!(faults[2].contains("overlaps") && catalogue.has_lost(0, &id.windows()));
+}

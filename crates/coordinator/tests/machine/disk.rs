@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use nordlicht_core::catalogue::{DiskStamp, File, FileId, LogMark, Seal};
+use nordlicht_core::catalogue::{DiskStamp, File, FileId, LogMark, Remains, Seal};
 use nordlicht_core::message::member::GatewayReport;
-use nordlicht_core::message::sealed::{ArchiveWork, FileJob, Jobs, Progress, SealedMessage, Survey};
+use nordlicht_core::message::sealed::{ArchiveWork, CopyJob, FileJob, Jobs, Progress, SealedMessage, Survey};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::world::WALL_US;
@@ -31,6 +31,9 @@ pub struct Disk {
     pub rotten: BTreeSet<FileId>,
     /// The objects that it has read back before their files left.
     pub checked: BTreeSet<FileId>,
+    /// Its damaged files have the blocks that the others lack.
+    pub can_mend: bool,
+    damaged: BTreeSet<FileId>,
     kept_from: Window,
     /// All that it has ever owned.
     pub feeders: BTreeSet<FeederId>,
@@ -54,12 +57,18 @@ impl Disk {
         self.feeders.extend(report.owned.iter().map(|it| it.feeder));
     }
 
+    pub fn set_aside(&mut self, id: FileId) {
+        self.files.remove(&id);
+        self.damaged.insert(id);
+        self.stamp.damaged += 1;
+    }
+
     pub fn on_jobs(&mut self, jobs: Jobs) -> SealedMessage {
         if jobs.checked != Some(self.stamp) {
             return SealedMessage::Inventory {
                 stamp: self.stamp,
                 files: Vec::from_iter(self.files.clone()).into(),
-                damaged: Vec::new(),
+                damaged: self.damaged.iter().copied().collect(),
                 kept_from: self.kept_from,
             };
         }
@@ -73,16 +82,25 @@ impl Disk {
         let waits_for = sources.find(|source| self.cut_from.contains(source));
         let files = || jobs.seal.iter().flat_map(|job| &job.files);
         let sealed: Vec<_> = files().filter(|_| waits_for.is_none() && !self.cannot_seal).map(seal).collect();
-        for id in jobs.verifies.iter().filter(|id| self.rotten.remove(id)) {
-            self.files.remove(id);
-            self.stamp.damaged += 1;
+        for id in &jobs.verifies {
+            if self.rotten.remove(id) {
+                self.set_aside(*id);
+            }
         }
+        let salvaged = jobs.salvage.map(|(_, id)| {
+            self.files.insert(id);
+            let lost_windows = id.from..id.from.plus(50);
+            (id, Some(Remains { id, seal: Seal::default(), lost_feeders: vec![0], lost_windows }))
+        });
+        let (unmended, copies): (Vec<&CopyJob>, Vec<_>) =
+            jobs.copies.iter().partition(|job| self.damaged.contains(&job.file) && !self.can_mend);
         let checks = jobs.uploads.iter().filter(|job| job.work == ArchiveWork::Check);
         self.checked.extend(checks.map(|job| job.file));
         self.kept_from = self.kept_from.max(jobs.kept_from);
         self.files.extend(sealed.iter().filter(|(_, seal)| seal.is_some()).map(|(id, _)| id));
         self.trimmed = self.trimmed.max(jobs.trimmable);
-        for job in &jobs.copies {
+        for job in copies {
+            self.damaged.remove(&job.file);
             self.fetched += usize::from(self.files.insert(job.file));
             self.unrecorded.insert(job.file);
         }
@@ -114,11 +132,15 @@ impl Disk {
             .filter(|_| !self.cannot_tidy),
             sealed,
             copied: self.unrecorded.iter().copied().collect(),
-            failed: files().filter(|_| self.cannot_seal).map(|file| file.id).collect(),
+            failed: files()
+                .filter(|_| self.cannot_seal)
+                .map(|file| file.id)
+                .chain(unmended.iter().map(|job| job.file))
+                .collect(),
             waits_for,
             cannot_upload: self.archive_is_down,
             verified: jobs.verifies,
-            salvaged: None,
+            salvaged,
             bad_objects: Vec::new(),
             uploaded: if self.archive_is_down { Vec::new() } else { jobs.uploads },
             deleted: jobs.deletes,

@@ -7,6 +7,7 @@ mod owners;
 mod placement;
 mod precedence;
 mod retention;
+mod sealing;
 mod symptoms;
 mod time;
 mod upgrade;

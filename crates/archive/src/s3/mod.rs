@@ -197,3 +197,6 @@ impl Drop for S3 {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,186 @@
+//! Sealing and the keeping of sealed files, after a restore and among gateways that ail.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nordlicht_coordinator::state::State;
+use nordlicht_coordinator::{Limits, Thresholds};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId};
+
+use crate::disk::Disk;
+use crate::placement::gateway;
+use crate::world::{Devices, World, founding};
+
+const MINUTE_MS: u64 = 60_000;
+
+/// Periods are a minute long, and the first is sealed after 12.
+fn world(gateways: u16, limits: Limits) -> World {
+    let thresholds = Thresholds { period_windows: 300, limits, repair_after: Duration::from_secs(30) };
+    let mut world = World::start_with(founding(gateways, 2, 12, 3), thresholds);
+    world.devices = Devices::Running;
+    world.run(13 * MINUTE_MS);
+    world
+}
+
+fn archiving() -> Limits {
+    Limits { archive_after: Some(Duration::ZERO), ..Limits::default() }
+}
+
+fn catalogue(world: &World) -> &Catalogue {
+    &world.state.cluster.as_ref().unwrap().catalogue
+}
+
+fn disk(world: &mut World, index: u16) -> &mut Disk {
+    world.disks.get_mut(&index).unwrap()
+}
+
+fn restore(world: &mut World, backup: Arc<State>) {
+    let nodes = Vec::from_iter(world.map().nodes.keys().copied());
+    nodes.iter().for_each(|node| world.kill(*node));
+    world.state = backup;
+    nodes.iter().for_each(|node| world.boot(*node));
+}
+
+#[test]
+fn a_feeder_that_a_log_has_and_the_map_lacks_is_sealed_too() {
+    let mut world = world(3, Limits::default());
+    [0, 2].into_iter().for_each(|index| _ = disk(&mut world, index).feeders.insert(40));
+    let from = catalogue(&world).sealed_until;
+    world.run(2 * MINUTE_MS);
+    let periods = Vec::from_iter(catalogue(&world).periods.range(from..).map(|(_, period)| period));
+    let has_it = |file: &File| file.has_feeder(40) && file.holders == [0, 2];
+    assert!(!periods.is_empty() && periods.iter().all(|period| period.files.iter().any(has_it)));
+}
+
+#[test]
+fn no_file_is_sealed_of_time_that_the_logs_were_trimmed_for() {
+    let mut world = world(3, archiving());
+    let (backup, from) = (world.state.clone(), catalogue(&world).sealed_until);
+    world.run(2 * MINUTE_MS + 30_000);
+    let archived = from..catalogue(&world).sealed_until;
+    assert!(!archived.is_empty() && world.disks.values().all(|disk| disk.files.is_empty()));
+    restore(&mut world, backup);
+    world.run(2 * MINUTE_MS);
+    assert!(catalogue(&world).sealed_until > archived.end);
+    assert_eq!(catalogue(&world).files_in(&archived).count(), 0, "they would shut out the archive's");
+}
+
+#[test]
+fn what_retention_has_deleted_since_a_backup_is_no_loss() {
+    let mut world = world(3, Limits { bytes: Some(10_000), ..Limits::default() });
+    let (backup, first) = (world.state.clone(), catalogue(&world).files().next().unwrap().id);
+    world.run(5 * MINUTE_MS);
+    assert!(world.disks.values().all(|disk| !disk.files.contains(&first)));
+    restore(&mut world, backup);
+    for _ in 0..200 {
+        world.run(50);
+        assert!(catalogue(&world).losses.iter().all(|loss| !loss.sealed));
+    }
+    assert!(catalogue(&world).kept_from >= first.until);
+}
+
+#[test]
+fn no_single_gateway_or_link_stops_sealing_and_the_gateway_catches_up_afterwards() {
+    type Ailment = fn(&mut World, bool);
+    let ailments: [Ailment; 3] = [
+        |world, ails| disk(world, 0).cannot_tidy = ails,
+        |world, ails| disk(world, 0).cannot_seal = ails,
+        |world, ails| {
+            for (one, other) in [(0, 2), (2, 0)] {
+                disk(world, one).cut_from = Vec::from_iter(ails.then_some(other));
+            }
+        },
+    ];
+    for (number, ailment) in ailments.into_iter().enumerate() {
+        for gateways in [3, 4] {
+            let mut world = world(gateways, Limits::default());
+            let before = catalogue(&world).sealed_until;
+            ailment(&mut world, true);
+            world.run(5 * MINUTE_MS);
+            assert!(catalogue(&world).sealed_until >= before.plus(4 * 300), "ailment {number} of {gateways}");
+            ailment(&mut world, false);
+            world.run(MINUTE_MS);
+            let catalogue = catalogue(&world);
+            let has_caught_up = |index| catalogue.trimmable(index) >= catalogue.sealed_until.minus(300);
+            assert!((0..gateways).all(has_caught_up), "ailment {number} of {gateways}");
+        }
+    }
+}
+
+#[test]
+fn a_supplement_takes_an_archived_file_from_a_gateway_that_still_has_it() {
+    let mut world = world(3, archiving());
+    world.kill(gateway(0));
+    world.run(3 * MINUTE_MS);
+    let missed = catalogue(&world).sealed_until;
+    assert!(catalogue(&world).files().any(|file| file.is_archived() && file.holders.len() > 1));
+    // The scripted disk can't read the archive.
+    disk(&mut world, 0).silent_from = Some(missed);
+    world.boot(gateway(0));
+    world.run(20_000);
+    assert!(catalogue(&world).trimmable(0) >= missed && catalogue(&world).awaited.is_empty());
+}
+
+#[test]
+fn no_copy_is_deleted_for_one_that_has_rotted_unseen() {
+    let mut world = world(3, Limits::default());
+    world.kill(gateway(0));
+    world.run(MINUTE_MS);
+    let rotten = disk(&mut world, 0).files.clone();
+    assert!(!rotten.is_empty());
+    disk(&mut world, 0).rotten = rotten.clone();
+    // The fullest holder is the first to give a copy up.
+    disk(&mut world, 1).is_full = true;
+    world.boot(gateway(0));
+    for _ in 0..200 {
+        world.run(100);
+        let is_sound = |disk: &&Disk, id: &FileId| disk.files.contains(id) && !disk.rotten.contains(id);
+        assert!(rotten.iter().all(|id| world.disks.values().filter(|disk| is_sound(disk, id)).count() >= 2));
+    }
+}
+
+#[test]
+fn no_file_leaves_the_gateways_before_the_manifest_has_it_and_its_object_is_read_again() {
+    let mut world = world(3, archiving());
+    let from = catalogue(&world).sealed_until;
+    world.keeps_records = false;
+    world.run(3 * MINUTE_MS + 30_000);
+    let files = Vec::from_iter(catalogue(&world).files().filter(|file| file.id.from >= from).cloned());
+    assert!(!files.is_empty() && files.iter().all(|file| file.is_archived() && file.holders.len() == 3));
+    world.disks.values_mut().for_each(|disk| disk.checked.clear());
+    world.keeps_records = true;
+    world.run(5000);
+    let checked = BTreeSet::from_iter(world.disks.values().flat_map(|disk| &disk.checked));
+    let has_left = |id| checked.contains(&id) && catalogue(&world).file(id).unwrap().holders == [ARCHIVE];
+    assert!(files.iter().all(|file| has_left(file.id)));
+}
+
+#[test]
+fn the_other_holder_uploads_for_a_gateway_that_cannot_reach_the_store() {
+    let mut world = world(3, archiving());
+    disk(&mut world, 0).archive_is_down = true;
+    world.run(3 * MINUTE_MS + 30_000);
+    assert!(catalogue(&world).files().all(|file| file.holders == [ARCHIVE]));
+}
+
+#[test]
+fn a_file_with_only_damaged_copies_is_mended_or_else_costs_one_block() {
+    for can_mend in [true, false] {
+        let mut world = world(3, Limits::default());
+        let file = catalogue(&world).files().next().unwrap().clone();
+        for holder in &file.holders {
+            let disk = disk(&mut world, *holder);
+            disk.set_aside(file.id);
+            disk.can_mend = can_mend;
+        }
+        world.run(20_000);
+        let catalogue = catalogue(&world);
+        let lost = Vec::from_iter(catalogue.losses.iter().map(|it| (it.feeders.clone(), it.windows.clone())));
+        assert_eq!(
+            lost,
+            Vec::from_iter((!can_mend).then_some((vec![0], file.id.from..file.id.from.plus(50))))
+        );
+        assert!(catalogue.holders(0, &file.id.windows()).all(|holders| holders.len() == 2));
+    }
+}

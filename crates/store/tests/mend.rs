@@ -1,0 +1,122 @@
+//! Damage to every copy of a sealed file costs only the blocks that no copy has.
+
+use std::io;
+use std::sync::Arc;
+
+use nordlicht_core::catalogue::{FileId, Seal};
+use nordlicht_core::disk::MemoryDisk;
+use nordlicht_store::{Archive, Check, Encoder, Row, Sealed};
+use nordlicht_wire::Window;
+
+const FILE: FileId = FileId { from: Window(100), until: Window(250), tag: 7 };
+
+/// A folder with a file of three spans of two feeders, with one reading in each block.
+struct Copy {
+    disk: MemoryDisk,
+    sealed: Sealed,
+    seal: Seal,
+}
+
+impl Copy {
+    fn new() -> Self {
+        let disk = MemoryDisk::new();
+        let sealed = Sealed::new(Arc::new(disk.clone()));
+        let mut writer = sealed.create(FILE, &[0, 1]).unwrap();
+        for window in [100, 150, 200].map(Window) {
+            let block = |feeder| Encoder::default().encode(feeder, &[Row { window, ..Row::default() }]);
+            writer.push(vec![block(0), block(1)]).unwrap();
+        }
+        Self { seal: writer.finish().unwrap().unwrap(), disk, sealed }
+    }
+
+    fn spoilt(spoil: impl Fn(&MemoryDisk, &str)) -> Self {
+        let copy = Self::new();
+        spoil(&copy.disk, &copy.disk.files()[0].0);
+        assert!(copy.sealed.verify(FILE, Check::Bytes).is_err());
+        copy
+    }
+
+    fn flipped(bytes: &[u64]) -> Self {
+        Self::spoilt(|disk, name| bytes.iter().for_each(|byte| disk.flip_bit(name, 8 * byte)))
+    }
+
+    fn fetch(&self, other: &Self) -> io::Result<()> {
+        let mut incoming = self.sealed.receive(FILE, self.seal)?;
+        incoming.write(0, &other.sealed.read_piece(FILE, 0, usize::MAX)?)?;
+        incoming.finish()
+    }
+
+    fn is_whole(&self) -> bool {
+        self.sealed.has(FILE).unwrap()
+            && self.sealed.verify(FILE, Check::Readings).ok() == Some(self.seal)
+            && self.disk.files().len() == 1
+    }
+}
+
+/// A byte of each block.
+fn blocks() -> Vec<u64> {
+    nordlicht_store::locate_blocks(&Copy::new().disk).unwrap().iter().map(|it| it.offset + 5).collect()
+}
+
+#[test]
+fn two_copies_that_are_damaged_in_different_bytes_make_a_whole_one() {
+    let size = Copy::new().seal.bytes;
+    for here in 0..size {
+        for there in [1, 7, 40, size / 2].map(|apart| (here + apart) % size) {
+            let own = Copy::flipped(&[here]);
+            own.fetch(&Copy::flipped(&[there])).unwrap();
+            assert!(own.is_whole(), "bytes {here} and {there}");
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_is_cut_short_gives_what_it_has_and_takes_what_it_lacks() {
+    let pair = || [Copy::spoilt(|disk, name| disk.tear(name, 100)), Copy::flipped(&[5])];
+    for side in [0, 1] {
+        let copies = pair();
+        copies[side].fetch(&copies[1 - side]).unwrap();
+        assert!(copies[side].is_whole());
+    }
+}
+
+#[test]
+fn a_power_cut_while_mending_leaves_the_damaged_copy_or_the_whole_one() {
+    for changes in 0.. {
+        let own = Copy::flipped(&[5]);
+        own.disk.stop_after(Some(changes));
+        let outcome = own.fetch(&Copy::flipped(&blocks()[3..4]));
+        own.disk.power_cut();
+        let own = Copy { sealed: Sealed::new(Arc::new(own.disk.clone())), ..own };
+        assert!(own.is_whole() || outcome.is_err() && own.sealed.list_damaged().unwrap() == [FILE]);
+        if outcome.is_ok() {
+            break;
+        }
+    }
+}
+
+#[test]
+fn only_a_block_that_is_bad_in_every_copy_is_lost() {
+    let (at, new) = (blocks(), FileId { tag: 8, ..FILE });
+    let own = Copy::flipped(&[at[0], at[3]]);
+    assert!(own.fetch(&Copy::flipped(&[at[3], at[4]])).is_err());
+    let remains = own.sealed.salvage(FILE, new).unwrap().unwrap();
+    assert_eq!((remains.lost_feeders, remains.lost_windows), (vec![1], Window(150)..Window(200)));
+    assert_eq!((remains.seal.readings, own.sealed.verify(new, Check::Readings).unwrap()), (5, remains.seal));
+    assert_eq!(own.sealed.list_damaged().unwrap(), [FILE]);
+}
+
+#[test]
+fn a_damaged_object_mends_a_damaged_file_and_else_gives_its_sound_blocks() {
+    let (bucket, at) = (MemoryDisk::new(), blocks());
+    let archive = Archive(Arc::new(bucket.clone()));
+    let seal = archive.upload(&Copy::new().sealed, FILE).unwrap();
+    bucket.flip_bit(&bucket.files()[0].0, 8 * at[2]);
+    let own = Copy::flipped(&at[..1]);
+    archive.fetch(&own.sealed, FILE, seal).unwrap();
+    assert!(own.is_whole());
+
+    let empty = Sealed::new(Arc::new(MemoryDisk::new()));
+    archive.fetch(&empty, FILE, seal).unwrap();
+    assert_eq!(empty.salvage(FILE, FileId { tag: 8, ..FILE }).unwrap().unwrap().seal.readings, 5);
+}
