@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_store::{Archive, Check, Encoder, Row, Sealed};
+use nordlicht_store::{Archive, Check, Encoder, Row, Sealed, Store};
 use nordlicht_wire::Window;
 
 const FILE: FileId = FileId { from: Window(100), until: Window(250), tag: 7 };
@@ -55,7 +55,9 @@ impl Copy {
 
 /// A byte of each block.
 fn blocks() -> Vec<u64> {
-    nordlicht_store::locate_blocks(&Copy::new().disk).unwrap().iter().map(|it| it.offset + 5).collect()
+    let disk = Copy::new().disk;
+    Store::open(Arc::new(disk.clone())).unwrap().trim(FILE.until).unwrap();
+    nordlicht_store::locate_blocks(&disk).unwrap().iter().map(|it| it.offset + 5).collect()
 }
 
 #[test]

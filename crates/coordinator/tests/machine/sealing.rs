@@ -110,13 +110,12 @@ fn no_single_gateway_or_link_stops_sealing_and_the_gateway_catches_up_afterwards
 
 #[test]
 fn a_supplement_takes_an_archived_file_from_a_gateway_that_still_has_it() {
-    let mut world = world(3, archiving());
+    let mut world = world(3, Limits { archive_after: Some(Duration::from_secs(3600)), ..Limits::default() });
     world.kill(gateway(0));
-    world.run(3 * MINUTE_MS);
+    world.run(3 * MINUTE_MS + 30_000);
     let missed = catalogue(&world).sealed_until;
-    assert!(catalogue(&world).files().any(|file| file.is_archived() && file.holders.len() > 1));
-    // The scripted disk can't read the archive.
-    disk(&mut world, 0).silent_from = Some(missed);
+    assert!(catalogue(&world).files().all(File::is_archived) && !catalogue(&world).awaited.is_empty());
+    // The scripted disk panics if it is to read the archive.
     world.boot(gateway(0));
     world.run(20_000);
     assert!(catalogue(&world).trimmable(0) >= missed && catalogue(&world).awaited.is_empty());
