@@ -9,6 +9,7 @@
 //! resumes from the last saved reading, plus the time for which rebooted devices have waited. They date what they have sampled
 //! backwards from then, into unused slots.
 
+mod survivors;
 mod wall_clocks;
 
 use std::collections::BTreeMap;
@@ -152,6 +153,11 @@ impl Timekeeper {
         self.clock.sure_time(now)
     }
 
+    /// The time by which tokens expire. A tentative one is behind by the whole blackout.
+    pub fn time_for_tokens(&self, now: Mono) -> Option<ClusterTime> {
+        self.sure_time(now).or_else(|| Some(self.time(now)?.max(self.own.at(now))))
+    }
+
     pub fn mark(&self, now: Mono, wall: WallTime) -> Option<TimeMark> {
         let time = self.time(now)?.0;
         Some(TimeMark {
@@ -232,19 +238,17 @@ impl Timekeeper {
         if self.sure_time(now).is_some() || led && self.time(now).is_none() || listening {
             return;
         }
-        if let Some(time) =
-            median(&sorted(now, self.survivors.values())).or_else(|| self.after_blackout(now, voters, served))
-        {
+        if let Some(time) = self.by_survivors(now).or_else(|| self.after_blackout(now, voters, served)) {
             self.clock.start(now, time);
         } else if self.no_device_clocks_since.is_none()
             && self.serving_since.is_some_and(|since| now.since(since) >= DEVICES_WAIT)
         {
-            self.clock.start_tentatively(now, self.floor());
+            self.clock.start_tentatively(now, self.floor(now));
         }
     }
 
     fn after_blackout(&self, now: Mono, voters: &Voters, cluster: Option<&Cluster>) -> Option<ClusterTime> {
-        let (floor, clear) = (self.floor(), self.clear_of_saved_readings(now, cluster.map(|it| &*it.map)));
+        let (floor, clear) = (self.floor(now), self.clear_of_saved_readings(now, cluster.map(|it| &*it.map)));
         let proven = cluster.and_then(|cluster| self.reboots.proven(now, quorum(&cluster.roster)));
         // Liars must be both a quorum of the witnesses and more than the relays' outliers.
         let proven = proven.unwrap_or_default().min(clear);
@@ -281,8 +285,8 @@ impl Timekeeper {
     }
 
     /// Beyond every mark and every saved reading. Gateways may have outlived the coordinators' last marks.
-    fn floor(&self) -> ClusterTime {
-        self.saved.values().fold(self.not_before, |floor, until| floor.max(*until))
+    fn floor(&self, now: Mono) -> ClusterTime {
+        self.saved_until(now).unwrap_or_default().max(self.not_before)
     }
 
     /// The earliest time from which rebooted devices can date their readings backwards. It is ahead of the true time if
@@ -293,8 +297,8 @@ impl Timekeeper {
         let silent = |map: &ClusterMap| {
             map.with_role(Role::Gateway).filter(|(gateway, _)| !self.saved.contains_key(gateway)).count()
         };
-        let saved = self.saved.values().max().filter(|_| map.is_some_and(|map| silent(map) <= 1));
-        let saved = saved.copied().unwrap_or_else(|| self.floor());
+        let saved = self.saved_until(now).filter(|_| map.is_some_and(|map| silent(map) <= 1));
+        let saved = saved.unwrap_or_else(|| self.floor(now));
         ClusterTime(saved.0.saturating_add(waited_us).saturating_sub(BOOT_SLACK_US))
     }
 
