@@ -1,12 +1,14 @@
 //! A region's megawatts in one window: what it could give, was asked for, and gave.
 
+use std::cmp::Ordering;
+
 use nordlicht_api::reply::ClassBalance;
 use serde::{Deserialize, Serialize};
 
 /// Sums over 200 ms windows. Unlike totals it can't be counted again from saved readings.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Balance {
-    /// The windows added up. Of two balances of the same time, the greater in the order of the fields stands.
+    /// The windows added up.
     pub windows: u32,
     /// The eighths of a window covered by readings of devices whose headroom was known.
     pub eighths: u64,
@@ -42,7 +44,25 @@ impl std::ops::AddAssign for Balance {
     }
 }
 
+/// Of two balances of the same time, the greater stands.
+impl Ord for Balance {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.knowledge(), self.classes).cmp(&(other.knowledge(), other.classes))
+    }
+}
+
+impl PartialOrd for Balance {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
 impl Balance {
+    /// Rises with the devices that it covers, then with the commands, then with the windows, of which it has at most 300.
+    pub fn knowledge(&self) -> u64 {
+        (self.eighths << 18) + (u64::from(self.commanded) << 9) + u64::from(self.windows)
+    }
+
     pub fn total(&self) -> Watts {
         let mut total = Watts::default();
         self.classes.iter().for_each(|class| total += *class);

@@ -155,7 +155,7 @@ impl Row {
     }
 
     /// Takes whatever another copy of the same window knows better.
-    fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         self.widen(other.cells.len());
         for (mine, theirs) in self.cells.iter_mut().zip(&other.cells) {
             if theirs.readings > mine.readings {
@@ -251,6 +251,11 @@ impl ChunkKey {
         Some(Self::containing(*Step::ALL.get(self.step as usize + 1)?, self.windows().start))
     }
 
+    /// Whether a chunk with this summary has only final rows.
+    pub fn is_final(self, summary: ChunkSummary) -> bool {
+        summary.grades == Self::rows_of(self.step) * Grade::Final as u64
+    }
+
     pub fn file_name(self) -> String {
         format!("{}-{:010}.windows", self.series().name(), self.number)
     }
@@ -301,7 +306,7 @@ impl Chunk {
         for (grade, row) in &self.rows {
             summary.readings += row.cells.iter().map(|cell| u64::from(cell.readings)).sum::<u64>();
             summary.commands += row.commands.len() as u64;
-            summary.commands += row.balance.map_or(0, |balance| u64::from(balance.windows));
+            summary.commands += row.balance.map_or(0, |balance| balance.knowledge());
             summary.grades += *grade as u64;
         }
         summary

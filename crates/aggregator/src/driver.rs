@@ -170,6 +170,7 @@ fn report(node: &Node, store: &HistoryStore, api: &Api) -> Report {
     let mut report = Report::default();
     node.add_counters(&mut report);
     api.archive_gauges.add_to(node.now(), &mut report);
+    store.watch(node.now());
     store.add_to(&mut report);
     report.counters.insert("api_requests".to_owned(), api.requests.load(Relaxed));
     report.counters.insert("api_turned_away".to_owned(), api.admission.turned_away());

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use nordlicht_core::Roster;
-use nordlicht_wire::{FeederId, RegionId};
+use nordlicht_wire::{FeederId, RegionId, Window};
 
 use crate::chunk::{Chunk, Row};
 
@@ -14,6 +14,8 @@ pub struct Layout {
     regions: Vec<Arc<[FeederId]>>,
     /// Indexed by feeder.
     places: Vec<(RegionId, u16)>,
+    /// Indexed by region.
+    first_enrolled: Vec<Window>,
 }
 
 impl Layout {
@@ -25,7 +27,13 @@ impl Layout {
             places.push((roll.region, regions[region].len() as u16));
             regions[region].push(feeder);
         }
-        Self { regions: regions.into_iter().map(Arc::from).collect(), places }
+        let first_enrolled = regions.iter().map(|feeders| roster.first_enrolled(feeders)).collect();
+        Self { regions: regions.into_iter().map(Arc::from).collect(), places, first_enrolled }
+    }
+
+    /// The first window in which the region has a device.
+    pub fn first_enrolled(&self, region: RegionId) -> Window {
+        self.first_enrolled.get(usize::from(region)).copied().unwrap_or(Window::NEVER)
     }
 
     pub fn feeder_count(&self) -> usize {

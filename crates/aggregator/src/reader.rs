@@ -3,11 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_api::reply::{CommandPage, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
+use nordlicht_api::reply::{CommandPage, Gap, GapCause, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
+use nordlicht_core::message::history::Absences;
 use nordlicht_wire::Window;
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
-use crate::history::{FileError, RegionFiles};
+use crate::history::{Causes, FileError, RegionFiles};
+use crate::recent::FINAL_WINDOWS;
 use crate::region_view::{Found, Group, RegionView};
 use crate::unknown::Unknown;
 
@@ -15,6 +17,8 @@ use crate::unknown::Unknown;
 pub const MAX_PAGE_WINDOWS: usize = 1500;
 /// How long after its start an aggregator has asked the others for the commands that it missed.
 const COMMANDS_REPAIRED_WINDOWS: u64 = 125;
+/// The disk has nothing better of newer windows than memory has.
+const NEWEST_WINDOWS: u64 = 10;
 
 pub struct Reader<'a> {
     files: &'a RegionFiles,
@@ -22,7 +26,10 @@ pub struct Reader<'a> {
     /// For each series, the chunk that was looked for last.
     loaded: [Option<(ChunkKey, Option<Chunk>)>; 4],
     unpacked: Option<Arc<Chunk>>,
-    /// A row was neither in memory nor final on disk.
+    absences: Arc<Absences>,
+    /// The rows are read for a region, and not for its feeders.
+    wants_balances: bool,
+    /// A row was neither in memory nor final on disk, and there may have been readings.
     missed: bool,
 }
 
@@ -32,11 +39,12 @@ impl<'a> Reader<'a> {
     }
 
     pub(crate) fn of_files(files: &'a RegionFiles) -> Self {
-        Self { files, view: None, loaded: Default::default(), unpacked: None, missed: false }
+        let (view, loaded, unpacked, wants_balances, missed) = Default::default();
+        Self { files, view, loaded, unpacked, absences: files.absences(), wants_balances, missed }
     }
 
     /// The windows that overlap `range` and have ended by `now`, up to `most_rows` of them.
-    /// Times that no aggregator recorded, or that retention has removed, are left out.
+    /// Each time without windows is named in a gap.
     pub fn windows(
         &mut self,
         groups: &[Group],
@@ -51,23 +59,40 @@ impl<'a> Reader<'a> {
         }
         let (mut page, mut from) = (WindowPage::default(), range.start);
         let mut rows = most_rows.clamp(1, MAX_PAGE_WINDOWS);
+        let last = range.end.min(now.minus(now.0 % step.windows()));
+        self.wants_balances = groups.iter().any(Group::is_region);
         loop {
             let start = self.next_recorded(view, step, from);
             let end = start.plus(step.windows());
+            self.name_gap(&mut page, view, step, from..start.min(last));
             if start >= range.end || end > now {
                 break;
             } else if rows == 0 {
                 page.next = Some(start.start_ms());
                 break;
             }
-            if let Some(found) = self.row(step, start)? {
-                // Late readings may have been shown that had not reached this disk.
-                self.missed |= found.stored != Grade::Final;
-                page.windows.extend(view.aggregates(groups, start..end, &found));
+            match self.row(step, start)? {
+                Some(found) => {
+                    // Late readings may have been shown that had not reached this disk.
+                    self.missed |= found.stored != Grade::Final;
+                    page.windows.extend(view.aggregates(groups, start..end, &found));
+                }
+                None => self.name_gap(&mut page, view, step, start.max(range.start)..end.min(last)),
             }
             (from, rows) = (end, rows - 1);
         }
         if self.missed && !self.files.is_whole() { Err(Unknown::Repairing) } else { Ok(page) }
+    }
+
+    fn name_gap(&mut self, page: &mut WindowPage, view: &RegionView, step: Step, windows: Range<Window>) {
+        for (windows, cause) in self.absences.causes(step, windows) {
+            let (from, to) = (windows.start.start_ms(), windows.end.start_ms());
+            self.missed |= cause != GapCause::Off;
+            match page.gaps.last_mut() {
+                Some(last) if (last.to, last.cause) == (from, cause) => last.to = to,
+                _ => page.gaps.push(Gap { region: view.id, from, to, cause }),
+            }
+        }
     }
 
     /// The commands of `range`, in milliseconds, up to the end of `now`, until the page has about `limit`.
@@ -97,24 +122,31 @@ impl<'a> Reader<'a> {
             }
             let mut all = Row::default();
             let held = view.held(window).cloned();
-            let mut stored = None;
             // A controller that was removed before this start has not been asked.
             if !view.is_logged(window) || window < view.started {
-                let chunk = self.chunk(Step::Window, window)?;
-                stored = chunk.map(|chunk| chunk.rows[chunk.key.row_of(window)].1.clone());
-                let is_whole = view.is_logged(window) || chunk.is_some_and(|chunk| chunk.is_logged(window));
+                let mut is_whole = view.is_logged(window);
+                // Windows that retention had removed may have been counted again since, without their commands.
+                for series in [Series::Windows(Step::Window), Series::Commands] {
+                    let Some(chunk) = self.load(series.key(window))? else { continue };
+                    let stored = &chunk.rows[chunk.key.row_of(window)].1.commands;
+                    let stored = &stored[stored.partition_point(|it| it.time_ms < window.start_ms())..];
+                    let within = stored.iter().take_while(|it| it.time_ms < window.end_ms());
+                    within.for_each(|command| all.log(command.clone()));
+                    is_whole |= chunk.is_logged(window);
+                }
                 if !is_whole && window.plus(UNSETTLED_LOG_WINDOWS) <= now.min(view.time.window()) {
                     add_gap(&mut page.gaps, window.start_ms().max(range.start), window.end_ms().min(end));
                 }
             }
-            held.iter()
-                .chain(&stored)
-                .flat_map(|row| &row.commands)
-                .for_each(|command| all.log(command.clone()));
+            held.iter().flat_map(|row| &row.commands).for_each(|command| all.log(command.clone()));
             all.commands.retain(|c| range.contains(&c.time_ms));
             page.commands.extend(all.commands.iter().map(|command| command.to_reply()));
             from = window.plus(1);
         }
+        // A region that has no device yet gets no command.
+        let begun = view.first_enrolled().start_ms();
+        page.gaps.retain(|[_, end]| *end > begun);
+        page.gaps.iter_mut().for_each(|[start, _]| *start = begun.max(*start));
         let repairing =
             !self.files.is_whole() || view.time.window() < view.started.plus(COMMANDS_REPAIRED_WINDOWS);
         page.repairing =
@@ -148,36 +180,42 @@ impl<'a> Reader<'a> {
     }
 
     /// The start of the first row of `step`, from the one that holds `from`, of which anything is kept.
-    fn next_recorded(&mut self, view: &RegionView, step: Step, from: Window) -> Window {
+    fn next_recorded(&self, view: &RegionView, step: Step, from: Window) -> Window {
         let in_memory = view.memory_from().max(from);
         let steps = Step::ALL.into_iter().filter(|finer| *finer <= step && in_memory > from);
         let first = steps
             .filter_map(|step| self.files.first_stored(Series::Windows(step), from))
             .fold(in_memory, Window::min);
-        self.missed |= first > from;
         first.minus(first.0 % step.windows())
     }
 
     fn row(&mut self, step: Step, start: Window) -> Result<Option<Found>, FileError> {
-        let found = match self
-            .view
-            .filter(|_| step == Step::Window)
-            .and_then(|view| view.found(start, &mut self.unpacked))
-        {
-            // The gateways publish totals again after a restart, but balances from before it are only on disk.
-            Some(mut in_memory)
-                if in_memory.row.balance.is_none() && self.view.is_some_and(|view| start < view.current) =>
-            {
-                if let Ok(Some(chunk)) = self.chunk(step, start) {
-                    let (_, stored) = &chunk.rows[chunk.key.row_of(start)];
-                    Arc::make_mut(&mut in_memory.row).balance = stored.balance;
-                }
-                Some(in_memory)
-            }
-            Some(in_memory) => Some(in_memory),
+        let view = self.view.filter(|_| step == Step::Window);
+        let found = match view.and_then(|view| Some((view, view.found(start, &mut self.unpacked)?))) {
+            Some((view, in_memory)) => Some(self.with_stored(view, start, in_memory)),
             None => self.stored(step, start)?,
         };
         if found.is_some() { Ok(found) } else { self.sum(step, start) }
+    }
+
+    /// Adds to a row in memory what the disk has from an earlier life, the other owner or a count by the gateways.
+    fn with_stored(&mut self, view: &RegionView, window: Window, mut found: Found) -> Found {
+        let now = view.time.window();
+        let is_old = window < view.started || window.plus(FINAL_WINDOWS) <= now;
+        let may_have_balance = self.wants_balances && window.plus(NEWEST_WINDOWS) <= now;
+        if !is_old && !may_have_balance {
+            return found;
+        }
+        // Memory alone is true as far as it goes, and says how far that is.
+        let Ok(Some(chunk)) = self.chunk(Step::Window, window) else { return found };
+        let (grade, stored) = &chunk.rows[chunk.key.row_of(window)];
+        if is_old && found.row != *stored {
+            Arc::make_mut(&mut found.row).merge(stored);
+        } else if stored.balance > found.row.balance {
+            Arc::make_mut(&mut found.row).balance = stored.balance;
+        }
+        found.live.take_if(|_| is_old && *grade == Grade::Final);
+        found
     }
 
     fn chunk(&mut self, step: Step, window: Window) -> Result<Option<&Chunk>, FileError> {
@@ -200,14 +238,17 @@ impl<'a> Reader<'a> {
 
     fn sum(&mut self, step: Step, start: Window) -> Result<Option<Found>, FileError> {
         let Some(finer) = (step as usize).checked_sub(1).map(|finer| Step::ALL[finer]) else {
-            self.missed = true;
             return Ok(None);
         };
         let (mut parts, mut stored, mut live) = (Vec::new(), Grade::Final, None);
         for offset in (0..step.windows()).step_by(finer.windows() as usize) {
-            let part = self.row(finer, start.plus(offset))?;
-            stored = stored.and(part.as_ref().map_or(Grade::Missing, |part| part.stored));
-            let Some(part) = part else { continue };
+            let windows = start.plus(offset)..start.plus(offset + finer.windows());
+            let Some(part) = self.row(finer, windows.start)? else {
+                stored =
+                    stored.and(if self.absences.is_off(&windows) { Grade::Final } else { Grade::Missing });
+                continue;
+            };
+            stored = stored.and(part.stored);
             parts.push(part.row);
             live = live.or(part.live).map(|(first, last)| (first, part.live.map_or(last, |part| part.1)));
         }

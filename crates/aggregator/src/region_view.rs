@@ -59,6 +59,12 @@ pub struct Group {
     completeness: Completeness,
 }
 
+impl Group {
+    pub(crate) fn is_region(&self) -> bool {
+        self.scope == Scope::Regions
+    }
+}
+
 /// One row, from memory, from disk, or added up from both.
 #[derive(Clone)]
 pub(crate) struct Found {
@@ -106,6 +112,11 @@ impl RegionView {
             completeness.is_unbroken() && completeness.from <= self.time.window().minus(HORIZON_WINDOWS)
         };
         *self.cache.is_in_touch.get_or_init(|| heard.all(is_whole))
+    }
+
+    /// The first window in which it has a device.
+    pub(crate) fn first_enrolled(&self) -> Window {
+        self.roster.first_enrolled(&self.feeders)
     }
 
     /// The windows from before it took the region that the gateways have yet to publish again.

@@ -174,13 +174,22 @@ impl Client {
         let (ids, to) = (list(ids), range.end.start_ms());
         let path =
             format!("/v1/{}/windows?ids={ids}&step={}&limit=100000&to={to}", scope.name(), step.name());
-        let stale = |page: &WindowPage| page.windows.iter().any(|window| window.stale);
+        let stale = |page: &WindowPage| !page.is_whole() || page.windows.iter().any(|window| window.stale);
         let fetch = move |from| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);
         pages(range.start.start_ms(), fetch, |page| page.next)
     }
 
     pub fn command_pages(&self, range: Range<Window>) -> impl Iterator<Item = Result<CommandPage, Error>> {
-        let path = format!("/v1/commands?to={}", range.end.start_ms());
+        self.command_pages_of(&[], range)
+    }
+
+    /// Of these regions, or of all if none is named.
+    pub fn command_pages_of(
+        &self,
+        regions: &[u16],
+        range: Range<Window>,
+    ) -> impl Iterator<Item = Result<CommandPage, Error>> + use<'_> {
+        let path = format!("/v1/commands?region={}&to={}", list(regions), range.end.start_ms());
         let fetch = move |from| {
             let ask =
                 |stale: fn(&CommandPage) -> bool| self.get_fresh(&format!("{path}&from={from}"), SLOW, stale);

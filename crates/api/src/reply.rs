@@ -211,13 +211,9 @@ pub struct WindowPage {
 }
 
 impl WindowPage {
-    /// Whether another aggregator, or a later request, may be given more.
-    pub fn is_doubtful(&self) -> bool {
-        self.has_unknown_gap() || self.windows.iter().any(|window| window.stale)
-    }
-
-    pub fn has_unknown_gap(&self) -> bool {
-        self.gaps.iter().any(|gap| gap.cause == GapCause::Unknown)
+    /// Whether it leaves out only times without readings.
+    pub fn is_whole(&self) -> bool {
+        self.gaps.iter().all(|gap| gap.cause == GapCause::Off)
     }
 }
 

@@ -127,6 +127,12 @@ impl Roster {
         &self.feeders
     }
 
+    /// The first window in which any of these feeders has a device.
+    pub fn first_enrolled(&self, feeders: &[FeederId]) -> Window {
+        let first = |feeder: &FeederId| self.roll(*feeder)?.headcounts.iter().find(|(_, count)| *count > 0);
+        feeders.iter().filter_map(first).map(|(from, _)| *from).min().unwrap_or(Window::NEVER)
+    }
+
     #[inline]
     pub fn roll(&self, feeder: FeederId) -> Option<&Roll> {
         self.feeders.get(usize::from(feeder))

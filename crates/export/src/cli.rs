@@ -16,11 +16,7 @@ use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
 use crate::table::{self, Table};
-use crate::{expiry, history, readings, report};
-
-const UNCHECKED: &str =
-    "readings are unchecked: no window of their time is left to show that none is lacking";
-const UNATTRIBUTED: &str = "readings are from before their device was enrolled, and may be another device's";
+use crate::{commands, history, readings, report};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -69,9 +65,6 @@ pub struct Options {
     /// The file to write or replace: FILE.parquet or FILE.csv
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Write the file even if a part of the range is lost or deleted, or can't be checked
-    #[arg(long)]
-    allow_missing: bool,
 }
 
 impl Command {
@@ -82,19 +75,7 @@ impl Command {
         };
         match export {
             Export::Readings(options) => {
-                options.export("readings", table::READINGS, |client, selection, output, bar| {
-                    let doubts = readings::export(client, selection, options.allow_missing, output, bar)?;
-                    for (count, what) in [
-                        (doubts.missing, "published readings are missing"),
-                        (doubts.unchecked, UNCHECKED),
-                        (doubts.unattributed, UNATTRIBUTED),
-                    ] {
-                        if count > 0 {
-                            bar.suspend(|| eprintln!("warning: {} {what}", HumanCount(count)));
-                        }
-                    }
-                    Ok(())
-                })
+                options.export("readings", table::READINGS, Step::Window, readings::export)
             }
             Export::Windows { options, by, step } => {
                 ensure!(
@@ -105,20 +86,12 @@ impl Command {
                     By::Feeder => (Scope::Feeders, table::FEEDER_WINDOWS),
                     By::Region => (Scope::Regions, table::REGION_WINDOWS),
                 };
-                options.export("windows", table, |client, selection, output, bar| {
-                    if !options.allow_missing {
-                        expiry::check(client, &selection.windows, step)?;
-                    }
+                options.export("windows", table, step, |client, selection, output, bar| {
                     history::windows(client, selection, (scope, step), output, bar)
                 })
             }
             Export::Commands(options) => {
-                options.export("commands", table::COMMANDS, |client, selection, output, bar| {
-                    if !options.allow_missing {
-                        expiry::check_commands(client, &selection.windows)?;
-                    }
-                    history::commands(client, selection, output, bar)
-                })
+                options.export("commands", table::COMMANDS, Step::Window, commands::export)
             }
         }?;
         Ok(ExitCode::SUCCESS)
@@ -126,23 +99,28 @@ impl Command {
 }
 
 impl Options {
+    /// `fill` returns its warnings.
     fn export<T>(
         &self,
         what: &str,
         table: Table<T>,
-        fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<()>,
+        step: Step,
+        fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<Vec<String>>,
     ) -> Result<()> {
         let output = Output::create(&self.out, table)?;
         remove_on_signal(output.partial().to_owned())?;
-        let (client, selection) = self.source.select(&self.region, &self.feeder)?;
+        let (client, mut selection) = self.source.select(&self.region, &self.feeder)?;
+        selection.align(step);
+        selection.settle(&client)?;
 
         let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}%, {eta} left")?;
         let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
         bar.set_message(format!("Exporting {what}"));
         bar.enable_steady_tick(Duration::from_millis(200));
-        fill(&client, &selection, &output, &bar)?;
+        let warnings = fill(&client, &selection, &output, &bar)?;
         let rows = output.finish()?;
         bar.finish_and_clear();
+        warnings.iter().for_each(|warning| eprintln!("{warning}"));
         println!(
             "Wrote {} {what} from {} to {} to {} in {:.1} s",
             HumanCount(rows),

@@ -1,93 +1,67 @@
-//! Exporting windows and commands, which the aggregators hold themselves.
+//! Exporting windows, which the aggregators hold themselves.
 
 use anyhow::{Context, Result};
-use indicatif::{HumanCount, ProgressBar};
-use nordlicht_api::client::{Client, Error, Scope};
-use nordlicht_api::moment;
-use nordlicht_api::reply::{Aggregate, Command, Step};
+use indicatif::ProgressBar;
+use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::reply::{Aggregate, Step};
 use nordlicht_wire::Window;
 
+use crate::omissions::{Omissions, require_whole};
 use crate::output::Output;
 use crate::retry::retry;
 use crate::selection::Selection;
 use crate::table;
 
+/// Returns its warnings.
 pub fn windows(
     client: &Client,
     selection: &Selection,
     (scope, step): (Scope, Step),
     output: &Output<table::Window>,
     bar: &ProgressBar,
-) -> Result<()> {
-    let (mut batch, mut stale) = (output.batch(), 0);
-    each_window(client, selection, (scope, step), bar, |aggregate| {
+) -> Result<Vec<String>> {
+    let mut batch = output.batch();
+    let omissions = each_window(client, selection, (scope, step), bar, |aggregate| {
         let region = if scope == Scope::Regions { aggregate.id } else { selection.region_of(aggregate.id) };
-        stale += u64::from(aggregate.stale);
         batch.push(table::Window { aggregate, region })
     })?;
-    if stale > 0 {
-        let what = "windows are marked `stale`: more may be saved than any aggregator has counted";
-        bar.suspend(|| eprintln!("warning: {} {what}", HumanCount(stale)));
-    }
-    batch.flush()
+    batch.flush().map(|()| omissions.warnings())
 }
 
+/// The selection's range must begin and end with windows of `step`.
 pub fn each_window(
     client: &Client,
     selection: &Selection,
     (scope, step): (Scope, Step),
     bar: &ProgressBar,
     mut take: impl FnMut(Aggregate) -> Result<()>,
-) -> Result<()> {
-    let ids = if scope == Scope::Regions { selection.regions() } else { selection.feeder_ids().to_vec() };
-    each_page(selection, bar, |from| {
-        let page = retry(|_| {
-            let mut pages = client.window_pages(scope, &ids, from..selection.windows.end, step);
-            Ok(pages.next().context("no page")??)
-        })?;
-        // A coarse window that only reaches into the range belongs to the range before it.
-        let mut inside = page.windows.into_iter().filter(|one| selection.windows.contains(&one.window()));
-        inside.try_for_each(&mut take)?;
-        Ok(page.next)
-    })
-}
-
-pub fn commands(
-    client: &Client,
-    selection: &Selection,
-    output: &Output<Command>,
-    bar: &ProgressBar,
-) -> Result<()> {
-    let addressed = |command: &Command| {
-        let mut feeders =
-            selection.feeders.iter().filter(|&&feeder| selection.region_of(feeder) == command.region);
-        feeders.any(|feeder| (command.first_feeder..=command.last_feeder).contains(feeder))
+) -> Result<Omissions> {
+    let (regions, mut omissions) = (selection.regions(), Omissions::default());
+    let (whose, asked, wanted) = match scope {
+        Scope::Regions => ("region", &regions[..], &regions),
+        Scope::Feeders => ("feeder", selection.feeder_ids(), &selection.feeders),
     };
-    let (mut batch, mut gaps) = (output.batch(), Vec::new());
     each_page(selection, bar, |from| {
         let page = retry(|_| {
-            let page = client.command_pages(from..selection.windows.end).next().context("no page")??;
-            if page.repairing {
-                Err(Error::Unavailable("they have just started, and may lack some commands".into()))?;
+            let page = client.window_pages(scope, asked, from..selection.windows.end, step).next();
+            let mut page = page.context("no page")??;
+            // "All" includes feeders that were enrolled after the range had ended.
+            page.windows.retain(|window| wanted.binary_search(&window.id).is_ok());
+            page.gaps.retain(|gap| regions.binary_search(&gap.region).is_ok());
+            if !selection.allow_missing {
+                require_whole(whose, page.windows.iter(), &page.gaps)?;
             }
             Ok(page)
         })?;
-        for command in page.commands.into_iter().filter(addressed) {
-            batch.push(command)?;
-        }
-        gaps.extend(page.gaps);
+        omissions.add(page.windows.iter(), &page.gaps);
+        page.windows.into_iter().try_for_each(&mut take)?;
         Ok(page.next)
     })?;
-    if let Some(&[start, end]) = gaps.last() {
-        let (count, start, end) = (gaps.len(), moment::text(start), moment::text(end));
-        let what = "commands may be missing where the cluster was off or a controller died";
-        bar.suspend(|| eprintln!("warning: {what}. Gaps: {count}, the last from {start} to {end}"));
-    }
-    batch.flush()
+    Ok(omissions)
 }
 
 /// `page` exports from a window on, and returns the time at which the next page starts.
-fn each_page(
+pub fn each_page(
     selection: &Selection,
     bar: &ProgressBar,
     mut page: impl FnMut(Window) -> Result<Option<u64>>,

@@ -4,9 +4,10 @@
 extern crate nordlicht_runtime;
 
 pub mod cli;
+mod commands;
 mod csv;
-mod expiry;
 mod history;
+mod omissions;
 mod output;
 mod parquet;
 mod readings;

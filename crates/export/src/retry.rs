@@ -9,13 +9,23 @@ use nordlicht_api::client::Error;
 const PATIENCE: Duration = Duration::from_secs(30);
 const PAUSE: Duration = Duration::from_millis(250);
 
-/// Repeats `attempt` while the cluster is unavailable. Its argument says whether it has failed before.
+/// An answer that may be short, and may be whole once a gateway or aggregator has caught up.
+#[derive(Debug)]
+pub struct Doubt(pub String);
+
+impl std::fmt::Display for Doubt {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+/// Repeats `attempt` while the cluster is unavailable or in [`Doubt`]. Its argument says whether it has failed before.
 pub fn retry<T>(mut attempt: impl FnMut(bool) -> Result<T>) -> Result<T> {
     let mut failing_since: Option<Instant> = None;
     loop {
         match attempt(failing_since.is_some()) {
             Err(error)
-                if matches!(error.downcast_ref(), Some(Error::Unavailable(_)))
+                if (error.is::<Doubt>() || matches!(error.downcast_ref(), Some(Error::Unavailable(_))))
                     && failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
             {
                 std::thread::sleep(PAUSE);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use nordlicht_api::client::Client;
 use nordlicht_api::moment::{self, Moment};
-use nordlicht_api::reply::UNSETTLED_LOG_WINDOWS;
+use nordlicht_api::reply::{Step, UNSETTLED_LOG_WINDOWS};
 use nordlicht_core::Roster;
 use nordlicht_wire::{FeederId, RegionId, WINDOW_MS, Window};
 
@@ -17,25 +17,15 @@ pub struct Selection {
     pub windows: Range<Window>,
     /// Sorted, and never empty.
     pub feeders: Vec<FeederId>,
+    /// What is lacking, or can't be checked, is only a warning.
+    pub allow_missing: bool,
 }
 
-impl Selection {
-    /// [`Self::new`] for a running cluster. It returns once the last window has settled.
-    pub fn settled(
-        client: &Client,
-        times: Range<Moment>,
-        regions: &[RegionId],
-        feeders: &[FeederId],
-    ) -> Result<Self> {
-        let now_ms = client.nodes()?.time;
-        let selection = Self::new(client.roster_without_seats()?, now_ms, times, regions, feeders)?;
-        // The newest readings are still on their way, and the command log names a gap only once it has settled.
-        let settled_ms = selection.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
-        std::thread::sleep(Duration::from_millis(settled_ms.saturating_sub(now_ms)));
-        Ok(selection)
-    }
+/// A longer wait is announced.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
 
-    /// The windows that start in `times` and have ended, of `feeders`, of `regions`, or else of all.
+impl Selection {
+    /// The windows that start in `times` and have begun, of `feeders`, of `regions`, or else of all.
     pub fn new(
         roster: Roster,
         now_ms: u64,
@@ -51,8 +41,7 @@ impl Selection {
             moment::text(now_ms)
         );
         ensure!(from < to, "--from ({}) is not before --to ({})", moment::text(from), moment::text(to));
-        let windows =
-            Window(from.div_ceil(WINDOW_MS))..Window(to.div_ceil(WINDOW_MS)).min(Window::of_ms(now_ms));
+        let windows = Window(from.div_ceil(WINDOW_MS))..Window(to.min(now_ms).div_ceil(WINDOW_MS));
 
         let rolls = roster.feeders();
         ensure!(!rolls.is_empty(), "the cluster has no feeder");
@@ -68,7 +57,27 @@ impl Selection {
             .filter(|(feeder, roll)| all || feeders.contains(feeder) || regions.contains(&roll.region))
             .map(|(feeder, _)| feeder)
             .collect();
-        Ok(Self { roster, windows, feeders })
+        Ok(Self { roster, windows, feeders, allow_missing: false })
+    }
+
+    /// Makes the range that of the windows of `step` that start in it. So adjoining ranges share none and lack none.
+    pub fn align(&mut self, step: Step) {
+        let next = |window: Window| Window(window.0.next_multiple_of(step.windows()));
+        self.windows = next(self.windows.start)..next(self.windows.end);
+    }
+
+    /// Returns once the last window has ended and settled.
+    pub fn settle(&self, client: &Client) -> Result<()> {
+        // The newest readings are still on their way, and the command log names a gap only once it has settled.
+        let settled_ms = self.windows.end.plus(UNSETTLED_LOG_WINDOWS).start_ms();
+        let wait = Duration::from_millis(settled_ms.saturating_sub(client.nodes()?.time));
+        if !self.windows.is_empty() {
+            if wait > QUIET_WAIT {
+                eprintln!("Waiting {} s for the last window to end", wait.as_secs());
+            }
+            std::thread::sleep(wait);
+        }
+        Ok(())
     }
 
     /// The range has ended, so these are all the seats that it needs.
@@ -91,5 +100,23 @@ impl Selection {
     /// Its feeders as the API takes them, where none stands for all.
     pub fn feeder_ids(&self) -> &[FeederId] {
         if self.feeders.len() == self.roster.feeders().len() { &[] } else { &self.feeders }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn adjoining_ranges_share_no_minute_and_lack_none_even_if_each_is_asked_for_as_it_ends() {
+        let minutes = |from: u64, to: u64| {
+            let [from, to] = [from, to].map(|second| 1_800_000_000_000 + second * 1000);
+            let times = from.to_string().parse().unwrap()..to.to_string().parse().unwrap();
+            let mut selection = Selection::new(Roster::numbered(&[1], 1), to, times, &[], &[]).unwrap();
+            selection.align(Step::Minute);
+            selection.windows
+        };
+        let (first, second) = (minutes(0, 80), minutes(80, 180));
+        assert_eq!((first.end, first.start..second.end), (second.start, minutes(0, 180)));
     }
 }

@@ -18,13 +18,17 @@ pub struct Source {
     /// The end, which is not included
     #[arg(long, value_name = "TIME", allow_hyphen_values = true, default_value = "now")]
     to: Moment,
+    /// Write the file even if a part of the range is lost, deleted or out of reach, or can't be checked
+    #[arg(long)]
+    allow_missing: bool,
 }
 
 impl Source {
-    /// Returns once the range has settled.
     pub fn select(&self, regions: &[RegionId], feeders: &[FeederId]) -> Result<(Client, Selection)> {
         let client = self.cluster.client()?;
-        let selection = Selection::settled(&client, self.from..self.to, regions, feeders)?;
-        Ok((client, selection))
+        // The roster comes second, so that it has every feeder of the range.
+        let (now_ms, roster) = (client.nodes()?.time, client.roster_without_seats()?);
+        let selection = Selection::new(roster, now_ms, self.from..self.to, regions, feeders)?;
+        Ok((client, Selection { allow_missing: self.allow_missing, ..selection }))
     }
 }

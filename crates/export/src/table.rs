@@ -49,7 +49,7 @@ pub struct Window {
     pub region: RegionId,
 }
 
-/// The first column is for feeders alone, and the last five are for regions alone.
+/// The first column is for feeders alone, and the last six are for regions alone.
 const WINDOWS: Table<Window> = &[
     ("feeder", Int(|window| window.aggregate.id.into())),
     ("region", Int(|window| window.region.into())),
@@ -79,9 +79,10 @@ const WINDOWS: Table<Window> = &[
     ("reserve_down_w", Real(|window| window.aggregate.reserve_down_w)),
     ("asked_w", Real(|window| window.aggregate.asked_w)),
     ("delivered_w", Real(|window| window.aggregate.delivered_w)),
+    ("headroom_partial", Flag(|window| !window.aggregate.has_whole_megawatts())),
 ];
 
-pub const FEEDER_WINDOWS: Table<Window> = WINDOWS.split_at(WINDOWS.len() - 5).0;
+pub const FEEDER_WINDOWS: Table<Window> = WINDOWS.split_at(WINDOWS.len() - 6).0;
 pub const REGION_WINDOWS: Table<Window> = WINDOWS.split_at(1).1;
 
 pub const COMMANDS: Table<Command> = &[

@@ -4,18 +4,22 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use nordlicht_core::disk::{Disk, is_bad_sector};
-use nordlicht_core::lock;
-use nordlicht_core::message::history::{AggregatorReport, ChunkSummary};
+use nordlicht_core::message::history::{Absences, AggregatorReport, ChunkSummary};
 use nordlicht_core::message::member::Report;
+use nordlicht_core::{Mono, lock};
 use nordlicht_wire::{RegionId, Window};
 
+use super::aside::Aside;
 use super::format::{self, FormatError, HEADER};
 use crate::chunk::{Chunk, ChunkKey, Series};
 
 /// Files are written under this name and then renamed, so a reader or a power cut never sees half of one.
 const DRAFT: &str = "windows.draft";
+/// A writer that takes longer over one step counts as hung on its disk.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Entry {
@@ -33,15 +37,22 @@ pub enum FileError {
 }
 
 impl FileError {
-    /// The chunk, if trying again can't bring it back.
-    pub(super) fn lost(&self) -> Option<ChunkKey> {
-        match self {
-            Self::Format(key, FormatError::Damaged) => Some(*key),
-            Self::Disk(key, cause) if cause.kind() == io::ErrorKind::NotFound || is_bad_sector(cause) => {
-                Some(*key)
-            }
-            _ => None,
-        }
+    pub(super) fn key(&self) -> ChunkKey {
+        let (Self::Format(key, _) | Self::Disk(key, _)) = self;
+        *key
+    }
+
+    pub(super) fn is_gone(&self) -> bool {
+        matches!(self, Self::Disk(_, cause) if cause.kind() == io::ErrorKind::NotFound)
+    }
+
+    pub(super) fn is_damage(&self) -> bool {
+        matches!(self, Self::Format(_, FormatError::Damaged))
+    }
+
+    /// The disk failed to give the bytes, which may pass.
+    pub(super) fn is_unreadable(&self) -> bool {
+        matches!(self, Self::Disk(_, cause) if is_bad_sector(cause))
     }
 }
 
@@ -61,6 +72,11 @@ pub(super) fn read_file(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
     file.read_exact_at(&mut bytes, 0).map(|()| bytes)
 }
 
+pub(super) fn decode_chunk(key: ChunkKey, bytes: &[u8]) -> Result<Chunk, FileError> {
+    let named = |chunk: Chunk| if chunk.key == key { Ok(chunk) } else { Err(FormatError::Damaged) };
+    format::decode(bytes).and_then(named).map_err(|error| FileError::Format(key, error))
+}
+
 pub(super) fn replace_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<()> {
     let file = disk.create(DRAFT)?;
     file.write_all_at(bytes, 0)?;
@@ -77,6 +93,10 @@ pub struct Counters {
     pub handed_over: AtomicU64,
     pub write_failures: AtomicU64,
     pub dropped: AtomicU64,
+    /// The writer's ticks.
+    pub(super) ticks: AtomicU64,
+    /// They have stopped.
+    stalled: AtomicBool,
 }
 
 pub struct HistoryStore {
@@ -85,19 +105,40 @@ pub struct HistoryStore {
     pub counters: Arc<Counters>,
     /// What the writer last said of its regions.
     pub(super) report: Mutex<Option<AggregatorReport>>,
+    pub(super) aside: Arc<Aside>,
+    /// The writer's ticks as they were last seen, and when they will be overdue.
+    watched: Mutex<Option<(u64, Mono)>>,
 }
 
 impl HistoryStore {
     /// Touches no file, so a restart takes the same time whatever is stored.
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, regions: Mutex::default(), counters: Arc::default(), report: Mutex::default() }
+        let (regions, counters, report, aside, watched) = Default::default();
+        Self { disk, regions, counters, report, aside, watched }
     }
 
     pub fn region(&self, region: RegionId) -> Arc<RegionFiles> {
-        let (disk, counters) = (self.disk.clone(), self.counters.clone());
-        let (entries, whole, suspect, bytes) = Default::default();
-        let new = || Arc::new(RegionFiles { region, disk, entries, whole, suspect, counters, bytes });
+        let new = || {
+            let (disk, counters, aside) = (self.disk.clone(), self.counters.clone(), self.aside.clone());
+            let (entries, whole, suspect, bytes, absences) = Default::default();
+            Arc::new(RegionFiles { region, disk, entries, whole, suspect, counters, bytes, absences, aside })
+        };
         lock(&self.regions).entry(region).or_insert_with(new).clone()
+    }
+
+    /// Notices a writer that hangs, and so can't say it. Call it before each report, from another thread.
+    pub fn watch(&self, now: Mono) {
+        let (ticks, mut watched) = (self.counters.ticks.load(Relaxed), lock(&self.watched));
+        match *watched {
+            Some((seen, due)) if seen == ticks && now < due => return,
+            Some((seen, _)) if seen == ticks => {
+                tracing::warn!("can't write history: the disk has not answered for {STALLED_AFTER:?}");
+                self.counters.write_failures.fetch_add(1, Relaxed);
+                self.counters.stalled.store(true, Relaxed);
+            }
+            _ => self.counters.stalled.store(false, Relaxed),
+        }
+        *watched = Some((ticks, now + STALLED_AFTER));
     }
 
     pub fn add_to(&self, report: &mut Report) {
@@ -111,7 +152,10 @@ impl HistoryStore {
         report.counters.extend(counters.map(|(name, count)| (name.to_owned(), count.load(Relaxed))));
         let bytes: u64 = lock(&self.regions).values().map(|files| files.bytes.load(Relaxed)).sum();
         report.gauges.insert("history_bytes".to_owned(), bytes as f64);
+        report.gauges.insert("history_unreadable_files".to_owned(), self.aside.count() as f64);
         report.aggregator = lock(&self.report).clone();
+        let regions = report.aggregator.iter_mut().flat_map(|it| it.regions.values_mut());
+        regions.for_each(|region| region.ready &= !self.counters.stalled.load(Relaxed));
     }
 }
 
@@ -122,6 +166,9 @@ pub struct RegionFiles {
     entries: Mutex<BTreeMap<ChunkKey, Entry>>,
     /// As far as is known, no other aggregator has a chunk that is missing here.
     pub(super) whole: AtomicBool,
+    /// Replaced as a whole, so that a reader can keep it.
+    pub(super) absences: Mutex<Arc<Absences>>,
+    aside: Arc<Aside>,
     /// A reader has met a damaged chunk, which the writer has yet to deal with.
     pub(super) suspect: Mutex<Option<ChunkKey>>,
     pub(super) counters: Arc<Counters>,
@@ -130,7 +177,15 @@ pub struct RegionFiles {
 
 impl RegionFiles {
     pub fn is_whole(&self) -> bool {
-        self.whole.load(Relaxed)
+        self.whole.load(Relaxed) && !self.counters.stalled.load(Relaxed)
+    }
+
+    pub fn absences(&self) -> Arc<Absences> {
+        lock(&self.absences).clone()
+    }
+
+    pub(super) fn summary(&self, key: ChunkKey) -> Option<ChunkSummary> {
+        self.entries().get(&key)?.summary
     }
 
     pub(super) fn entries(&self) -> MutexGuard<'_, BTreeMap<ChunkKey, Entry>> {
@@ -146,23 +201,24 @@ impl RegionFiles {
 
     /// The chunk, if it is stored.
     pub fn load(&self, key: ChunkKey) -> Result<Option<Chunk>, FileError> {
-        let named = |chunk: Chunk| if chunk.key == key { Ok(chunk) } else { Err(FormatError::Damaged) };
-        let decode = |bytes: Vec<u8>| {
-            format::decode(&bytes).and_then(named).map_err(|error| FileError::Format(key, error))
-        };
-        self.read(key).and_then(|bytes| bytes.map(decode).transpose()).inspect_err(|error| {
-            if let Some(key) = error.lost() {
-                *lock(&self.suspect) = Some(key);
-            }
-        })
-    }
-
-    fn read(&self, key: ChunkKey) -> Result<Option<Vec<u8>>, FileError> {
         if !self.entries().contains_key(&key) {
             return Ok(None);
         }
+        match self.read(key) {
+            // Retention has just removed it.
+            Err(error) if error.is_gone() && !self.entries().contains_key(&key) => Ok(None),
+            read => read.map(Some).inspect_err(|_| *lock(&self.suspect) = Some(key)),
+        }
+    }
+
+    /// The chunk's file, whether or not it is known to exist.
+    pub(super) fn read(&self, key: ChunkKey) -> Result<Chunk, FileError> {
         let read = read_file(&*self.disk, &file_name(self.region, key));
-        read.map(Some).map_err(|error| FileError::Disk(key, error))
+        decode_chunk(key, &read.map_err(|error| FileError::Disk(key, error))?)
+    }
+
+    pub(super) fn set_aside(&self, key: ChunkKey) -> io::Result<()> {
+        self.aside.put(&*self.disk, &file_name(self.region, key)).map(|()| self.enter(key, None))
     }
 
     /// Learns a chunk's summary and size from its header.

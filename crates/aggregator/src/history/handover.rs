@@ -27,7 +27,7 @@ impl RegionHistory {
             return None;
         }
         let newest = Vec::from_iter(self.files.entries().keys().rev().take(FILES_AT_ONCE).copied());
-        let chunks = Vec::from_iter(newest.into_iter().filter_map(|key| self.check(key)));
+        let chunks = Vec::from_iter(newest.into_iter().filter_map(|key| self.check(now, key).ok().flatten()));
         let keys = Vec::from_iter(chunks.iter().map(|chunk| chunk.key));
         self.handover.take_if(|it| it.keys != keys);
         let new = || Handover { id, keys, owners: owners.to_vec(), awaited: owners.to_vec(), retry: now };

@@ -1,13 +1,15 @@
 //! History: each region's chunks on disk, and the one writer of them all.
 
+mod absences;
+mod aside;
 mod files;
 pub(crate) mod format;
 mod handover;
-mod journal;
 mod recount;
 mod region;
 mod repair;
 mod retention;
+mod shared;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,9 +17,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+pub(crate) use absences::Causes;
 pub use files::{FileError, HistoryStore, RegionFiles, file_name, parse_file_name};
-use format::FormatError;
-use nordlicht_core::message::history::HistoryMessage;
+use nordlicht_core::message::history::{Absences, FilesMessage, HistoryMessage};
 use nordlicht_core::message::history::{AggregatorReport, RegionReport};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, lock};
 use nordlicht_wire::{RegionId, Window};
@@ -30,6 +32,8 @@ use crate::{Copies, Layout, View};
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// One chunk is checked this often, so that damage is found before someone asks for it.
 const SCRUB_EVERY: Duration = Duration::from_secs(1);
+/// What a crash takes of the absences is found again.
+const ABSENCES_EVERY: Duration = Duration::from_secs(30);
 
 /// What the writer needs to know of the aggregator.
 #[derive(Clone)]
@@ -68,6 +72,12 @@ pub struct HistoryWriter {
     has_leftovers: bool,
     journal_is_behind: bool,
     retry: Mono,
+    /// Since when the disk has failed to read a file that belongs to no one region.
+    ailing_since: Option<Mono>,
+    next_absences: Mono,
+    next_salvage: Mono,
+    /// How many chunks had been dropped when the regions last started over.
+    dropped: u64,
     /// The region that worked last. They take turns.
     worked: RegionId,
     last_id: u64,
@@ -79,6 +89,7 @@ impl HistoryWriter {
     pub fn new(store: Arc<HistoryStore>, retention: Retention, boot: u64) -> Self {
         let (assignment, regions, unsplit, has_leftovers, journal_is_behind) = Default::default();
         let (retry, worked, scrubs, next_scrub) = Default::default();
+        let (ailing_since, next_absences, next_salvage, dropped) = Default::default();
         let last_id = boot >> 1;
         Self {
             store,
@@ -89,6 +100,10 @@ impl HistoryWriter {
             has_leftovers,
             journal_is_behind,
             retry,
+            ailing_since,
+            next_absences,
+            next_salvage,
+            dropped,
             worked,
             last_id,
             scrubs,
@@ -124,9 +139,10 @@ impl HistoryWriter {
         let Some(assignment) = self.assignment.as_ref().filter(|_| self.is_split()) else { return };
         match (from.role, message) {
             (Role::Aggregator, HistoryMessage::Files(id, message)) => {
-                if let Some(answer) =
-                    self.regions.get_mut(&id).and_then(|it| it.on_message(now, from.index, message))
-                {
+                let Some(region) = self.regions.get_mut(&id) else { return };
+                let absences = matches!(message, FilesMessage::List { after: None })
+                    .then(|| FilesMessage::Absences(Absences::clone(&region.files.absences())));
+                for answer in absences.into_iter().chain(region.on_message(now, from.index, message)) {
                     out.send(from, Message::History(HistoryMessage::Files(id, answer)));
                 }
             }
@@ -142,17 +158,39 @@ impl HistoryWriter {
 
     /// Does a bounded piece of work, and returns whether more is waiting.
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) -> bool {
+        let worked = self.work(now, out);
+        let dropped = self.store.counters.dropped.load(Relaxed);
+        if std::mem::replace(&mut self.dropped, dropped) != dropped {
+            self.regions.values_mut().for_each(RegionHistory::start_over);
+        }
+        if let Some(assignment) = self.assignment.as_ref().filter(|_| self.is_split()) {
+            *lock(&self.store.report) = Some(self.report(assignment));
+        }
+        self.store.counters.ticks.fetch_add(1, Relaxed);
+        worked
+    }
+
+    fn work(&mut self, now: Mono, out: &mut Outbox) -> bool {
         if self.unsplit.is_none() {
-            return self.list().inspect_err(|error| tracing::warn!("can't list history: {error}")).is_ok();
+            return self.list(now).inspect_err(|error| tracing::warn!("can't list history: {error}")).is_ok();
         }
         self.write_journal(now);
+        if now >= self.next_absences {
+            self.write_absences(now);
+        }
+        if now >= self.next_salvage && self.is_split() {
+            if self.salvage(now) {
+                return true;
+            }
+            self.next_salvage = now + SCRUB_EVERY;
+        }
         let Some(assignment) = self.assignment.as_ref().filter(|_| self.is_split()) else {
             return self.regions.values_mut().any(|region| region.catch_up(now)) || self.split_one(now);
         };
         if now >= self.next_scrub {
             (self.next_scrub, self.scrubs) = (now + SCRUB_EVERY, self.scrubs + 1);
             let turn = self.scrubs % self.regions.len().max(1);
-            self.regions.values_mut().nth(turn).map(RegionHistory::scrub);
+            self.regions.values_mut().nth(turn).into_iter().for_each(|region| region.scrub(now));
         }
         let mut ids = Vec::from_iter(self.regions.keys().copied());
         let turn = ids.partition_point(|id| *id <= self.worked);
@@ -163,14 +201,14 @@ impl HistoryWriter {
         };
         let worked = ids.into_iter().find(works);
         self.worked = worked.unwrap_or(self.worked);
-        *lock(&self.store.report) = Some(self.report(assignment));
         worked.is_some()
     }
 
     /// Writes all that it can before an orderly stop.
     pub fn finish(&mut self, now: Mono) {
-        if self.unsplit.is_some() || self.list().is_ok() {
+        if self.unsplit.is_some() || self.list(now).is_ok() {
             self.regions.values_mut().for_each(|region| region.finish(now));
+            self.write_absences(now);
         }
     }
 
@@ -193,25 +231,102 @@ impl HistoryWriter {
         AggregatorReport { map_version: assignment.map.version, regions: each.collect() }
     }
 
-    fn list(&mut self) -> io::Result<()> {
-        let (names, mut stored) = (self.store.disk.list()?, BTreeMap::<_, Vec<_>>::new());
+    fn list(&mut self, now: Mono) -> io::Result<()> {
+        let (disk, mut stored) = (self.store.disk.clone(), BTreeMap::<_, Vec<_>>::new());
+        let names = disk.list()?;
+        self.store.aside.find(&names);
+        for name in names.iter().filter(|name| [shared::JOURNAL, shared::ABSENCES].contains(&name.as_str())) {
+            let is_sound = match files::read_file(&*disk, name) {
+                Ok(bytes) => self.take_shared(name, &bytes),
+                Err(error) if self.is_patient(now) => {
+                    return Err(io::Error::other(format!("{name}: {error}")));
+                }
+                Err(_) => false,
+            };
+            if !is_sound {
+                self.store.aside.put(&*disk, name)?;
+                self.store.counters.damaged.fetch_add(1, Relaxed);
+            }
+        }
+        self.ailing_since = None;
         for (region, key) in names.iter().filter_map(|name| parse_file_name(name)) {
             stored.entry(region).or_default().push(key);
         }
         stored.into_iter().for_each(|(region, keys)| self.region(region).find(keys));
-        if names.iter().any(|name| name == journal::NAME) {
-            let logs = journal::read(&*self.store.disk);
-            self.store.counters.damaged.fetch_add(logs.is_none().into(), Relaxed);
-            for (region, log) in logs.into_iter().flatten() {
-                // Readers look only in the chunks' own files.
-                self.region(region).save(Chunk::empty(log.key));
-                self.region(region).save_log(log);
-            }
-        }
         let mut unsplit = Vec::from_iter(names.iter().filter_map(|name| ChunkKey::from_file_name(name)));
         unsplit.sort_by_key(|key| key.windows().end);
         self.unsplit = Some(unsplit);
         Ok(())
+    }
+
+    /// Call it after a failed read. Returns whether to try that file again.
+    fn is_patient(&mut self, now: Mono) -> bool {
+        now.since(*self.ailing_since.get_or_insert(now)) < aside::PATIENCE
+    }
+
+    /// Takes in the journal or the absences. Returns whether the file was sound.
+    fn take_shared(&mut self, name: &str, bytes: &[u8]) -> bool {
+        if name == shared::ABSENCES {
+            let Some(regions) = shared::decode_absences(bytes) else { return false };
+            regions.iter().for_each(|(region, absences)| self.region(*region).learn(absences));
+            return true;
+        }
+        let Some(logs) = shared::decode_journal(bytes) else { return false };
+        for (region, log) in logs {
+            // Readers look only in the chunks' own files.
+            self.region(region).save(Chunk::empty(log.key));
+            self.region(region).save_log(log);
+        }
+        true
+    }
+
+    /// Tries one of the files that were set aside. Returns whether it is done with it.
+    fn salvage(&mut self, now: Mono) -> bool {
+        let Some(name) = self.store.aside.next() else { return false };
+        let (disk, former) = (self.store.disk.clone(), aside::former_name(&name).unwrap_or_default());
+        let read = files::read_file(&*disk, &name);
+        let is_done = match (parse_file_name(former), read) {
+            (_, Err(error)) if error.kind() == io::ErrorKind::NotFound => true,
+            (Some((region, key)), Err(_)) => self.region(region).has_expired(key),
+            (Some((region, key)), Ok(bytes)) => match (self.region(region), files::decode_chunk(key, &bytes))
+            {
+                (region, Ok(chunk)) => region.write(now, chunk).is_ok(),
+                // It has been read twice, and is damaged.
+                (region, Err(_)) => region.files.summary(key).is_some() || region.has_expired(key),
+            },
+            (None, Err(_)) => false,
+            (None, Ok(bytes)) => {
+                self.take_shared(former, &bytes);
+                self.journal_is_behind = true;
+                self.write_journal(now);
+                self.write_absences(now) && !self.journal_is_behind
+            }
+        };
+        let before = self.store.aside.count();
+        if is_done {
+            self.store.aside.remove(&*disk, &name);
+        }
+        self.store.aside.count() < before
+    }
+
+    /// Returns whether the disk has them.
+    fn write_absences(&mut self, now: Mono) -> bool {
+        if !self.regions.values().any(|region| region.has_learnt) {
+            return true;
+        }
+        self.next_absences = now + ABSENCES_EVERY;
+        let each = self.regions.iter().map(|(id, it)| (*id, Absences::clone(&it.files.absences())));
+        let written = shared::write_absences(&*self.store.disk, &Vec::from_iter(each));
+        match &written {
+            Ok(()) => self.regions.values_mut().for_each(|region| region.has_learnt = false),
+            Err(error) => self.on_write_error(shared::ABSENCES, error),
+        }
+        written.is_ok()
+    }
+
+    fn on_write_error(&self, name: &str, error: &io::Error) {
+        tracing::warn!("can't write history: {name}: {error}");
+        self.store.counters.write_failures.fetch_add(1, Relaxed);
     }
 
     fn write_journal(&mut self, now: Mono) {
@@ -219,11 +334,10 @@ impl HistoryWriter {
             return;
         }
         let logs = self.regions.iter().flat_map(|(id, region)| region.logs.values().map(|log| (*id, log)));
-        match journal::write(&*self.store.disk, logs) {
+        match shared::write_journal(&*self.store.disk, logs) {
             Ok(()) => self.journal_is_behind = false,
             Err(error) => {
-                tracing::warn!("can't write history: {}: {error}", journal::NAME);
-                self.store.counters.write_failures.fetch_add(1, Relaxed);
+                self.on_write_error(shared::JOURNAL, &error);
                 self.retry = now + RETRY_AFTER;
             }
         }
@@ -237,10 +351,7 @@ impl HistoryWriter {
         };
         let (name, disk) = (key.file_name(), self.store.disk.clone());
         let read = files::read_file(&*disk, &name).map_err(|error| FileError::Disk(key, error));
-        let named = |chunk: Chunk| if chunk.key == key { Ok(chunk) } else { Err(FormatError::Damaged) };
-        let chunk =
-            read.and_then(|it| format::decode(&it).and_then(named).map_err(|it| FileError::Format(key, it)));
-        let is_done = match chunk {
+        let is_done = match read.and_then(|bytes| files::decode_chunk(key, &bytes)) {
             Ok(chunk) => {
                 let regions = 0..map.settings.regions.len() as RegionId;
                 let parts = Vec::from_iter(regions.map(|region| (region, layout.part(&chunk, region))));
@@ -252,12 +363,17 @@ impl HistoryWriter {
                 }
                 readings == chunk.summary().readings
             }
+            Err(error) if error.is_unreadable() && self.is_patient(now) => {
+                self.retry = now + RETRY_AFTER;
+                return false;
+            }
             Err(error) => {
                 tracing::error!("history: {error}");
-                self.store.counters.damaged.fetch_add(error.lost().is_some().into(), Relaxed);
-                error.lost().is_some()
+                self.store.counters.damaged.fetch_add(error.is_damage().into(), Relaxed);
+                error.is_damage() || error.is_gone()
             }
         };
+        self.ailing_since = None;
         if !is_done || disk.remove(&name).is_err() {
             tracing::warn!(
                 "history: {name} could not be split into regions, and is left until the next start"

@@ -2,21 +2,22 @@
 //!
 //! The holders that the catalogue names count the region's feeders again. A chunk's number is also that of the gateways' span.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_api::reply::Step;
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, settled_before};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
+use super::RegionFiles;
+use super::absences::Causes;
 use crate::chunk::{Chunk, ChunkKey, Grade};
 use crate::copies::Copies;
-use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
 
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(8);
@@ -25,6 +26,20 @@ const AWAITED_FOR: Duration = Duration::from_secs(30);
 /// The gateways rest this many times as long as they took, so that the work costs live readings little.
 const REST: u32 = 2;
 const CHUNKS_PER_TICK: usize = 1000;
+/// Chunks are asked for together while their files have no more readings of their time than this. Fewer need no rest.
+const LIGHT_READINGS: u64 = 200_000;
+const CHUNKS_AT_ONCE: usize = 30;
+/// This often it looks whether some chunks that stayed open could now be settled.
+const REVIEW_EVERY: Duration = Duration::from_millis(500);
+const REVIEWED_AT_ONCE: usize = 4;
+const MAX_UNSETTLED: usize = 4096;
+
+#[derive(Default)]
+pub struct Counted {
+    pub chunks: Vec<Chunk>,
+    /// Times that have no readings, and will get none.
+    pub off: Vec<Range<Window>>,
+}
 
 /// One chunk on its way from the gateways.
 struct Count {
@@ -51,7 +66,11 @@ pub struct Recount {
     /// The oldest chunk that could not be made final for want of a gateway, and the oldest that stayed stale.
     missed: Option<u64>,
     left_stale: Option<u64>,
-    count: Option<Count>,
+    /// Some of those, each with the grade that it could be given, the next to be reviewed first.
+    unsettled: VecDeque<(u64, Grade)>,
+    next_review: Mono,
+    /// They are asked for together, and given out together.
+    counts: Vec<Count>,
     rest_until: Mono,
     has_begun: bool,
     awaited_until: Option<Mono>,
@@ -65,10 +84,6 @@ fn key(number: u64) -> ChunkKey {
     ChunkKey::new(Step::Window, number)
 }
 
-fn is_final(key: ChunkKey, summary: ChunkSummary) -> bool {
-    summary.grades == ChunkKey::rows_of(key.step) * Grade::Final as u64
-}
-
 /// Of a chunk that isn't stored: whether the coarser one is final, and the stored parts have all its readings.
 fn had_no_readings(key: ChunkKey, stored: &impl Fn(ChunkKey) -> Option<ChunkSummary>) -> bool {
     let Some(parent) = key.parent() else { return false };
@@ -76,7 +91,7 @@ fn had_no_readings(key: ChunkKey, stored: &impl Fn(ChunkKey) -> Option<ChunkSumm
     let [first, end] =
         [parent.windows().start, parent.windows().end].map(|it| ChunkKey::containing(key.step, it));
     let parts = (first.number..end.number).filter_map(|number| stored(ChunkKey::new(key.step, number)));
-    is_final(parent, whole) && parts.map(|part| part.readings).sum::<u64>() == whole.readings
+    parent.is_final(whole) && parts.map(|part| part.readings).sum::<u64>() == whole.readings
 }
 
 /// Whether a gateway that was awaited has had its say, a loss is withdrawn, or a supplement has moved.
@@ -106,13 +121,17 @@ impl Recount {
             }
             // Whoever has gone, or lost something, will not give the answer that was planned on.
             let stamp = |copies: &Copies, gateway| copies.report(gateway).map(|report| report.stamp);
-            self.count.take_if(|it| it.awaited.keys().any(|it| stamp(old, *it) != stamp(&copies, *it)));
+            let mut awaited = self.counts.iter().flat_map(|it| it.awaited.keys());
+            if awaited.any(|it| stamp(old, *it) != stamp(&copies, *it)) {
+                self.round.end = self.counts[0].chunk.key.number + 1;
+                self.counts.clear();
+            }
         }
         self.copies = Some(copies);
     }
 
     pub fn start_over(&mut self) {
-        self.next_from = 0;
+        (self.next_from, self.awaited_until) = (0, None);
     }
 
     /// Whether an earlier life of this aggregator may have shown more than history has so far.
@@ -122,16 +141,18 @@ impl Recount {
 
     /// Whether a round is under way.
     pub fn is_counting(&self) -> bool {
-        !self.round.is_empty()
+        !self.round.is_empty() || !self.counts.is_empty()
     }
 
     /// Whether the next tick has work that waits for nobody.
     pub fn is_busy(&self, now: Mono) -> bool {
-        self.count.is_none() && !self.round.is_empty() && now >= self.rest_until
+        self.counts.is_empty() && !self.round.is_empty() && now >= self.rest_until
     }
 
     pub fn on_recounted(&mut self, from: NodeId, answer: &Recounted) {
-        let Some(count) = self.count.as_mut().filter(|it| it.chunk.key.number == answer.span) else { return };
+        let Some(count) = self.counts.iter_mut().find(|it| it.chunk.key.number == answer.span) else {
+            return;
+        };
         let report = self.copies.as_ref().and_then(|copies| copies.report(from.index));
         let is_sound = report.is_some_and(|report| report.stamp.damaged == answer.damaged);
         if !is_sound || count.awaited.get(&from.index) != Some(&answer.feeders) {
@@ -146,97 +167,154 @@ impl Recount {
         count.awaited.remove(&from.index);
     }
 
-    /// Returns a chunk to save. Retention has removed all before `kept_from`.
+    /// Retention has removed all before `kept_from`.
     pub fn tick(
         &mut self,
         now: Mono,
         (kept_from, window): (Window, Window),
-        stored: impl Fn(ChunkKey) -> Option<ChunkSummary>,
+        files: &RegionFiles,
         out: &mut Outbox,
-    ) -> Option<Chunk> {
-        let copies = self.copies.clone()?;
-        let catalogue = copies.catalogue()?;
-        if self.round.is_empty() {
-            // What is in memory gets its chance to become final there, and at a start nothing that old is.
-            let age =
-                if std::mem::replace(&mut self.has_begun, true) { KEPT_WINDOWS + 50 } else { FINAL_WINDOWS };
-            self.until = self.until.max(number(window.minus(age)));
-            self.round = std::mem::replace(&mut self.next_from, self.until)..self.until;
-            self.missed.take_if(|from| *from >= self.round.start);
-            self.left_stale.take_if(|from| *from >= self.round.start);
+    ) -> Counted {
+        let (mut counted, copies) = (Counted::default(), self.copies.clone());
+        let Some((copies, catalogue)) = copies.as_deref().and_then(|it| Some((it, it.catalogue()?))) else {
+            return counted;
+        };
+        if !self.is_counting() {
+            self.review(now, copies, catalogue);
+            self.begin_round(window);
         }
         self.round.start = self.round.start.max(number(kept_from.max(catalogue.kept_from)));
-        for _ in 0..CHUNKS_PER_TICK {
-            if self.is_busy(now) {
-                self.look(&copies, catalogue, &stored);
+        if self.is_busy(now) {
+            let mut readings = 0;
+            for _ in 0..CHUNKS_PER_TICK {
+                if self.round.is_empty() || readings >= LIGHT_READINGS || self.counts.len() == CHUNKS_AT_ONCE
+                {
+                    break;
+                }
+                readings += self.look(copies, catalogue, files, &mut counted.off);
             }
         }
-        let counted = self.count.take_if(|count| count.ask(now, out));
-        if let Some(count) = &counted {
-            self.round.end = count.chunk.key.number;
-            let took =
-                if count.chunk.summary().readings == 0 { Duration::ZERO } else { now.since(count.asked) };
-            self.rest_until = now + took.min(LONGEST_PATIENCE) * REST;
-        } else if self.round.is_empty() {
-            self.count = None;
-            if self.left_stale.is_none() && self.next_from == self.until {
-                self.awaited_until = Some(Mono(0));
-            }
+        // Retention may have taken what they wait for.
+        self.counts.retain(|count| count.chunk.key.number >= self.round.start);
+        self.counts.iter_mut().for_each(|count| count.ask(now, out));
+        if self.counts.iter().all(|count| count.awaited.is_empty()) {
+            self.close(now, files, &mut counted);
         }
-        let Count { mut chunk, grade, .. } = counted?;
-        if chunk.summary().readings + stored(chunk.key).map_or(0, |it| it.readings) > 0 {
-            chunk.rows.iter_mut().for_each(|row| row.0 = grade);
-            return Some(chunk);
+        if !self.is_counting() && self.left_stale.is_none() && self.next_from == self.until {
+            self.awaited_until = Some(Mono(0));
         }
-        // Without readings, the cluster may have been off. A chunk that says nothing keeps this from being asked again.
-        (grade == Grade::Final && stored(chunk.key).is_none()).then_some(chunk)
+        counted
     }
 
-    /// Passes over the last chunk of the round, or begins its count.
+    fn begin_round(&mut self, window: Window) {
+        self.until = self.until.max(number(settled_before(window)));
+        self.round = std::mem::replace(&mut self.next_from, self.until)..self.until;
+        if !std::mem::replace(&mut self.has_begun, true) {
+            // After a start, memory reaches back only to the horizon.
+            self.round.end = number(window.minus(HORIZON_WINDOWS)) + 1;
+        }
+        self.missed.take_if(|from| *from >= self.round.start);
+        self.left_stale.take_if(|from| *from >= self.round.start);
+        self.unsettled.retain(|(number, _)| *number < self.round.start);
+    }
+
+    /// Whatever kept a chunk from a higher grade may have ended, as when a loss is withdrawn.
+    fn review(&mut self, now: Mono, copies: &Copies, catalogue: &Catalogue) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + REVIEW_EVERY;
+        self.unsettled.retain(|(number, _)| key(*number).windows().end > catalogue.kept_from);
+        let count = self.unsettled.len().min(REVIEWED_AT_ONCE);
+        let is_better =
+            |&(number, had): &_| Count::new(key(number), &self.feeders, copies, catalogue).grade > had;
+        if self.unsettled.iter().take(count).any(is_better) {
+            self.next_from = self.next_from.min(self.missed.unwrap_or(u64::MAX));
+        }
+        self.unsettled.rotate_left(count);
+    }
+
+    /// Passes over the last chunk of the round, or begins its count. Returns about how many readings that takes.
     fn look(
         &mut self,
         copies: &Copies,
         catalogue: &Catalogue,
-        stored: impl Fn(ChunkKey) -> Option<ChunkSummary>,
-    ) {
+        files: &RegionFiles,
+        off: &mut Vec<Range<Window>>,
+    ) -> u64 {
         let key = key(self.round.end - 1);
-        let (windows, summary) = (key.windows(), stored(key));
-        let is_settled = |it| is_final(key, it) || it == ChunkSummary::default();
-        if summary.map_or_else(|| had_no_readings(key, &stored), is_settled) {
-            self.round.end -= 1;
-        } else if windows.start >= catalogue.sealed_until {
-            let is_begun = catalogue.tenures.iter().flatten().any(|it| it.windows.start < windows.end);
-            // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
-            if is_begun && catalogue.seal_due <= catalogue.sealed_until {
-                return self.begin(Count::new(key, &self.feeders, copies, catalogue));
-            }
-            self.round.end = number(catalogue.sealed_until);
-            if is_begun {
-                self.miss(self.round.end, Grade::Stale);
-            }
-        } else if catalogue.files_in(&windows).next().is_none() {
-            let earlier = catalogue.periods.range(..windows.start).next_back();
-            self.round.end = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
-            if catalogue.awaits(&(self::key(self.round.end).windows().start..windows.end)) {
-                self.miss(self.round.end, Grade::Open);
-            }
-        } else {
-            // Only gateways count.
-            match catalogue.files_in(&windows).all(|file| file.holders == [ARCHIVE]) {
-                true => {
-                    self.round.end =
-                        catalogue.files_in(&windows).map(|file| number(file.id.from)).min().unwrap_or(0)
+        let (windows, summary) = (key.windows(), files.summary(key));
+        let is_off = summary.is_none_or(|it| it.grades == 0) && files.absences().is_off(&windows);
+        self.round.end -= 1;
+        match summary {
+            // Release 0.3 stored an empty chunk for a time without readings.
+            Some(summary) if summary == ChunkSummary::default() => off.push(windows),
+            // One that is too young to be settled is only counted if nothing is known of it.
+            Some(summary) if key.is_final(summary) || key.number >= self.until && summary.grades > 0 => {}
+            None if had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
+            _ if is_off && catalogue.files_in(&windows).next().is_some() => {}
+            _ if windows.start >= catalogue.sealed_until => {
+                let mut tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it));
+                let is_begun = tenures.any(|it| it.windows.start < windows.end);
+                // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
+                if is_begun && catalogue.seal_due <= catalogue.sealed_until {
+                    self.begin(Count::new(key, &self.feeders, copies, catalogue));
+                    return LIGHT_READINGS;
                 }
-                false => self.begin(Count::new(key, &self.feeders, copies, catalogue)),
+                self.round.end = number(catalogue.sealed_until);
+                if is_begun {
+                    self.miss(self.round.end, Grade::Stale);
+                }
+            }
+            _ if catalogue.files_in(&windows).next().is_none() => {
+                let earlier = catalogue.periods.range(..windows.start).next_back();
+                self.round.end = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
+                if catalogue.awaits(&(self::key(self.round.end).windows().start..windows.end)) {
+                    self.miss(self.round.end, Grade::Open);
+                }
+            }
+            // Only gateways count.
+            _ if catalogue.files_in(&windows).all(|file| file.holders == [ARCHIVE]) => {
+                self.round.end =
+                    catalogue.files_in(&windows).map(|file| number(file.id.from)).min().unwrap_or(0);
+            }
+            _ => {
+                self.begin(Count::new(key, &self.feeders, copies, catalogue));
+                let chunks = |file: &File| (number(file.id.until) - number(file.id.from)).max(1);
+                return catalogue.files_in(&windows).map(|file| file.seal.readings / chunks(file)).sum();
             }
         }
+        0
     }
 
-    fn begin(&mut self, count: Count) {
-        if count.grade < Grade::Final {
-            self.miss(count.chunk.key.number, count.grade);
+    fn begin(&mut self, mut count: Count) {
+        let number = count.chunk.key.number;
+        if number >= self.until {
+            count.grade = count.grade.min(Grade::Open);
+        } else if count.grade < Grade::Final {
+            self.miss(number, count.grade);
+            self.unsettled.push_back((number, count.grade));
+            self.unsettled.truncate(MAX_UNSETTLED);
         }
-        self.count = Some(count);
+        self.counts.push(count);
+    }
+
+    /// Every count has its answers.
+    fn close(&mut self, now: Mono, files: &RegionFiles, counted: &mut Counted) {
+        let readings: u64 = self.counts.iter().map(|count| count.chunk.summary().readings).sum();
+        if let Some(first) = self.counts.first().filter(|_| readings * 2 >= LIGHT_READINGS) {
+            self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
+        }
+        for Count { mut chunk, grade, .. } in self.counts.drain(..) {
+            let stored = files.summary(chunk.key).unwrap_or_default();
+            let is_young = chunk.key.number >= self.until && grade == Grade::Open;
+            if chunk.summary().readings + stored.readings + stored.grades > 0 || is_young {
+                chunk.rows.iter_mut().for_each(|row| row.0 = grade);
+                counted.chunks.push(chunk);
+            } else if grade == Grade::Final {
+                counted.off.push(chunk.key.windows());
+            }
+        }
     }
 
     fn miss(&mut self, number: u64, grade: Grade) {
@@ -273,8 +351,8 @@ impl Count {
         count
     }
 
-    /// Asks those who owe an answer, when that is due. True once nobody does.
-    fn ask(&mut self, now: Mono, out: &mut Outbox) -> bool {
+    /// Asks those who owe an answer, when that is due.
+    fn ask(&mut self, now: Mono, out: &mut Outbox) {
         if !self.awaited.is_empty() && now.since(self.asked) >= self.patience {
             (self.asked, self.patience) = (now, (self.patience * 2).clamp(FIRST_PATIENCE, LONGEST_PATIENCE));
             for (gateway, feeders) in &self.awaited {
@@ -282,7 +360,6 @@ impl Count {
                 out.send(Role::Gateway.node(*gateway), Message::Query(ask));
             }
         }
-        self.awaited.is_empty()
     }
 }
 

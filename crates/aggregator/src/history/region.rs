@@ -1,21 +1,23 @@
 //! One region's history: chunks on disk, their coarser sums, and repair from its other owners and the gateways.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nordlicht_api::reply::Step;
 use nordlicht_core::message::history::{
-    CATALOG_PAGE, ChunkSummary, FilesMessage, HistoryMessage, RegionReport,
+    Absences, CATALOG_PAGE, ChunkSummary, FilesMessage, HistoryMessage, RegionReport,
 };
 use nordlicht_core::time::Ageing;
 use nordlicht_core::{Message, Mono, NodeState, Outbox, Role, lock};
-use nordlicht_wire::Window;
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
+use super::absences::{Causes, Survey};
+use super::aside::PATIENCE;
 use super::files::{Entry, FileError, RegionFiles};
-use super::recount::Recount;
+use super::recount::{Counted, Recount};
 use super::repair::{FILES_AT_ONCE, Repair};
 use super::{Assignment, format};
 use crate::chunk::{Chunk, ChunkKey, Series};
@@ -26,6 +28,7 @@ use crate::recent::KEPT_WINDOWS;
 const MAX_UNSAVED: usize = 128;
 const HEADERS_PER_TICK: usize = 500;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const SURVEY_EVERY: Duration = Duration::from_secs(1);
 /// A chunk's commands leave the journal for its own file this long after its end, unless its totals take them along.
 const JOURNAL_WINDOWS: u64 = 15;
 
@@ -38,9 +41,16 @@ pub struct RegionHistory {
     pub(super) unsaved: BTreeMap<ChunkKey, Chunk>,
     /// Parts of the command log that only the journal has.
     pub(super) logs: BTreeMap<ChunkKey, Chunk>,
-    retry: Mono,
+    pub(super) retry: Mono,
     /// The last write failed.
-    failing: bool,
+    pub(super) failing: bool,
+    /// Files that the disk has failed to read, each with since when.
+    ailing: BTreeMap<ChunkKey, Mono>,
+    pub(super) next_read: Mono,
+    survey: Survey,
+    next_survey: Mono,
+    /// Its absences have grown since they were saved.
+    pub(super) has_learnt: bool,
     /// Coarser chunks that lack something that a finer one has.
     pub(super) unsummed: BTreeSet<ChunkKey>,
     /// For each series, retention has removed everything that ends by this window.
@@ -69,6 +79,11 @@ impl RegionHistory {
             logs: BTreeMap::new(),
             retry: Mono(0),
             failing: false,
+            ailing: BTreeMap::new(),
+            next_read: Mono(0),
+            survey: Survey::default(),
+            next_survey: Mono(0),
+            has_learnt: false,
             unsummed: BTreeSet::new(),
             removed_until: [Window(0); 4],
             ageing: Ageing::default(),
@@ -115,13 +130,46 @@ impl RegionHistory {
     /// `None` if it has nothing to do with the region.
     pub fn report(&self) -> Option<RegionReport> {
         let is_empty = self.files.entries().is_empty() && self.unsaved.is_empty() && self.logs.is_empty();
-        let (ready, fetched_from) = (self.files.is_whole() && !self.failing, self.fetched_from.clone());
-        (self.is_owned || !is_empty).then_some(RegionReport { ready, fetched_from })
+        let ready = self.files.is_whole() && !self.failing && self.ailing.is_empty();
+        (self.is_owned || !is_empty).then(|| RegionReport { ready, fetched_from: self.fetched_from.clone() })
+    }
+
+    /// Takes what is known of the times without windows.
+    pub fn learn(&mut self, news: &Absences) {
+        let old = self.files.absences();
+        let mut all = Absences::clone(&old);
+        for off in all.learn(news) {
+            // A coarse window on its edge has all its parts after all.
+            let edges = [off.start, off.end.minus(1)].into_iter();
+            let keys =
+                edges.flat_map(|it| [Step::Second, Step::Minute].map(|step| ChunkKey::containing(step, it)));
+            self.unsummed
+                .extend(keys.filter(|key| self.files.summary(*key).is_some_and(|it| !key.is_final(it))));
+        }
+        if all != *old {
+            (*lock(&self.files.absences), self.has_learnt) = (Arc::new(all), true);
+        }
+    }
+
+    fn learn_off(&mut self, off: impl IntoIterator<Item = Range<Window>>) {
+        let off = Vec::from_iter(off.into_iter().map(|it| (it.start, it.end)));
+        if !off.is_empty() {
+            self.learn(&Absences { off, ..Absences::default() });
+        }
+    }
+
+    /// Some chunk has not reached the disk, or has left it.
+    pub fn start_over(&mut self) {
+        self.files.whole.store(false, Relaxed);
+        self.repair.start_over();
+        self.fetched_from.clear();
+        self.recount.start_over();
     }
 
     /// Returns the answer, if there is one.
     pub fn on_message(&mut self, now: Mono, from: u16, message: FilesMessage) -> Option<FilesMessage> {
         match message {
+            FilesMessage::Absences(theirs) => self.learn(&theirs),
             _ if !self.unindexed.is_empty() => {}
             FilesMessage::Saved { id } => self.on_saved(from, id),
             // One that is handing its files over could pass for having had none.
@@ -149,7 +197,9 @@ impl RegionHistory {
             }
             FilesMessage::Fetch(asked) => {
                 let keys = asked.iter().take(FILES_AT_ONCE).filter_map(|name| ChunkKey::from_file_name(name));
-                let files = keys.filter_map(|key| Some(format::encode(&self.check(key)?).into())).collect();
+                // An answer without a file would pass for its loss.
+                let chunks = keys.map(|key| self.check(now, key)).collect::<Result<Vec<_>, _>>().ok()?;
+                let files = chunks.iter().flatten().map(|chunk| format::encode(chunk).into()).collect();
                 return Some(FilesMessage::Fetched { asked, files });
             }
             FilesMessage::Fetched { asked, files } => {
@@ -171,8 +221,7 @@ impl RegionHistory {
     /// Reads some headers or writes one chunk, and returns whether it did.
     pub fn catch_up(&mut self, now: Mono) -> bool {
         if !self.unindexed.is_empty() {
-            self.index();
-            return true;
+            return now >= self.next_read && self.index(now);
         }
         let is_due =
             |key: &&ChunkKey| !self.is_owned || key.windows().end.plus(JOURNAL_WINDOWS) <= self.window;
@@ -188,23 +237,26 @@ impl RegionHistory {
     pub fn tick(&mut self, now: Mono, id: u64, assignment: &Assignment, out: &mut Outbox) -> bool {
         let (region, wrote) = (self.files.region, self.catch_up(now));
         if !self.unindexed.is_empty() {
-            return true;
+            return wrote;
         }
+        self.read_again(now);
         let owners = assignment.map.owners(region);
         let mut send = |to: u16, message| {
             out.send(Role::Aggregator.node(to), Message::History(HistoryMessage::Files(region, message)));
         };
         if !self.is_owned {
             if !wrote && let Some((owners, message)) = self.hand_over(now, id, &owners.serving) {
-                owners.into_iter().for_each(|owner| send(owner, message.clone()));
+                for owner in owners {
+                    send(owner, FilesMessage::Absences(Absences::clone(&self.files.absences())));
+                    send(owner, message.clone());
+                }
             }
             return wrote;
         }
-        let suspect = lock(&self.files.suspect).take();
-        if let Some(key) = suspect {
-            self.check(key);
+        if now >= self.next_survey {
+            self.survey(now, assignment);
         }
-        let worked = self.retain(now) || wrote || now >= self.retry && self.sum_one();
+        let worked = self.retain(now) || wrote || now >= self.retry && self.sum_one(now);
         // While the disk is full or slow, fetching more would only push older chunks out of memory.
         if self.unsaved.len() < FILES_AT_ONCE && now >= self.retry {
             let runs = |it| {
@@ -241,16 +293,31 @@ impl RegionHistory {
 
     /// Returns whether more work is waiting.
     fn recount(&mut self, now: Mono, out: &mut Outbox) -> bool {
-        let stored = |key| self.files.entries().get(&key).and_then(|entry| entry.summary);
         let kept = (self.removed_until[Step::Window as usize], self.window);
-        let Some(chunk) = self.recount.tick(now, kept, stored, out) else {
-            return self.recount.is_busy(now);
-        };
-        match chunk.summary() == ChunkSummary::default() {
-            true => _ = self.files.store(&chunk),
-            false => self.save(chunk),
+        let Counted { chunks, off } = self.recount.tick(now, kept, &self.files, out);
+        let worked = !chunks.is_empty() || self.recount.is_busy(now);
+        self.learn_off(off);
+        chunks.into_iter().for_each(|chunk| self.save(chunk));
+        worked
+    }
+
+    /// Asks the catalogue and the roster which times have no readings. Later ones than the horizon may yet get some.
+    fn survey(&mut self, now: Mono, Assignment { copies, layout, .. }: &Assignment) {
+        let Some(catalogue) = copies.catalogue() else { return };
+        let (region, until) = (self.files.region, self.window.minus(HORIZON_WINDOWS));
+        let mut off = self.survey.idle(copies, &layout.feeders(region), until);
+        if catalogue.unaudited.is_empty() {
+            off.push((Window(0), layout.first_enrolled(region).min(until)));
         }
-        true
+        // The catalogue has forgotten its beginning. A history that begins with the cluster shows that nothing is older.
+        let founded = catalogue.founded.window();
+        let first_hour = self.files.first_stored(Series::Windows(Step::Minute), Window(0));
+        let begun = ChunkKey::containing(Step::Minute, founded.minus(KEPT_WINDOWS)).windows().start..=founded;
+        if catalogue.kept_from > founded && first_hour.is_some_and(|it| begun.contains(&it)) {
+            off.push((Window(0), founded.minus(HORIZON_WINDOWS)));
+        }
+        self.next_survey = now + SURVEY_EVERY;
+        self.learn_off(off.into_iter().map(|(start, end)| start..end).filter(|it| !it.is_empty()));
     }
 
     /// Writes all that it can before an orderly stop.
@@ -266,23 +333,37 @@ impl RegionHistory {
         }
     }
 
-    fn index(&mut self) {
+    /// Returns whether it got on. A disk that fails to read one header is given time before the next.
+    fn index(&mut self, now: Mono) -> bool {
         for _ in 0..HEADERS_PER_TICK {
-            let Some(key) = self.unindexed.pop() else { break };
-            if let Err(error) = self.files.index(key) {
-                self.on_error(&error);
+            let Some(&key) = self.unindexed.last() else { break };
+            match self.files.index(key) {
+                Ok(()) => _ = self.ailing.remove(&key),
+                Err(error) if !self.on_error(now, &error) && error.is_unreadable() => return false,
+                Err(_) => {}
             }
+            self.unindexed.pop();
             // Coarser chunks sort later, so they are indexed first.
-            self.unsummed.extend(key.parent().filter(|parent| !self.files.entries().contains_key(parent)));
+            let is_open =
+                |parent: &ChunkKey| self.files.summary(*parent).is_none_or(|it| !parent.is_final(it));
+            self.unsummed.extend(key.parent().filter(is_open));
         }
+        true
+    }
+
+    /// Tries a file that a reader or the writer has failed to read.
+    fn read_again(&mut self, now: Mono) {
+        let suspect = lock(&self.files.suspect).take();
+        let ailing = self.ailing.keys().next().copied().filter(|_| now >= self.next_read);
+        suspect.into_iter().chain(ailing).for_each(|key| _ = self.check(now, key));
     }
 
     fn wants(&self, key: ChunkKey, theirs: ChunkSummary) -> bool {
-        let ours = self.files.entries().get(&key).and_then(|entry| entry.summary).unwrap_or_default();
+        let ours = self.files.summary(key).unwrap_or_default();
         let end = key.windows().end;
         if end <= self.removed_until[key.series().index()] {
             false
-        } else if !self.is_closed(key) && end.plus(nordlicht_wire::HORIZON_WINDOWS) > self.window {
+        } else if !self.is_closed(key) && end.plus(HORIZON_WINDOWS) > self.window {
             // The gateways still publish these windows, but a controller that has restarted repeats no command.
             theirs.commands > ours.commands
         } else {
@@ -294,30 +375,45 @@ impl RegionHistory {
     }
 
     /// The chunk's windows have all left memory.
-    fn is_closed(&self, key: ChunkKey) -> bool {
+    pub(super) fn is_closed(&self, key: ChunkKey) -> bool {
         key.windows().end.plus(KEPT_WINDOWS) < self.window
     }
 
-    /// The stored chunk, if it is sound.
-    pub(super) fn check(&mut self, key: ChunkKey) -> Option<Chunk> {
-        self.files.load(key).inspect_err(|error| _ = self.on_error(error)).ok()?
+    /// The stored chunk, if there is a sound one. An error means that the disk may give it later.
+    pub(super) fn check(&mut self, now: Mono, key: ChunkKey) -> Result<Option<Chunk>, FileError> {
+        let loaded = self.files.load(key);
+        lock(&self.files.suspect).take_if(|it| *it == key);
+        match loaded {
+            Err(error) if !self.on_error(now, &error) => Err(error),
+            loaded => {
+                self.ailing.remove(&key);
+                Ok(loaded.unwrap_or_default())
+            }
+        }
     }
 
     /// Returns whether the chunk was given up, to be made again from finer ones and other aggregators.
-    fn on_error(&mut self, error: &FileError) -> bool {
-        let Some(key) = error.lost() else {
-            tracing::warn!("history of region {}: {error}", self.files.region);
+    fn on_error(&mut self, now: Mono, error: &FileError) -> bool {
+        let key = error.key();
+        tracing::warn!("history of region {}: {error}", self.files.region);
+        if error.is_gone() {
+            self.files.enter(key, None);
+        } else if error.is_unreadable() || error.is_damage() {
+            let since = *self.ailing.entry(key).or_insert(now);
+            if error.is_unreadable() && now.since(since) < PATIENCE || self.files.set_aside(key).is_err() {
+                self.next_read = now + RETRY_AFTER;
+                return false;
+            }
+        } else {
+            self.ailing.remove(&key);
+            self.next_read = now + RETRY_AFTER;
             return false;
-        };
-        tracing::error!("history of region {}: {error}; asking its other owner for it", self.files.region);
-        self.files.whole.store(false, Relaxed);
+        }
+        self.ailing.remove(&key);
         self.files.counters.damaged.fetch_add(1, Relaxed);
-        self.files.remove(key);
         self.unsummed
             .extend(Some(key).filter(|key| key.step != Step::Window && key.series() != Series::Commands));
-        self.repair.start_over();
-        self.fetched_from.clear();
-        self.recount.start_over();
+        self.start_over();
         true
     }
 
@@ -331,22 +427,25 @@ impl RegionHistory {
         let key = chunk.key;
         self.handover = None;
         self.logs.get(&key).inspect(|log| chunk.merge(log));
-        let stored =
-            self.files.load(key).or_else(|error| if self.on_error(&error) { Ok(None) } else { Err(error) });
+        // A file that seemed to be gone may be back.
+        let stored = match self.files.read(key) {
+            Err(error) if error.is_gone() && self.files.summary(key).is_none() => Ok(None),
+            Err(error) if self.on_error(now, &error) => Ok(None),
+            read => read.map(Some),
+        };
         let written = stored.and_then(|stored| {
             stored.iter().for_each(|stored| chunk.merge(stored));
-            // A stored chunk that says nothing means that the gateways have counted no reading of its time.
-            if stored.as_ref() == Some(&chunk) || chunk.summary() == ChunkSummary::default() {
-                Ok(())
-            } else {
-                self.files.store(&chunk)
-            }
+            let summary = chunk.summary();
+            // An earlier release has weighed megawatts differently in the header.
+            let is_stored = stored.as_ref() == Some(&chunk) && self.files.summary(key) == Some(summary);
+            if is_stored || summary == ChunkSummary::default() { Ok(()) } else { self.files.store(&chunk) }
         });
         self.failing = written.is_err();
         if let Err(error) = &written {
             tracing::warn!("can't write history: {error}");
             self.files.counters.write_failures.fetch_add(1, Relaxed);
             self.retry = now + RETRY_AFTER;
+            self.files.whole.store(false, Relaxed);
             return Err(chunk);
         }
         self.logs.remove(&key);
@@ -354,29 +453,38 @@ impl RegionHistory {
         Ok(())
     }
 
-    fn sum_one(&mut self) -> bool {
-        let Some(key) = self.unsummed.iter().copied().find(|key| self.is_closed(*key)) else { return false };
-        self.unsummed.remove(&key);
+    fn sum_one(&mut self, now: Mono) -> bool {
+        let key = self.unsummed.iter().copied().find(|key| self.is_closed(*key));
+        key.is_some_and(|key| self.sum(now, key))
+    }
+
+    /// Adds up a coarse chunk. Returns false if the disk fails to read its parts.
+    pub(super) fn sum(&mut self, now: Mono, key: ChunkKey) -> bool {
         match Reader::of_files(&self.files).sum_chunk(key) {
             Ok(chunk) if chunk.summary() != ChunkSummary::default() => self.save(chunk),
             Ok(_) => {}
-            Err(error) => {
-                if self.on_error(&error) {
-                    self.unsummed.insert(key);
-                }
+            Err(error) if self.on_error(now, &error) => return true,
+            Err(FileError::Disk(..)) => {
+                self.retry = now + RETRY_AFTER;
+                return false;
             }
+            Err(_) => {}
         }
+        self.unsummed.remove(&key);
         true
     }
 
     /// Goes from the newest chunk to the oldest, since a power cut harms the newest.
-    pub fn scrub(&mut self) {
+    pub fn scrub(&mut self, now: Mono) {
+        if !self.ailing.is_empty() {
+            return;
+        }
         let entries = self.files.entries();
         let older = self.scrubbed.and_then(|last| entries.range(..last).next_back());
         self.scrubbed = older.or(entries.last_key_value()).map(|(key, _)| *key);
         drop(entries);
         if let Some(key) = self.scrubbed {
-            self.check(key);
+            _ = self.check(now, key);
         }
     }
 }
@@ -394,7 +502,8 @@ fn hold(unsaved: &mut BTreeMap<ChunkKey, Chunk>, chunk: Chunk, files: &RegionFil
 pub struct Retention {
     /// In the order of [`Series::ALL`].
     pub age: [Option<Duration>; 4],
-    /// Regions share it by their feeders. Over its share, the oldest chunks go, of the first series that has any.
+    /// Regions share it by their feeders. Over its share, the oldest chunks go, of the first series that has any
+    /// that a coarser step has added up.
     pub bytes: Option<u64>,
 }
 

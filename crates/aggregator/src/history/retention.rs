@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use nordlicht_api::reply::Step;
 use nordlicht_core::Mono;
-use nordlicht_core::message::history::ChunkSummary;
+use nordlicht_core::message::history::{Absences, ChunkSummary};
 use nordlicht_wire::Window;
 
+use super::FileError;
 use super::region::RegionHistory;
 use crate::chunk::{Chunk, ChunkKey, Grade, Series};
 
@@ -30,21 +31,51 @@ impl RegionHistory {
                 let end =
                     if series == FINEST { minute.plus(Step::Minute.windows()) } else { key.windows().end };
                 let too_big = self.retention.bytes.is_some_and(|most| self.files.bytes.load(Relaxed) > most);
-                // Age never removes what a coarser step has yet to add up; only a lack of room does.
-                let summed = key.parent().is_none_or(|parent| !self.unsummed.contains(&parent));
-                let until = &mut self.removed_until[series.index()];
-                if !(too_big || (end <= *until && summed && self.unsaved.is_empty())) {
+                let unsummed = key.parent().filter(|parent| self.unsummed.contains(parent));
+                let is_old = end <= self.removed_until[series.index()];
+                let is_expired = is_old && unsummed.is_none() && self.unsaved.is_empty();
+                // Nothing goes before a coarser step has added it up, which happens once that has left memory.
+                let makes_room =
+                    too_big && self.is_closed(key.parent().unwrap_or(key)) && !self.has_older(key);
+                if !is_expired && !makes_room {
                     break;
+                } else if let Some(parent) = unsummed {
+                    return now >= self.retry && self.sum(now, parent);
+                } else if !self.failing && key.parent().is_some_and(|it| self.unsaved.contains_key(&it)) {
+                    // On a full disk, the sum waits in memory for the room that this makes.
+                    return false;
                 }
-                *until = end.max(*until);
-                if series == FINEST {
-                    self.keep_only_commands(now, minute);
+                if series != FINEST {
+                    self.files.remove(key);
+                } else if now < self.next_read || self.keep_only_commands(now, minute).is_err() {
+                    return false;
+                }
+                self.remove_until(series, end);
+                if series == FINEST || !is_expired {
                     return true;
                 }
-                self.files.remove(key);
             }
         }
         false
+    }
+
+    /// Minutes and commands are the last to go, and go side by side.
+    fn has_older(&self, key: ChunkKey) -> bool {
+        let commands_from = self.files.first_stored(Series::Commands, Window(0));
+        key.series() == Series::Windows(Step::Minute)
+            && commands_from.is_some_and(|it| it < key.windows().start)
+    }
+
+    /// Whether retention has removed all that a chunk may hold, its commands and sums included.
+    pub(super) fn has_expired(&self, key: ChunkKey) -> bool {
+        let is_past = |series: Series| key.windows().end <= self.removed_until[series.index()];
+        is_past(key.series()) && (key.series() != FINEST || is_past(Series::Commands))
+    }
+
+    fn remove_until(&mut self, series: Series, end: Window) {
+        self.removed_until[series.index()] = self.removed_until[series.index()].max(end);
+        let deleted_until = Step::ALL.map(|step| self.removed_until[step as usize]);
+        self.learn(&Absences { deleted_until, off: Vec::new() });
     }
 
     fn age(&mut self, series: Series) {
@@ -58,17 +89,19 @@ impl RegionHistory {
         };
         let newer = (series == Series::Commands).then(|| recorded(FINEST));
         let expired = self.ageing.older_than(age, newer.into_iter().flatten().chain(recorded(series)));
-        self.removed_until[series.index()] = self.removed_until[series.index()].max(expired);
+        drop(entries);
+        // By whole minutes, so that the mark is saved no more often.
+        self.remove_until(series, expired.minus(expired.0 % Step::Minute.windows()));
     }
 
     /// Replaces a minute of 200 ms windows with one row of the command log.
-    fn keep_only_commands(&mut self, now: Mono, minute: Window) {
+    fn keep_only_commands(&mut self, now: Mono, minute: Window) -> Result<(), FileError> {
         let mut log = Chunk::empty(Series::Commands.key(minute));
         let (place, mut is_whole) = (log.key.row_of(minute), true);
         let starts = (0..Step::Minute.windows()).step_by(ChunkKey::rows_of(Step::Window) as usize);
         let keys: Vec<_> = starts.map(|offset| FINEST.key(minute.plus(offset))).collect();
         for &key in &keys {
-            let chunk = self.check(key).unwrap_or_else(|| Chunk::empty(key));
+            let chunk = self.check(now, key)?.unwrap_or_else(|| Chunk::empty(key));
             is_whole &= key.row_starts().all(|window| chunk.is_logged(window));
             let commands = chunk.rows.iter().flat_map(|(_, row)| &row.commands);
             commands.for_each(|command| Arc::make_mut(&mut log.rows[place].1).log(command.clone()));
@@ -76,9 +109,11 @@ impl RegionHistory {
         (log.rows[place].0, log.logged) = (Grade::Final, u64::from(is_whole) << place);
         if log.summary().commands > 0 && log.key.windows().end > self.removed_until[Series::Commands.index()]
         {
+            self.check(now, log.key)?;
             // On a full disk it waits in memory for the room that this makes.
             self.write(now, log).unwrap_or_else(|log| self.save(log));
         }
         keys.into_iter().for_each(|key| self.files.remove(key));
+        Ok(())
     }
 }

@@ -44,12 +44,12 @@ struct Asking {
 
 impl Asking {
     fn is_content(&self, spans: u32) -> bool {
-        self.best.as_ref().is_some_and(|(_, part)| part.is_best || spans > 0)
+        self.best.as_ref().is_some_and(|(_, part)| part.is_best && part.windows.is_whole() || spans > 0)
     }
 
     fn on_part(&mut self, owner: u16, part: Result<Part, String>) {
         self.awaited.retain(|it| *it != owner);
-        let rank = |owner, part: &Part| (part.is_best, Some(owner) == self.first);
+        let rank = |owner, part: &Part| (part.windows.is_whole(), part.is_best, Some(owner) == self.first);
         match part {
             Ok(part)
                 if self.best.as_ref().is_some_and(|best| rank(best.0, &best.1) >= rank(owner, &part)) => {}

@@ -65,7 +65,8 @@ struct WindowQuery {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct CommandQuery {
-    region: Option<u16>,
+    /// Numbers separated by commas. All by default.
+    region: Option<String>,
     /// Milliseconds since 1970, RFC 3339, or a span before now such as `-90s`. By default 10 s before `to`.
     from: Option<String>,
     /// Not included. Now by default.
@@ -167,7 +168,7 @@ async fn commands(
     query: Query<CommandQuery>,
 ) -> Result<Response, Failure> {
     let view = &caller.view;
-    let selection = params::select(view, Scope::Regions, query.region.as_slice())?;
+    let selection = params::select(view, Scope::Regions, &params::ids(query.region.as_deref())?)?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let limit = params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?;
     let (now, limit) = (view.time.window(), limit.div_ceil(selection.count().max(1)));

@@ -158,3 +158,22 @@ fn commands_outlive_their_windows_on_any_disk_until_their_own_age() {
     world.run_s(6000.0);
     assert_eq!([0, 1].map(|index| old_commands(&world, index).len()), [0, 0]);
 }
+
+#[test]
+fn windows_that_are_counted_again_hide_no_saved_command() {
+    let age = |seconds| [Some(Duration::from_secs(seconds)), None, None, None];
+    let mut world = World::new(Retention { age: age(600), bytes: None });
+    world.holder = Some(0);
+    world.run_s(1800.0);
+    let before = old_commands(&world, 0).len();
+    assert!(before > 9000);
+
+    // The operator keeps 200 ms windows for longer, and restarts the aggregators in turn.
+    world.retention.age = age(86_400);
+    for index in 0..2 {
+        world.kill(index);
+        world.start(index);
+        world.run_s(90.0);
+    }
+    assert_eq!([0, 1].map(|index| old_commands(&world, index).len()), [before; 2]);
+}

@@ -7,6 +7,7 @@ use std::time::Duration;
 use nordlicht_aggregator::Unknown;
 use nordlicht_aggregator::chunk::{Chunk, ChunkKey, Grade};
 use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention, file_name};
+use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Step;
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::message::history::CATALOG_PAGE;
@@ -15,7 +16,7 @@ use nordlicht_wire::Window;
 
 use crate::world::World;
 
-fn file(step: Step, at_s: u64) -> String {
+pub fn file(step: Step, at_s: u64) -> String {
     file_name(1, ChunkKey::containing(step, World::span(at_s, at_s).start))
 }
 
@@ -131,7 +132,7 @@ fn a_cut_that_outlasts_the_gateways_memory_is_repaired_from_the_other_aggregator
 }
 
 /// Everything was off for a day after 45 s.
-fn after_a_day_off() -> World {
+pub fn after_a_day_off() -> World {
     let mut world = World::after(45.0);
     (0..2).for_each(|index| world.kill(index));
     world.now = world.now + Duration::from_secs(86_400);
@@ -139,7 +140,7 @@ fn after_a_day_off() -> World {
     world
 }
 
-fn set_state(world: &mut World, gateway: u16, state: NodeState) {
+pub fn set_state(world: &mut World, gateway: u16, state: NodeState) {
     let map = Arc::make_mut(&mut world.map);
     map.nodes.get_mut(&Role::Gateway.node(gateway)).unwrap().state = state;
     map.version += 1;
@@ -234,4 +235,21 @@ fn a_leap_of_the_clocks_in_a_blackout_deletes_nothing() {
         writer.tick(Mono(tick * 200_000), &mut Outbox::default());
     }
     assert!(before.len() > 100 && before.iter().all(|name| names(&world).contains(name)));
+}
+
+#[test]
+fn a_size_limit_that_has_been_reached_gives_up_old_seconds_for_new_ones() {
+    let bytes = |world: &World| world.disks[0].files().iter().map(|(_, size)| size).sum::<u64>();
+    let limit = bytes(&crate::commands::commanded_for(1200.0));
+    let mut world = World::new(Retention { bytes: Some(limit), ..Retention::default() });
+    world.holder = Some(0);
+    world.run_s(1760.0);
+    // Memory has only what is newer than the second 1,080.
+    let read = world.read_of(0, (Scope::Regions, &[1]), Step::Second, World::span(0, 1080)).unwrap();
+    let second = |ms: u64| (ms - World::span(0, 0).start.start_ms()) / 1000;
+    let kept = read.first().zip(read.last()).map(|(a, b)| second(a.window_start)..second(b.window_end));
+    assert_eq!(kept.clone().map(|kept| kept.end), Some(1080), "only the seconds {kept:?} are kept");
+    world.run_s(2800.0);
+    assert!(world.read_of(0, (Scope::Regions, &[1]), Step::Second, World::span(0, 600)).unwrap().is_empty());
+    assert_final(&world, 0, Step::Second, 3600, 3840);
 }

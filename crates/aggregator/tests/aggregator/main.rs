@@ -1,6 +1,8 @@
 //! The aggregator's state machines, in simulated time.
 
 mod commands;
+mod disks;
+mod gaps;
 mod history;
 mod owners;
 mod power;

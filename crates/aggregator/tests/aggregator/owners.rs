@@ -11,7 +11,7 @@ use crate::commands::{commanded_for, gaps};
 use crate::history::assert_final;
 use crate::world::{Controller, World};
 
-fn report(world: &mut World, index: usize) -> Option<RegionReport> {
+pub fn report(world: &mut World, index: usize) -> Option<RegionReport> {
     let mut report = Report::default();
     world.replica(index).store.add_to(&mut report);
     report.aggregator?.regions.remove(&1)

@@ -27,7 +27,7 @@ fn run_s(world: &mut World, seconds: u64) {
             classes,
             ..FeederPower::default()
         };
-        for index in 0..2 {
+        for index in Vec::from_iter((0..2).filter(|index| !world.cuts.contains(&(1, *index)))) {
             world.deliver(Role::Gateway.node(1), index, Message::Power(PowerMessage::Feeders(vec![power])));
         }
         world.run_s(0.2);
@@ -74,4 +74,17 @@ fn they_are_unknown_for_silent_devices_and_for_a_time_without_aggregators() {
     world.start(0);
     run_s(&mut world, 60);
     assert_eq!(figures(&read(&world, 0, Step::Second, (25, 26))[0]), [None; 3]);
+}
+
+#[test]
+fn an_owner_that_was_cut_off_from_a_gateway_gets_the_megawatts_from_the_other() {
+    let mut world = World::after(2.0);
+    world.holder = Some(0);
+    run_s(&mut world, 60);
+    world.cuts = vec![(1, 0)];
+    run_s(&mut world, 60);
+    world.cuts.clear();
+    run_s(&mut world, 1000);
+    assert_known(&world, 1, (60, 120));
+    assert_known(&world, 0, (60, 120));
 }

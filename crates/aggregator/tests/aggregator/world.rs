@@ -10,7 +10,7 @@ use nordlicht_aggregator::history::{HistoryStore, HistoryWriter, Retention};
 use nordlicht_aggregator::query::{Part, Question, Subscriptions, Wanted, join_commands, join_windows};
 use nordlicht_aggregator::{Aggregator, Unknown, View};
 use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Aggregate, CommandPage, Step};
+use nordlicht_api::reply::{Aggregate, CommandPage, Step, WindowPage};
 use nordlicht_controller::Logbook;
 use nordlicht_core::catalogue::{Catalogue, CheckedDisk, File, FileId, Seal, settled_before};
 use nordlicht_core::disk::MemoryDisk;
@@ -205,7 +205,6 @@ impl World {
         self.read_of(index, (Scope::Feeders, &[]), step, range)
     }
 
-    /// In small pages.
     pub fn read_of(
         &self,
         index: usize,
@@ -213,13 +212,25 @@ impl World {
         step: Step,
         range: Range<Window>,
     ) -> Result<Vec<Aggregate>, Unknown> {
-        let (mut all, mut next) = (Vec::new(), Some(range.start));
+        self.pages(index, of, step, range).map(|all| all.windows)
+    }
+
+    /// Small pages, joined.
+    pub fn pages(
+        &self,
+        index: usize,
+        of: (Scope, &[u16]),
+        step: Step,
+        range: Range<Window>,
+    ) -> Result<WindowPage, Unknown> {
+        let (mut all, mut next) = (WindowPage::default(), Some(range.start));
         while let Some(from) = next {
             let question = Question::Windows { step, range: from..range.end, now: self.window(), rows: 25 };
             let page = join_windows(
                 self.ask(index, of, &question, None)?.into_iter().map(|it| it.windows).collect(),
             );
-            all.extend(page.windows);
+            all.windows.extend(page.windows);
+            all.gaps.extend(page.gaps);
             next = page.next.map(Window::of_ms);
         }
         Ok(all)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, RegionId};
+use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::windows::FeederWindow;
@@ -35,6 +35,8 @@ pub enum FilesMessage {
         after: Option<String>,
         chunks: Vec<(String, ChunkSummary)>,
     },
+    /// Sent before the first page of a catalog, and before a handover. It needs no answer.
+    Absences(Absences),
     Fetch(Vec<String>),
     /// The answer. It lacks those that are gone or damaged.
     Fetched {
@@ -50,6 +52,15 @@ pub enum FilesMessage {
     Saved {
         id: u64,
     },
+}
+
+/// Why a region has no windows of some times. It is stored as it is, so its fields can't change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absences {
+    /// The starts and ends of times without a saved reading, in rising order and apart.
+    pub off: Vec<(Window, Window)>,
+    /// For each step, retention has removed windows up to this one.
+    pub deleted_until: [Window; 3],
 }
 
 /// The totals of all that one gateway holds of some feeders in a span.
@@ -69,7 +80,7 @@ pub const CATALOG_PAGE: usize = 1000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChunkSummary {
     pub readings: u64,
-    /// Its commands, plus the rows for which its log of them is whole.
+    /// Its commands, plus the rows for which its log of them is whole, plus how much it knows of megawatts.
     pub commands: u64,
     /// The sum of its rows' grades.
     pub grades: u64,

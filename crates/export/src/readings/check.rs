@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::Result;
-use nordlicht_api::reply::{Aggregate, Step};
+use nordlicht_api::reply::{Aggregate, Gap, GapCause, Step, WindowPage};
+use nordlicht_core::ranges::merged;
 use nordlicht_store::Block;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, RegionId, Window};
 
 /// Published readings that no running gateway has.
 #[derive(Clone, Copy, Debug)]
@@ -19,9 +20,11 @@ pub struct Missing {
 /// What was published of some windows, at the finest step that retention has left of each.
 pub struct Published {
     windows: Range<Window>,
-    aggregates: Vec<Aggregate>,
-    /// Those of `windows` that no aggregate covers.
-    unrecorded: BTreeSet<Window>,
+    pub aggregates: Vec<Aggregate>,
+    /// The feeders' windows that no aggregate covers.
+    unrecorded: BTreeSet<(FeederId, Window)>,
+    /// Those of them that may have had readings.
+    pub gaps: Vec<Gap>,
 }
 
 fn extent(aggregate: &Aggregate) -> Range<Window> {
@@ -29,33 +32,47 @@ fn extent(aggregate: &Aggregate) -> Range<Window> {
 }
 
 impl Published {
-    /// `fetch` gives the aggregates of a step that overlap `windows`. Of the coarse ones that begin earlier, only
-    /// the `first` part of an export takes any, so that each is checked once.
+    /// `fetch` gives the feeders' pages of a step that overlap `windows`. Of the coarse aggregates that begin
+    /// earlier, only the `first` part of an export takes any, so that each is checked once.
     pub fn read(
+        feeders: &[(FeederId, RegionId)],
         windows: &Range<Window>,
         first: bool,
-        mut fetch: impl FnMut(Step) -> Result<Vec<Aggregate>>,
+        mut fetch: impl FnMut(Step) -> Result<Vec<WindowPage>>,
     ) -> Result<Self> {
-        let each = |range: Range<Window>| {
-            (range.start.max(windows.start).0..range.end.min(windows.end).0).map(Window)
+        let each = |feeder: FeederId, range: Range<Window>| {
+            let within = range.start.max(windows.start).0..range.end.min(windows.end).0;
+            within.map(move |window| (feeder, Window(window)))
         };
-        let (mut aggregates, mut unrecorded) = (Vec::new(), each(windows.clone()).collect::<BTreeSet<_>>());
+        let mut unrecorded = BTreeSet::from_iter(feeders.iter().flat_map(|it| each(it.0, windows.clone())));
+        let (mut aggregates, mut finest_gaps, mut gaps) = (Vec::new(), Vec::new(), Vec::new());
         for step in Step::ALL {
-            if unrecorded.is_empty() {
+            for page in fetch(step)? {
+                for it in page.windows {
+                    // A coarse window that is stale may be the sum of only a part of its time.
+                    let is_usable = step == Step::Window || !it.stale;
+                    if is_usable && each(it.id, extent(&it)).all(|window| unrecorded.contains(&window)) {
+                        each(it.id, extent(&it)).for_each(|window| _ = unrecorded.remove(&window));
+                        aggregates.extend((first || it.window() >= windows.start).then_some(it));
+                    }
+                }
+                finest_gaps.extend(
+                    page.gaps.into_iter().filter(|it| step == Step::Window && it.cause != GapCause::Off),
+                );
+            }
+            let left_of = |gap: &Gap| {
+                let own = feeders.iter().filter(|(_, region)| *region == gap.region);
+                let [from, to] = [gap.from, gap.to].map(Window::of_ms);
+                let left = own.flat_map(|(feeder, _)| unrecorded.range((*feeder, from)..(*feeder, to)));
+                let times = merged(left.map(|(_, window)| (window.start_ms(), window.end_ms())));
+                Vec::from_iter(times.into_iter().map(|(from, to)| Gap { from, to, ..*gap }))
+            };
+            gaps = finest_gaps.iter().flat_map(left_of).collect();
+            if gaps.is_empty() {
                 break;
             }
-            let mut found = fetch(step)?;
-            // A coarse window that is stale may be the sum of only a part of its time.
-            found.retain(|it| {
-                (step == Step::Window || !it.stale)
-                    && each(extent(it)).all(|window| unrecorded.contains(&window))
-            });
-            for window in found.iter().flat_map(|it| each(extent(it))) {
-                unrecorded.remove(&window);
-            }
-            aggregates.extend(found.into_iter().filter(|it| first || it.window() >= windows.start));
         }
-        Ok(Self { windows: windows.clone(), aggregates, unrecorded })
+        Ok(Self { windows: windows.clone(), aggregates, unrecorded, gaps })
     }
 
     /// The windows whose blocks the check needs.
@@ -66,7 +83,7 @@ impl Published {
 
     /// Whether any window is left of the time.
     pub fn is_recorded(&self) -> bool {
-        self.unrecorded.len() < self.windows.end.minus(self.windows.start.0).0 as usize
+        !self.aggregates.is_empty()
     }
 
     pub fn missing(&self, blocks: &[Block]) -> Option<Missing> {
@@ -88,8 +105,9 @@ impl Published {
 
     /// How many of the blocks' readings are of windows that nothing can be counted against.
     pub fn unchecked(&self, blocks: &[Block]) -> u64 {
-        let planes = blocks.iter().flat_map(Block::planes);
-        planes.filter(|it| self.unrecorded.contains(&it.window)).map(|it| u64::from(it.totals.readings)).sum()
+        let planes = blocks.iter().flat_map(|block| block.planes().map(|plane| (block.feeder(), plane)));
+        let unrecorded = planes.filter(|(feeder, plane)| self.unrecorded.contains(&(*feeder, plane.window)));
+        unrecorded.map(|(_, plane)| u64::from(plane.totals.readings)).sum()
     }
 }
 
@@ -111,7 +129,8 @@ mod tests {
 
     fn published(windows: Range<u64>, first: bool, kept_from: [u64; 3]) -> Published {
         let windows = Window(windows.start)..Window(windows.end);
-        Published::read(&windows, first, |step| Ok(kept(step, windows.clone(), kept_from))).unwrap()
+        Published::read(&[(3, 0)], &windows, first, |step| Ok(vec![kept(step, windows.clone(), kept_from)]))
+            .unwrap()
     }
 
     #[test]
@@ -121,6 +140,7 @@ mod tests {
             assert_eq!(published.reach(), Window(reach.start)..Window(reach.end));
             let whole = stored(reach.clone());
             assert!(published.missing(&whole).is_none() && published.unchecked(&whole) == 0);
+            assert_eq!(published.gaps, []);
             let missing = published.missing(&stored(reach.filter(|window| *window != 320)));
             assert_eq!(missing.map(|it| it.readings), Some(1));
         }
@@ -137,5 +157,13 @@ mod tests {
     #[test]
     fn readings_with_no_window_left_are_unchecked() {
         assert_eq!(published(310..400, true, [350, 350, 900]).unchecked(&stored(300..400)), 40);
+    }
+
+    #[test]
+    fn one_regions_windows_vouch_for_no_other_region() {
+        let windows = Window(300)..Window(400);
+        let gap = Gap { region: 1, from: 64_000, to: 70_000, cause: GapCause::Unknown };
+        let pages = |step| Ok(vec![WindowPage { gaps: vec![gap], ..kept(step, windows.clone(), [0; 3]) }]);
+        assert_eq!(Published::read(&[(3, 0), (4, 1)], &windows, true, pages).unwrap().gaps, [gap]);
     }
 }

@@ -5,13 +5,14 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use nordlicht_api::client::{Client, Scope};
-use nordlicht_api::reply::{Aggregate, BlockPage, Step};
+use nordlicht_api::reply::{Aggregate, BlockPage, Gap, Step};
 use nordlicht_core::{NodeState, Role};
 use nordlicht_store::{Block, Union};
 use nordlicht_wire::{FeederId, Window};
 
 use super::check::{Missing, Published};
 use super::plan::Group;
+use crate::omissions::{Omissions, require_whole};
 use crate::retry::retry;
 use crate::selection::Selection;
 
@@ -21,20 +22,32 @@ pub struct Fetched {
     pub missing: Option<Missing>,
     pub unchecked: u64,
     pub recorded: bool,
+    pub omissions: Omissions,
 }
 
 /// `first` is set for the parts at the start of the export.
-pub fn part(client: &Client, group: &Group, windows: &Range<Window>, first: bool) -> Result<Fetched> {
+pub fn part(
+    client: &Client,
+    selection: &Selection,
+    (group, windows): (&Group, &Range<Window>),
+    first: bool,
+) -> Result<Fetched> {
+    let feeders = Vec::from_iter(group.feeders.iter().map(|&feeder| (feeder, selection.region_of(feeder))));
     retry(|failed_before| {
         // Windows only grow, and count only what is on two disks. So those read first are a lower bound.
-        let published = Published::read(windows, first, |step| {
+        let published = Published::read(&feeders, windows, first, |step| {
             let pages = client.window_pages(Scope::Feeders, &group.feeders, windows.clone(), step);
-            Ok(pages.collect::<Result<Vec<_>, _>>()?.into_iter().flat_map(|page| page.windows).collect())
+            Ok(pages.collect::<Result<_, _>>()?)
         })?;
+        if !selection.allow_missing {
+            require_whole("feeder", published.aggregates.iter(), &published.gaps)?;
+        }
         let from = |gateways: &[u16]| {
             let blocks = union(client, gateways, &group.feeders, &published.reach())?;
             let (missing, unchecked) = (published.missing(&blocks), published.unchecked(&blocks));
-            anyhow::Ok(Fetched { blocks, missing, unchecked, recorded: published.is_recorded() })
+            let mut omissions = Omissions::default();
+            omissions.add(published.aggregates.iter(), &published.gaps);
+            anyhow::Ok(Fetched { blocks, missing, unchecked, recorded: published.is_recorded(), omissions })
         };
         if !failed_before && !group.gateways.is_empty() {
             let fetched = from(&group.gateways)?;
@@ -77,20 +90,27 @@ fn parse(gateway: u16, page: BlockPage) -> Result<Vec<Block>> {
     blocks.with_context(|| format!("cannot read what gateway {gateway} sent"))
 }
 
-/// A window before which the selection has nothing published and no stored reading.
+/// A window before which the selection has nothing published and no stored reading, and the gaps before it.
 /// It spares an export that starts in 1970 from asking for every hour since.
-pub fn first_window(client: &Client, selection: &Selection) -> Result<Window> {
+pub fn first_window(client: &Client, selection: &Selection) -> Result<(Window, Vec<Gap>)> {
     let Range { start, end } = selection.windows;
     if start >= end {
-        return Ok(end);
+        return Ok((end, Vec::new()));
     }
     retry(|_| {
         // Minutes are there wherever any step is.
-        let page =
-            client.window_pages(Scope::Feeders, &selection.feeders[..1], start..end, Step::Minute).next();
-        let oldest = page.context("no page")??.windows.first().map(Aggregate::window);
+        let page = client.window_pages(Scope::Regions, &selection.regions(), start..end, Step::Minute).next();
+        let page = page.context("no page")??;
+        let oldest = page.windows.first().map(Aggregate::window).or(page.next.map(Window::of_ms));
         // A minute is published only once it has ended.
         let mut first = oldest.unwrap_or(end.minus(Step::Minute.windows())).min(end);
+        let before = |first: Window| {
+            let clipped = page.gaps.iter().map(|gap| Gap { to: gap.to.min(first.start_ms()), ..*gap });
+            Vec::from_iter(clipped.filter(|gap| gap.from < gap.to))
+        };
+        if !selection.allow_missing {
+            require_whole("region", [].iter(), &before(first))?;
+        }
         for gateway in every_holder(client, &selection.feeders)? {
             // A log is nearly in the order of time, so its first page nearly always has the answer.
             while start < first {
@@ -101,6 +121,6 @@ pub fn first_window(client: &Client, selection: &Selection) -> Result<Window> {
                 first = earlier.min(first.minus(1));
             }
         }
-        Ok(first.max(start))
+        Ok((first.max(start), before(first)))
     })
 }

@@ -10,16 +10,18 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use anyhow::{Context, Result, bail, ensure};
 use check::Missing;
-use indicatif::ProgressBar;
+use indicatif::{HumanCount, ProgressBar};
 use nordlicht_api::client::Client;
 use nordlicht_api::moment;
+use nordlicht_api::reply::Placements;
 use nordlicht_core::roster::Roll;
 use nordlicht_store::Block;
-use nordlicht_wire::{DeviceId, SeatId, Window};
+use nordlicht_wire::{DeviceId, FeederId, SeatId, Window};
 use plan::Plan;
 
+use crate::omissions::Omissions;
 use crate::output::{Batch, Output};
-use crate::retry::retry;
+use crate::retry::{Doubt, retry};
 use crate::selection::Selection;
 use crate::table::Reading;
 
@@ -28,19 +30,45 @@ const MAX_THREADS: usize = 8;
 
 /// What an export can't vouch for, in readings. Without `allow_missing` there is none.
 #[derive(Default)]
-pub struct Doubts {
+struct Doubts {
     /// Published, but not found.
-    pub missing: u64,
+    missing: u64,
     /// Written, but of times for which no window is left to count them against.
-    pub unchecked: u64,
+    unchecked: u64,
     /// Written, but from before their seat's device was enrolled.
-    pub unattributed: u64,
+    unattributed: u64,
+    omissions: Omissions,
+}
+
+impl Doubts {
+    fn join(&mut self, other: Self) {
+        self.missing += other.missing;
+        self.unchecked += other.unchecked;
+        self.unattributed += other.unattributed;
+        self.omissions.join(other.omissions);
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        let counts = [
+            (self.missing, "published readings are missing"),
+            (
+                self.unchecked,
+                "readings are unchecked: no window of their time is left to show that none is lacking",
+            ),
+            (
+                self.unattributed,
+                "readings are from before their device was enrolled, and may be another device's",
+            ),
+        ];
+        let counts = counts.into_iter().filter(|(count, _)| *count > 0);
+        let counts = counts.map(|(count, what)| format!("warning: {} {what}", HumanCount(count)));
+        self.omissions.warnings().into_iter().chain(counts).collect()
+    }
 }
 
 struct Export<'a> {
     client: &'a Client,
     selection: &'a Selection,
-    allow_missing: bool,
     plan: Plan,
     first: Window,
     next_part: AtomicU64,
@@ -49,41 +77,63 @@ struct Export<'a> {
     bar: &'a ProgressBar,
 }
 
+/// Returns its warnings.
 pub fn export(
     client: &Client,
     selection: &Selection,
-    allow_missing: bool,
     output: &Output<Reading>,
     bar: &ProgressBar,
-) -> Result<Doubts> {
-    let selection = &selection.with_seats(client)?;
-    let windows = fetch::first_window(client, selection)?..selection.windows.end;
-    let first = windows.start;
-    let wanted = first..windows.end.max(first.plus(1));
-    let plan = Plan::new(selection, windows, &retry(|_| Ok(client.placement_of(&wanted)?))?);
+) -> Result<Vec<String>> {
+    if selection.windows.is_empty() {
+        return Ok(Vec::new());
+    }
+    let (selection, mut doubts) = (&selection.with_seats(client)?, Doubts::default());
+    let (placements, _) = holders(client, selection)?;
+    let (first, gaps) = fetch::first_window(client, selection)?;
+    doubts.omissions.add([].iter(), &gaps);
+    let plan = Plan::new(selection, first..selection.windows.end, &placements);
     bar.set_length(plan.parts());
     let (next_part, recorded) = Default::default();
-    let export = Export { client, selection, allow_missing, plan, first, next_part, recorded, bar };
+    let export = Export { client, selection, plan, first, next_part, recorded, bar };
     let work =
         || export.work(output.batch()).inspect_err(|_| export.next_part.store(export.plan.parts(), Relaxed));
     let threads = std::thread::available_parallelism()?.get().min(MAX_THREADS);
-    let doubts = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        threads.into_iter().try_fold(Doubts::default(), |all, thread| {
-            let one = thread.join().expect("no worker panics")?;
-            anyhow::Ok(Doubts {
-                missing: all.missing + one.missing,
-                unchecked: all.unchecked + one.unchecked,
-                unattributed: all.unattributed + one.unattributed,
-            })
-        })
+        threads
+            .into_iter()
+            .try_for_each(|it| it.join().expect("no worker panics").map(|one| doubts.join(one)))
     })?;
+    // A loss may have come to light meanwhile.
+    let (_, lack) = holders(client, selection)?;
     ensure!(
-        allow_missing || selection.windows.is_empty() || export.recorded.into_inner(),
+        selection.allow_missing || export.recorded.into_inner(),
         "the cluster has no record of this time: it was off, or retention has deleted everything. \
          Give --allow-missing to write an empty file"
     );
-    Ok(doubts)
+    Ok(doubts.warnings().into_iter().chain(lack.map(|lack| format!("warning: {lack}"))).collect())
+}
+
+/// Who has the selection's readings, and what they lack. The windows can't say that, since an aggregator that
+/// has started since a loss never counted what is gone.
+fn holders(client: &Client, selection: &Selection) -> Result<(Placements, Option<String>)> {
+    retry(|_| {
+        let placements = client.placement_of(&selection.windows)?;
+        let is_wanted = |feeder: &&FeederId| selection.feeders.binary_search(feeder).is_ok();
+        let lacking = Vec::from_iter(placements.lacking.iter().filter(is_wanted));
+        let lack = lacking.first().map(|first| {
+            format!(
+                "no running gateway has all readings of {} feeders for certain, such as feeder {first}",
+                lacking.len()
+            )
+        });
+        match lack {
+            Some(lack) if !selection.allow_missing => bail!(Doubt(format!(
+                "{lack}. Their copies are down or lost: see `nordlicht status`. Give --allow-missing to export the rest"
+            ))),
+            lack => Ok((placements, lack)),
+        }
+    })
 }
 
 impl Export<'_> {
@@ -95,17 +145,19 @@ impl Export<'_> {
                 return batch.flush().map(|()| doubts);
             }
             let (group, windows) = self.plan.part(number);
-            let fetched = fetch::part(self.client, group, &windows, windows.start == self.first)?;
+            let fetched =
+                fetch::part(self.client, self.selection, (group, &windows), windows.start == self.first)?;
             ensure!(
-                self.allow_missing || fetched.unchecked == 0,
+                self.selection.allow_missing || fetched.unchecked == 0,
                 "no window is left of some readings before {}, so nothing shows that none is lacking. \
                  Give a later --from, or --allow-missing to export them unchecked",
                 moment::text(windows.end.start_ms())
             );
             self.recorded.fetch_or(fetched.recorded, Relaxed);
             doubts.unchecked += fetched.unchecked;
+            doubts.omissions.join(fetched.omissions);
             match fetched.missing {
-                Some(missing) if self.allow_missing => doubts.missing += missing.readings,
+                Some(missing) if self.selection.allow_missing => doubts.missing += missing.readings,
                 Some(Missing { readings, last: (window, feeder) }) => bail!(
                     "no running gateway has {readings} or more published readings, such as feeder {feeder}'s of {}. \
                      Retention has deleted them, or both their copies are down or lost. \
@@ -132,7 +184,7 @@ impl Export<'_> {
                     format!("the roster lacks seat {} of feeder {feeder}; try again", row.seat)
                 })?;
                 ensure!(
-                    is_sure || self.allow_missing,
+                    is_sure || self.selection.allow_missing,
                     "seat {} of feeder {feeder} has a reading of {}, before device {device} was enrolled on it. The \
                      roster has been restored since, so it may be another device's. If the same files were enrolled \
                      again in the same order, give --allow-missing",

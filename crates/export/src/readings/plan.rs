@@ -84,8 +84,12 @@ mod tests {
         for sizes in [&[5, 0, 9][..], &[1700; 60], &[100_000, 20, 30_000, 30_000]] {
             for windows in [Window(70)..Window(70), Window(99)..Window(101), Window(1013)..Window(9050)] {
                 let feeders = (0..sizes.len() as FeederId).collect();
-                let selection =
-                    Selection { roster: Roster::numbered(sizes, 2), windows: windows.clone(), feeders };
+                let selection = Selection {
+                    roster: Roster::numbered(sizes, 2),
+                    windows: windows.clone(),
+                    feeders,
+                    allow_missing: false,
+                };
                 let plan = Plan::new(
                     &selection,
                     windows.clone(),

@@ -17,6 +17,12 @@ pub struct Event {
     pub places: Range<usize>,
     /// 1 or -1.
     sign: f64,
+    /// The megawatts of the window before it are unknown, so it may have begun earlier.
+    pub begins_unseen: bool,
+    /// The same of the window after it.
+    pub ends_unseen: bool,
+    /// Some of its megawatts are of under 90% of the devices.
+    pub is_partial: bool,
 }
 
 /// What all devices, or one class, did in an event. Powers have the event's sign.
@@ -27,7 +33,7 @@ pub struct Response {
     pub most_delivered_w: f64,
     pub asked_wh: f64,
     pub delivered_wh: f64,
-    /// From when so much was first asked to when it was first delivered. `None` if it never was.
+    /// From when so much was first asked to when it was first delivered. `None` if that was not seen.
     pub seconds: [Option<f64>; LEVELS.len()],
 }
 
@@ -43,13 +49,23 @@ pub fn events(windows: &[Aggregate]) -> Vec<Event> {
     let mut end = 0;
     let runs = windows.chunk_by(|a, b| sign(a) == sign(b) && a.window_end == b.window_start);
     let event = |run: &[Aggregate]| {
+        let start = end;
         end += run.len();
-        Some(Event { places: end - run.len()..end, sign: sign(&run[0])? })
+        let before = windows[..start].last().filter(|it| it.window_end == run[0].window_start);
+        let after = windows.get(end).filter(|it| it.window_start == windows[end - 1].window_end);
+        let [begins_unseen, ends_unseen] =
+            [before, after].map(|it| it.is_none_or(|it| it.delivered_w.is_none()));
+        let is_partial = !run.iter().all(Aggregate::has_whole_megawatts);
+        Some(Event { places: start..end, sign: sign(&run[0])?, begins_unseen, ends_unseen, is_partial })
     };
     runs.filter_map(event).collect()
 }
 
 impl Event {
+    pub fn is_whole(&self) -> bool {
+        !(self.begins_unseen || self.ends_unseen || self.is_partial)
+    }
+
     pub fn response(&self, windows: &[Aggregate], part: Option<Class>) -> Response {
         let (sign, inside) = (self.sign, &windows[self.places.clone()]);
         let asked = |window: &Aggregate| Some(sign * balance(window, part)?.asked_w?);
@@ -73,7 +89,9 @@ impl Event {
             most_delivered_w: sign * most(&delivered),
             asked_wh: energy(&asked),
             delivered_wh: energy(&delivered),
-            seconds: LEVELS.map(|level| seconds(level * most_asked_w).filter(|_| most_asked_w > 0.0)),
+            seconds: LEVELS.map(|level| {
+                seconds(level * most_asked_w).filter(|_| most_asked_w > 0.0 && !self.begins_unseen)
+            }),
         }
     }
 }
@@ -106,6 +124,7 @@ mod tests {
                 reserve_down_w: Some(1e6),
                 asked_w: Some(mean(&asked_w)),
                 delivered_w: Some(mean(&delivered_w)),
+                headroom_partial: Some(false),
                 ..Aggregate::default()
             }
         };
@@ -134,5 +153,22 @@ mod tests {
         let events = events(&windows);
         assert!(events.iter().map(|event| event.places.clone()).eq([0..20, 20..49, 49..99]));
         assert_eq!(events[2].response(&windows, None).seconds, [None; 2]);
+    }
+
+    #[test]
+    fn an_event_says_which_of_its_ends_were_unseen_and_is_timed_only_from_a_start_that_was_seen() {
+        let watts = |s: f64| if (2.0..12.0).contains(&s) { 5e5 } else { 0.0 };
+        let mut windows = windows(watts, watts);
+        let seen = |windows: &[Aggregate]| {
+            let timed = |event: &Event| event.response(windows, None).seconds[0].is_some();
+            Vec::from_iter(
+                events(windows).iter().map(|it| [it.begins_unseen, it.ends_unseen, it.is_partial, timed(it)]),
+            )
+        };
+        assert_eq!(seen(&windows), [[false, false, false, true]]);
+        assert_eq!(seen(&windows[20..]), [[true, false, false, false]]);
+        windows[30] = Aggregate { window_start: 6000, window_end: 6200, ..Aggregate::default() };
+        windows[40].set_headroom_coverage(Some(0.33));
+        assert_eq!(seen(&windows), [[false, true, false, true], [true, false, true, false]]);
     }
 }

@@ -13,13 +13,13 @@ use indicatif::{HumanCount, ProgressBar};
 use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::moment;
 use nordlicht_api::reply::Step;
-use nordlicht_wire::RegionId;
+use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 
 use self::series::Series;
+use crate::history;
 use crate::output::{Output, folder};
 use crate::selection::Selection;
 use crate::source::Source;
-use crate::{expiry, history};
 
 /// The step is the finest that gives each region no more windows: 30 minutes of 200 ms.
 const USUAL_WINDOWS: u64 = 9000;
@@ -39,9 +39,6 @@ pub struct Options {
     /// The file to write or replace: FILE.html or FILE.csv
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Write the file even if retention has deleted a part of the range
-    #[arg(long)]
-    allow_missing: bool,
 }
 
 impl Options {
@@ -51,47 +48,58 @@ impl Options {
             Some(extension) if extension == "csv" => false,
             _ => bail!("--out must end in .html or .csv, and {} doesn't", self.out.display()),
         };
-        let (client, selection) = self.source.select(&self.region, &[])?;
+        let (client, mut selection) = self.source.select(&self.region, &[])?;
         let windows =
             |step: Step| (selection.windows.end.0.saturating_sub(selection.windows.start.0)) / step.windows();
         let usual = Step::ALL.into_iter().find(|step| windows(*step) <= USUAL_WINDOWS);
         let step = self.step.or(usual).unwrap_or(Step::Minute);
-        if !self.allow_missing {
-            expiry::check(&client, &selection.windows, step)?;
-        }
-        let regions = fetch(&client, &selection, step)?;
+        selection.align(step);
+        // Unlike exports, reports needn't adjoin, so this one doesn't wait for a long window to end.
+        let now = client.nodes()?.time / WINDOW_MS;
+        selection.windows.end = selection.windows.end.min(Window(now - now % step.windows()));
+        selection.settle(&client)?;
+        let (regions, warnings) = fetch(&client, &selection, step)?;
         let [from, to] =
             [selection.windows.start, selection.windows.end].map(|at| moment::text(at.start_ms()));
-        ensure!(!regions.is_empty(), "no window of {} is recorded from {from} to {to}", step.name());
+        ensure!(
+            regions.iter().any(|it| !it.windows.is_empty()),
+            "no window of {} is recorded from {from} to {to}",
+            step.name()
+        );
         if is_page {
             write_whole(&self.out, &page::render(&regions, (&from, &to), step))
                 .with_context(|| format!("cannot write {}", self.out.display()))?;
         } else {
             table::write(&regions, Output::create(&self.out, table::COLUMNS)?)?;
         }
+        warnings.iter().for_each(|warning| eprintln!("{warning}"));
         let (count, file) = (regions.len(), self.out.display());
         println!("Wrote {count} regions from {from} to {to}, in windows of {}, to {file}", step.name());
         Ok(())
     }
 }
 
-/// Each region that has any window.
-fn fetch(client: &Client, selection: &Selection, step: Step) -> Result<Vec<Series>> {
+/// Each region that has or lacks any window, and the warnings.
+fn fetch(client: &Client, selection: &Selection, step: Step) -> Result<(Vec<Series>, Vec<String>)> {
     let (ids, mut count) = (selection.regions(), 0);
     let mut regions: Vec<_> =
-        ids.iter().map(|&id| Series { region: Some(id), windows: Vec::new() }).collect();
-    history::each_window(client, selection, (Scope::Regions, step), &ProgressBar::hidden(), |window| {
-        count += 1;
-        ensure!(
-            count <= MAX_WINDOWS,
-            "a report holds at most {} windows; give a shorter range, a longer --step or fewer regions",
-            HumanCount(MAX_WINDOWS)
-        );
-        ids.binary_search(&window.id).into_iter().for_each(|place| regions[place].windows.push(window));
-        Ok(())
-    })?;
-    regions.retain(|region| !region.windows.is_empty());
-    Ok(regions)
+        ids.iter().map(|&id| Series { region: Some(id), ..Series::default() }).collect();
+    let omissions =
+        history::each_window(client, selection, (Scope::Regions, step), &ProgressBar::hidden(), |window| {
+            count += 1;
+            ensure!(
+                count <= MAX_WINDOWS,
+                "a report holds at most {} windows; give a shorter range, a longer --step or fewer regions",
+                HumanCount(MAX_WINDOWS)
+            );
+            ids.binary_search(&window.id).into_iter().for_each(|place| regions[place].windows.push(window));
+            Ok(())
+        })?;
+    for series in &mut regions {
+        series.gaps.extend(omissions.gaps.iter().filter(|gap| Some(gap.region) == series.region));
+    }
+    regions.retain(|region| !region.windows.is_empty() || region.lacks_windows());
+    Ok((regions, omissions.warnings()))
 }
 
 fn write_whole(path: &Path, text: &str) -> Result<()> {

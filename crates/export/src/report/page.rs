@@ -1,11 +1,13 @@
 //! The report as one page that needs no other file. It holds only numbers and words of its own.
 
 use nordlicht_api::moment;
-use nordlicht_api::reply::{Aggregate, ClassBalance, Step};
+use nordlicht_api::reply::{Aggregate, ClassBalance, GapCause, Step};
+use nordlicht_core::ranges::merged;
 use serde_json::{Value, json};
 
 use super::events::{Event, Response, events};
 use super::series::{PARTS, Series, balance, name};
+use crate::omissions::{explain, span};
 
 /// Of each region. A frequency that wanders about the deadband's edge makes many small events.
 const MAX_EVENTS: usize = 50;
@@ -62,21 +64,29 @@ fn permille(share: f64) -> f64 {
     ((share * 1e6).round() / 1000.0).floor()
 }
 
-fn section(Series { region, windows }: &Series) -> String {
+fn section(Series { region, windows, gaps }: &Series) -> String {
     let title = region.map_or("These regions together".to_owned(), |id| format!("Region {id}"));
     let count = |is: fn(&Aggregate) -> bool| windows.iter().filter(|window| is(window)).count();
     let doubts = [
         (count(|it| it.partial), "are partial"),
         (count(|it| it.stale), "are stale"),
-        (count(|it| it.delivered_w.is_none()), "have no record of megawatts"),
-        (count(|it| it.delivered_w.is_some() && it.asked_w.is_none()), "had no command in force"),
+        (count(|it| it.delivered_w.is_none() && it.enrolled > 0), "have no record of megawatts"),
         (
-            windows.chunk_by(|a, b| a.window_end == b.window_start).count().saturating_sub(1),
-            "follow a gap in the record",
+            count(|it| it.delivered_w.is_some() && !it.has_whole_megawatts()),
+            "have the megawatts of under 90% of the devices",
         ),
+        (count(|it| it.delivered_w.is_some() && it.asked_w.is_none()), "had no command in force"),
     ];
     let doubts = doubts.into_iter().filter(|(count, _)| *count > 0);
-    let doubts: String = doubts.map(|(count, what)| format!(" <mark>{count} {what}.</mark>")).collect();
+    let left_out = [GapCause::Off, GapCause::Deleted, GapCause::Unknown].into_iter().filter_map(|cause| {
+        let times = merged(gaps.iter().filter(|gap| gap.cause == cause).map(|gap| (gap.from, gap.to)));
+        let &(from, to) = times.iter().max_by_key(|(from, to)| to - from)?;
+        let (why, count, longest) = (explain(cause), times.len(), span(from..to));
+        Some(format!("Windows are left out, since {why}. Gaps: {count}, the longest {longest}"))
+    });
+    let doubts = doubts.map(|(count, what)| format!("{count} {what}")).chain(left_out);
+    let doubts: String = doubts.map(|doubt| format!(" <mark>{doubt}.</mark>")).collect();
+    let has_seen_all = gaps.is_empty() && count(|it| it.enrolled > 0 && !it.has_whole_megawatts()) == 0;
 
     let mut events = events(windows);
     let found = events.len();
@@ -84,7 +94,9 @@ fn section(Series { region, windows }: &Series) -> String {
     events.truncate(MAX_EVENTS);
     events.sort_by_key(|event| event.places.start);
     let events = match found {
-        0 => "<p>No power was asked for.</p>".to_owned(),
+        0 if has_seen_all => "<p>No power was asked for.</p>".to_owned(),
+        0 => "<p><mark>No event was seen, but the megawatts of some of this time are unknown.</mark></p>"
+            .to_owned(),
         _ => format!(
             "<table><caption>Events: {found}{}</caption><thead><tr><th>Start<th>Length, s<th>Farthest Hz<th>Least coverage\
              <th>Least with headroom<th>Class<th>Most asked, MW<th>Mean reserve, MW<th>Most delivered, MW<th>Asked, kWh\
@@ -113,12 +125,17 @@ fn event_rows(event: &Event, windows: &[Aggregate]) -> String {
     let least = |share: fn(&Aggregate) -> Option<f64>| {
         format!("{:.1}%", permille(inside.iter().filter_map(share).fold(1.0, f64::min)) / 10.0)
     };
+    let mark = |is_so: bool, what| if is_so { format!("<br><mark>{what}</mark>") } else { String::new() };
     let shared = [
-        moment::text(start),
-        format!("{:.1}", (end - start) as f64 / 1000.0),
+        moment::text(start) + &mark(event.begins_unseen, "or earlier"),
+        format!(
+            "{:.1}{}",
+            (end - start) as f64 / 1000.0,
+            mark(event.begins_unseen || event.ends_unseen, "or more")
+        ),
         farthest.map_or(String::new(), |hertz| format!("{hertz:.3}")),
         least(|it| Some(it.coverage)),
-        least(|it| it.headroom_coverage),
+        least(|it| it.headroom_coverage) + &mark(event.is_partial, "partial"),
     ];
     let mut shared: String = shared.map(|cell| format!("<td rowspan={}>{cell}", PARTS.len())).concat();
     let row = |part| {
@@ -134,10 +151,29 @@ fn event_rows(event: &Event, windows: &[Aggregate]) -> String {
         ];
         let figures =
             figures.map(|figure| format!("<td>{:.3}", (figure * 1000.0).round() / 1000.0 + 0.0)).concat();
-        let never = if most_asked_w == 0.0 { "<td>" } else { "<td>not reached" };
+        let never = match event.is_whole() {
+            _ if most_asked_w == 0.0 => "<td>",
+            true => "<td>not reached",
+            false => "<td>unknown",
+        };
         let seconds =
             seconds.map(|seconds| seconds.map_or(never.to_owned(), |s| format!("<td>{s:.2}"))).concat();
         format!("<tr>{}<td>{}{figures}{seconds}", std::mem::take(&mut shared), name(part))
     };
     format!("<tbody>{}</tbody>", PARTS.map(row).concat())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_says_that_no_power_was_asked_for_only_of_a_time_that_it_has_seen() {
+        let says_so = |coverage| {
+            let mut window = Aggregate { enrolled: 10, ..Aggregate::default() };
+            window.set_headroom_coverage(coverage);
+            section(&Series { windows: vec![window], ..Series::default() }).contains("No power was asked for")
+        };
+        assert_eq!([Some(0.9), Some(0.899_999), Some(0.0), None].map(says_so), [true, false, false, false]);
+    }
 }

@@ -15,6 +15,7 @@ pub struct Row {
     part: Option<Class>,
     /// Counted from 1 in each region, or 0 outside events.
     event: usize,
+    event_incomplete: bool,
     response_s: [Option<f64>; LEVELS.len()],
 }
 
@@ -42,6 +43,8 @@ pub const COLUMNS: Table<Row> = &[
     ("event", Long(|row| row.event as i64)),
     ("response_50_s", Real(|row| row.response_s[0])),
     ("response_90_s", Real(|row| row.response_s[1])),
+    ("headroom_partial", Flag(|row| !row.window.has_whole_megawatts())),
+    ("event_incomplete", Flag(|row| row.event_incomplete)),
 ];
 
 pub fn write(regions: &[Series], output: Output<Row>) -> Result<()> {
@@ -49,14 +52,17 @@ pub fn write(regions: &[Series], output: Output<Row>) -> Result<()> {
     for Series { windows, .. } in regions {
         let events = events(windows);
         for part in PARTS {
-            let mut marks = vec![(0, [None; LEVELS.len()]); windows.len()];
+            let mut marks = vec![(0, false, [None; LEVELS.len()]); windows.len()];
             for (number, event) in (1..).zip(&events) {
                 let seconds = event.response(windows, part).seconds;
-                marks[event.places.clone()]
-                    .fill((number, seconds.map(|s| Some((s? * 100.0).round() / 100.0))));
+                marks[event.places.clone()].fill((
+                    number,
+                    !event.is_whole(),
+                    seconds.map(|s| Some((s? * 100.0).round() / 100.0)),
+                ));
             }
-            for (&window, (event, response_s)) in windows.iter().zip(marks) {
-                batch.push(Row { window, part, event, response_s })?;
+            for (&window, (event, event_incomplete, response_s)) in windows.iter().zip(marks) {
+                batch.push(Row { window, part, event, event_incomplete, response_s })?;
             }
         }
     }

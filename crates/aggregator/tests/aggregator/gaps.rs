@@ -1,0 +1,156 @@
+//! Every time that a page leaves out is named, with its cause.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use nordlicht_aggregator::Unknown;
+use nordlicht_aggregator::history::Retention;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::GapCause::{self, Deleted, Off};
+use nordlicht_api::reply::Step;
+use nordlicht_core::NodeState;
+use nordlicht_core::disk::Snapshot;
+use nordlicht_core::ranges::merged;
+use nordlicht_wire::Window;
+
+use crate::history::{after_a_day_off, assert_final, set_state};
+use crate::world::World;
+
+/// Region 1's, in seconds of the test. With its windows they must cover the range exactly once.
+pub fn gaps(world: &World, index: usize, step: Step, range: Range<Window>) -> Vec<(Range<i64>, GapCause)> {
+    let page = world.pages(index, (Scope::Regions, &[1]), step, range.clone()).unwrap();
+    let windows = page.windows.iter().map(|it| (it.window_start, it.window_end));
+    let all = Vec::from_iter(windows.chain(page.gaps.iter().map(|it| (it.from, it.to))));
+    let (start, end) = (range.start.start_ms(), range.end.start_ms());
+    assert_eq!(all.iter().map(|(from, to)| to - from).sum::<u64>(), end - start, "{:?}", page.gaps);
+    assert_eq!(merged(all), [(start, end)]);
+    let second = |ms: u64| (ms as i64 - World::span(0, 0).start.start_ms() as i64).div_euclid(1000);
+    let mut gaps = Vec::from_iter(page.gaps.iter().map(|it| (second(it.from)..second(it.to), it.cause)));
+    gaps.dedup_by(|next, last| {
+        let joins = (next.0.start, next.1) == (last.0.end, last.1);
+        last.0.end = if joins { next.0.end } else { last.0.end };
+        joins
+    });
+    gaps
+}
+
+fn causes(world: &World, index: usize, step: Step, range: Range<Window>) -> Vec<GapCause> {
+    gaps(world, index, step, range).into_iter().map(|(_, cause)| cause).collect()
+}
+
+/// Retention deletes all sealed readings.
+fn delete_readings(world: &mut World) {
+    world.catalogue.kept_from = world.catalogue.sealed_until;
+    world.catalogue.periods = Default::default();
+    world.catalogue.version += 1;
+}
+
+#[test]
+fn the_time_before_a_new_cluster_is_off_at_once_and_makes_no_coarse_window_stale() {
+    let world = World::after(3.0);
+    for step in Step::ALL {
+        let range = Window(0)..World::span(0, 0).end;
+        assert_eq!(causes(&world, 0, step, range.clone()), [Off]);
+        assert_eq!(world.read(0, step, range).unwrap().iter().find(|window| window.stale), None);
+    }
+}
+
+#[test]
+fn an_outage_stays_off_after_the_readings_are_deleted_through_a_restart_and_on_a_new_disk() {
+    let mut world = after_a_day_off();
+    let range = World::span(0, 86_400);
+    world.run_s(5.0);
+    for step in Step::ALL {
+        assert_eq!(causes(&world, 0, step, range.clone()), [Off], "{step:?}");
+    }
+    world.run_s(800.0);
+    assert_final(&world, 0, Step::Minute, 0, 60);
+    delete_readings(&mut world);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks[1].restore(&Snapshot::default());
+    (0..2).for_each(|index| world.start(index));
+    world.run_s(20.0);
+    for (index, step) in Step::ALL.into_iter().flat_map(|step| [(0, step), (1, step)]) {
+        let causes = causes(&world, index, step, Window(0)..range.end);
+        assert!(causes.len() >= 2 && causes.iter().all(|cause| *cause == Off), "{step:?}: {causes:?}");
+    }
+}
+
+#[test]
+fn an_outage_is_unknown_while_no_gateway_can_say_where_it_began() {
+    let mut world = after_a_day_off();
+    (0..2).for_each(|absent| set_state(&mut world, absent, NodeState::Down));
+    world.run_s(60.0);
+    assert!(causes(&world, 0, Step::Window, World::span(0, 3600)).contains(&GapCause::Unknown));
+    (0..2).for_each(|back| set_state(&mut world, back, NodeState::Up));
+    world.run_s(5.0);
+    assert_eq!(causes(&world, 0, Step::Window, World::span(0, 3600)), [Off]);
+}
+
+#[test]
+fn what_only_an_absent_owner_has_is_unknown_until_it_returns() {
+    let mut world = World::after(1300.0);
+    delete_readings(&mut world);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks[1].restore(&Snapshot::default());
+    world.start(1);
+    world.run_s(40.0);
+    assert_eq!(gaps(&world, 1, Step::Second, World::span(0, 700)), [(0..590, GapCause::Unknown)]);
+    world.start(0);
+    world.run_s(30.0);
+    assert_eq!(gaps(&world, 1, Step::Second, World::span(0, 700)), []);
+}
+
+#[test]
+fn what_retention_takes_of_each_step_is_deleted_also_after_a_restart() {
+    let age = [Some(600), Some(1200), None, None].map(|age| age.map(Duration::from_secs));
+    let bytes = World::after(1500.0).disks[0].files().iter().map(|(_, size)| size).sum::<u64>() * 2 / 3;
+    for retention in [Retention { age, bytes: None }, Retention { bytes: Some(bytes), age: [None; 4] }] {
+        let mut world = World::new(retention);
+        world.run_s(1500.0);
+        delete_readings(&mut world);
+        world.run_s(31.0);
+        for _ in 0..2 {
+            assert_eq!(causes(&world, 0, Step::Window, World::span(0, 1400)), [Deleted]);
+            assert_eq!(causes(&world, 0, Step::Minute, World::span(0, 1380)), []);
+            (0..2).for_each(|index| world.kill(index));
+            world.start(0);
+            world.run_s(40.0);
+        }
+    }
+}
+
+#[test]
+fn an_owner_with_a_full_disk_refuses_what_it_could_not_save_until_it_has_it() {
+    let mut world = World::after(30.0);
+    world.disks[0].set_full(true);
+    world.run_s(800.0);
+    assert!(matches!(world.read(0, Step::Second, World::span(0, 300)), Err(Unknown::Repairing)));
+    world.assert_exact(0, Step::Second, World::span(300, 800));
+    world.disks[0].set_full(false);
+    world.run_s(5.0);
+    assert_eq!(gaps(&world, 0, Step::Second, World::span(0, 800)), []);
+}
+
+#[test]
+fn a_restart_without_the_gateways_shows_what_the_disk_has_counted() {
+    let mut world = World::after(100.0);
+    world.kill(0);
+    world.saved.retain(|_, _| false);
+    world.start(0);
+    world.run_s(5.0);
+    let read = world.read_of(0, (Scope::Feeders, &[1]), Step::Window, World::span(10, 60)).unwrap();
+    assert!(read.len() == 250 && read.iter().all(|window| window.revision == 10));
+}
+
+#[test]
+fn windows_that_memory_cannot_make_final_are_counted_again_as_soon_as_they_are_settled() {
+    let mut world = World::after(30.0);
+    world.kill(1);
+    world.cuts = vec![(0, 0)];
+    world.run_s(625.0);
+    world.compared = false;
+    world.cuts.clear();
+    world.run_s(35.0);
+    assert_final(&world, 0, Step::Window, 1, 40);
+}
