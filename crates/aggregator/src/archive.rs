@@ -61,6 +61,7 @@ fn tend(
     lock(&gauges.0).counts = [archived, awaited, behind.start_ms() / 1000, upkeep.unlisted() as u64];
     let (now, settings) = (node.now(), &view.map.settings);
     lock(&gauges.0).unkept_since.get_or_insert(now);
+    lock(&gauges.0).suspect.take().into_iter().for_each(|file| upkeep.suspect(file));
     let round =
         upkeep.tend(&Cluster { now, at: view.time, catalogue, roster: &view.roster, settings }, whole_roster);
     lock(&gauges.0).unkept_since.take_if(|_| round.troubles.is_empty());

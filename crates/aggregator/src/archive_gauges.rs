@@ -1,7 +1,8 @@
-//! What the metrics say of the archive.
+//! What the API and the archive's upkeep tell each other.
 
 use std::sync::{Arc, Mutex};
 
+use nordlicht_core::catalogue::FileId;
 use nordlicht_core::message::member::Report;
 use nordlicht_core::{Mono, lock};
 
@@ -18,6 +19,8 @@ pub struct Values {
     pub counts: [u64; 4],
     /// The start of the first round of upkeep that has failed or not ended, since the last that went well.
     pub unkept_since: Option<Mono>,
+    /// The object on which a query has last failed.
+    pub suspect: Option<FileId>,
 }
 
 impl Gauges {

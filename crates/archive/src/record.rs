@@ -29,13 +29,21 @@ pub type Objects = [(String, u64)];
 pub struct Life(pub Option<ClusterTime>);
 
 impl Life {
-    pub fn prefix(self) -> String {
-        self.0.map_or(String::new(), |founded| format!("record-{:020}-", founded.0))
+    /// Its records sort before those of 0.3, which would otherwise take them for its newest and delete its own.
+    fn prefix(self, kind: &str) -> String {
+        self.0.map_or(kind.to_owned(), |founded| format!("{kind}--{:020}", founded.0))
     }
 
     /// The life whose record this may be.
     pub fn of_name(name: &str) -> Self {
-        Self(name.strip_prefix("record-").and_then(|rest| rest.get(..20)?.parse().ok()).map(ClusterTime))
+        Self(name.split_once("--").and_then(|(_, rest)| rest.get(..20)?.parse().ok()).map(ClusterTime))
+    }
+
+    /// Lists its records alone.
+    pub fn records(self, archive: &Archive) -> io::Result<Vec<(String, u64)>> {
+        let listed =
+            [Manifest::KIND, Roster::KIND, List::KIND].map(|kind| archive.0.objects(&self.prefix(kind)));
+        Ok(listed.into_iter().collect::<io::Result<Vec<_>>>()?.concat())
     }
 }
 
@@ -96,13 +104,12 @@ pub trait Record: Sized {
     fn name_of(life: Life, numbers: impl IntoIterator<Item = u64>) -> String {
         let fields =
             numbers.into_iter().zip(Self::WIDTHS[0]).map(|(number, width)| format!("-{number:0width$}"));
-        format!("{}{}{}", life.prefix(), Self::KIND, String::from_iter(fields))
+        life.prefix(Self::KIND) + &String::from_iter(fields)
     }
 
     /// None unless the name has exactly the form of this kind and life.
     fn numbers(life: Life, name: &str) -> Option<Vec<u64>> {
-        let fields =
-            name.strip_prefix(&life.prefix())?.strip_prefix(Self::KIND)?.strip_prefix('-')?.split('-');
+        let fields = name.strip_prefix(&life.prefix(Self::KIND))?.strip_prefix('-')?.split('-');
         let is_number = |field: &str| field.bytes().all(|byte| byte.is_ascii_digit());
         let widths = Self::WIDTHS[usize::from(life.0.is_none())].iter().copied();
         let has_form = fields.clone().map(str::len).eq(widths) && fields.clone().all(is_number);

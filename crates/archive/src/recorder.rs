@@ -73,7 +73,7 @@ impl Recorder {
             return Ok(Some(Vec::new()));
         }
         self.manifest = None;
-        let objects = archive.0.objects(&life.prefix())?;
+        let objects = life.records(archive)?;
         self.read.retain(|name, _| objects.iter().any(|object| object.0 == *name));
         if is_roster_due {
             self.save_roster(archive, cluster, &objects, whole_roster)?;
@@ -147,7 +147,7 @@ impl Recorder {
 
     /// A record goes only once [`KEPT`] later ones have been read.
     fn outdated(&mut self, archive: &Archive, now: Mono, life: Life) -> io::Result<Vec<String>> {
-        let objects = archive.0.objects(&life.prefix())?;
+        let objects = life.records(archive)?;
         let (mut outdated, mut named, mut sound) = (Vec::new(), BTreeSet::new(), [0, 0]);
         for object in Manifest::among(life, &objects) {
             if sound[0] == KEPT {

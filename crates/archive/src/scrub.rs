@@ -1,6 +1,6 @@
 //! Reads the archive's objects again and again, so that damage is found while a gateway may still have the file.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ pub struct Scrub {
     cursor: Option<FileId>,
     open: Option<(File, Verifier)>,
     /// Files to read before any other.
-    urgent: VecDeque<FileId>,
+    urgent: BTreeSet<FileId>,
     /// The files that are left of this pass, and its start.
     pass: Option<(usize, Mono)>,
     rate: u64,
@@ -31,12 +31,15 @@ pub struct Scrub {
     credit: i64,
     /// What it has found and the catalogue doesn't show yet, with whether it is sound.
     findings: Vec<(FileId, bool)>,
+    /// An object was gone, which is for a listing to tell.
+    pub has_missed: bool,
 }
 
 impl Scrub {
-    /// Objects that were found damaged may have been put back since.
-    pub fn look_again(&mut self, files: impl Iterator<Item = FileId>) {
-        self.urgent = files.collect();
+    /// These are read next.
+    pub fn look_again(&mut self, files: impl IntoIterator<Item = FileId>) {
+        let open = self.open.as_ref().map(|(file, _)| file.id);
+        self.urgent.extend(files.into_iter().filter(|id| Some(*id) != open));
     }
 
     /// Adds to `stock` what it has found, until the catalogue has it.
@@ -96,8 +99,7 @@ impl Scrub {
             match stepped {
                 Ok(Err(verifier)) => self.open = Some((file, verifier)),
                 Ok(Ok(seal)) => self.findings.push((file.id, seal == file.seal)),
-                // The listing tells of objects that are gone.
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                Err(error) if error.kind() == io::ErrorKind::NotFound => self.has_missed = true,
                 Err(error) if is_damage(&error) => self.findings.push((file.id, false)),
                 Err(error) => return Err(io::Error::other(format!("readings-{}: {error}", file.id))),
             }
@@ -106,7 +108,7 @@ impl Scrub {
     }
 
     fn next_file(&mut self, catalogue: &Catalogue) -> Option<File> {
-        if let Some(file) = std::iter::from_fn(|| self.urgent.pop_front()).find_map(|id| catalogue.file(id)) {
+        if let Some(file) = std::iter::from_fn(|| self.urgent.pop_last()).find_map(|id| catalogue.file(id)) {
             return Some(file.clone());
         }
         let ((left, _), cursor) = (self.pass.as_mut().filter(|(left, _)| *left > 0)?, self.cursor?);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
@@ -84,6 +84,11 @@ impl Upkeep {
         }
     }
 
+    /// A query has failed on this file's object.
+    pub fn suspect(&mut self, file: FileId) {
+        self.scrub.look_again([file]);
+    }
+
     pub fn unlisted(&self) -> usize {
         self.unlisted
     }
@@ -133,6 +138,9 @@ impl Upkeep {
             .extend(self.refused.iter().map(|(name, _, error)| format!("can't delete {name}: {error}")));
         let scrubbed = self.scrub.step(&self.archive, (now, at), catalogue);
         round.troubles.extend(scrubbed.err().map(|error| format!("can't scrub {error}")));
+        if std::mem::take(&mut self.scrub.has_missed) {
+            self.next_listing = self.next_listing.min(now + AGAIN);
+        }
         self.scrub.report(catalogue, round.stock.get_or_insert_default());
         round.stock.take_if(|stock| *stock == ArchiveStock::default());
         round
@@ -161,6 +169,7 @@ impl Upkeep {
         self.doomed =
             all.filter(|(id, _)| id.until <= expired).map(|(id, bytes)| Archive::name(*id, *bytes)).collect();
         self.recorder.doubt(now);
+        // Objects that were found damaged may have been put back since.
         let damaged = catalogue.damage.copies.get(&ARCHIVE).into_iter().flatten().copied();
         self.scrub.look_again(damaged.filter(|id| catalogue.file(*id).is_some_and(|file| listing.has(file))));
         Ok(listing.compare(catalogue))

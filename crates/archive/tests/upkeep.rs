@@ -254,7 +254,7 @@ fn one_damaged_record_stops_no_rebuild_and_is_written_again() {
 fn a_stray_name_is_no_record() {
     let mut life = Life::with(&[1]);
     life.settle();
-    let strays = life.store.named("record-").into_iter().map(|name| name + ".old");
+    let strays = life.store.named("--").into_iter().map(|name| name + ".old");
     let strays: Vec<_> = strays.chain(["roster-old".into(), "manifest-z".into()]).collect();
     strays.iter().for_each(|name| drop(life.store.0.create(name).unwrap()));
     let before = life.store.named("");
@@ -275,6 +275,19 @@ fn the_scrub_finds_a_flipped_bit_and_the_object_counts_again_once_it_is_put_back
     life.store.0.restore(&whole);
     life.tend(3600);
     assert!(life.catalogue.file(id).unwrap().is_archived() && life.catalogue.losses.is_empty());
+}
+
+#[test]
+fn an_object_that_a_query_has_failed_on_is_read_at_once() {
+    let mut life = Life::with(&[1, 2, 3]);
+    life.settle();
+    let (names, ids) = (life.store.named(".sealed"), life.ids());
+    life.store.0.flip_bit(&names[0], 100);
+    life.store.0.remove(&names[2]).unwrap();
+    assert_eq!(life.tend(10), well());
+    [ids[0], ids[2]].into_iter().for_each(|id| life.upkeep.suspect(id));
+    assert_eq!(life.tend(2).stock.unwrap().damaged, ids[..1]);
+    assert_eq!(life.tend(2).stock.unwrap().missing, ids[2..]);
 }
 
 #[test]

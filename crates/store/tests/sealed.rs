@@ -331,6 +331,7 @@ fn the_archive_takes_only_sound_files_and_answers_as_a_gateway_does() {
 
     archive.0.delete(&Archive::name(FILE, seal.bytes)).unwrap();
     assert!(scan(0).unwrap_err().to_string().contains(&gateway.file(".sealed").0));
+    assert_eq!(Archive::to_blame(&scan(0).unwrap_err()), Some(FILE));
 }
 
 /// Its checksum is good, and its last column is cut short.

@@ -101,6 +101,11 @@ impl Archive {
         objects.iter().filter_map(file).collect()
     }
 
+    /// The file, if [`Self::scan`] has failed because that one is missing or damaged.
+    pub fn to_blame(error: &io::Error) -> Option<FileId> {
+        Some(error.get_ref()?.downcast_ref::<Unread>().filter(|_| is_damage(error))?.id)
+    }
+
     /// No page from `cursor` on has anything before this window.
     pub fn resumes_at(cursor: u64) -> Window {
         key_of(cursor).0.windows().start
@@ -132,13 +137,20 @@ impl Archive {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", name(*.id, *.bytes))]
+struct Unread {
+    id: FileId,
+    bytes: u64,
+    cause: io::Error,
+}
+
 impl Source for (&Archive, &BTreeMap<FileId, u64>) {
     const FILES_IN_A_PAGE: usize = FILES_IN_A_PAGE;
 
     fn attempt<T>(&self, id: FileId, read: impl FnOnce() -> io::Result<T>) -> io::Result<Option<T>> {
-        read()
-            .map(Some)
-            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", name(id, self.1[&id]))))
+        let named = |cause: io::Error| io::Error::new(cause.kind(), Unread { id, bytes: self.1[&id], cause });
+        read().map(Some).map_err(named)
     }
 
     fn open(&self, id: FileId) -> io::Result<SealedFile> {
