@@ -353,6 +353,7 @@ tests:
   - interval: 5s
     input_series:
       - { series: 'nordlicht_archive_behind_seconds{node="aggregator:0"}', values: 600x119 7800x120 }
+      - { series: 'nordlicht_archive_unkept_seconds{node="aggregator:0"}', values: 1200+5x240 }
       - { series: 'nordlicht_archive_unlisted_files{node="aggregator:0"}', values: 0x119 3x120 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname=~"Archive.*"}', eval_time: 9m, exp_samples: [] }
@@ -360,6 +361,7 @@ tests:
         eval_time: 19m
         exp_samples:
           - { labels: 'ALERTS{alertname="ArchiveBehind",alertstate="firing",severity="warning"}', value: 1 }
+          - { labels: 'ALERTS{alertname="ArchiveUnkept",alertstate="firing",node="aggregator:0",severity="warning"}', value: 1 }
           - { labels: 'ALERTS{alertname="ArchiveUnlisted",alertstate="firing",severity="warning"}', value: 1 }
 
   - interval: 5s

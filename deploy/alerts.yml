@@ -233,6 +233,14 @@ groups:
           summary: "Sealed readings have waited over two hours for the archive"
           runbook: docs/runbook.md#archivebehind
 
+      - alert: ArchiveUnkept
+        expr: max by (node) (nordlicht_archive_unkept_seconds) > 1800
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has not managed to look after the archive for half an hour"
+          runbook: docs/runbook.md#archiveunkept
+
       - alert: ArchiveUnlisted
         expr: max(nordlicht_archive_unlisted_files) > 0
         for: 5m
