@@ -61,6 +61,16 @@ pub fn check_removal(cluster: &Cluster, gateway: NodeId) -> Result<(), Refusal> 
             "no running gateway has some readings of {last} feeders that {gateway} holds, so removing it may lose \
              them for good; bring it or the other holder back"
         )))
+    } else if cluster.catalogue.unvouched.iter().any(|it| it.is_torn && it.witness == gateway.index) {
+        Err(Refusal::NeedsForce(format!(
+            "another gateway's log was torn, and only {gateway} may have its last readings, so removing it may lose \
+             them for good; bring it back"
+        )))
+    } else if cluster.catalogue.last_blocks_on(gateway.index).next().is_some() {
+        Err(Refusal::NeedsForce(format!(
+            "{gateway} has a damaged copy of a file of which no copy is sound, so removing it may lose the file's \
+             other blocks; keep it running until the file is mended"
+        )))
     } else {
         Ok(())
     }

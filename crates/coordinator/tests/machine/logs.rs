@@ -1,0 +1,139 @@
+//! What the catalogue makes of logs that come back changed, and of disks that stop working.
+
+use nordlicht_core::catalogue::{Catalogue, LogMark};
+use nordlicht_core::message::admin::{Order, Precondition, Refusal};
+use nordlicht_core::{ClusterTime, Role};
+use nordlicht_wire::Window;
+
+use crate::placement::gateway;
+use crate::world::{WALL_US, World, founding};
+
+fn catalogue(world: &World) -> &Catalogue {
+    &world.state.cluster.as_ref().unwrap().catalogue
+}
+
+fn now(world: &World) -> Window {
+    ClusterTime(WALL_US + world.now).window()
+}
+
+/// Gateways that have run for a minute, and have saved readings of the last 3 s. Those of `torn` end so at each start.
+fn start(gateways: u16, torn: &'static [u16]) -> World {
+    let mut world = World::start(founding(gateways, 3, 12, 3));
+    world.run(60_000);
+    let open_from = now(&world).minus(15);
+    world.ailment = Box::new(move |gateway, _, report| {
+        (report.log.was_torn, report.log.open_from) = (torn.contains(&gateway), open_from);
+    });
+    world.run(3000);
+    world
+}
+
+/// Of every gateway and coordinator. Only the gateways that are `back` return.
+fn blackout(world: &mut World, back: &[u16]) {
+    Vec::from_iter(world.disks.keys().copied()).into_iter().for_each(|it| world.kill(gateway(it)));
+    (0..3).for_each(|it| world.boot(Role::Coordinator.node(it)));
+    back.iter().for_each(|it| world.boot(gateway(*it)));
+    world.run(15_000);
+}
+
+fn remove(world: &mut World, index: u16) -> Result<(), Refusal> {
+    let precondition = Precondition { seen: world.map().version, ..Precondition::default() };
+    world.order_with(Order::RemoveNode { node: gateway(index) }, precondition).map(drop)
+}
+
+#[test]
+fn only_the_last_seconds_of_an_absent_holders_feeders_are_doubted_and_only_until_it_returns() {
+    let mut world = start(3, &[]);
+    let (placements, dark) = (world.map().placements.clone(), now(&world));
+    blackout(&mut world, &[1, 2]);
+    for (feeder, placement) in (0..).zip(placements) {
+        let is_doubted = |window: Window| catalogue(&world).is_unvouched(feeder, &(window..window.plus(1)));
+        assert_eq!(is_doubted(dark.minus(1)), [placement.owner, placement.copy].contains(&0));
+        assert!(!is_doubted(dark.minus(50)) && !is_doubted(now(&world)));
+    }
+    world.boot(gateway(0));
+    world.run(5000);
+    assert_eq!((catalogue(&world).unvouched.len(), catalogue(&world).losses.len()), (0, 0));
+}
+
+#[test]
+fn a_doubt_that_has_passed_the_horizon_ends_with_the_supplement() {
+    let mut world = start(3, &[1]);
+    blackout(&mut world, &[1, 2]);
+    world.run(25 * 60_000);
+    assert!(!catalogue(&world).unvouched.is_empty());
+    world.boot(gateway(0));
+    world.run(20_000);
+    assert_eq!((catalogue(&world).unvouched.len(), catalogue(&world).losses.len()), (0, 0));
+}
+
+#[test]
+fn two_torn_ends_are_a_loss_of_those_seconds_and_one_is_none() {
+    for (torn, losses) in [(&[0][..], 0), (&[0, 1], 1)] {
+        let mut world = start(2, torn);
+        let dark = now(&world);
+        blackout(&mut world, &[0, 1]);
+        assert_eq!((catalogue(&world).losses.len(), catalogue(&world).unvouched.len()), (losses, 0));
+        let is_lost = |window: Window| catalogue(&world).has_lost(0, &(window..window.plus(1)));
+        assert_eq!([dark.minus(50), dark.minus(1), now(&world)].map(is_lost), [false, losses == 1, false]);
+    }
+}
+
+#[test]
+fn the_only_witness_of_a_torn_end_is_not_removed_unasked() {
+    for torn in [&[][..], &[1, 2]] {
+        let mut world = start(3, torn);
+        blackout(&mut world, &[1, 2]);
+        world.run(11 * 60_000);
+        assert_eq!(matches!(remove(&mut world, 0), Err(Refusal::NeedsForce(_))), !torn.is_empty());
+        assert_eq!(catalogue(&world).unvouched.is_empty(), torn.is_empty());
+    }
+}
+
+#[test]
+fn a_loss_is_withdrawn_when_either_log_comes_back() {
+    for mounted in 0..2 {
+        let mut world = start(2, &[]);
+        let dark = now(&world);
+        let mut disks = std::mem::take(&mut world.disks);
+        (0..2).for_each(|it| world.kill(gateway(it)));
+        blackout(&mut world, &[0, 1]);
+        assert!(catalogue(&world).has_lost(0, &(dark.minus(100)..dark)));
+        world.disks.extend(disks.remove_entry(&mounted));
+        world.boot(gateway(mounted));
+        world.run(5000);
+        assert_eq!((catalogue(&world).losses.len(), catalogue(&world).unvouched.len()), (0, 0));
+    }
+}
+
+#[test]
+fn longer_logs_of_another_lineage_do_not_pass_for_the_lost_ones() {
+    let mut world = start(2, &[]);
+    world.ailment = Box::new(|_, _, report| {
+        report.log.saved = LogMark { run: 7 << 32, position: 1 << 40 };
+        report.log.found = vec![report.log.saved];
+    });
+    blackout(&mut world, &[0, 1]);
+    assert!(!catalogue(&world).losses.is_empty());
+}
+
+#[test]
+fn a_disk_that_cannot_be_read_holds_no_copy_until_it_can() {
+    let mut world = World::start(founding(4, 3, 12, 3));
+    world.run(31 * 60_000);
+    let with_dead = |world: &World| {
+        Vec::from_iter(catalogue(world).files().map(|it| it.holders.clone()).filter(|it| it.contains(&0)))
+    };
+    let other = with_dead(&world)[0][1];
+    world.ailment = Box::new(|gateway, _, report| report.stamp.unreadable = gateway == 0);
+    world.kill(gateway(other));
+    world.run(5000);
+    assert!(matches!(remove(&mut world, other), Err(Refusal::NeedsForce(_))));
+
+    world.boot(gateway(other));
+    world.run(11 * 60_000);
+    assert!(with_dead(&world).iter().all(|holders| holders.len() == 3), "its files are copied again");
+    world.ailment = Box::new(|_, _, _| {});
+    world.run(5000);
+    assert!(catalogue(&world).has_checked(0, world.disks[&0].stamp) && catalogue(&world).losses.is_empty());
+}
