@@ -15,6 +15,8 @@ pub enum Damage {
     Corrupt,
     /// A gateway's oldest segment is deleted, with or without its index, or emptied.
     Segment,
+    /// A gateway has the empty log of a trial whose clocks were an hour ahead.
+    Ahead,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -20,7 +20,11 @@ fn a_disk_that_cannot_be_read_is_no_copy_and_loses_nothing() {
     holds(|| vec![(4_000_000..9_000_000, Fault::DeadDisk(0))]);
     holds(|| {
         let restart = (4_000_000..4_100_000, Fault::Blackout);
-        vec![restart, (4_000_000..7_000_000, Fault::FailingReads(0)), (4_000_000..7_000_000, Fault::FailingReads(1))]
+        vec![
+            restart,
+            (4_000_000..7_000_000, Fault::FailingReads(0)),
+            (4_000_000..7_000_000, Fault::FailingReads(1)),
+        ]
     });
 }
 
@@ -39,5 +43,9 @@ fn a_short_log_shows_no_short_window_while_the_other_holder_is_away() {
 
 #[test]
 fn a_log_that_is_trimmed_into_the_future_confirms_nothing() {
-    holds(|| vec![(3_000_000..3_200_000, Fault::PowerCut(Role::Gateway.node(0), Damage::Ahead))]);
+    let has_a_spare = |seed: &u64| Plan::draw(seed * 1000).nodes.contains(&Role::Gateway.node(2));
+    for seed in (0..).filter(has_a_spare).take(3) {
+        let faults = vec![(3_000_000..3_100_000, Fault::PowerCut(Role::Gateway.node(0), Damage::Ahead))];
+        play(Plan { faults, thresholds: None, lone: None, ..Plan::draw(seed * 1000) }, seed).unwrap();
+    }
 }

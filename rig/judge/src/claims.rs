@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::evidence::{Dropped, Evidence, Held};
 use crate::findings::{Findings, Kind, clock};
-use crate::health::Health;
+use crate::health::{Health, Outage};
 use crate::read_back::ARCHIVE_COPIES;
 use crate::spans::{DAWN, NEVER, Spans};
 use crate::windows::WINDOW;
@@ -27,14 +27,22 @@ pub fn check(record: &Record, health: &Health, evidence: Evidence, slack: Micros
     held.extend(listed(record, health, &dropped));
     held.sort_unstable();
     held.dedup_by(|later, first| (&later.feeders, &later.holders) == (&first.feeders, &first.holders));
+    // No disk tells which feeders' readings two gateways have lost at once.
+    let damaged = || health.gateway_outages().filter(|it| it.damaged);
+    let with_another = |one: &Outage| {
+        damaged()
+            .any(|other| other.gateway != one.gateway && other.from < one.until && one.from < other.until)
+    };
+    let unknowable_from = damaged().filter(with_another).map(|it| it.until).min().unwrap_or(NEVER);
     for aggregator in 0..record.run.cluster.aggregators {
         let claims: Vec<_> = record.claims.iter().filter(|claim| claim.aggregator == aggregator).collect();
         let seen = |gateway| Seen::of(health, &claims, gateway, slack);
         let exposure = Exposure::of(&held, &(0..record.run.cluster.gateways).map(seen).collect::<Vec<_>>());
         for claim in claims {
             let invented = claim.lost.0.iter().find(|feeder| !incomplete.contains(feeder));
-            let invented =
-                invented.map(|feeder| format!("reported a loss of feeder {feeder}, which lost nothing"));
+            let invented = invented
+                .filter(|_| claim.at_us < unknowable_from)
+                .map(|feeder| format!("reported a loss of feeder {feeder}, which lost nothing"));
             let fault = exposure.denied_by(claim).or(invented);
             findings.add(Kind::FalseHealth, fault.is_some().into(), claim.at_us, || {
                 format!("aggregator:{aggregator} {}", fault.unwrap_or_default())

@@ -10,6 +10,7 @@ use super::World;
 use crate::fault::{Damage, Fault};
 use crate::network::{Packet, Payload};
 use crate::party::End;
+use crate::reached::START;
 
 impl World {
     /// Brings power, pauses and disks in line with the faults in force.
@@ -96,6 +97,10 @@ impl World {
             (Damage::Torn, Some((name, size))) => server.disk.tear(name, (*size).min(4096)),
             (Damage::Corrupt, Some((name, size))) => {
                 (0..8).for_each(|_| server.disk.flip_bit(name, rng.random_range(0..size * 8)));
+            }
+            (Damage::Ahead, _) => {
+                let mark = format!("readings-0000000001-{}.trimmed", START.plus(18_000).0);
+                server.disk.restore(&Snapshot([(mark, Vec::new())].into()));
             }
             (Damage::Segment, _) => {
                 let mut left = server.disk.snapshot();

@@ -65,6 +65,12 @@ fn readings_on_no_running_gateway_are_reported_and_no_loss_is_invented() {
 
     let loss = || Claim { lost: Numbers(vec![2]), ..claim(5000, &[], "10 11") };
     assert!(is_false(|_| {}, loss()));
+    let both_torn = |second: std::ops::Range<i64>| {
+        let torn = |node, during| Fault { disk: Some("torn".into()), ..fault("kill", &[node], during) };
+        let faults = vec![torn("gateway:0", 2000..2100), torn("gateway:1", second)];
+        is_false(|record| record.run.faults = faults, loss())
+    };
+    assert_eq!([both_torn(2050..2150), both_torn(3000..3100)], [false, true]);
     assert!(!is_false(
         |record| record.stored.retain(|row| (row.feeder, row.window) != (2, FIRST_WINDOW)),
         loss()
