@@ -37,6 +37,8 @@ fn blackout(world: &mut World, back: &[u16]) {
 }
 
 fn remove(world: &mut World, index: u16) -> Result<(), Refusal> {
+    world.order(Order::DrainNode { node: gateway(index) }).unwrap();
+    world.run(5000);
     let precondition = Precondition { seen: world.map().version, ..Precondition::default() };
     world.order_with(Order::RemoveNode { node: gateway(index) }, precondition).map(drop)
 }
@@ -130,6 +132,8 @@ fn a_disk_that_cannot_be_read_holds_no_copy_until_it_can() {
     world.run(5000);
     assert!(matches!(remove(&mut world, other), Err(Refusal::NeedsForce(_))));
 
+    let info = world.map().nodes[&gateway(other)].clone();
+    world.order(Order::AddNode { node: gateway(other), info }).unwrap();
     world.boot(gateway(other));
     world.run(11 * 60_000);
     assert!(with_dead(&world).iter().all(|holders| holders.len() == 3), "its files are copied again");
