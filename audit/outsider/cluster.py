@@ -247,6 +247,7 @@ class Cluster:
         began = now()
         while not (answer := ask()):
             if now() > began + seconds * SECOND:
+                (self.folder / f"status-{now()}.json").write_text(json.dumps(self.get("/v1/status")))
                 raise Stuck(f"waited {seconds} s for: {what}")
             time.sleep(0.05)
         self.note(f"{what} after {(now() - began) / SECOND:.2f} s")
@@ -269,8 +270,7 @@ class Cluster:
         def ask() -> Any:
             if dead := [node for node, process in list(self.running.items()) if process.poll() is not None]:
                 raise Stuck(f"{dead} exited while I waited for: {what}")
-            if status := self.get("/v1/status"):
-                (self.folder / "last-status.json").write_text(json.dumps(status))
+            status = self.get("/v1/status")
             return status and test(status) and status
 
         return self.wait(what, ask, seconds)

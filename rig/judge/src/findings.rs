@@ -29,6 +29,7 @@ pub enum Kind {
     ValidRefused,
     Unacked,
     NeedlessReversions,
+    Overloads,
     FailedFaults,
 }
 
@@ -58,6 +59,7 @@ impl Kind {
             Self::ValidRefused => "valid readings refused",
             Self::Unacked => "unacked",
             Self::NeedlessReversions => "needless_reversions",
+            Self::Overloads => "overloaded feeders",
             Self::FailedFaults => "faults not carried out",
         }
     }

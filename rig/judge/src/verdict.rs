@@ -79,6 +79,7 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
     holds::check(record, &health, &leases, &truth, stall, &mut findings);
     let wrong_way = wrong_way::check(record, stall, &mut findings);
     throughput::check(record, &windows, &health, &mut findings);
+    let overload = limits::check(record, &windows, &health, &mut findings);
     check_run(record, &mut findings);
 
     let (edges, unscored) = edges::score(record, &health, &leases);
@@ -100,7 +101,7 @@ pub fn judge(record: &Record) -> anyhow::Result<Verdict> {
         wrong_way_ms: Figure::ms(wrong_way).0,
         tracking: tracking::share(&following),
         takeover_ms: leases.takeover(record, &health).map(Figure::ms),
-        over_limit_s: Figure::seconds(limits::longest_overload(record, &windows)).0,
+        over_limit_s: Figure::seconds(overload).0,
         needless_reversions: findings.count(Kind::NeedlessReversions),
         readings,
         window_age_p99_ms: aggregates.ages().percentile(99).map(Figure::ms),

@@ -4,6 +4,7 @@ mod allowances;
 mod claims;
 mod figures;
 mod frequency;
+mod limits;
 mod past;
 mod stage;
 mod violations;
