@@ -24,9 +24,11 @@ fn pattern(range: Range<u64>) -> std::io::Result<Bytes> {
 fn objects_of_any_size_come_back_and_stay_in_their_clusters_folder() {
     let (ours, theirs) = (archive("a", |_, _| ()).0, archive("ab", |_, _| ()).0);
     theirs.put("other", 1, &pattern).unwrap();
+    archive("a/copy", |_, _| ()).0.put("small", 1, &pattern).unwrap();
     for (name, bytes) in [("small", 1000), ("large", 40 << 20)] {
         ours.put(name, bytes, &pattern).unwrap();
         assert_eq!(ours.objects("").unwrap(), [(name.to_owned(), bytes)]);
+        assert_eq!([name, "none"].map(|name| ours.size(name).unwrap()), [bytes, 0]);
         for range in [0..bytes, bytes - 12..bytes] {
             assert!(ours.get(name, range.clone()).unwrap() == pattern(range).unwrap());
         }

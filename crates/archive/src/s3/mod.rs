@@ -186,6 +186,14 @@ impl Bucket for S3 {
         }
     }
 
+    /// A gateway's key need not allow listing.
+    fn size(&self, name: &str) -> io::Result<u64> {
+        match self.wait(async { Ok(self.store.head(&self.path(name)).await?) }) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            found => Ok(found?.size),
+        }
+    }
+
     fn delete(&self, name: &str) -> io::Result<()> {
         self.wait(async { Ok(self.store.delete(&self.path(name)).await?) })
     }

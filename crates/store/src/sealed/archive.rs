@@ -29,6 +29,10 @@ pub trait Bucket: Send + Sync {
     /// The name and size of each object whose name begins so.
     fn objects(&self, prefix: &str) -> io::Result<Vec<(String, u64)>>;
     fn delete(&self, name: &str) -> io::Result<()>;
+    /// 0 if it is missing.
+    fn size(&self, name: &str) -> io::Result<u64> {
+        Ok(self.objects(name)?.into_iter().find(|object| object.0 == name).map_or(0, |object| object.1))
+    }
 }
 
 /// Objects have the names and the bytes that the files have on a gateway.
@@ -63,7 +67,7 @@ impl Archive {
     /// Brings a damaged object into a folder, where a damaged copy may mend it. The folder's next list tells.
     pub fn fetch(&self, into: &Sealed, id: FileId, seal: Seal) -> io::Result<()> {
         let (mut incoming, name) = (into.receive(id, seal)?, name(id, seal.bytes));
-        let held = self.0.objects(&name)?.into_iter().find(|it| it.0 == name).map_or(0, |it| it.1);
+        let held = self.0.size(&name)?;
         for start in (0..seal.bytes).step_by(PIECE_BYTES as usize) {
             let end = seal.bytes.min(start + PIECE_BYTES);
             let mut piece =
