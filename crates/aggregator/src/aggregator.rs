@@ -136,6 +136,12 @@ impl Aggregator {
                     }
                 }
             }
+            (_, Message::Enrolment(message)) => {
+                self.member
+                    .map()
+                    .into_iter()
+                    .for_each(|map| crate::notices::pass_on(from, message.clone(), map, out));
+            }
             (_, Message::Control(message)) => self.loads.on_message(from, &message),
             (Role::Gateway, Message::Windows(WindowsMessage::Publish(publish))) => {
                 self.on_publish(now, from, publish);
@@ -156,7 +162,7 @@ impl Aggregator {
             self.cluster
                 .catalogue()
                 .into_iter()
-                .for_each(|catalogue| region.feeds.follow_catalogue(catalogue));
+                .for_each(|catalogue| region.feeds.follow_catalogue(catalogue, window));
             region.balancer.tick(time, &map.settings, &fleet.roster, &mut region.recent);
             region.advance(now, time, &fleet.roster);
             if checks_leases {

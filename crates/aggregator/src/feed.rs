@@ -11,6 +11,8 @@ use crate::completeness::Completeness;
 
 /// A gateway speaks ten times a second, so this is three missed in a row.
 const SILENT_AFTER: Duration = Duration::from_millis(300);
+/// A gateway that has died is replaced sooner, and a late reading may take about this long to be counted anyway.
+const BACKLOG_AFTER: Duration = Duration::from_millis(1500);
 /// A healthy gateway has published all of a window this long after its end.
 pub const LAST_PIECE_MS: u64 = 600;
 /// Windows that were still being published when a gateway fell silent.
@@ -101,9 +103,13 @@ impl Feed {
 
     /// The time of its newest word, if that says that it has nothing of a feeder left to compare or pass on.
     pub fn has_cleared(&self, feeder: FeederId, now: Mono, map_version: u64) -> Option<ClusterTime> {
-        let word = self.pause(now).and(self.watermark.as_ref())?;
-        (word.map_version == map_version && word.uncompared.binary_search(&feeder).is_err())
-            .then_some(word.time)
+        let word = self.word(now, map_version)?;
+        word.uncompared.binary_search(&feeder).is_err().then_some(word.time)
+    }
+
+    /// Its newest word, if that is recent and by this map.
+    pub fn word(&self, now: Mono, map_version: u64) -> Option<&Watermark> {
+        self.pause(now).and(self.watermark.as_deref()).filter(|word| word.map_version == map_version)
     }
 
     /// Whether it is heard, and may yet publish a feeder that it lost with the map of version `epoch`.
@@ -150,6 +156,15 @@ impl Feed {
     pub fn completeness(&self, now: Mono, window: Window) -> Completeness {
         let until = if self.pause(now).is_some() { Window::NEVER } else { self.unsettled(now, window) };
         Completeness { from: self.whole_from, until, ..Completeness::ALL }
+    }
+
+    /// For a gateway that still owns its feeders. While it isn't heard, it may be saving backlogs of any window.
+    pub fn completeness_of_owner(&self, now: Mono, window: Window) -> Completeness {
+        let mut completeness = self.completeness(now, window);
+        if now.since(self.heard) >= BACKLOG_AFTER {
+            completeness.until = completeness.until.minus(HORIZON_WINDOWS);
+        }
+        completeness
     }
 
     /// The first window that was still being published when it last spoke.

@@ -15,6 +15,7 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
 use crate::completeness::{Completeness, CompletenessByFeeder};
 use crate::feed::{Feed, Head};
+use crate::finality::Finality;
 use crate::recent::{FINAL_WINDOWS, KEPT_WINDOWS};
 use crate::unheard::Unheard;
 
@@ -48,6 +49,7 @@ pub struct Feeds {
     gaps: BTreeMap<FeederId, Gap>,
     partings: BTreeMap<FeederId, Parting>,
     unheard: Unheard,
+    finality: Finality,
     /// The end of each gap that was settled only when the gateways no longer had its first windows.
     unfilled: BTreeMap<FeederId, Window>,
     /// The window from which each feeder's owner has published it again since this aggregator's start. Those that
@@ -71,12 +73,14 @@ impl Feeds {
             gaps,
             partings,
             unheard,
+            finality: Finality::default(),
             unfilled,
             restoring,
             restored_from,
             stranded: Vec::new(),
             stranded_by: (0, 0),
         };
+        feeds.finality.follow(&feeders, window);
         for &feeder in feeders.iter() {
             feeds.restoring.insert(feeder, Window::NEVER);
             feeds.open_gap(feeder, window, []).from = window.minus(HORIZON_WINDOWS);
@@ -94,6 +98,7 @@ impl Feeds {
 
     pub fn follow(&mut self, feeders: Arc<[FeederId]>, map: &Arc<ClusterMap>, window: Window) {
         self.feeders = feeders.clone();
+        self.finality.follow(&feeders, window);
         if map.version == self.map.version {
             return;
         }
@@ -107,6 +112,9 @@ impl Feeds {
             let unseen = up.iter().copied().filter(|_| is.epoch > old.version + 1);
             let (formers, pair) = (unseen.chain([was.owner]), [was.owner, was.copy]);
             self.open_gap(feeder, window, [pair]).formers.extend(formers.clone());
+            if !pair.contains(&is.owner) {
+                self.doubt_backlogs(feeder, window);
+            }
             let parting = self.partings.entry(feeder).or_default();
             parting.formers.extend(formers);
             parting.pairs.insert(pair);
@@ -117,14 +125,12 @@ impl Feeds {
         self.unheard.retain(is_member);
     }
 
-    pub fn follow_catalogue(&mut self, catalogue: &Catalogue) {
+    pub fn follow_catalogue(&mut self, catalogue: &Catalogue, window: Window) {
         let versions = (self.map.version, catalogue.version);
         if std::mem::replace(&mut self.stranded_by, versions) == versions {
             return;
         }
-        let is_down = |it: &u16| {
-            self.map.nodes.get(&Role::Gateway.node(*it)).is_none_or(|it| it.state == NodeState::Down)
-        };
+        let is_down = |it: &u16| !self.is_up(*it);
         let away = self.feeders.iter().flat_map(|&feeder| {
             catalogue
                 .tenures(feeder)
@@ -139,6 +145,23 @@ impl Feeds {
             .chain(lost.flat_map(|loss| loss.feeders.iter().map(|it| (*it, loss.windows.clone()))))
             .filter(|(feeder, _)| self.feeders.binary_search(feeder).is_ok())
             .collect();
+        self.finality.await_gateways(&catalogue.awaited);
+        for feeder in Vec::from_iter(self.gaps.keys().copied()) {
+            let mut recent =
+                catalogue.tenures(feeder).iter().filter(|it| it.windows.end > window.minus(HORIZON_WINDOWS));
+            if recent.any(|it| it.holders.iter().all(|holder| !self.is_up(*holder))) {
+                self.doubt_backlogs(feeder, window);
+            }
+        }
+    }
+
+    fn is_up(&self, gateway: u16) -> bool {
+        self.map.nodes.get(&Role::Gateway.node(gateway)).is_some_and(|it| it.state != NodeState::Down)
+    }
+
+    /// The feeder's owner lacks what its former holders have. A backlog that it saves is counted only once it has that too.
+    fn doubt_backlogs(&mut self, feeder: FeederId, window: Window) {
+        self.gaps.entry(feeder).and_modify(|gap| gap.from = gap.from.min(window.minus(HORIZON_WINDOWS)));
     }
 
     /// Notes one `Publish`, and returns whether any before it was lost. `all_kept` is about its own windows.
@@ -208,8 +231,10 @@ impl Feeds {
         window: Window,
         limit: Completeness,
     ) -> CompletenessByFeeder {
-        let gateways =
-            self.streams.iter().map(|(gateway, feed)| (*gateway, feed.completeness(now, window).and(limit)));
+        let gateways = self
+            .streams
+            .iter()
+            .map(|(gateway, feed)| (*gateway, feed.completeness_of_owner(now, window).and(limit)));
         let lacking = |former| {
             self.streams
                 .get(former)
@@ -241,6 +266,9 @@ impl Feeds {
             let completeness = feeders.entry(pair.feeder).or_insert(Completeness::ALL);
             *completeness = completeness.and(Completeness { unheard_from, ..Completeness::ALL });
         }
+        for (feeder, limit) in self.finality.limits(window) {
+            feeders.entry(feeder).and_modify(|it| *it = it.and(limit)).or_insert(limit);
+        }
         CompletenessByFeeder {
             gateways: gateways.collect(),
             feeders,
@@ -250,6 +278,7 @@ impl Feeds {
 
     /// Forgets the gaps for windows that have left memory.
     pub fn forget(&mut self, window: Window) {
+        self.finality.forget(window);
         self.gaps.retain(|_, missing| missing.until.plus(KEPT_WINDOWS) > window);
         self.unfilled.retain(|_, until| until.plus(KEPT_WINDOWS) > window);
     }
@@ -317,6 +346,10 @@ impl Feeds {
 
     /// Takes what the newest word of a gateway proves of the feeders that it owns.
     pub fn settle(&mut self, owner: u16, catalogue: &Catalogue, now: Mono, window: Window) {
+        if let Some(word) = self.streams.get(&owner).and_then(|feed| feed.word(now, self.map.version)) {
+            let owns = |feeder| self.map.placement(feeder).is_some_and(|it| it.owner == owner);
+            self.finality.on_word(owner, word, owns, |feeder| !self.gaps.contains_key(&feeder));
+        }
         let Self { map, streams, gaps, unfilled, restoring, restored_from, .. } = self;
         if gaps.is_empty() && restoring.is_empty() {
             return;
@@ -401,8 +434,7 @@ mod tests {
                     let (head, time) =
                         (&mut self.heads[usize::from(gateway)], ClusterTime(START.0 + self.now.0));
                     let map_version = if gateway == 0 { 1 } else { self.feeds.map.version };
-                    let (uncompared, parting, copied) = Default::default();
-                    let watermark = Watermark { time, map_version, uncompared, parting, copied };
+                    let watermark = Watermark { time, map_version, ..Watermark::default() };
                     head.seq += 1;
                     self.feeds.on_publish(self.now, time, gateway, *head, watermark.into(), true);
                     let catalogue = Catalogue { version: self.feeds.map.version, ..Catalogue::default() };
@@ -432,7 +464,7 @@ mod tests {
         bench.run_for_a_second(&[0, 1, 2]);
         bench.feeds.follow([0].into(), &map(2, 1), bench.window());
         bench.heads[1].boot = 2;
-        (0..3).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        (0..4).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
         let last_heard = bench.window();
         assert!(!bench.is_stale(last_heard.minus(2)), "the new owner's restart is long over");
 
@@ -441,7 +473,23 @@ mod tests {
     }
 
     #[test]
-    fn two_unheard_holders_cast_doubt_only_on_partial_windows_and_only_if_they_went_together() {
+    fn a_backlog_that_a_new_pair_has_saved_is_stale_until_the_old_pair_has_handed_over() {
+        let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
+        let mut bench =
+            Bench { feeds: Feeds::new(1, [0].into(), map(1, 0), START.window()), now: Mono(0), heads };
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        let long_ago = START.window().plus(5);
+        assert!(!bench.is_stale(long_ago));
+
+        bench.feeds.follow([0].into(), &map(2, 1), bench.window());
+        (0..2).for_each(|_| bench.run_for_a_second(&[1]));
+        assert!(bench.is_stale(long_ago));
+        (0..2).for_each(|_| bench.run_for_a_second(&[1, 2]));
+        assert!(!bench.is_stale(long_ago));
+    }
+
+    #[test]
+    fn two_unheard_holders_cast_doubt_only_if_they_went_together() {
         for (copy_heard_s, is_doubted) in [(0, true), (1, true), (4, false)] {
             let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
             let mut bench =
@@ -456,7 +504,7 @@ mod tests {
                 bench.feeds.completeness_by_feeder(now, window, Completeness::ALL).of(0, &bench.feeds.map);
             assert_eq!(
                 (completeness.unheard_from < window, bench.is_stale(window.minus(2))),
-                (is_doubted, false)
+                (is_doubted, is_doubted)
             );
         }
     }

@@ -33,7 +33,7 @@ const MAX_OVERDUE: usize = 100;
 pub fn grade(completeness: Completeness, (first, last): (Window, Window), now: Window) -> Grade {
     if !completeness.covers(first, last) {
         Grade::Stale
-    } else if completeness.is_unbroken() && last.plus(FINAL_WINDOWS) <= now {
+    } else if completeness.is_settled(first, last) && last.plus(FINAL_WINDOWS) <= now {
         Grade::Final
     } else {
         Grade::Open
@@ -190,7 +190,8 @@ impl Recent {
         self.held.retain(|_, held| {
             let windows = held.stored.chunk.key.windows();
             let last_chance = windows.end.plus(KEPT_WINDOWS) <= window.plus(WRITE_AFTER_WINDOWS);
-            let is_final = grade(completeness, (windows.end, windows.end), window) == Grade::Final;
+            let is_final = grade(completeness, (windows.end, windows.end), window) == Grade::Final
+                && completeness.is_settled(windows.start, windows.end);
             let settled = windows.end.plus(WRITE_AFTER_WINDOWS) <= window;
             // A chunk is kept for a while after its last write, so that no reader finds it in neither place.
             let gone = windows.end.plus(KEPT_WINDOWS) <= window;

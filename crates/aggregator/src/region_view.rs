@@ -213,10 +213,7 @@ impl RegionView {
                 enrolled += self.roster.feeders()[usize::from(feeder)].device_windows(windows.clone());
             }
             let partial = is_partial(devices, enrolled);
-            let live = found.live.map(|live| match partial && live.1 >= group.completeness.unheard_from {
-                true => Grade::Stale,
-                false => grade(group.completeness, live, self.time.window()),
-            });
+            let live = found.live.map(|live| grade(group.completeness, live, self.time.window()));
             let grade = live.into_iter().fold(found.stored, Grade::and);
             // More devices than are enrolled means that the gateway has a newer roster than this node.
             let mut aggregate = Aggregate {

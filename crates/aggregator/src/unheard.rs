@@ -1,6 +1,6 @@
 //! A feeder's former owner and copy can go on saving it together while neither is heard.
 //!
-//! From here that looks like two deaths, so a whole window is believed. A partial one may lack their devices.
+//! The catalogue knows of that only while the coordinators don't hear the two either.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
+use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, MemberMessage};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role, WallTime};
@@ -17,6 +18,7 @@ use nordlicht_wire::{Epoch, RegionId, VerifyingKey};
 use crate::background::{Background, Job, Worker};
 use crate::duties::{ProposalGate, Succession, agreed_changes};
 use crate::history::Thresholds;
+use crate::notices::{self, Notices};
 use crate::partings::Partings;
 use crate::peers::{Gossip, PeerMessage, Peers};
 use crate::planner::{Input, Round};
@@ -81,6 +83,7 @@ pub struct Coordinator<B = Worker> {
     timekeeper: Timekeeper,
     liveness: Liveness,
     partings: Partings,
+    notices: Notices,
     peers: Peers,
     requests: Requests,
     succession: Succession,
@@ -128,6 +131,7 @@ impl<B: Background> Coordinator<B> {
             timekeeper: Timekeeper::new(me.index, now, setup.wall, setup.mark),
             liveness: Liveness::default(),
             partings: Partings::default(),
+            notices: Notices::default(),
             background,
             peers: Peers::default(),
             requests: Requests::new(setup.token_key),
@@ -186,6 +190,14 @@ impl<B: Background> Coordinator<B> {
             Message::Member(message) => self.on_member(now, from, message, out),
             Message::Sealed(message) if self.floor.is_some() => {
                 self.run(now, Job::Plan(Input::Sealed(from, Box::new(message))), out)
+            }
+            Message::Enrolment(message) if self.floor.is_some() && self.leader == Some(self.me.index) => {
+                self.notices.on_message(now, from, &message, &self.state, out)
+            }
+            Message::Copy(CopyMessage::AskTenures) if self.floor.is_some() && from.role == Role::Gateway => {
+                self.cluster()
+                    .into_iter()
+                    .for_each(|it| out.send(from, crate::tenures::answer(it, from.index)))
             }
             Message::Admin(message) => {
                 let parting_relays =
@@ -436,6 +448,9 @@ impl<B: Background> Coordinator<B> {
 
     fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {
         let map_version = if self.serves_maps(now) { self.state.map_version() } else { 0 };
+        if let Some(time) = self.time(now).filter(|_| to.role == Role::Gateway && self.floor.is_some()) {
+            notices::unchanged(&self.state, time).into_iter().for_each(|message| out.send(to, message));
+        }
         let stamp = Stamp { boot: self.boot, clock: now };
         let kind = if self.is_tentative(now) { MemberMessage::TentativeEcho } else { MemberMessage::Echo };
         out.send(to, Message::Member(kind(Echo { boot, sent, time: self.time(now), stamp, map_version })));
@@ -508,9 +523,10 @@ impl<B: Background> Coordinator<B> {
         }
         if let Some((id, true)) = self.state.next_enrolment()
             && voters.majority(|voter| Some(self.peers.recent(now, voter)?.drafted == Some(id))) == Some(true)
+            && let Some(unheard) = self.notices.give(now, id, (&self.state, cluster), out)
             && self.enrolment_pace.take(now, id)
         {
-            self.proposals.push(Command::Enrol { id, at: time });
+            self.proposals.push(Command::Enrol { id, at: time, unheard });
         }
         let changes = agreed_changes(now, self.me.index, &self.peers, voters);
         let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));

@@ -21,6 +21,13 @@ pub fn answer(roster: &Roster, question: RosterQuestion) -> RosterAnswer {
             let devices = devices.into_iter().take(DEVICES_IN_A_QUESTION);
             RosterAnswer::Seats(devices.map(|device| (device, roster.seat(device))).collect())
         }
+        RosterQuestion::Histories(devices) => {
+            let devices = devices.into_iter().take(DEVICES_IN_A_QUESTION);
+            RosterAnswer::Histories(
+                roster.version,
+                devices.map(|it| (it, roster.history(it).collect())).collect(),
+            )
+        }
         RosterQuestion::History(device) => RosterAnswer::History(roster.history(device).collect()),
     }
 }

@@ -4,6 +4,7 @@
 
 mod index;
 mod listing;
+mod seat_set;
 mod table;
 
 use std::ops::Range;
@@ -12,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 pub use index::Index;
 pub use listing::{Listing, Run};
 use nordlicht_wire::{DeviceId, FeederId, RegionId, Seat, SeatId, Window};
+pub use seat_set::SeatSet;
 use serde::{Deserialize, Serialize};
 pub use table::{Ids, SeatTable, Term};
 
@@ -40,6 +42,11 @@ impl Roll {
     /// The devices that are enrolled once every ordered change counts.
     pub fn open(&self) -> u32 {
         self.open
+    }
+
+    /// How many seats have an end. It only rises.
+    pub fn ended(&self) -> u32 {
+        self.seats.saturating_sub(self.open)
     }
 
     /// The [`SeatTable::revision`] that goes with these counts.

@@ -22,6 +22,8 @@ pub enum Sort {
     Old,
     Repeated,
     Unwanted(Verdict),
+    /// Its seat was not taken in its window. Its device may have had another.
+    Misseated,
 }
 
 /// Which duplicates are opened, to be acked again.
@@ -107,22 +109,22 @@ impl<'a> Admission<'a> {
             if head.time_ms <= self.latest_ms {
                 return shed(&mut counters.shed_early);
             }
-            Some(Verdict::Refused(Refusal::FutureDated))
+            Some(Sort::Unwanted(Verdict::Refused(Refusal::FutureDated)))
         } else if head.time_ms < self.oldest_ms {
-            Some(Verdict::Refused(Refusal::TooOld))
+            Some(Sort::Unwanted(Verdict::Refused(Refusal::TooOld)))
         } else if !held && limited() {
             // What a gateway with an older roster has saved must not be saved again on another seat.
-            unenrolled(self.table, *head)
+            let is_seated = is_seated(self.table, head);
+            if is_seated && !self.trust.roster.covers(head.seat.index, head.window()) {
+                return shed(&mut counters.shed_roster_unsure);
+            }
+            (!is_seated).then_some(Sort::Misseated)
         } else {
             None
         };
-        if let Some(verdict) = unwanted {
+        if unwanted.is_some() {
             let may_answer = quota.answers < MOST_REFUSALS;
-            return if may_answer {
-                Some(Sort::Unwanted(verdict))
-            } else {
-                shed(&mut counters.shed_over_credit)
-            };
+            return if may_answer { unwanted } else { shed(&mut counters.shed_over_credit) };
         }
         if held {
             let allowed = head.time_ms < self.repeats_end_ms && quota.repeated < self.allowance;
@@ -147,10 +149,6 @@ pub fn shed<T>(counter: &mut u64) -> Option<T> {
 }
 
 #[cold]
-fn unenrolled(table: &SeatTable, head: ReadingHead) -> Option<Verdict> {
-    match table.term(head.seat.index) {
-        Some(term) if term.covers(head.window()) => None,
-        Some(term) if term.moved && head.window() >= term.until => Some(Verdict::Moved),
-        _ => Some(Verdict::Refused(Refusal::NotEnrolled)),
-    }
+fn is_seated(table: &SeatTable, head: &ReadingHead) -> bool {
+    table.term(head.seat.index).is_some_and(|term| term.covers(head.window()))
 }

@@ -6,6 +6,8 @@ use nordlicht_wire::Window;
 
 /// Unsettled windows are compared again this many in a commit, the newest first.
 const MOST_UNSETTLED_MARKS: usize = 512;
+/// Only so many commits at a time do that, since each keeps the windows' totals until it is answered.
+const MOST_COMPARING: usize = 3;
 
 /// The comparison of the whole ledger with the copy's, which each new pairing starts with.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -23,6 +25,8 @@ enum FullComparison {
 pub struct Agreement {
     full: FullComparison,
     unsettled: BTreeSet<Window>,
+    /// The unanswered batches that compare some of those.
+    comparing: Vec<u64>,
 }
 
 impl Agreement {
@@ -46,6 +50,7 @@ impl Agreement {
 
     pub fn compare_all(&mut self) {
         self.full = FullComparison::Due;
+        self.comparing.clear();
     }
 
     pub fn leave_to_next_owner(&mut self) {
@@ -55,7 +60,10 @@ impl Agreement {
     /// Adds the windows that batch `number` is to compare again. True if it is to compare all from `floor` on.
     pub fn on_packed(&mut self, number: u64, floor: Window, windows: &mut Vec<Window>) -> bool {
         self.unsettled = self.unsettled.split_off(&floor);
-        windows.extend(self.unsettled.iter().rev().take(MOST_UNSETTLED_MARKS));
+        if !self.unsettled.is_empty() && self.comparing.len() < MOST_COMPARING {
+            self.comparing.push(number);
+            windows.extend(self.unsettled.iter().rev().take(MOST_UNSETTLED_MARKS));
+        }
         let compares_all = self.full == FullComparison::Due;
         if compares_all {
             self.full = FullComparison::InFlight(number);
@@ -65,6 +73,7 @@ impl Agreement {
 
     /// The copy has answered a batch.
     pub fn on_saved(&mut self, batch: u64) {
+        self.comparing.retain(|number| *number > batch);
         self.full = match self.full {
             FullComparison::InFlight(number) if number == batch => FullComparison::Done,
             // Batches are answered in order, so that one was lost.
@@ -75,10 +84,31 @@ impl Agreement {
 
     /// A batch has been given up, so what it compared has to be compared again.
     pub fn on_lost(&mut self, batch: u64, windows: impl IntoIterator<Item = Window>) {
+        self.comparing.retain(|number| *number != batch);
         if self.full == FullComparison::InFlight(batch) {
-            self.compare_all();
+            self.full = FullComparison::Due;
         } else {
             self.unsettle(windows);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_silent_copy_is_sent_few_marks_and_one_that_answers_gets_them_again() {
+        let mut agreement = Agreement::default();
+        agreement.unsettle((0..3000).map(Window));
+        let marks = |agreement: &mut Agreement, number| {
+            let mut windows = Vec::new();
+            agreement.on_packed(number, Window(0), &mut windows);
+            windows.len()
+        };
+        let waiting: usize = (0..75).map(|number| marks(&mut agreement, number)).sum();
+        assert_eq!(waiting, MOST_COMPARING * MOST_UNSETTLED_MARKS);
+        agreement.on_saved(74);
+        assert_eq!(marks(&mut agreement, 75), MOST_UNSETTLED_MARKS);
     }
 }

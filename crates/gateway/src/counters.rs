@@ -22,6 +22,8 @@ counters! {
     readings_accepted,
     readings_acked,
     duplicates_accepted,
+    /// Sent on under the seat that their device had in their window.
+    readings_forwarded,
     headroom_reports,
     routes_sent,
     refused_too_old,
@@ -44,8 +46,10 @@ counters! {
     shed_joins,
     /// Repeated, overtaken, for another gateway's feeder, or part of a flood.
     shed_headroom_reports,
-    /// From before this gateway's start, in a window that it has yet to compare with its copy.
+    /// From before this gateway's start, in a window that it has yet to compare with its copy or a former holder.
     shed_uncompared,
+    /// An enrolment that this gateway has yet to hear of may have ended the seat.
+    shed_roster_unsure,
     /// Dated a little ahead. The device's retry will be in time.
     shed_early,
     /// For another gateway's feeder, and beyond the rate at which those are answered.

@@ -1,6 +1,7 @@
 //! A feeder that this gateway owns: its intake, and the batches that go to its copy.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
 use nordlicht_core::message::copy::Batch;
@@ -15,6 +16,7 @@ use crate::ledger::Ledger;
 use crate::receipts::Receipts;
 use crate::replication::PendingAcks;
 use crate::vetting::{Findings, Trust};
+use crate::vouching::Vouched;
 
 /// About two seconds, which is as far back as devices on working links resend.
 const RECENT_BLOCKS: usize = 6;
@@ -25,6 +27,9 @@ pub struct Owned {
     pub intake: Intake,
     /// The revision of the table that the intake has its seats from.
     pub table_revision: Option<u64>,
+    /// How many seats have an end in that table.
+    pub ended: u32,
+    pub vouched: Vouched,
     /// The tick, of each round of commits, on which this feeder commits.
     pub commit_phase: u64,
     /// The tick of its last commit.
@@ -32,6 +37,8 @@ pub struct Owned {
     /// The tick on which it got another owner. The intake goes on saving until its devices have left.
     pub handed_over: Option<u64>,
     pub agreement: Agreement,
+    /// The windows of which acked readings may be with former holders alone. None until the coordinators have told.
+    pub elsewhere: Option<Range<Window>>,
     /// The newest blocks. A new copy gets them unasked, so that no ack or total waits for its repair.
     recent: VecDeque<Block>,
     copy_is_new: bool,
@@ -46,10 +53,13 @@ impl Owned {
             placement,
             intake: Intake::new(feeder, now),
             table_revision: None,
+            ended: 0,
+            vouched: Vouched::default(),
             commit_phase: 0,
             last_commit: tick,
             handed_over: None,
             agreement: Agreement::default(),
+            elsewhere: None,
             recent: VecDeque::new(),
             copy_is_new: false,
             offered: 0,
@@ -57,6 +67,7 @@ impl Owned {
     }
 
     pub fn place(&mut self, placement: Placement) {
+        self.elsewhere = None;
         self.copy_is_new |= placement.copy != self.placement.copy;
         (self.placement, self.handed_over) = (placement, None);
         self.agreement.compare_all();
@@ -73,7 +84,8 @@ impl Owned {
 
     /// The intake, and how far it can go by the ledger.
     pub fn intake_with_trust(&mut self, steady_since: Option<ClusterTime>) -> (&mut Intake, Trust<'_>) {
-        (&mut self.intake, Trust::new(steady_since, self.agreement.unsettled()))
+        let known = self.agreement.unsettled().zip(self.elsewhere.as_ref());
+        (&mut self.intake, Trust::new(steady_since, known, &self.vouched))
     }
 
     /// Settles the intake's suspects whose slots are in the newest blocks. The others are left for the log.
@@ -111,7 +123,9 @@ impl Owned {
     ) -> (Batch, PendingAcks) {
         let mut windows: Vec<Window> =
             blocks.iter().flat_map(Block::planes).map(|plane| plane.window).collect();
-        let oldest = windows.iter().copied().min().unwrap_or(Window::NEVER);
+        windows.sort_unstable();
+        windows.dedup();
+        let fresh = windows.clone();
         windows.extend(receipts.repeated_windows());
         let compares_all = self.agreement.on_packed(number, floor, &mut windows);
         if compares_all {
@@ -122,6 +136,7 @@ impl Owned {
         let batch = Batch {
             feeder: self.feeder,
             epoch: self.placement.epoch,
+            ended: self.ended,
             blocks: self.for_the_copy(blocks),
             marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
             complete_from: compares_all.then_some(floor),
@@ -129,7 +144,7 @@ impl Owned {
         let totals =
             |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());
         let totals = windows.into_iter().map(totals).collect();
-        (batch, PendingAcks { feeder: self.feeder, receipts, totals, oldest, number })
+        (batch, PendingAcks { feeder: self.feeder, receipts, totals, fresh, number })
     }
 
     fn for_the_copy(&mut self, blocks: &[Block]) -> Vec<Bytes> {

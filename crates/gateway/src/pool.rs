@@ -11,6 +11,7 @@ use nordlicht_wire::Ack;
 
 use crate::counters::Counters;
 use crate::live::LoadSums;
+use crate::misseated::Stray;
 
 /// The most threads that work on feeders, the caller included. The others come from rayon's global pool.
 pub const MOST_WORKERS: usize = 4;
@@ -24,6 +25,7 @@ pub struct Worker {
     pub credit_spent: u32,
     pub tallies: Vec<LoadSums>,
 
+    pub misseated: Vec<Stray>,
     pub refusals: Vec<(SocketAddr, [u8; Ack::LEN])>,
 }
 

@@ -106,6 +106,7 @@ impl Publisher {
                 uncompared: watermark.uncompared.iter().copied().filter(is_its).collect(),
                 parting: watermark.parting.iter().copied().filter(is_its).collect(),
                 copied: watermark.copied.iter().copied().filter(|it| is_its(&it.feeder)).collect(),
+                withheld: watermark.withheld.iter().filter(|(it, _)| is_its(it)).cloned().collect(),
                 ..*watermark
             };
             subscriber.seq += 1;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use itertools::Itertools;
 use nordlicht_core::message::copy::{Batch, Comparison, CopyMessage};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role, Totals};
 use nordlicht_wire::{FeederId, Window};
@@ -27,8 +28,8 @@ pub struct PendingAcks {
     pub receipts: Receipts,
     /// The totals that the batch's marks stand for.
     pub totals: Vec<(Window, Totals)>,
-    /// The first window of its new readings, or [`Window::NEVER`].
-    pub oldest: Window,
+    /// The windows of its new readings, in rising order.
+    pub fresh: Vec<Window>,
     /// Higher in each later batch of its feeder.
     pub number: u64,
 }
@@ -141,6 +142,12 @@ impl Replication {
                 sent.passed_over || acks > MOST_OVERDUE_ACKS || now.since(sent.left) > LONGEST_COMMIT
             });
         self.in_flight.remove(index?)
+    }
+
+    /// The peers of commits that are overdue, whichever disk they wait for.
+    pub fn stalled(&self, now: Mono) -> impl Iterator<Item = u16> {
+        let overdue = self.in_flight.iter().take_while(move |sent| now.since(sent.left) > OVERDUE);
+        overdue.map(|sent| sent.peer).sorted_unstable().dedup()
     }
 
     /// Peers that owe an answer. One that is no longer sent anything is forgiven once its commits are given up.

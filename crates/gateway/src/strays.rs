@@ -66,11 +66,37 @@ impl Strays {
         };
         counters.rejected_forged += u64::from(!genuine);
         *opened += u32::from(genuine);
-        if genuine && kind == Kind::Join {
+        // A seat that has ended says nothing of the owner, and its key may be a thief's.
+        if genuine && kind == Kind::Join && table.holder(seat.index).is_some() {
             let seats = self.joins.entry(seat.feeder).or_default();
             seats.resize(seats.len().max(table.seats().div_ceil(64) as usize), 0);
             Bit::of(seats, seat.index).claim();
         }
         genuine.then_some(key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::roster::Ids;
+    use nordlicht_wire::{Servers, Window};
+
+    use super::*;
+
+    #[test]
+    fn only_enrolled_devices_speak_against_their_owner() {
+        let (ids, master) = (Ids::Consecutive { first: 0, count: 3 }, MasterKey([7; 32]));
+        let table = SeatTable::default().changed(ids.clone(), &[], Window(0));
+        let (table, mut strays) =
+            (table.changed(ids, &[(0, false), (1, true)], Window(9)), Strays::default());
+        for index in 0..3 {
+            let seat = Seat { feeder: 0, index };
+            let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }
+                .seal(&master.device_key(index));
+            let key =
+                strays.admit((Kind::Join, &frame), seat, &table, &master, false, &mut Counters::default());
+            assert!(key.is_some(), "only its owner can tell a device that it has another seat");
+        }
+        assert_eq!(Vec::from_iter(strays.take_joins()), [(0, 1)]);
     }
 }

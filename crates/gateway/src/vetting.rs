@@ -7,35 +7,45 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use itertools::{Either, Itertools};
 use nordlicht_core::ClusterTime;
 use nordlicht_store::{Block, Reader, Row};
 use nordlicht_wire::{FeederId, MAX_AHEAD_MS, SeatId, Window};
 
+use crate::vouching::Vouched;
+
 /// The most that is read for one commit's duplicates, oldest first. The others' devices send again.
 const MOST_BYTES: usize = 8 << 20;
 /// Windows this close are read in one scan, since each scan walks a segment's index.
 const NEAR_WINDOWS: u64 = 10;
 
-/// For which of a feeder's windows a clear bit can be believed.
+/// Where the copy, and where former holders, may have readings that the ledger lacks.
+pub type Lacking<'a> = (&'a BTreeSet<Window>, &'a Range<Window>);
+
+/// For which of a feeder's windows a clear bit, and the roster, can be believed.
 #[derive(Clone, Copy)]
 pub struct Trust<'a> {
     from: Window,
-    /// Where the copy may hold readings that the ledger lacks. None is everywhere.
-    unsettled: Option<&'a BTreeSet<Window>>,
+    /// None is everywhere.
+    lacking: Option<Lacking<'a>>,
+    pub roster: &'a Vouched,
 }
 
 impl<'a> Trust<'a> {
-    pub fn new(steady_since: Option<ClusterTime>, unsettled: Option<&'a BTreeSet<Window>>) -> Self {
+    pub fn new(steady_since: Option<ClusterTime>, lacking: Option<Lacking<'a>>, roster: &'a Vouched) -> Self {
         let from = steady_since.map_or(Window::NEVER, |time| Window::of_ms(time.ms() + MAX_AHEAD_MS).plus(1));
-        Self { from, unsettled }
+        Self { from, lacking, roster }
     }
 
-    /// Whether a clear bit means that the copy has no other reading in that slot either.
+    /// Whether a clear bit means that no other gateway has an acked reading in that slot.
     #[inline]
     pub fn covers_free(&self, window: Window) -> bool {
-        window >= self.from || self.unsettled.is_some_and(|unsettled| !unsettled.contains(&window))
+        window >= self.from
+            || self
+                .lacking
+                .is_some_and(|(copy, formers)| !copy.contains(&window) && !formers.contains(&window))
     }
 }
 

@@ -73,7 +73,8 @@ async fn readings(
     let (asked, copies) = (params::windows_of(&range), api.calls.confirm(&view).await);
     let (mut sources, mut stale) = (Vec::new(), false);
     for (nordlicht_wire::Seat { feeder, index: seat }, term) in seats {
-        let held = term.from..term.until;
+        // A pair that had no notice of a forced enrolment may have saved more. No other device gets the seat.
+        let held = term.from..Window::NEVER;
         let wanted = asked.start.max(held.start)..asked.end.min(held.end);
         stale |= !copies.is_agreed(feeder) || copies.lacks(feeder, &wanted);
         let sets = copies.catalogue().into_iter().flat_map(|catalogue| catalogue.holders(feeder, &wanted));

@@ -2,6 +2,7 @@
 
 mod commands;
 mod disks;
+mod finality;
 mod gaps;
 mod history;
 mod owners;

@@ -93,9 +93,8 @@ fn only_gateways_publish() {
     let window = world.window().minus(5);
     let totals = Totals { readings: 99, ..Totals::default() };
     let windows = vec![FeederWindow { feeder: 0, window, totals }];
-    let (uncompared, parting, copied) = Default::default();
     let time = ClusterTime(world.window().start_ms() * 1_000);
-    let watermark = Watermark { time, map_version: 1, uncompared, parting, copied };
+    let watermark = Watermark { time, map_version: 1, ..Watermark::default() };
     let regions = vec![RegionWindows { region: 0, refilled: 0, windows }];
     let publish = WindowsMessage::Publish(Publish { boot: 1, seq: 1, regions, watermark });
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));

@@ -65,6 +65,8 @@ pub struct World {
     pub cuts: Vec<(u16, usize)>,
     /// False while gateways have restarted, and not yet compared their copies.
     pub compared: bool,
+    /// The windows with acked readings that gateways have yet to publish.
+    pub withheld: Vec<(u16, Range<Window>)>,
     /// Everything that gateways have saved.
     pub saved: BTreeMap<(Window, u16), Totals>,
     pub catalogue: Catalogue,
@@ -115,6 +117,7 @@ impl World {
             reporting: SIZES,
             cuts: Vec::new(),
             compared: true,
+            withheld: Vec::new(),
             saved: BTreeMap::new(),
             catalogue,
             recounts: 0,
@@ -383,8 +386,8 @@ impl World {
             time: ClusterTime(EPOCH_US + self.now.0),
             map_version: self.map.version,
             uncompared,
-            parting: Vec::new(),
-            copied: Vec::new(),
+            withheld: self.withheld.iter().filter(|(feeder, _)| feeder / 2 == gateway).cloned().collect(),
+            ..Watermark::default()
         };
         let mut report = Report { gateway: Some(GatewayReport::default()), ..Report::default() };
         report.set_roster(1, self.window());

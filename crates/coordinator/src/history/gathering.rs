@@ -1,10 +1,12 @@
 //! Shortens the tenures of former holders, and the doubts that they can settle, once a feeder's owner and copy both have what those had.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::catalogue::{Change, settled_before};
-use nordlicht_wire::FeederId;
+use nordlicht_core::catalogue::{Change, SPAN_WINDOWS, settled_before};
+use nordlicht_core::ranges::hull;
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
 use super::gateways::States;
 use crate::state::Cluster;
@@ -16,6 +18,11 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
     let (catalogue, from) = (&cluster.catalogue, settled_before(at.window().plus(AHEAD_WINDOWS)));
     let mut gathered = BTreeMap::<Vec<u16>, Vec<FeederId>>::new();
     let mut vouched = BTreeMap::<u16, Vec<FeederId>>::new();
+    let mut awaited = BTreeMap::<u16, Range<Window>>::new();
+    // For each awaited gateway, how many feeders have all that it has.
+    let returning =
+        catalogue.awaited.iter().filter(|(gateway, it)| it.end > from && states.present(**gateway).is_some());
+    let mut returning = BTreeMap::from_iter(returning.map(|(gateway, _)| (*gateway, 0)));
     for (owner, _, report) in states.all_present() {
         for entry in &report.owned {
             let Some((_, former)) = catalogue.tenures(entry.feeder).split_last() else { continue };
@@ -36,14 +43,33 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
                     vouched.entry(doubt.witness).or_default().push(entry.feeder);
                 }
             }
+            returning.iter_mut().for_each(|(gateway, feeders)| *feeders += usize::from(has_all_of(gateway)));
+            // A pair that has not parted may still add to what either has.
+            let has_parted = |gateway: &u16| {
+                former.iter().all(|it| it.windows.end != Window::NEVER || !it.holders.contains(gateway))
+            };
             let recent = former.iter().filter(|tenure| tenure.windows.end > from);
-            let gateways: Vec<u16> = recent.flat_map(|it| &it.holders).copied().filter(has_all_of).collect();
+            let holders = recent.flat_map(|it| &it.holders).copied();
+            let gateways: Vec<u16> = holders.filter(has_all_of).filter(has_parted).collect();
+            for tenure in former.iter().filter(|it| it.is_gathered(from, &gateways)) {
+                let windows = from.max(tenure.windows.end.minus(HORIZON_WINDOWS + 2 * SPAN_WINDOWS))
+                    ..tenure.windows.end;
+                for &gateway in tenure.holders.iter().filter(|it| states.present(**it).is_none()) {
+                    awaited
+                        .entry(gateway)
+                        .and_modify(|it| *it = hull(it, &windows))
+                        .or_insert(windows.clone());
+                }
+            }
             if !gateways.is_empty() {
                 gathered.entry(gateways).or_default().push(entry.feeder);
             }
         }
     }
     changes.extend(vouched.into_iter().map(|(witness, feeders)| Change::Vouched { from, witness, feeders }));
+    returning.retain(|_, feeders| *feeders == cluster.map.placements.len());
+    changes.extend(returning.into_keys().map(|gateway| Change::Returned { gateway, from }));
+    changes.extend(awaited.into_iter().map(|(gateway, windows)| Change::Awaited { gateway, windows }));
     changes.extend(gathered.into_iter().map(|(gateways, feeders)| Change::Gathered {
         from,
         gateways,

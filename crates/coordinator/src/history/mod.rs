@@ -7,6 +7,7 @@ mod gateways;
 mod gathering;
 mod inventories;
 mod mending;
+mod parting;
 mod repair;
 mod retention;
 mod sealing;
@@ -140,6 +141,7 @@ impl History {
         let mut changes = self.gateways.changes(at, cluster);
         self.inventories.add_to(catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
+        parting::plan(cluster, &states, &mut changes);
         gathering::plan(at, cluster, &states, &mut changes);
         sealing::adopt_unlisted(catalogue, &states, &mut changes);
         // The catalogue has one attempt at a time. Supplements go first, or their gateways would miss this period too.

@@ -1,14 +1,17 @@
 //! Enrolling, moving and revoking devices, all or not at all.
 //!
 //! An enrolment takes two entries of the log. The order puts it in a queue. Each coordinator makes the [`Draft`] of
-//! the queue's first beside the log, and once most have, a second entry applies it. So no other entry waits for it.
+//! the queue's first beside the log, and once most have, and the gateways have notice of it, a second entry applies it.
+//! So no other entry waits for it.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use nordlicht_core::message::admin::{Refusal, Reply};
-use nordlicht_core::roster::Roll;
+use nordlicht_core::message::roster::LEAD_WINDOWS;
+use nordlicht_core::roster::{Roll, SeatSet};
 use nordlicht_core::settings::RegionSettings;
-use nordlicht_core::{ClusterTime, Roster};
+use nordlicht_core::{ClusterTime, Role, Roster};
 use nordlicht_wire::{FeederId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +22,7 @@ use crate::placement;
 
 /// More orders are ignored, and their senders repeat them.
 const MAX_QUEUED: usize = 64;
-/// Every node must have the new roster before it counts. A large one takes longer to fetch.
-const LEAD_MS: u64 = 2000;
+/// Nodes should have the new roster before it counts. A large one takes longer to fetch.
 const LEAD_MS_PER_MILLION: u64 = 250;
 /// Format 1 counted the roster's runs as well as the rows.
 const V1_LEAD_MS_PER_MILLION: u64 = 1500;
@@ -30,6 +32,9 @@ pub struct Queued {
     signed: Signed,
     /// None if some were missing.
     parts: Option<Vec<Part>>,
+    /// The gateways that had no notice of it, and may go on acking in pairs. Set only while it is applied.
+    #[serde(skip)]
+    unheard: Vec<u16>,
     /// Made only for the first of the queue. Nothing else changes the roster meanwhile.
     #[serde(skip)]
     draft: Arc<OnceLock<Result<Draft, Refusal>>>,
@@ -51,25 +56,37 @@ impl State {
         self.enrolments.len()
     }
 
+    pub fn is_queued(&self, id: u64) -> bool {
+        self.enrolments.iter().any(|it| it.signed.id == id)
+    }
+
+    /// The seats that the next enrolment would end, by its draft.
+    pub fn ending_seats(&self) -> BTreeMap<FeederId, SeatSet> {
+        let draft = self.enrolments.front().and_then(|it| it.draft.get()?.as_ref().ok());
+        let feeders = (0..=FeederId::MAX).zip(draft.into_iter().flat_map(|draft| &draft.feeders));
+        let leaving = feeders.filter_map(|(feeder, (_, change))| Some((feeder, &change.as_ref()?.1)));
+        let leaving = leaving.filter(|(_, seats)| !seats.is_empty());
+        leaving.map(|(feeder, seats)| (feeder, seats.iter().map(|(seat, _)| *seat).collect())).collect()
+    }
+
     pub fn staged_rows(&self) -> usize {
         self.uploads.rows()
     }
 
     pub(super) fn queue_enrolment(&mut self, signed: Signed, upload: u64, parts: u32) {
-        let is_new = self.enrolments.iter().all(|it| it.signed.id != signed.id);
-        if is_new
+        if !self.is_queued(signed.id)
             && self.enrolments.len() < MAX_QUEUED
             && !self.supersedes(&signed.order, signed.precondition.seen)
         {
             let parts = self.uploads.parts(upload, parts);
-            self.enrolments.push_back(Queued { signed, parts, draft: Arc::default() });
+            self.enrolments.push_back(Queued { signed, parts, unheard: Vec::new(), draft: Arc::default() });
         }
     }
 
-    pub(super) fn finish_enrolment(&mut self, index: u64, id: u64, at: ClusterTime) {
-        if let Some(signed) =
-            self.enrolments.front().filter(|it| it.signed.id == id).map(|it| it.signed.clone())
-        {
+    pub(super) fn finish_enrolment(&mut self, index: u64, id: u64, at: ClusterTime, unheard: &[u16]) {
+        if let Some(queued) = self.enrolments.front_mut().filter(|it| it.signed.id == id) {
+            queued.unheard = unheard.to_vec();
+            let signed = queued.signed.clone();
             self.carry_out(index, at, signed);
             self.enrolments.pop_front();
         }
@@ -96,6 +113,14 @@ pub fn enrol(
         let region = new_regions.start;
         return Err(Refusal::NeedsForce(format!(
             "this would make region {region}, and a region stays for good"
+        )));
+    }
+    if let Some(unheard) =
+        state.enrolments.front().map(|it| &it.unheard).filter(|it| !it.is_empty() && !force)
+    {
+        let names = Vec::from_iter(unheard.iter().map(|it| Role::Gateway.node(*it).to_string())).join(", ");
+        return Err(Refusal::NeedsForce(format!(
+            "{names} don't answer; if they are only cut off, they will go on saving these devices' readings on their old seats"
         )));
     }
 
@@ -139,5 +164,5 @@ fn first_window(roster: &Roster, at: ClusterTime, rows: u64, upgraded: bool) -> 
         false => (rows + roster.feeders().iter().map(runs).sum::<u64>()) * V1_LEAD_MS_PER_MILLION / 1_000_000,
     };
     let latest = roster.feeders().iter().map(Roll::last_change).max().unwrap_or(Window(0));
-    at.window().plus((LEAD_MS + more_ms).div_ceil(WINDOW_MS)).max(latest)
+    at.window().plus(LEAD_WINDOWS + more_ms.div_ceil(WINDOW_MS)).max(latest)
 }

@@ -96,6 +96,9 @@ pub enum Command {
     Enrol {
         id: u64,
         at: ClusterTime,
+        /// Gateways that have no notice of it, and may go on acking in pairs.
+        #[serde(default)]
+        unheard: Vec<u16>,
     },
     /// Refuses the request with this id, unless it has an outcome.
     Refuse {
@@ -255,10 +258,10 @@ impl State {
                 let Order::Enrol { upload, parts } = *order else { return self.carry_out(index, at, signed) };
                 self.queue_enrolment(signed, upload, parts);
                 if !self.upgraded {
-                    self.finish_enrolment(index, id, at);
+                    self.finish_enrolment(index, id, at, &[]);
                 }
             }
-            Command::Enrol { id, at } => self.finish_enrolment(index, id, at),
+            Command::Enrol { id, at, ref unheard } => self.finish_enrolment(index, id, at, unheard),
         }
     }
 

@@ -4,6 +4,7 @@ mod disk;
 mod enrolment;
 mod history;
 mod owners;
+mod pairs;
 mod placement;
 mod precedence;
 mod retention;

@@ -10,6 +10,7 @@ use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::member::{ClockReport, Member};
 use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Gathered, Report, Waiting};
+use nordlicht_core::message::roster::EnrolmentMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
@@ -194,7 +195,7 @@ impl World {
             order,
             precondition,
         });
-        for _ in 0..10 {
+        for _ in 0..300 {
             if self.state.outcome(id).is_none() {
                 self.run(20);
             }
@@ -290,6 +291,7 @@ impl World {
             self.disks.iter().filter(|(it, _)| self.members.contains_key(&Role::Gateway.node(**it)));
         report.copy_boots = running.map(|(it, disk)| (*it, disk.stamp.boot)).collect();
         let map_version = map.version;
+        report.map_version = map_version;
         report.gathered = report
             .copy_boots
             .iter()
@@ -306,6 +308,12 @@ impl World {
             match (self.members.get_mut(&to), self.coordinators.get_mut(&to.index), message) {
                 (Some(member), _, Message::Member(message)) => {
                     member.on_message(now, from, message, &mut replies)
+                }
+                (Some(_), _, Message::Enrolment(EnrolmentMessage::Notice { gateway, notice }))
+                    if to.role == Role::Gateway =>
+                {
+                    replies
+                        .send(from, Message::Enrolment(EnrolmentMessage::Noticed { gateway, id: notice.id }));
                 }
                 (Some(_), _, Message::Sealed(SealedMessage::Jobs(jobs))) => {
                     let answer = self.disks.entry(to.index).or_default().on_jobs(*jobs.clone());

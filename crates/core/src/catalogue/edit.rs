@@ -17,7 +17,7 @@ use crate::{ClusterTime, Placement};
 const ABANDONED_KEPT: usize = 256;
 /// Beyond this the two oldest become one.
 pub const LOSSES_KEPT: usize = 16;
-/// For how long after a move the former holders may still take new readings.
+/// A tenure ends this long after its holders stopped, since clocks differ and readings may be dated ahead.
 const PARTING_WINDOWS: u64 = SPAN_WINDOWS;
 
 /// The leader's changes. It is void unless the catalogue is still the one that it was made for.
@@ -99,6 +99,21 @@ pub enum Change {
     Expire {
         before: Window,
     },
+    /// These former holders of each feeder have stopped acking together.
+    Parted {
+        holders: Vec<u16>,
+        feeders: Vec<FeederId>,
+    },
+    /// A former holder is away, and may have readings of these windows that were never acked.
+    Awaited {
+        gateway: u16,
+        windows: Range<Window>,
+    },
+    /// From window `from` on, every owner and copy have all that this awaited gateway has.
+    Returned {
+        gateway: u16,
+        from: Window,
+    },
     /// The gateway has set exactly these files aside.
     Damaged {
         gateway: u16,
@@ -174,6 +189,22 @@ impl Catalogue {
             Change::Gathered { from, ref gateways, ref feeders } => {
                 let tenures = Arc::make_mut(&mut self.tenures);
                 feeders.iter().for_each(|&feeder| gather(&mut tenures[usize::from(feeder)], from, gateways));
+            }
+            Change::Parted { ref holders, ref feeders } => {
+                let tenures = Arc::make_mut(&mut self.tenures);
+                feeders
+                    .iter()
+                    .for_each(|&feeder| part(&mut tenures[usize::from(feeder)], at, |it| it == holders));
+            }
+            Change::Awaited { gateway, ref windows } => {
+                self.awaited
+                    .entry(gateway)
+                    .and_modify(|it| *it = hull(it, windows))
+                    .or_insert(windows.clone());
+            }
+            Change::Returned { gateway, from } => {
+                self.awaited.entry(gateway).and_modify(|it| it.end = it.end.min(from));
+                self.awaited.retain(|_, windows| !windows.is_empty());
             }
             Change::Begin { attempt } => {
                 self.abandon();
@@ -274,7 +305,8 @@ impl Catalogue {
         }
     }
 
-    /// Gives a tenure to each pair that has none. `at` is when the map got these placements.
+    /// Gives a tenure to each pair that has none. `at` is when the map got these placements. That of the pair
+    /// before stays open until [`Change::Parted`].
     pub fn follow(&mut self, version: u64, at: ClusterTime, placements: &[Placement]) {
         if placements.iter().any(|placement| placement.epoch > self.version) {
             self.version = version;
@@ -291,7 +323,6 @@ impl Catalogue {
             let earliest = tenures.iter().map(|it| it.windows.start).min();
             let earliest = earliest.unwrap_or(at.window().minus(SPAN_WINDOWS).max(self.sealed_until));
             let from = earliest.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
-            end_last(tenures, at);
             add(tenures, Tenure::new(from..Window::NEVER, holders));
         }
     }
@@ -385,6 +416,7 @@ impl Catalogue {
         let former = end.filter(|end| end.position > 0).map(|end| FormerLog { gateway, end });
         let mut lost = self.lose_witness(gateway, former);
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {
+            part(tenures, at, |holders| holders.contains(&gateway));
             // It stays in office, and has whatever is acked from now on.
             let in_office = tenures.last().filter(|last| last.holders.contains(&gateway)).cloned();
             if in_office.is_some() {
@@ -427,6 +459,14 @@ impl Catalogue {
             next.tenures.clear();
         }
     }
+}
+
+/// Ends the open tenures of the former holders that are `chosen`.
+fn part(tenures: &mut Vec<Tenure>, at: ClusterTime, chosen: impl Fn(&[u16]) -> bool) {
+    let former =
+        tenures.iter_mut().rev().skip(1).filter(|it| it.windows.end == Window::NEVER && chosen(&it.holders));
+    former.for_each(|it| it.windows.end = at.window().plus(PARTING_WINDOWS));
+    tenures.retain(|it| !it.windows.is_empty());
 }
 
 fn end_last(tenures: &mut Vec<Tenure>, at: ClusterTime) {

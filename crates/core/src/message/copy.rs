@@ -1,10 +1,12 @@
-//! Gateways among themselves: the second copy of each reading.
+//! Gateways among themselves, and with the coordinators: the second copy of each reading.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
+
+use crate::roster::SeatSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CopyMessage {
@@ -43,6 +45,25 @@ pub enum CopyMessage {
     Doubted {
         id: u64,
     },
+    /// Readings that devices sent under another of their seats, sealed again under those of their windows.
+    Forward(Vec<u8>),
+    /// The frames that answer them.
+    Verdicts(Vec<u8>),
+    /// To the coordinators, from a gateway that has started within the horizon.
+    AskTenures,
+    /// Those of the former holders of the feeders that it owns by this map, in the order of feeders.
+    Tenures {
+        map_version: u64,
+        former: Vec<FormerTenure>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormerTenure {
+    pub feeder: FeederId,
+    pub windows: Range<Window>,
+    /// Each with the boot in which its disk was last checked.
+    pub holders: Vec<(u16, u64)>,
 }
 
 /// Why an offer is made.
@@ -65,6 +86,8 @@ pub struct Batch {
     pub feeder: FeederId,
     /// The placement epoch by which the sender owns the feeder.
     pub epoch: u64,
+    /// How many seats have an end in the table by which it takes readings.
+    pub ended: u32,
     pub blocks: Vec<Bytes>,
     /// What the owner holds of some windows, these blocks included, in the order of windows.
     pub marks: Vec<Mark>,
@@ -80,6 +103,12 @@ pub struct Comparison {
     pub from: Window,
     /// The copy's marks where they are not the owner's.
     pub differing: Vec<(FeederId, Mark)>,
+    /// The feeders whose batches it does not confirm, in rising order.
+    pub refused: Vec<FeederId>,
+    /// Before this window, it knows of no end of a seat that the owner lacks, but for `doubted`.
+    pub vouched_until: Window,
+    /// In the order of feeders. None is all seats.
+    pub doubted: Vec<(FeederId, Option<SeatSet>)>,
 }
 
 /// Stands for the set of readings that a gateway holds of one feeder's window.

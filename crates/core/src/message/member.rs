@@ -189,6 +189,10 @@ pub struct GatewayReport {
     /// For each gateway that has copies of its feeders, the boot that they were compared with.
     pub copy_boots: BTreeMap<u16, u64>,
     pub gathered: Vec<Gathered>,
+    /// The map that it works by.
+    pub map_version: u64,
+    /// In rising order, the feeders that it may still save as one of a pair which that map has replaced.
+    pub parting: Vec<FeederId>,
     /// Its log has been trimmed up to here.
     pub log_from: Window,
     /// The share of the last half second that the ingest thread worked, 0 to 1.

@@ -31,6 +31,7 @@ pub enum Message {
     History(history::HistoryMessage),
     Sealed(sealed::SealedMessage),
     Power(power::PowerMessage),
+    Enrolment(roster::EnrolmentMessage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +53,8 @@ impl Message {
             Self::Control(message) => message.lane(),
             Self::Power(message) => message.lane(),
             Self::Lease(lease::LeaseMessage::Promises(_)) => Lane::Bulk,
+            Self::Enrolment(roster::EnrolmentMessage::Notice { .. }) => Lane::Bulk,
+            Self::Enrolment(_) => Lane::Urgent,
             Self::Lease(_) => Lane::Urgent,
             Self::Copy(_)
             | Self::Windows(_)

@@ -1,5 +1,7 @@
 //! Gateways and aggregators: the totals of feeder windows.
 
+use std::ops::Range;
+
 use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +37,7 @@ pub struct RegionWindows {
 }
 
 /// How far a gateway's stream is complete, with the message that carries this.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
     /// When it was sent.
     pub time: ClusterTime,
@@ -48,6 +50,8 @@ pub struct Watermark {
     pub parting: Vec<FeederId>,
     /// The commits that it has just saved for others, or not yet passed on. A former owner publishes its own.
     pub copied: Vec<Copied>,
+    /// In the order of feeders, the windows with acked readings that it can't publish yet, since the copy lacks others.
+    pub withheld: Vec<(FeederId, Range<Window>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -101,6 +101,15 @@ impl SeatTable {
         starts.zip(&self.terms).map(|(start, &(end, term))| (start..end, term))
     }
 
+    /// The seats that have an end.
+    pub fn ended(&self) -> impl Iterator<Item = Range<SeatId>> {
+        self.terms().filter(|(_, term)| !term.is_open()).map(|(seats, _)| seats)
+    }
+
+    pub fn ended_count(&self) -> u32 {
+        self.seats().saturating_sub(self.open())
+    }
+
     /// It rises with every change, since each adds a seat or ends one.
     pub fn revision(&self) -> u64 {
         revision(self.seats(), self.open())

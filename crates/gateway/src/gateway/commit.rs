@@ -1,7 +1,7 @@
 //! The owner's side of a commit: from the intake to two disks, then acks and totals.
 
 use nordlicht_core::catalogue::settled_before;
-use nordlicht_core::message::copy::{Comparison, Mark};
+use nordlicht_core::message::copy::Mark;
 use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_core::{ClusterTime, Mono, Outbox};
 use nordlicht_store::Block;
@@ -66,7 +66,9 @@ impl Gateway {
     pub(super) fn release_acks(&mut self, now: Mono, out: &mut Outbox) {
         self.replication.send_answers(self.log.state.committed, out);
         while let Some(sent) = self.replication.take_saved(self.log.state.committed) {
-            let Comparison { boot, from: compared_from, mut differing } = sent.comparison.unwrap_or_default();
+            let mut answer = sent.comparison.unwrap_or_default();
+            let (boot, compared_from, mut differing) =
+                (answer.boot, answer.from, std::mem::take(&mut answer.differing));
             if self.copy_boots.insert(sent.peer, boot).is_some_and(|known| known != boot) {
                 self.compare_again(sent.peer);
             }
@@ -75,26 +77,34 @@ impl Gateway {
             let settled = settled.max(self.log.state.trimmed);
             differing.sort_unstable_by_key(|(feeder, mark)| (*feeder, mark.window));
             for mut pending in sent.pending {
-                if pending.oldest < settled {
+                if answer.refused.binary_search(&pending.feeder).is_ok() {
+                    self.give_up(&pending);
+                    continue;
+                }
+                self.on_vouched(pending.feeder, &answer);
+                if pending.fresh.first().is_some_and(|oldest| *oldest < settled) {
                     pending.receipts = Receipts::default();
                 }
                 let from = differing.partition_point(|(feeder, _)| *feeder < pending.feeder);
                 let to = differing.partition_point(|(feeder, _)| *feeder <= pending.feeder);
-                self.complete_batch(sent.peer, pending, compared_from, &differing[from..to]);
+                self.complete_batch(now, sent.peer, pending, compared_from, &differing[from..to]);
             }
         }
         while let Some(sent) = self.replication.overdue(now) {
             self.counters.copies_unconfirmed += 1;
-            for pending in sent.pending {
-                if let Some(owned) = self.owned_mut(pending.feeder) {
-                    owned.agreement.on_lost(pending.number, pending.totals.iter().map(|(window, _)| *window));
-                }
-            }
+            sent.pending.iter().for_each(|pending| self.give_up(pending));
+        }
+    }
+
+    fn give_up(&mut self, pending: &PendingAcks) {
+        if let Some(owned) = self.owned_mut(pending.feeder) {
+            owned.agreement.on_lost(pending.number, pending.totals.iter().map(|(window, _)| *window));
         }
     }
 
     fn complete_batch(
         &mut self,
+        now: Mono,
         peer: u16,
         mut pending: PendingAcks,
         compared_from: Window,
@@ -108,12 +118,16 @@ impl Gateway {
         for &(window, totals) in
             pending.totals.iter().filter(|(window, _)| *window >= floor && !differs(*window))
         {
+            self.withheld.on_published(feeder, window);
             let published = &mut ledger.entry(window).published;
             if totals.readings > published.readings {
                 *published = totals;
                 self.publisher.publish(FeederWindow { feeder, window, totals });
             }
         }
+        let withheld =
+            pending.fresh.iter().filter(|window| differs(**window) && pending.receipts.readings > 0);
+        withheld.for_each(|window| self.withheld.on_acked(now, feeder, *window));
         let owned = self.owned.get_mut(usize::from(feeder)).and_then(Option::as_mut);
         if let Some(owned) = owned.filter(|owned| owned.handed_over.is_none() && owned.placement.copy == peer)
         {

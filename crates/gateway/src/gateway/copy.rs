@@ -47,6 +47,10 @@ impl Gateway {
                 }
             }
             CopyMessage::Offer { purpose, spans } => self.reads.push(Read::Compare { from, purpose, spans }),
+            CopyMessage::Forward(_) | CopyMessage::Verdicts(_) => {
+                self.forwarding.receive(from.index, message)
+            }
+            CopyMessage::AskTenures | CopyMessage::Tenures { .. } => {}
             CopyMessage::Taken { id } => self.offers.on_taken(from.index, id),
             CopyMessage::Doubt { .. } if self.view.is_none() => {}
             CopyMessage::Doubt { id, damaged } => {
@@ -67,7 +71,13 @@ impl Gateway {
     /// `None` if it can't save everything.
     fn save_batches(&mut self, now: Mono, owner: u16, batches: Vec<Batch>) -> Option<Comparison> {
         let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
-        for Batch { feeder, epoch, blocks, marks, complete_from } in batches {
+        let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
+        for Batch { feeder, epoch, blocks, marks, complete_from, .. } in batches {
+            let placed = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));
+            if !self.fence.admits(now, feeder, ([owner, self.me.index], epoch), placed) {
+                refused.push(feeder);
+                continue;
+            }
             let newest_owner = self.unshared.on_batch(feeder, epoch, owner);
             if let Some(newest) = marks.last().map(|mark| mark.window) {
                 self.unshared.on_commit(now, Copied { feeder, sender: owner, newest });
@@ -91,7 +101,8 @@ impl Gateway {
             let unlisted = held.filter(|window| marks.binary_search_by_key(window, |it| it.window).is_err());
             differing.extend(unlisted.map(|window| (feeder, ledger.mark(window))));
         }
-        Some(Comparison { boot: self.files.stamp.boot, from: floor, differing })
+        refused.sort_unstable();
+        Some(Comparison { boot: self.files.stamp.boot, from: floor, differing, refused, ..vouched })
     }
 
     /// Adds what is new in these blocks to the ledgers and the log. Nobody waits for `fetched` ones.

@@ -3,11 +3,14 @@
 mod commit;
 mod copy;
 mod disk_health;
+mod enrolment;
+mod forwarding;
 mod frames;
 mod handover;
 mod placement;
 mod report;
 mod sealed;
+mod tenures;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -15,14 +18,18 @@ use std::time::Duration;
 
 use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::member::Member;
-use nordlicht_core::message::member::{Gathered, Report};
+use nordlicht_core::message::copy::CopyMessage;
+use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
+use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, MasterKey};
 
 use self::disk_health::DiskHealth;
+use self::forwarding::{Diverted, Forwarding};
 use crate::counters::Counters;
 use crate::credit::Credit;
 use crate::doubt::Doubt;
+use crate::fence::Fence;
 use crate::fetcher::Fetcher;
 use crate::ledger::Ledgers;
 use crate::live::LiveView;
@@ -37,6 +44,8 @@ use crate::sealed::{Files, Task};
 use crate::storage::{Done, FoundLog, Read, Write};
 use crate::strays::Strays;
 use crate::unshared::Unshared;
+use crate::vouching::Vouching;
+use crate::withheld::Withheld;
 
 /// The gateway fsyncs once a tick.
 const TICK: Duration = Duration::from_millis(50);
@@ -72,6 +81,10 @@ pub struct Gateway {
     gathered: Vec<Gathered>,
     files: Files,
     unshared: Unshared,
+    fence: Fence,
+    forwarding: Forwarding,
+    vouching: Vouching,
+    withheld: Withheld,
     strays: Strays,
     credit: Credit,
     counters: Counters,
@@ -127,6 +140,10 @@ impl Gateway {
             files: Files::new(boot),
             offers: Offers::new(boot),
             unshared: Unshared::default(),
+            fence: Fence::default(),
+            forwarding: Forwarding::default(),
+            vouching: Vouching::default(),
+            withheld: Withheld::default(),
             strays: Strays::default(),
             credit: Credit::new(),
             counters: Counters::default(),
@@ -158,9 +175,22 @@ impl Gateway {
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
         match (from.role, message) {
+            (
+                Role::Coordinator,
+                Message::Member(MemberMessage::Roster {
+                    answer: RosterAnswer::Histories(version, all), ..
+                }),
+            ) => {
+                self.forwarding.misseated.on_histories(version, all);
+                self.forwarding.is_due = true;
+            }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
+            (_, Message::Enrolment(message)) => self.vouching.on_message(from, message),
+            (Role::Coordinator, Message::Copy(CopyMessage::Tenures { map_version, former })) => {
+                self.on_tenures(map_version, &former)
+            }
             (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
             (Role::Gateway | Role::Aggregator, Message::Query(message)) => {
                 self.on_query(now, from, message, out)
@@ -201,6 +231,7 @@ impl Gateway {
         if self.view.is_none() {
             return;
         }
+        self.follow_enrolments(now, out);
         self.live.tick(now, time, out);
         if now.since(self.ticked) >= TICK {
             self.beat(now, time, out);
@@ -216,7 +247,9 @@ impl Gateway {
     pub fn work(&mut self, now: Mono, replies: &mut impl Replies, out: &mut Outbox) -> bool {
         let Some(time) = self.member.time(now) else { return false };
         // Acks go out whatever else waits, or an overload would breed retries.
-        let acked = self.ack_queue.send_some(replies);
+        let mut replies = Diverted::new(replies);
+        let acked = self.ack_queue.send_some(&mut replies);
+        self.forward(now, replies, out);
         // A large enrolment has seconds of keys to derive, so commits take turns with it.
         let enrolled = self.to_enrol.pop_front().map(|feeder| self.enrol(feeder)).is_some();
         if !self.to_commit.is_empty() {
@@ -284,6 +317,7 @@ impl Gateway {
         self.running += (share(&mut self.ran) - self.running) / 6.0;
         self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.intake.seats()).sum(), self.busy);
         self.strays.tick();
+        self.forwarding.is_due = true;
         self.send_power(time, out);
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
@@ -295,6 +329,7 @@ impl Gateway {
             self.fetcher.ask(now, out);
         }
         self.make_offers(now);
+        self.ask_tenures(time, out);
         self.watch_disk(now);
         self.files.tick(now, &self.log, out);
         self.age_ledgers(time);

@@ -90,6 +90,7 @@ impl Gateway {
             let old = old.as_ref().and_then(|old| old.placement(feeder));
             if old.is_none_or(|old| old.epoch != placement.epoch) {
                 if let Some(old) = old {
+                    self.fence.on_move(now, feeder);
                     self.offers.withdraw(partner(self.me.index, old).0);
                 }
                 self.place(feeder, placement, time);
@@ -133,7 +134,7 @@ impl Gateway {
         };
         if let Some(table) = roster.table(feeder) {
             owned.intake.enrol(table, &self.master);
-            owned.table_revision = Some(table.revision());
+            (owned.table_revision, owned.ended) = (Some(table.revision()), table.ended_count());
         }
     }
 

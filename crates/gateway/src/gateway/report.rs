@@ -11,7 +11,8 @@ use crate::offers::Scope;
 
 impl Gateway {
     pub(super) fn watermark(&mut self, now: Mono, time: ClusterTime) -> Watermark {
-        let silent = self.replication.unreachable(now);
+        let mut silent = self.replication.unreachable(now);
+        silent.extend(self.replication.stalled(now));
         let owned = self.owned.iter().flatten();
         let uncompared = owned.filter(|owned| !owned.is_agreed() || silent.contains(&owned.placement.copy));
         let uncompared = uncompared.map(|owned| owned.feeder).chain(self.on_offer());
@@ -21,8 +22,16 @@ impl Gateway {
         let uncompared = uncompared.chain(unshared.map(|(feeder, _)| feeder)).sorted_unstable().collect_vec();
         let copied = self.unshared.copied(now, |feeder| uncompared.binary_search(&feeder).is_ok());
         let map_version = self.view.as_ref().map_or(0, |(map, _)| map.version);
-        let parting = self.owned.iter().flatten().filter(|it| it.handed_over.is_some()).map(|it| it.feeder);
-        Watermark { time, map_version, uncompared, parting: parting.collect(), copied }
+        let (floor, owned) = (self.ledgers.floor(), &self.owned);
+        self.withheld.retain(|feeder, window| {
+            window >= floor && matches!(owned.get(usize::from(feeder)), Some(Some(_)))
+        });
+        let (parting, withheld) = (self.handed_over().collect(), self.withheld.named(now));
+        Watermark { time, map_version, uncompared, parting, copied, withheld }
+    }
+
+    fn handed_over(&self) -> impl Iterator<Item = FeederId> {
+        self.owned.iter().flatten().filter(|it| it.handed_over.is_some()).map(|it| it.feeder)
     }
 
     pub(super) fn report(&mut self, now: Mono, time: ClusterTime) -> Report {
@@ -48,7 +57,10 @@ impl Gateway {
         let owned = owned.collect();
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
         let joins = self.strays.take_joins();
+        let fenced = Vec::from_iter(self.fence.partings(now));
         let gateway = GatewayReport {
+            map_version: self.view.as_ref().map_or(0, |(map, _)| map.version),
+            parting: self.handed_over().merge(fenced).collect(),
             stamp: self.files.stamp,
             copy_boots: self.copy_boots.clone(),
             gathered: self.gathered.clone(),

@@ -110,14 +110,14 @@ impl Intake {
         frames: &[[u8; Reading::LEN]],
         admission: &Admission<'_>,
         source: u32,
-        Context { time, ledger, tally, worker, .. }: &mut Context<'_>,
+        Context { time, trust, ledger, tally, worker, .. }: &mut Context<'_>,
     ) -> (usize, Option<Stop>) {
         let first = Reading::head_of(&frames[0]);
         let (window, slot, interval) = (first.window(), first.slot(), first.interval);
         let (window_ms, slot_ms) = (window.start_ms(), window.start_ms() + u64::from(slot * interval.ms()));
         let (bits, mut intervals) = ledger.slot(window, slot);
         let step = window.0.wrapping_sub(self.first.0);
-        let is_early = window < self.all_enrolled_from;
+        let is_unsure = window < self.all_enrolled_from || !trust.roster.covers_all(window);
         let mut power = self.headrooms.counter(window, interval, time.window());
         let seat_states = &mut self.seat_states[..];
         for (index, frame) in frames.iter().enumerate() {
@@ -138,7 +138,7 @@ impl Intake {
             };
             let found = Bit::find(bits, seat);
             let held = found.as_ref().is_some_and(Bit::is_set);
-            let limited = || is_early || seat_state.ends;
+            let limited = || is_unsure || seat_state.ends;
             let Some(sort) = admission.sort(&head, held, &seat_state.quota, limited, &mut worker.counters)
             else {
                 continue;

@@ -1,12 +1,13 @@
 //! Answers to authenticated readings that are not new, or can't count.
 
 use nordlicht_core::message::query::Cause;
-use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, Values, Verdict};
+use nordlicht_wire::{Ack, Reading, ReadingHead, Refusal, SeatId, Values, Verdict};
 
 use super::acks::{bit, note};
 use super::{Context, Intake, row};
 use crate::admission::{MOST_REFUSALS, Repeats, Sort};
 use crate::counters::Counters;
+use crate::misseated::Stray;
 use crate::vetting::Suspect;
 
 impl Intake {
@@ -34,6 +35,7 @@ impl Intake {
         match sort {
             Sort::Repeated if values.is_valid() => self.repeat(&head, values, source, context),
             Sort::Unwanted(verdict) if values.is_valid() => self.refuse(&head, verdict, source, context),
+            Sort::Misseated if values.is_valid() => self.pass_on(Reading { head, values }, source, context),
             _ => self.refuse(&head, Verdict::Refused(Refusal::Invalid), source, context),
         }
     }
@@ -61,8 +63,15 @@ impl Intake {
     }
 
     #[cold]
-    fn refuse(&mut self, head: &ReadingHead, verdict: Verdict, source: u32, context: &mut Context<'_>) {
-        let counters = &mut context.worker.counters;
+    fn pass_on(&mut self, reading: Reading, source: u32, context: &mut Context<'_>) {
+        let (seat, from) = (reading.head.seat.index, self.sources[source as usize]);
+        self.seat_states[seat as usize].quota.answers += 1;
+        let held = context.table.device(seat).zip(context.table.term(seat));
+        context.worker.misseated.extend(held.map(|(device, term)| Stray { device, reading, term, from }));
+    }
+
+    /// Counts a refusal, and keeps its cause for an operator who asks about the seat.
+    pub fn on_refused(&mut self, seat: SeatId, verdict: Verdict, counters: &mut Counters) {
         let (counter, cause) = match verdict {
             Verdict::Refused(Refusal::TooOld) => (&mut counters.refused_too_old, Cause::TooOld),
             Verdict::Refused(Refusal::FutureDated) => {
@@ -75,7 +84,12 @@ impl Intake {
             Verdict::Moved | Verdict::Saved => (&mut counters.refused_moved, Cause::Moved),
         };
         *counter += 1;
-        self.contacts.on_refused(head.seat.index, cause);
+        self.contacts.on_refused(seat, cause);
+    }
+
+    #[cold]
+    fn refuse(&mut self, head: &ReadingHead, verdict: Verdict, source: u32, context: &mut Context<'_>) {
+        self.on_refused(head.seat.index, verdict, &mut context.worker.counters);
         let seat_state = &mut self.seat_states[head.seat.index as usize];
         if seat_state.quota.answers < MOST_REFUSALS {
             seat_state.quota.answers += 1;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::MemoryDisk;
-use nordlicht_core::roster::{Run, SeatTable};
+use nordlicht_core::roster::{Run, SeatSet, SeatTable};
 use nordlicht_store::{Encoder, Store};
 use nordlicht_wire::*;
 
@@ -17,6 +18,7 @@ use crate::live::LoadSums;
 use crate::pool::Worker;
 use crate::receipts::{AckQueue, Receipts, Replies};
 use crate::vetting::{Trust, vet};
+use crate::vouching::Vouched;
 
 const MASTER: MasterKey = MasterKey([7; 32]);
 const NOW_MS: u64 = 1_800_000_000_100;
@@ -33,6 +35,8 @@ struct Bench {
     /// The port that frames come from.
     port: u16,
     store: Store,
+    vouched: Vouched,
+    elsewhere: Range<Window>,
     steady_since: ClusterTime,
     unsettled: Option<BTreeSet<Window>>,
 }
@@ -56,7 +60,22 @@ fn bench() -> Bench {
     intake.enrol(&table, &MASTER);
     let (ledger, worker, hurried, steady_since, unsettled) = Default::default();
     let store = Store::open(Arc::new(MemoryDisk::default())).unwrap();
-    Bench { intake, table, ledger, worker, hurried, now_ms: NOW_MS, port: 1, store, steady_since, unsettled }
+    let mut vouched = Vouched::default();
+    vouched.extend(Window::NEVER, SeatSet::default());
+    Bench {
+        elsewhere: Range::default(),
+        vouched,
+        intake,
+        table,
+        ledger,
+        worker,
+        hurried,
+        now_ms: NOW_MS,
+        port: 1,
+        store,
+        steady_since,
+        unsettled,
+    }
 }
 
 fn reading(index: u32, age_ms: i64) -> Reading {
@@ -76,7 +95,20 @@ fn opened(frame: &[u8]) -> Ack {
 impl Bench {
     /// Returns the load that they add.
     fn take(&mut self, frames: &[[u8; Reading::LEN]]) -> LoadSums {
-        let Self { intake, table, ledger, worker, hurried, now_ms, port, steady_since, unsettled, .. } = self;
+        let Self {
+            intake,
+            table,
+            ledger,
+            worker,
+            hurried,
+            now_ms,
+            port,
+            steady_since,
+            unsettled,
+            elsewhere,
+            vouched,
+            ..
+        } = self;
         let (time, from) = (ClusterTime(*now_ms * 1000), ([127, 0, 0, 1], *port).into());
         let tally = &mut LoadSums::new(0);
         intake.take(
@@ -84,7 +116,11 @@ impl Bench {
             &mut Context {
                 time,
                 time_is_sure: true,
-                trust: Trust::new(Some(*steady_since), unsettled.as_ref()),
+                trust: Trust::new(
+                    Some(*steady_since),
+                    unsettled.as_ref().map(|it| (it, &*elsewhere)),
+                    vouched,
+                ),
                 credit: CREDIT,
                 hurried: *hurried,
                 table,
@@ -135,9 +171,11 @@ fn a_reading_that_cannot_count_is_refused_with_its_reason() {
     let mut bench = bench();
     let absurd = Reading { values: Values { power_w: i32::MIN, ..reading(2, 0).values }, ..reading(2, 0) };
     bench.take(&[reading(0, 601_000), reading(1, -6000), absurd, reading(10, 0), reading(11, 0)].map(sealed));
-    let refused =
-        [Refusal::TooOld, Refusal::FutureDated, Refusal::Invalid, Refusal::NotEnrolled].map(Verdict::Refused);
-    assert_eq!(bench.refusals(), [&refused[..], &[Verdict::Moved]].concat());
+    assert_eq!(
+        bench.refusals(),
+        [Refusal::TooOld, Refusal::FutureDated, Refusal::Invalid].map(Verdict::Refused)
+    );
+    assert_eq!(Vec::from_iter(bench.worker.misseated.iter().map(|it| it.device)), [10, 11]);
     assert!(bench.intake.close(NOW, CREDIT).fresh.frames.is_empty());
 
     bench.take(&[reading(2, 0), reading(10, 3000), reading(0, 599_000)].map(sealed));
@@ -281,6 +319,21 @@ fn a_seat_has_one_interval_in_a_window_also_after_a_change_of_owner() {
 }
 
 #[test]
+fn a_reading_waits_while_an_enrolment_may_have_ended_its_seat() {
+    let mut bench = bench();
+    bench.vouched = Vouched::default();
+    bench.vouched.extend(NOW.minus(5), SeatSet::default());
+    let frames = [reading(0, 2000), reading(0, 0), reading(1, 0)].map(sealed);
+    bench.take(&frames);
+    assert_eq!((bench.intake.rows.len(), bench.worker.counters.shed_roster_unsure), (1, 2));
+
+    bench.vouched.extend(NOW.plus(5), [0].into_iter().collect());
+    bench.take(&frames);
+    assert_eq!(Vec::from_iter(bench.intake.rows.iter().map(|row| row.seat)), [0, 1]);
+    assert!(bench.refusals().is_empty());
+}
+
+#[test]
 fn a_free_slot_from_before_the_start_is_taken_only_once_the_copy_is_known_to_agree() {
     let mut bench = bench();
     bench.steady_since = ClusterTime(NOW_MS * 1000);
@@ -289,6 +342,11 @@ fn a_free_slot_from_before_the_start_is_taken_only_once_the_copy_is_known_to_agr
         bench.unsettled = unsettled;
         bench.take(&frames);
         assert_eq!(bench.intake.rows.len(), taken);
+    }
+    for (elsewhere, taken) in [(NOW.minus(30)..NOW, 3), (Range::default(), 4)] {
+        bench.elsewhere = elsewhere;
+        bench.take(&[sealed(reading(1, 4000))]);
+        assert_eq!(bench.intake.rows.len(), taken, "a former holder may have the slot too");
     }
 }
 

@@ -1,0 +1,70 @@
+//! Age alone makes no window final.
+
+use nordlicht_aggregator::history::Retention;
+use nordlicht_api::reply::{Aggregate, Step};
+
+use crate::world::World;
+
+/// Feeder 0's first window of a second.
+fn at(world: &World, second: u64) -> Aggregate {
+    world.read(0, Step::Window, World::span(second, second + 1)).unwrap()[0]
+}
+
+#[test]
+fn no_window_becomes_final_while_its_owner_has_yet_to_compare() {
+    let mut world = World::new(Retention::default());
+    world.run_s(640.0);
+    world.compared = false;
+    world.run_s(35.0);
+    assert!(at(&world, 25).is_final, "it was beyond the horizon before the copy went");
+    assert!(!at(&world, 42).is_final);
+
+    world.publish(0, World::span(42, 42).start, 11);
+    world.compared = true;
+    world.run_s(1.0);
+    assert_eq!((at(&world, 42).is_final, at(&world, 42).revision), (true, 11));
+}
+
+#[test]
+fn a_window_with_acked_readings_that_are_not_published_is_stale_until_it_is_counted_again() {
+    let mut world = World::new(Retention::default());
+    world.reporting[0] = 4;
+    world.run_s(640.0);
+    let window = World::span(42, 42).start;
+    world.saved.entry((window, 0)).and_modify(|totals| totals.readings += 1);
+    (world.compared, world.withheld) = (false, vec![(0, window..window.plus(1))]);
+    for second in 0..200 {
+        if second == 55 {
+            // The window has left the gateways' memory unpublished.
+            (world.compared, world.withheld) = (true, Vec::new());
+        }
+        world.run_s(1.0);
+        let shown = at(&world, 42);
+        assert!(shown.revision == 5 || shown.stale && !shown.is_final, "after {second} s: {shown:?}");
+    }
+    assert!(at(&world, 42).is_final && at(&world, 150).is_final);
+}
+
+#[test]
+fn a_window_is_not_final_while_a_former_holder_that_may_add_to_it_is_away() {
+    let mut world = World::new(Retention::default());
+    world.run_s(100.0);
+    world.catalogue.awaited.insert(7, World::span(0, 50));
+    world.catalogue.version += 1;
+    world.run_s(560.0);
+    assert!(!at(&world, 20).is_final && !at(&world, 20).stale);
+    world.run_s(30.0);
+    assert!(at(&world, 55).is_final);
+}
+
+#[test]
+fn a_cut_off_aggregator_does_not_vouch_for_windows_that_a_backlog_may_have_added_to() {
+    let mut world = World::new(Retention::default());
+    world.run_s(60.0);
+    world.cuts.push((0, 0));
+    world.run_s(2.0);
+    assert!(at(&world, 10).stale);
+    world.cuts.clear();
+    world.run_s(2.0);
+    assert!(!at(&world, 10).stale);
+}

@@ -1,0 +1,54 @@
+//! Keeps each intake's knowledge of the roster vouched for. [`crate::vouching`] has the rule.
+
+use nordlicht_core::message::copy::{Batch, Comparison};
+use nordlicht_core::message::roster::vouched_until;
+use nordlicht_core::{Mono, Outbox};
+use nordlicht_wire::FeederId;
+
+use super::Gateway;
+
+impl Gateway {
+    /// Takes the coordinators' word, and answers their notices.
+    pub(super) fn follow_enrolments(&mut self, now: Mono, out: &mut Outbox) {
+        let Some((map, roster)) = &self.view else { return };
+        let is_followed = self.member.roster().is_some_and(|newest| std::sync::Arc::ptr_eq(newest, roster));
+        if is_followed && self.member.has_its_tables() && self.to_enrol.is_empty() {
+            self.vouching.on_roster(roster.version);
+        }
+        self.vouching.tick(now, self.me, map, out);
+        let until = self.vouching.by_coordinators(map, roster.version);
+        for owned in self.owned.iter_mut().flatten() {
+            if roster.roll(owned.feeder).is_some_and(|roll| owned.ended >= roll.ended()) {
+                owned.vouched.extend(until, Default::default());
+            }
+        }
+    }
+
+    /// The copy's part: what it can vouch for to the owner of these batches.
+    pub(super) fn vouch(&self, now: Mono, batches: &[Batch]) -> Comparison {
+        let (Some(time), Some(roster)) = (self.member.time(now), self.member.roster()) else {
+            return Comparison::default();
+        };
+        let doubted =
+            |it: &Batch| (it.feeder, self.vouching.doubted(it.feeder, roster.roll(it.feeder), it.ended));
+        let is_doubted = |(_, seats): &(_, Option<_>)| seats.as_ref() != Some(&Default::default());
+        let mut doubted = Vec::from_iter(batches.iter().map(doubted).filter(is_doubted));
+        doubted.sort_by_key(|(feeder, _)| *feeder);
+        Comparison { vouched_until: vouched_until(time), doubted, ..Comparison::default() }
+    }
+
+    /// The owner's part: both it and the copy must be sure of a seat.
+    pub(super) fn on_vouched(&mut self, feeder: FeederId, answer: &Comparison) {
+        let (Some(Some(owned)), Some(roster)) =
+            (self.owned.get_mut(usize::from(feeder)), self.member.roster())
+        else {
+            return;
+        };
+        let Some(mut seats) = self.vouching.doubted(feeder, roster.roll(feeder), owned.ended) else { return };
+        if let Ok(index) = answer.doubted.binary_search_by_key(&feeder, |(feeder, _)| *feeder) {
+            let Some(theirs) = &answer.doubted[index].1 else { return };
+            seats.add_all(theirs);
+        }
+        owned.vouched.extend(answer.vouched_until, seats);
+    }
+}

@@ -1,0 +1,14 @@
+# Readings of two intervals counted one device nearly twice
+
+**How it showed.** A reading of 200 ms and then slots 1 to 7 at 25 ms, each of 1,000 W, gave one device and 1,875 W.
+
+**Cause.** A reading's bit is its seat, window and slot, whatever the interval, and slots of different intervals overlap.
+
+**Fix.** The ledger keeps two bits of interval for each seat, only in windows that have a reading of under 200 ms (`gateway/src/intervals.rs`). A reading with another interval than its seat's
+others in that window is refused with verdict 3. The copy learns the intervals from each block's timing column, so the rule holds after a move or a restart.
+
+**Test.** `a_seat_has_one_interval_in_a_window_also_after_a_change_of_owner` in `gateway/src/intake/tests.rs`. It was not run against the old code.
+
+**Cost.** The copy reads one more column of each block. A window with fast devices takes two more bits for each seat.
+
+**Left.** In the 2 s of a handover, two owners can each take one of the intervals before they have compared.
