@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
-use nordlicht_core::message::power::FeederPower;
+use nordlicht_core::message::power::{ClassPower, FeederPower, Learned};
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 
 use super::gauge::Sample;
@@ -48,7 +48,9 @@ pub struct Feeder {
     told: [i16; 2],
     /// The order that its devices were last seen to give, which stands in while none is known.
     seen: f32,
+    /// What earlier orders have left was taken from a report, and from the holder.
     has_reported: bool,
+    has_adopted: bool,
     limited: Option<Mono>,
     /// Of the last load: the devices for which it stood, and the shares of batteries and of those that overrule.
     devices: f32,
@@ -85,8 +87,13 @@ impl Feeder {
         (self.devices, self.batteries, self.overruling) =
             (devices, share(load.batteries), share(load.overruling));
         let load_w = load.power_w as f32 * devices / load.devices as f32;
-        let given_w = self.past.window(now.since(at) + UP + DOWN).watts(&self.swing(typical));
-        self.bounds.on_load([at, now], load.devices, [load_w, given_w, self.limit_w]);
+        let response = self.past.window(now.since(at) + UP + DOWN);
+        self.bounds.on_load(
+            [at, now],
+            load.devices,
+            [load_w, self.limit_w],
+            (response, &self.swing(typical)),
+        );
         self.update_bounds(now, typical);
     }
 
@@ -114,6 +121,7 @@ impl Feeder {
         }
         let (age, is_limited) =
             (now.since(at) + DOWN, self.limited.is_some_and(|last| at < last + 6 * AROUND));
+        self.catch_up(power);
         let response = self.past.window(age);
         let devices = power.classes.iter().map(|class| makeup::devices(class.unreported_eighths)).sum();
         let sample = Sample { devices, power_w: power.unreported_w as f32, response };
@@ -134,11 +142,37 @@ impl Feeder {
         }
     }
 
+    pub fn learned(&self) -> Option<Learned> {
+        self.makeup.learned(self.id, self.past.now().0, self.bounds.acts())
+    }
+
+    pub fn adopt(&mut self, now: Mono, learned: &Learned) {
+        self.makeup.adopt(now, learned);
+        if !std::mem::replace(&mut self.has_adopted, true) {
+            self.has_reported = true;
+            (0..).zip(learned.response).for_each(|(class, given)| self.past.assume(class, given));
+            self.bounds.forget_demand();
+        }
+    }
+
     /// What orders before this controller's time have left. Quick classes show a known order sooner than any report.
     fn assume_reported(&mut self, power: &FeederPower, is_told: bool) {
-        for (index, class) in power.classes.iter().enumerate().filter(|it| !is_told || LAG_S[it.0] > 1.0) {
-            let order = Swing::of([class.offered; 4]).order_for(4.0 * class.delivered_w as f32);
-            self.past.assume(index, sides(order.clamp(-FULL, FULL)));
+        for class in (0..4).filter(|class| !is_told || is_slow(*class)) {
+            self.past.assume(class, reported(&power.classes[class]));
+        }
+        self.bounds.forget_demand();
+    }
+
+    /// Relief that slow classes report to have given already is not still to come.
+    fn catch_up(&mut self, power: &FeederPower) {
+        let [low, high] = self.bounds.orders();
+        let relief = sides(if low > 0 { low } else { high.min(0) }.into());
+        for class in (0..4).filter(|class| is_slow(*class)) {
+            let (assumed, reported) = (self.past.now().0[class], reported(&power.classes[class]));
+            let given = [0, 1].map(|side| assumed[side].max(reported[side].min(relief[side])));
+            if (0..2).any(|side| given[side] > assumed[side] + FAINT) {
+                self.past.assume(class, given);
+            }
         }
     }
 
@@ -151,4 +185,16 @@ impl Feeder {
     fn swing(&self, typical: &Swing) -> Swing {
         self.each(typical).unwrap_or_default() * self.devices
     }
+}
+
+fn is_slow(class: usize) -> bool {
+    LAG_S[class] > 1.0
+}
+
+/// The shares of its headroom that a class gives, by its baselines.
+fn reported(class: &ClassPower) -> [f32; 2] {
+    let delivered_w = class.delivered_w as f32;
+    sides(
+        (FULL * delivered_w / (class.offered.towards(delivered_w.into()) as f32).max(1.0)).clamp(-FULL, FULL),
+    )
 }

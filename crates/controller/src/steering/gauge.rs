@@ -7,9 +7,11 @@ use super::response::{Response, Swing};
 /// A move is measured over up to so many reports, which are 400 ms apart.
 const SPAN: usize = 4;
 /// A smaller move, as a share of the swing, says more of the homes' demand than of the devices.
-const LEAST_MOVE: f32 = 0.04;
+const LEAST_MOVE: f32 = 0.02;
 /// What is left of earlier moves' weight after each new one.
 const KEPT: f32 = 0.8;
+/// One sample divides or multiplies the gain by at most so much. Demand may have changed just as an order did.
+const MOST_NEWS: (f32, f32) = (3.0, 1.7);
 const GAINS: (f32, f32) = (0.02, 500.0);
 
 #[derive(Clone, Copy)]
@@ -42,8 +44,10 @@ impl Gauge {
             let (share, seen, gain) = (expected_w / size_w, given_w / expected_w, self.gain.unwrap_or(1.0));
             if share.abs() >= LEAST_MOVE / gain.max(1.0) && (seen > gain || !is_limited) {
                 self.weight = KEPT * self.weight + share * share;
-                self.gain =
-                    Some((gain + (seen - gain) * share * share / self.weight).clamp(GAINS.0, GAINS.1));
+                let mean = gain + (seen - gain) * share * share / self.weight;
+                let believed = mean.clamp(gain / MOST_NEWS.0, gain * MOST_NEWS.1);
+                self.weight *= f32::from(believed == mean);
+                self.gain = Some(believed.clamp(GAINS.0, GAINS.1));
             }
         }
         self.samples.push_front(new);

@@ -15,9 +15,10 @@ use super::makeup::SUBSCRIPTION;
 use super::response::{FULL, OLDEST, Response, Swing};
 
 /// The time constant with which a fall of the demand is believed. It doubles each time that the feeder passes its
-/// limit again, and shrinks back within about the longest.
+/// limit again within [`FORGIVING`], and halves in each such time.
 const RELEASE: Duration = Duration::from_millis(2500);
 const LONGEST_RELEASE: Duration = Duration::from_secs(80);
+const FORGIVING: Duration = Duration::from_secs(200);
 /// A load that is still over the limit this long after an order answered it shows that devices give less than is
 /// assumed. From then on its excess counts double every [`DOUBLING`], up to the full order.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -31,15 +32,28 @@ const SAMPLE: f32 = 30.0;
 /// Towards the limit on load, and towards that on injection.
 const SIGNS: [f32; 2] = [1.0, -1.0];
 
+/// The most that a feeder may be drawing of itself, and the most that it may be feeding in.
+#[derive(Clone, Copy)]
+struct Demand {
+    /// Without the part that orders had taken off, since what is known of the swing may change.
+    load_w: [f32; 2],
+    response: Response,
+}
+
+impl Demand {
+    fn watts(&self, swing: &Swing) -> [f32; 2] {
+        [0, 1].map(|side| self.load_w[side] + SIGNS[side] * self.response.watts(swing))
+    }
+}
+
+#[derive(Default)]
 pub struct Bounds {
-    pub low: i16,
-    pub high: i16,
-    /// The most that the feeder may be drawing of itself, and the most that it may be feeding in.
-    demand_w: Option<[f32; 2]>,
+    /// `None` bounds nothing.
+    orders: Option<[i16; 2]>,
+    demand: Option<Demand>,
     /// Since when each limit is known to be passed, and the relief that is asked on top for that.
     over: [Option<(Mono, f32)>; 2],
-    /// The feeder has been over its limit, and a bound has acted ever since.
-    was_held: bool,
+    last_over: Option<Mono>,
     /// How often [`RELEASE`] has been doubled.
     caution: f32,
     /// Whether each bound changed the last order.
@@ -50,32 +64,21 @@ pub struct Bounds {
     usual: (f32, Mono),
 }
 
-impl Default for Bounds {
-    fn default() -> Self {
-        let (demand_w, over, was_held, caution, acts, known, usual) = Default::default();
-        Self {
-            low: -FULL_ACTIVATION,
-            high: FULL_ACTIVATION,
-            demand_w,
-            over,
-            was_held,
-            caution,
-            acts,
-            known,
-            usual,
-        }
-    }
-}
-
 impl Bounds {
+    /// The lowest and the highest order.
+    pub fn orders(&self) -> [i16; 2] {
+        self.orders.unwrap_or([-FULL_ACTIVATION, FULL_ACTIVATION])
+    }
+
     pub fn apply(&self, order: i16) -> i16 {
-        order.clamp(self.low, self.high)
+        let [low, high] = self.orders();
+        order.clamp(low, high)
     }
 
     /// For how many devices a load stands, unless it is old or of too few.
     pub fn admit(&mut self, at: Mono, load: &Load, enrolled: f32) -> Option<f32> {
         let heard = load.devices as f32;
-        if self.demand_w.is_some() && at <= self.known {
+        if self.demand.is_some() && at <= self.known {
             return None;
         }
         if heard >= 0.9 * self.usual.0 || at.since(self.usual.1) > SUBSCRIPTION {
@@ -86,18 +89,29 @@ impl Bounds {
         is_enough.then(|| (MOST_SCALE * heard).max(self.usual.0).min(enrolled))
     }
 
-    /// Takes a load that was admitted: `load_w` for the whole feeder, of which orders had taken off `given_w`.
-    pub fn on_load(&mut self, [at, now]: [Mono; 2], heard: u32, [load_w, given_w, limit_w]: [f32; 3]) {
+    /// Takes a load that was admitted: `load_w` for the whole feeder, whose devices had been told to give `response`.
+    pub fn on_load(
+        &mut self,
+        [at, now]: [Mono; 2],
+        heard: u32,
+        [load_w, limit_w]: [f32; 2],
+        (response, swing): (Response, &Swing),
+    ) {
         let passed = at.since(std::mem::replace(&mut self.known, at));
-        let new_w = SIGNS.map(|sign| sign * (load_w + given_w));
-        let demand_w = self.demand_w.get_or_insert(new_w);
-        self.caution = (self.caution - passed.div_duration_f32(LONGEST_RELEASE)).max(0.0);
-        let (release, acts) = (RELEASE.mul_f32(self.caution.exp2()), self.acts != [false; 2]);
+        let mut new = Demand { load_w: SIGNS.map(|sign| sign * load_w), response };
+        let (old_w, new_w) = (self.demand.unwrap_or(new).watts(swing), new.watts(swing));
+        self.caution = (self.caution - passed.div_duration_f32(FORGIVING)).max(0.0);
+        let release = RELEASE.mul_f32(self.caution.exp2());
         for side in 0..2 {
-            let is_passed_again =
-                acts && self.over[side].is_none() && self.was_held && SIGNS[side] * load_w > limit_w;
-            if is_passed_again && release < LONGEST_RELEASE {
-                self.caution += 1.0;
+            let excess_w = new.load_w[side] - LIMIT_TARGET * limit_w;
+            if new.load_w[side] > limit_w {
+                let is_again = self.last_over.replace(at).is_some_and(|last| at < last + FORGIVING);
+                self.caution += f32::from(is_again && self.over[side].is_none() && release < LONGEST_RELEASE);
+                let since = self.over[side].map_or(now, |(since, _)| since);
+                let doublings = at.since(since + PATIENCE).div_duration_f32(DOUBLING).min(20.0);
+                self.over[side] = Some((since, excess_w * (doublings.exp2() - 1.0)));
+            } else {
+                self.over[side] = None;
             }
             // A few devices can show an overload at once, but not that it has ended.
             let believed = match 2.0 * heard as f32 >= self.usual.0 {
@@ -106,19 +120,14 @@ impl Bounds {
                 true => 1.0,
             };
             // What is not believed yet never takes the load past zero.
-            let doubt_w = (demand_w[side] - new_w[side]) * (1.0 - believed.min(1.0));
-            demand_w[side] = new_w[side] + doubt_w.min(LIMIT_TARGET * limit_w).max(0.0);
-            let since = self.over[side].map_or(now, |(since, _)| since);
-            let doublings = at.since(since + PATIENCE).div_duration_f32(DOUBLING).min(20.0);
-            let excess_w = SIGNS[side] * load_w - LIMIT_TARGET * limit_w;
-            self.over[side] =
-                (SIGNS[side] * load_w > limit_w).then(|| (since, excess_w * (doublings.exp2() - 1.0)));
+            let doubt_w = (old_w[side] - new_w[side]) * (1.0 - believed.min(1.0));
+            new.load_w[side] += doubt_w.min(LIMIT_TARGET * limit_w).max(0.0);
         }
-        self.was_held = acts && (self.was_held || load_w.abs() > limit_w);
+        self.demand = Some(new);
     }
 
     pub fn update(&mut self, now: Mono, response: &Response, swing: &Swing, limit_w: f32) {
-        let Some(demand_w) = self.demand_w else { return };
+        let Some(demand_w) = self.demand.map(|demand| demand.watts(swing)) else { return };
         let [low, high] = [0, 1].map(|side| {
             let over = self.over[side].filter(|_| now.since(self.known) < OLDEST);
             let needed_w = demand_w[side] + over.map_or(0.0, |(_, more_w)| more_w) - LIMIT_TARGET * limit_w;
@@ -129,7 +138,7 @@ impl Bounds {
         });
         // Under a narrow limit the two can cross.
         let middle = ((low + high) / 2.0).round();
-        (self.low, self.high) = (low.min(middle) as i16, high.max(middle) as i16);
+        self.orders = Some([low.min(middle) as i16, high.max(middle) as i16]);
     }
 
     /// Notes the bounds of a command, which were to hold `wanted`.
@@ -139,8 +148,9 @@ impl Bounds {
 
     /// Takes the holder's bounds, if it has no fresh load of its own.
     pub fn inherit(&mut self, now: Mono, [low, high]: [i16; 2]) {
-        if self.demand_w.is_none() || now.since(self.known) > OLDEST {
-            *self = Self { low, high: high.max(low), known: now, usual: self.usual, ..Self::default() };
+        if self.demand.is_none() || now.since(self.known) > OLDEST {
+            *self =
+                Self { orders: Some([low, high.max(low)]), known: now, usual: self.usual, ..Self::default() };
         }
     }
 
@@ -151,6 +161,11 @@ impl Bounds {
         } else if now.since(self.known) > SUBSCRIPTION {
             *self = Self { usual: self.usual, ..Self::default() };
         }
+    }
+
+    /// What the devices were taken to give was wrong. The bounds stand until the next load.
+    pub fn forget_demand(&mut self) {
+        self.demand = None;
     }
 
     pub fn acts(&self) -> bool {

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use nordlicht_core::Mono;
-use nordlicht_core::message::power::{FeederPower, Learned};
+use nordlicht_core::message::power::{ByClass, FeederPower, Learned};
 
 use nordlicht_wire::FeederId;
 
@@ -119,13 +119,15 @@ impl Makeup {
         self.surplus = 0.0;
     }
 
-    pub fn learned(&self, feeder: FeederId) -> Option<Learned> {
-        let whole = self.whole.map(|(_, whole)| whole).filter(|_| self.heard() < WHOLE * self.most);
+    pub fn learned(&self, feeder: FeederId, response: ByClass, is_limited: bool) -> Option<Learned> {
+        let whole =
+            self.whole.map(|(_, whole)| whole).filter(|_| is_limited || self.heard() < WHOLE * self.most);
         let (gain, surplus) = (self.gauge.gain, self.surplus);
         (gain.is_some() || surplus != 0.0 || whole.is_some()).then_some(Learned {
             feeder,
             gain,
             surplus,
+            response,
             whole,
         })
     }
@@ -146,21 +148,24 @@ impl Makeup {
         typical.times(power.classes.map(|class| devices(class.unreported_eighths))).hastened()
     }
 
-    fn swing(&self, power: &FeederPower, typical: &Swing, trust: f32) -> Swing {
-        offered(power) * trust + Self::unreported(power, typical) * self.gauge.gain.unwrap_or(1.0)
-    }
-
-    /// Of the mean device, by its own word.
+    /// Of the mean device, by its own word. For a limit, too high a figure only slows the approach, and a low one rings.
     pub fn each(&self, typical: &Swing) -> Option<Swing> {
         let (_, whole) = self.whole?;
-        Some(self.swing(&whole, typical, 1.0) * (1.0 / devices(whole.heard_eighths.max(1))))
+        let gain = self.gauge.gain.map_or(1.0, |gain| gain.max(1.0));
+        Some(
+            (offered(&whole) + Self::unreported(&whole, typical) * gain)
+                * (1.0 / devices(whole.heard_eighths.max(1))),
+        )
     }
 
     /// Of the devices that obey: those that are heard, and the share `alive` of the other enrolled ones. Those that
     /// were never heard are like `each`.
     pub fn obeying(&self, enrolled: f32, alive: f32, typical: &Swing, each: Swing) -> Swing {
         let of = |report: Option<(Mono, FeederPower)>| {
-            report.map_or(Swing::default(), |(_, power)| self.swing(&power, typical, 1.0 + self.surplus))
+            report.map_or(Swing::default(), |(_, power)| {
+                offered(&power) * (1.0 + self.surplus)
+                    + Self::unreported(&power, typical) * self.gauge.gain.unwrap_or(1.0)
+            })
         };
         let unheard = (enrolled - self.heard()).max(0.0);
         let lost = self.whole.map_or(0.0, |(_, whole)| devices(whole.heard_eighths) - self.heard());

@@ -134,14 +134,14 @@ impl Steering {
             return Vec::new();
         }
         self.shared = now;
-        self.feeders.iter().filter_map(|feeder| feeder.makeup.learned(feeder.id)).collect()
+        self.feeders.iter().filter_map(Feeder::learned).collect()
     }
 
     /// Takes what the holder has shared.
     pub fn on_learned(&mut self, now: Mono, feeders: &[Learned]) {
         for learned in feeders {
             if let Ok(index) = self.ids.binary_search(&learned.feeder) {
-                self.feeders[index].makeup.adopt(now, learned);
+                self.feeders[index].adopt(now, learned);
             }
         }
     }
@@ -177,7 +177,10 @@ impl Steering {
         let wanted = asked.map_or([0; 2], |asked| [asked.activation() + boost, asked.offset]);
         let is_limited =
             |feeder: &&Feeder| asked.is_some() && wanted.map(|it| feeder.bounds.apply(it)) != wanted;
-        let limit = |it: &Feeder| Limit { feeder: it.id, low: it.bounds.low, high: it.bounds.high };
+        let limit = |it: &Feeder| {
+            let [low, high] = it.bounds.orders();
+            Limit { feeder: it.id, low, high }
+        };
         let limits = self.feeders.iter().filter(is_limited).map(limit).collect();
         self.dispatcher.state.offset = asked.filter(|it| it.is_dispatch).map_or(0, |it| it.offset);
         let (region, dispatching, is_armed) = (self.region, self.dispatcher.state, asked.is_some());

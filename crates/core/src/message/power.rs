@@ -120,7 +120,9 @@ pub struct Learned {
     pub gain: Option<f32>,
     /// The share by which the others give more than they say.
     pub surplus: f32,
-    /// Its last whole window, if many of its devices have gone unheard since.
+    /// The shares of their headroom that its classes give for the orders so far.
+    pub response: ByClass,
+    /// Its last whole window, if it is limited, or many of its devices have gone unheard since.
     pub whole: Option<FeederPower>,
 }
 

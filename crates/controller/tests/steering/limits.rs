@@ -1,0 +1,188 @@
+use nordlicht_controller::steering::Asked;
+use nordlicht_core::message::control::Load;
+use nordlicht_core::{ClusterTime, Mono};
+use nordlicht_wire::Class;
+
+use crate::model::{BATTERIES, DEVICES, Feeder, Make, Region, Trace, USUAL, make};
+
+const LIMIT_W: f64 = 4e6;
+
+/// A quarter of the devices are batteries. The others give nothing.
+fn batteries(watts: f64, says: Option<f64>) -> [Make; 2] {
+    [make(Class::Battery, 250, watts, watts), make(Class::HeatPump, 750, 0.0, 0.0)]
+        .map(|it| Make { says, ..it })
+}
+
+/// One feeder, whose demand goes from 30% of its limit to this share at 2 s.
+fn overloaded(makes: &[Make], share: f64) -> Region {
+    let demand_w = vec![(0.0, 0.3 * LIMIT_W.copysign(share)), (2.0, share * LIMIT_W)];
+    Region::of(vec![Feeder { demand_w, ..Feeder::of(makes) }])
+}
+
+#[track_caller]
+fn assert_held(region: &Region, seconds: std::ops::Range<f64>, least: f64, most: f64) -> Trace {
+    let trace = region.run(seconds.end);
+    let (low, high) = trace.span(seconds, |moment| moment.loads[0].abs());
+    assert!(low >= least && high <= most, "{low:.3} to {high:.3} in {region:?}");
+    trace
+}
+
+#[test]
+fn a_feeder_settles_under_its_limit_in_both_directions_whatever_its_batteries_give() {
+    for (watts, says) in
+        [2500.0, 3000.0, 5000.0, 8000.0].into_iter().flat_map(|it| [(it, None), (it, Some(1.0))])
+    {
+        for (sign, response) in [(1.0, 0), (-1.0, 0), (1.0, -1000), (-1.0, 1000)] {
+            let region =
+                Region { response: vec![(0.0, response)], ..overloaded(&batteries(watts, says), 1.1 * sign) };
+            let over_s = assert_held(&region, 7.0..20.0, 0.93, 0.98).over_limit_s();
+            assert_held(&region, 15.0..20.0, 0.96, 0.98);
+            assert!(over_s <= 1.4, "{over_s} s in {region:?}");
+        }
+    }
+}
+
+#[test]
+fn a_steady_demand_gets_a_steady_order_under_any_limit() {
+    let mut unsteady = Vec::new();
+    for limit_w in [4e3, 2e4, 1e5, 2e5, 4e5, 6e5, 8e5, 1.2e6, 2e6, 4e6] {
+        for watts in [0.0, 1000.0, 3000.0, 5000.0, 8000.0, 20_000.0, 100_000.0] {
+            for (excess_w, response) in
+                [5e4, 2e5, 5e5, 3e6].into_iter().flat_map(|w| [(w, 0), (w, -700), (w, 700)])
+            {
+                for (sign, says) in [(1.0, None), (-1.0, None), (1.0, Some(1.0)), (-1.0, Some(1.0))] {
+                    let demand_w = vec![(0.0, sign * (limit_w + excess_w))];
+                    let feeder = Feeder { demand_w, ..Feeder::of(&batteries(watts, says)) };
+                    let trace =
+                        Region { limit_w, response: vec![(0.0, response)], ..Region::of(vec![feeder]) }
+                            .run(20.0);
+                    // An order may creep one way for long, but what it takes back must be little.
+                    let most = |sign: i16| trace.fall(10.0..20.0, |it| f64::from(sign * it.orders[0]));
+                    if most(1).min(most(-1)) > 30.0 {
+                        unsteady.push((limit_w, watts, says, sign * excess_w, response, most(1), most(-1)));
+                    }
+                }
+            }
+        }
+    }
+    assert!(unsteady.is_empty(), "{} cases: {unsteady:?}", unsteady.len());
+}
+
+#[test]
+fn devices_of_any_class_and_speed_settle_whether_or_not_they_report() {
+    for class in Class::ALL {
+        for lag_s in [0.01, 0.1, 0.5, 2.0, 5.0, 20.0] {
+            for says in [Some(1.0), None] {
+                let makes = [Make { lag_s, says, ..make(class, DEVICES, 5000.0, 5000.0) }];
+                let settled_s = 20.0 + 10.0 * lag_s + 2.0 * lag_s * lag_s;
+                let trace = assert_held(&overloaded(&makes, 1.43), settled_s..settled_s + 60.0, 0.85, 1.0);
+                let fall = trace.fall(settled_s..settled_s + 60.0, |moment| moment.loads[0]);
+                assert!(fall < 0.03, "it falls by {fall:.3} with {makes:?}");
+                assert!(trace.over_limit_s() < 2.0, "{} s with {makes:?}", trace.over_limit_s());
+            }
+        }
+    }
+    assert_held(&overloaded(&[make(Class::Charger, DEVICES, 5700.0, 0.0)], 1.43), 10.0..50.0, 0.95, 0.99);
+}
+
+#[test]
+fn empty_batteries_get_the_full_order_promptly() {
+    for says in [None, Some(3000.0)] {
+        let trace =
+            Region { response: vec![(0.0, -1000)], ..overloaded(&batteries(1.0, says), 1.025) }.run(10.0);
+        assert!(trace.over_limit_s() <= 1.5, "{}", trace.over_limit_s());
+        assert!(trace.within(4.0..10.0).all(|moment| moment.orders[0] == 1000));
+    }
+}
+
+#[test]
+fn a_dip_of_the_load_does_not_take_the_full_order_back() {
+    let mut region = overloaded(&batteries(3000.0, Some(1.0)), 1.2);
+    region.feeders[0].waves = 0.035;
+    assert!(region.run(20.0).within(3.5..20.0).all(|moment| moment.orders[0] == 1000));
+}
+
+#[test]
+fn the_order_follows_a_moving_load_and_lets_go_after_it() {
+    let mut region = overloaded(&USUAL, 1.07);
+    region.feeders[0].waves = 0.055;
+    region.feeders[0].demand_w.push((20.0, 0.3 * LIMIT_W));
+    assert_held(&region, 3.5..20.0, 0.87, 1.02);
+    assert!(region.run(25.0).within(21.5..25.0).all(|moment| moment.orders[0] == 0));
+}
+
+#[test]
+fn late_loads_do_not_swing_a_feeder() {
+    for late_s in [[0.0, 0.8], [3.0, 0.0], [0.0, 9.0], [1.0, 1.0], [3.0, 3.0]] {
+        let feeder = Feeder::of(&[BATTERIES]);
+        let region =
+            Region { late_s, limit_w: 1.2e6, response: vec![(7.0, -1000)], ..Region::of(vec![feeder]) };
+        assert_held(&region, 7.0..30.0, 0.0, 1.0);
+        assert_held(&region, 15.0..30.0, 0.95, 1.0);
+    }
+}
+
+#[test]
+fn devices_that_overrule_keep_their_relief() {
+    for response in [1000, 500, -1000] {
+        let mut region = Region { response: vec![(6.0, response)], ..overloaded(&USUAL, 1.08) };
+        region.feeders[0].overrules = 6.1..14.0;
+        assert_held(&region, 4.0..20.0, 0.7, 1.0);
+    }
+}
+
+#[test]
+fn a_change_of_holder_keeps_the_relief_even_if_the_successor_has_just_started_or_hears_no_loads() {
+    for (started, cut) in [(5.0, 0.0..0.0), (7.7, 0.0..0.0), (7.0, 0.0..99.0), (0.0, 3.0..99.0)] {
+        for (makes, share) in [(&[BATTERIES][..], 1.4), (&USUAL, 1.1)] {
+            let (holder, restarts, cut) = (vec![(8.0, 1)], vec![(started, 1)], [0.0..0.0, cut.clone()]);
+            assert_held(&Region { holder, restarts, cut, ..overloaded(makes, share) }, 6.0..30.0, 0.92, 1.0);
+        }
+    }
+}
+
+#[test]
+fn relief_goes_on_while_few_or_none_are_heard() {
+    for share in [0.4, 0.7, 0.95, 0.99, 1.0] {
+        let mut region = overloaded(&USUAL, 1.12);
+        region.feeders[0].unheard = (6.0..999.0, share);
+        assert_held(&region, 5.0..130.0, 0.94, 1.0);
+    }
+}
+
+#[test]
+fn an_overload_is_seen_while_few_are_heard() {
+    let mut region = overloaded(&USUAL, 1.12);
+    region.feeders[0].unheard = (1.5..999.0, 0.95);
+    assert_held(&region, 4.0..30.0, 0.9, 1.0);
+}
+
+#[test]
+fn a_feeder_that_falls_silent_far_from_its_limit_is_not_limited() {
+    for share in [0.5, 0.8, 0.9, 0.98, 1.0] {
+        let feeder = Feeder { unheard: (3.0..99.0, share), ..Feeder::of(&batteries(6000.0, Some(1.0))) };
+        let response = vec![(0.0, 800), (5.0, -1000), (7.0, 1000)];
+        let trace = Region { response, ..Region::of(vec![feeder]) }.run(9.0);
+        assert!(trace.within(5.1..9.0).all(|moment| moment.orders[0].abs() == 1000), "{share}");
+    }
+}
+
+#[test]
+fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
+    let mut steering = Region::of(vec![Feeder::of(&USUAL); 4]).steering();
+    let (now, time) = (Mono(1_000_000), ClusterTime(1_000_000));
+    for (feeder, share) in (0..).zip([1.5, 0.1, 0.1, 0.1]) {
+        let power_w = (share * LIMIT_W) as i64;
+        let load = Load { feeder, time, devices: DEVICES, batteries: 250, overruling: 0, power_w };
+        steering.on_load(now, time, &load);
+    }
+    steering.follow(now, Some(4000.0));
+    let mut order = |response| {
+        let told = steering.order(now, time, Some(Asked { response, offset: 0, is_dispatch: false }));
+        (told.boost, told.limits.iter().map(|limit| (limit.feeder, limit.low)).collect::<Vec<_>>())
+    };
+    assert_eq!(order(0), (0, vec![(0, 1000)]));
+    assert_eq!(order(-300), (-100, vec![(0, 1000)]));
+    assert_eq!(order(600), (200, vec![(0, 1000)]));
+    assert_eq!(order(-900), (-100, vec![(0, 1000)]));
+}

@@ -1,0 +1,6 @@
+//! The dispatch and the feeder limits in closed loop with a model of a region, judged by its devices' true power.
+
+mod dispatch;
+mod limits;
+mod model;
+mod seeded;

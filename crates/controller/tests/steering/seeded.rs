@@ -1,0 +1,90 @@
+//! Random regions with slow devices, late and lost loads, and changes of holder. `SEEDS=10000` plays more of them.
+
+use nordlicht_wire::Class;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::model::{DEVICES, Feeder, Make, Region, make};
+
+const LIMIT_W: f64 = 4e6;
+const END_S: f64 = 70.0;
+
+/// Devices of one to four classes, each up to twice as quick or slow as is assumed, and a fifth off in what it says.
+fn makes(rng: &mut SmallRng) -> Vec<Make> {
+    let mut classes: Vec<Class> = Class::ALL.into_iter().filter(|_| rng.random_bool(0.6)).collect();
+    // Heat pumps alone would need minutes.
+    if classes.iter().all(|class| *class == Class::HeatPump) {
+        classes.push(Class::Charger);
+    }
+    let (number, says) = (classes.len() as u32, Some(rng.random_range(0.8..1.25)));
+    let draw = |(index, class): (u32, Class)| {
+        let count = DEVICES * (index + 1) / number - DEVICES * index / number;
+        let most_w = if class == Class::HeatPump { 1000.0 } else { 4000.0 };
+        let [up_w, down_w] = [(); 2].map(|()| most_w * rng.random_range(0.3..1.0));
+        let usual = make(class, count, up_w, down_w);
+        Make { lag_s: usual.lag_s * rng.random_range(-1.0..1.0_f64).exp2(), says, ..usual }
+    };
+    (0..).zip(classes).map(draw).collect()
+}
+
+/// Four feeders, with faults of the servers throughout.
+fn region(seed: u64, rng: &mut SmallRng) -> Region {
+    let mut region = Region { seed, ..Region::of((0..4).map(|_| Feeder::of(&makes(rng))).collect()) };
+    region.late_s = [rng.random_range(0.0..0.5), rng.random_range(0.0..6.0)];
+    region.loss = rng.random_range(0.0..0.3);
+    let mut second = 0.0;
+    for holder in [1, 0].into_iter().cycle().take(8) {
+        second += rng.random_range(3.0..15.0);
+        region.holder.push((second, holder));
+        region.restarts.extend(rng.random_bool(0.5).then(|| (second - rng.random_range(1.5..2.9), holder)));
+    }
+    region
+}
+
+fn for_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
+    let seeds = std::env::var("SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
+    let failed =
+        |seed| Some(format!("seed {seed}: {}", play(seed, &mut SmallRng::seed_from_u64(seed)).err()?));
+    let failures: Vec<_> = (0..seeds).filter_map(failed).collect();
+    assert!(failures.is_empty(), "{} failed: {failures:#?}", failures.len());
+}
+
+#[test]
+fn a_feeder_that_can_be_held_is_held_without_oscillating() {
+    for_seeds(|seed, rng| {
+        let (mut region, sign) = (region(seed, rng), if rng.random() { 1.0 } else { -1.0 });
+        region.response = vec![(rng.random_range(0.0..20.0), rng.random_range(-1000..=0) * sign as i16)];
+        let feeder = &mut region.feeders[0];
+        let excess_w = rng.random_range(0.1..0.7) * feeder.headroom_w(sign);
+        feeder.demand_w = vec![(0.0, 0.3 * sign * LIMIT_W), (3.0, sign * (0.97 * LIMIT_W + excess_w))];
+        feeder.rise_s = rng.random_range(0.1..4.0);
+        feeder.unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..0.9));
+        feeder.overrules = rng.random_range(0.0..2.0 * END_S)..END_S;
+        let trace = region.run(END_S);
+        let (over_s, (low, high)) = (trace.over_limit_s(), trace.span(35.0..END_S, |it| sign * it.loads[0]));
+        let fall = trace.fall(35.0..END_S, |it| sign * it.loads[0]);
+        let is_right = over_s < 2.0 + region.late_s[0] && high < 1.0 && fall < 0.05 && low > 0.8;
+        is_right
+            .then_some(())
+            .ok_or(format!("over for {over_s:.2} s, and then at {low:.3} to {high:.3}, falling by {fall:.3}"))
+    });
+}
+
+#[test]
+fn a_dispatch_settles_within_five_percent() {
+    for_seeds(|seed, rng| {
+        let (mut region, share) =
+            (region(seed, rng), rng.random_range(0.05..0.5) * [1.0, -1.0][seed as usize % 2]);
+        region.dispatch_w = share * region.headroom_w(share);
+        let stop_s = rng.random_range(0.0..20.0);
+        region.stop = stop_s..stop_s + rng.random_range(0.0..5.0);
+        region.feeders[1].unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..1.0));
+        // One feeder has room for half of its part.
+        let part_w = share * region.feeders[2].headroom_w(share);
+        region.feeders[2].demand_w = vec![(0.0, part_w / 2.0 - 0.97 * LIMIT_W.copysign(share))];
+        let trace = region.run(END_S);
+        let miss = trace.miss(region.stop.end + 20.0..END_S, region.dispatch_w);
+        let most = trace.span(0.0..END_S, |moment| moment.given_w / region.dispatch_w).1;
+        (miss < 0.05 && most < 1.4).then_some(()).ok_or(format!("missed by {miss:.3}, and at most {most:.2}"))
+    });
+}
