@@ -63,6 +63,14 @@ fn a_few_hundred_meters_that_are_left_speak_for_their_region_in_time() {
 }
 
 #[test]
+fn dark_feeders_do_not_outvote_the_live_one() {
+    for seed in 0..100 {
+        let ms = World { feeders: 1, dark_feeders: 2, ..World::new(seed * 37, 120) }.step_ms(-250);
+        assert!(ms.is_some_and(|ms| ms <= 75), "seed {seed}: {ms:?}");
+    }
+}
+
+#[test]
 fn regions_of_a_few_meters_are_followed_too() {
     for devices in [1, 2, 7, 40] {
         let ms = World::new(5, devices).step_ms(200);

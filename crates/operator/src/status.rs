@@ -183,6 +183,9 @@ fn remarks(region: &Region) -> Vec<String> {
     let suspended = match region.basis {
         _ if !region.armed => ", SUSPENDED while it is disarmed",
         Some(Basis::Manual) => ", SUSPENDED by a setpoint",
+        _ if region.window.headroom_coverage.is_none_or(|known| known < 0.9) => {
+            ", UNCONFIRMED: under 90% of its devices are heard with their headroom"
+        }
         _ => "",
     };
     let dispatch = region

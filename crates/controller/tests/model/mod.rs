@@ -67,6 +67,8 @@ pub struct World {
     pub bad_make: Option<MeterKind>,
     /// From this time on, exactly this share of the meters that are not bad is off.
     pub off: (u64, f64),
+    /// Further feeders of the same size, which are enrolled and have no power.
+    pub dark_feeders: u16,
     /// Each feeder has two of them.
     pub relays: u16,
     /// From this time on, this many relays are dead.
@@ -98,6 +100,7 @@ impl World {
             bad: None,
             bad_make: None,
             off: (0, 0.0),
+            dark_feeders: 0,
             relays: 2,
             dead_relays: (0, 0),
             far_relay_ms: 0,
@@ -116,6 +119,7 @@ impl World {
         let (mut devices, mut servers) = (self.devices(&mut rng), Servers::new(self));
         let mut sizes = BTreeMap::new();
         devices.iter().flatten().for_each(|device| *sizes.entry(device.seat.feeder).or_default() += 1);
+        sizes.extend((0..self.dark_feeders).map(|dark| (5000 + dark, self.devices / self.feeders)));
         servers
             .estimator
             .configure(&Vec::from_iter(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id)))));

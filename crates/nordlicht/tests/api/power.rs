@@ -178,3 +178,25 @@ fn reserve_and_delivery_match_the_readings_and_a_dispatch_is_met_through_a_takeo
         "{reserve:?}"
     );
 }
+
+#[test]
+fn a_holder_that_hears_no_aggregator_limits_a_feeder_and_stopped_devices_do_not_follow() {
+    let cluster = Cluster::playing(&format!(
+        r#"{CLUSTER}fleet = {{ devices = 1000, feeders = 2, regions = 1, links = "ideal" }}
+        fault = [
+            {{ at = 0.0, until = 590.0, do = "cut", node = "controller:region=0", from = ["aggregator"] }},
+            {{ at = 5.0, do = "overload", devices = {{ feeders = [0] }}, factor = 1.5 }},
+        ]"#
+    ));
+    // No aggregator hears that controller's commands, so only the devices' power can show the relief. An overload
+    // raises baselines too, and until those are reported it looks like the opposite.
+    await_region(&cluster, 0, "the relief", |region| {
+        region
+            .window
+            .delivered_w
+            .zip(region.window.reserve_up_w)
+            .is_some_and(|(given_w, all_w)| given_w > all_w / 3.0)
+    });
+    cluster.run("emergency-stop");
+    await_region(&cluster, 0, "no device following", |region| region.window.following == Some(0.0));
+}
