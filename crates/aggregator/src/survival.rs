@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use nordlicht_api::reply::SiteLoss;
 use nordlicht_core::catalogue::has_archive;
+use nordlicht_core::message::member::Report;
 use nordlicht_core::{NodeId, NodeState, Owners, Role};
 use nordlicht_wire::RegionId;
 
@@ -16,10 +17,12 @@ impl View {
     }
 
     fn site_loss(&self, site: &str, copies: &Copies) -> SiteLoss {
+        // Without a majority of working disks, the map can't mark such a coordinator as down.
+        let can_write = |report: &Report| report.gauges.get("coordinator_disk_failed") != Some(&1.0);
         let is_left = |node: NodeId| {
             let is_elsewhere =
                 |info: &nordlicht_core::NodeInfo| info.site != site && info.state != NodeState::Down;
-            self.map.nodes.get(&node).is_some_and(is_elsewhere) && self.report(node).is_some()
+            self.map.nodes.get(&node).is_some_and(is_elsewhere) && self.report(node).is_some_and(can_write)
         };
         let has_copy = |gateway: &u16| copies.is_present(*gateway) && is_left(Role::Gateway.node(*gateway));
         let staying = |role| self.map.with_role(role).filter(|(_, info)| info.state != NodeState::Draining);

@@ -24,7 +24,7 @@ use crate::peers::{Gossip, PeerMessage, Peers};
 use crate::planner::{Input, Round};
 use crate::requests::{Context, Requests};
 use crate::shown::{Seen, Shown};
-use crate::state::{Cluster, Command, Founding, Restore, State};
+use crate::state::{Cluster, Command, Founding, Restore, State, Step};
 use crate::timekeeper::{TimeMark, Timekeeper};
 use crate::watch::Liveness;
 
@@ -63,6 +63,8 @@ pub struct Coordinator<B = Worker> {
     pub start: Start,
     /// Where the others reach it, if it has a socket.
     pub address: Option<SocketAddr>,
+    /// Its disk takes no writes. It still grants leases, and counts as down.
+    pub disk_failed: bool,
     pub background: B,
     me: NodeId,
     boot: u64,
@@ -75,7 +77,11 @@ pub struct Coordinator<B = Worker> {
     floor: Option<Epoch>,
     /// The cluster's age when a tentative time ended. Until then, the age was no bound on earlier epochs.
     late_floor: Epoch,
-    was_tentative: bool,
+    /// The time at the last tick, if it was tentative.
+    tentative: Option<(ClusterTime, Mono)>,
+    step: Option<Step>,
+    /// The version of a restore that has put another in its place.
+    replaced_at: u64,
     ceiling: Epoch,
     shown: Shown,
     grantor: Grantor,
@@ -114,6 +120,7 @@ impl<B: Background> Coordinator<B> {
             grants: Vec::new(),
             start: Start::default(),
             address: None,
+            disk_failed: false,
             me,
             boot,
             first_voters: Voters { current, ..Voters::default() },
@@ -123,7 +130,9 @@ impl<B: Background> Coordinator<B> {
             leader: None,
             floor: None,
             late_floor: Epoch(0),
-            was_tentative: false,
+            tentative: None,
+            step: None,
+            replaced_at: 0,
             ceiling: Epoch(0),
             shown: Shown::default(),
             grantor: Grantor::new(now, boot),
@@ -186,6 +195,10 @@ impl<B: Background> Coordinator<B> {
 
     pub fn on_message(&mut self, now: Mono, from: NodeId, message: Message, out: &mut Outbox) {
         match message {
+            Message::Member(MemberMessage::Replaced { restored }) if from.role == Role::Coordinator => {
+                self.on_replaced(restored)
+            }
+            _ if self.is_replaced() => {}
             Message::Lease(LeaseMessage::Request(request)) => self.on_lease_request(now, from, &request, out),
             Message::Member(message) => self.on_member(now, from, message, out),
             Message::Sealed(message) if self.floor.is_some() => {
@@ -202,10 +215,12 @@ impl<B: Background> Coordinator<B> {
             Message::Admin(message) => {
                 let parting_relays =
                     self.cluster().map_or_else(Vec::new, |it| self.partings.running(now, &it.map));
+                let is_current = self.is_current(now);
                 let context = self.time(now).filter(|_| self.floor.is_some()).map(|time| Context {
                     state: &self.state,
                     time,
                     has_leader: self.leader.is_some(),
+                    is_current,
                     lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),
                     parting_relays,
                 });
@@ -219,6 +234,9 @@ impl<B: Background> Coordinator<B> {
     }
 
     pub fn tick(&mut self, now: Mono, out: &mut Outbox) {
+        if self.is_replaced() {
+            return;
+        }
         self.liveness.tick(now);
         let voters = self.voters().clone();
         self.keep_time(now, &voters);
@@ -292,22 +310,28 @@ impl<B: Background> Coordinator<B> {
             self.timekeeper.expect_no_device_clocks(now);
         }
         self.timekeeper.tick(now, voters, serving);
-        let is_tentative = self.is_tentative(now);
-        if std::mem::replace(&mut self.was_tentative, is_tentative) != is_tentative {
-            if is_tentative {
+        let Some(time) = self.time(now) else { return };
+        let tentative = self.is_tentative(now).then_some((time, now));
+        match (std::mem::replace(&mut self.tentative, tentative), tentative) {
+            (None, Some(_)) => {
                 tracing::warn!(
                     "no device is heard after a blackout, so cluster time goes on from where it stopped"
                 );
-            } else {
-                self.late_floor = self.time(now).map_or(Epoch(0), |time| self.state.epochs.latest(time));
+            }
+            (Some((last, at)), None) => {
+                let from = ClusterTime(last.0 + now.since(at).as_micros() as u64);
+                self.step = Some(Step { from, by_us: time.0.saturating_sub(from.0) });
+                self.late_floor = self.state.epochs.latest(time);
                 tracing::info!("devices are heard, and cluster time has caught up");
             }
+            _ => {}
         }
     }
 
     fn on_lease_request(&mut self, now: Mono, from: NodeId, request: &Request, out: &mut Outbox) {
-        let time =
-            self.timekeeper.sure_time(now).filter(|_| !self.was_tentative && self.shown.lost().is_none());
+        let time = self.timekeeper.sure_time(now).filter(|_| {
+            self.tentative.is_none() && self.shown.lost().is_none() && !self.state.has_undated_orders()
+        });
         let (Some(cluster), Some(floor), Some(time)) = (&self.state.cluster, self.floor, time) else {
             return;
         };
@@ -429,7 +453,9 @@ impl<B: Background> Coordinator<B> {
         if self.is_of_another_history(&gossip) {
             return;
         }
-        if self.is_in_place(now, from, gossip.boot, gossip.address.map(|peer| (peer, None)), out) {
+        if self.is_in_place(now, from, gossip.boot, gossip.address.map(|peer| (peer, None)), out)
+            && !gossip.disk_failed
+        {
             self.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
         }
         self.timekeeper.on_guess(now, from.index, gossip.boot, gossip.guess);
@@ -475,6 +501,7 @@ impl<B: Background> Coordinator<B> {
             sent: now,
             guess: self.timekeeper.guess(now),
             caught_up: cluster.is_some(),
+            disk_failed: self.disk_failed,
             founded: self.state.epochs.founded(),
             map_version: self.state.map_version(),
             address: self.address,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use nordlicht_core::member::REPORT;
+use nordlicht_core::member::{HEARTBEAT, REPORT};
 use nordlicht_core::message::member::{MemberMessage, Report};
 use nordlicht_core::{Message, NodeId, Outbox, Placement, Role};
 use nordlicht_runtime::{Initial, Node, NodeConfig};
@@ -23,7 +23,7 @@ const BATCH: usize = 64;
 const TICK_SLACK: Duration = Duration::from_millis(10);
 
 /// A disk that takes no write for this long counts as failed.
-const DISK_FAILED: Duration = Duration::from_secs(3);
+const DISK_FAILED: Duration = Duration::from_secs(5);
 
 /// A line of a drill's record.
 #[derive(Serialize)]
@@ -100,7 +100,7 @@ impl Driver {
 
     /// Until the node is stopped, or its log turns out to be a stranger's.
     pub fn run(mut self) -> anyhow::Result<()> {
-        let [mut next_tick, mut next_mark, mut next_report] = [self.node.now(); 3];
+        let [mut next_tick, mut next_mark, mut next_report, mut next_notices] = [self.node.now(); 4];
         let mut saved_mark = self.replica.mark();
         while !self.node.stopping() {
             match self.replica.end() {
@@ -121,6 +121,7 @@ impl Driver {
                 self.coordinator.on_wall_clock(now, self.node.wall());
                 self.coordinator.tick(now, &mut self.out);
                 self.replica.set_seen(self.coordinator.seen());
+                self.coordinator.disk_failed = self.replica.stalled_for() >= DISK_FAILED;
             }
             if let Some(mark) = self
                 .coordinator
@@ -134,6 +135,10 @@ impl Driver {
             if now >= next_report {
                 next_report = now + REPORT;
                 self.report();
+            }
+            if now >= next_notices {
+                next_notices = now + HEARTBEAT;
+                self.coordinator.notices().for_each(|(to, at, notice)| self.node.send_at(to, at, &notice));
             }
             self.flush();
             if taken < BATCH {
@@ -217,7 +222,7 @@ impl Driver {
             ("cluster_time_tentative", self.coordinator.is_tentative(self.node.now()).into()),
             ("coordinator_enrolments_waiting", self.enrolments_waiting as u64),
             ("coordinator_map_version", cluster.map.version),
-            ("coordinator_disk_failed", (self.replica.stalled_for() >= DISK_FAILED).into()),
+            ("coordinator_disk_failed", self.coordinator.disk_failed.into()),
             ("coordinator_state_differs", self.replica.differs().into()),
         ];
         let mut report = Report {

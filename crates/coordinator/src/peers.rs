@@ -29,6 +29,8 @@ pub struct Gossip {
     pub sent: Mono,
     pub guess: Guess,
     pub caught_up: bool,
+    /// Its disk takes no writes.
+    pub disk_failed: bool,
     /// When its cluster was formed, and the map that it has applied.
     pub founded: Option<ClusterTime>,
     pub map_version: u64,

@@ -23,6 +23,8 @@ pub struct Context<'a> {
     pub state: &'a State,
     pub time: ClusterTime,
     pub has_leader: bool,
+    /// No majority of coordinators has a newer map.
+    pub is_current: bool,
     pub lease_holders: Vec<NodeId>,
     /// Running relays that lost a feeder too lately for all of its devices to know.
     pub parting_relays: Vec<NodeId>,
@@ -137,6 +139,12 @@ impl Requests {
         token.require(request.needs()).map_err(|error| Refusal::Forbidden(error.to_string()))?;
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));
         match request {
+            Request::Audit { .. }
+                if !context.is_current
+                    || (state.map_version() + 1..u64::MAX).contains(&precondition.seen) =>
+            {
+                Err(Refusal::Unavailable)
+            }
             Request::Audit { after, limit } => {
                 let rest = state.audit.range(state.audit.partition_point(|entry| entry.number <= after)..);
                 let limit = limit.min(MAX_AUDIT_PAGE) as usize;

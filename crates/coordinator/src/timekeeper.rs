@@ -47,6 +47,8 @@ const SUSPICIOUS_WAIT: Duration = Duration::from_millis(1000);
 const LIKELY_BLACKOUT_US: u64 = 60_000_000;
 /// Devices' time arrives late by a link's delay. Within this, and their drift, the wall clocks are the better.
 const DEVICE_CLOCKS_ERROR_US: u64 = 150_000;
+/// Where links are busy, it may be late by this much more.
+const LATEST_VOTES_US: u64 = 1_000_000;
 /// A device keeps no older readings, so a longer wait is no reason to move the time.
 const LONGEST_WAIT: Duration = Duration::from_millis((HORIZON_WINDOWS + 10) * WINDOW_MS);
 /// A mark is out of date at once when the wall clock has stepped by more.
@@ -260,8 +262,13 @@ impl Timekeeper {
             Some(heard) => {
                 let error_us = DEVICE_CLOCKS_ERROR_US + dark_us(heard) / 1_000_000 * drift::MAX_PPM;
                 // One relay's devices may be late by far more than another's.
+                // Delay makes votes look old, and never young. Wall clocks that are wrong seldom agree.
+                let late_us = if walls.as_deref().is_some_and(are_in_step) { LATEST_VOTES_US } else { 0 };
                 let agrees = |time: &ClusterTime| {
-                    device_clocks.iter().any(|heard| time.0.abs_diff(heard.0) <= error_us)
+                    let fits = |heard: &ClusterTime| {
+                        time.0.abs_diff(heard.0) <= error_us + if time > heard { late_us } else { 0 }
+                    };
+                    device_clocks.iter().any(fits)
                 };
                 by_walls.filter(agrees).unwrap_or(heard)
             }
@@ -275,13 +282,23 @@ impl Timekeeper {
                 let waited = self.no_device_clocks_since.map(|since| now.since(since)).is_some_and(|wait| {
                     wait >= DEVICE_CLOCKS_WAIT && (likely || wait.max(heard_for) >= SUSPICIOUS_WAIT)
                 });
-                let time = by_walls.map_or(floor.max(clear), |time| time.max(proven));
+                let time = by_walls
+                    .map_or_else(|| self.by_few_devices(now, floor.max(clear)), |time| time.max(proven));
                 // A new cluster has no devices to ask.
                 (waited || self.not_before == ClusterTime(0)).then_some(time)?
             }
         };
         // After a short blackout, waiting for the mark keeps the time true where jumping to it would not.
         (time >= floor).then_some(time)
+    }
+
+    /// For when the wall clocks are disproved, and the time is known only to be past `earliest`. Devices that are too
+    /// few to overrule wall clocks are better than that. If they lie, it costs no more than a backlog's length.
+    fn by_few_devices(&self, now: Mono, earliest: ClusterTime) -> ClusterTime {
+        let told = self.rebooted.values().filter_map(|(waiting, at)| Some(ClockSample(waiting.time?, *at)));
+        let times = sorted(now, told.collect::<Vec<_>>().iter());
+        let is_near = |time: &ClusterTime| time.0 <= earliest.0 + LONGEST_WAIT.as_micros() as u64;
+        median(&times).filter(is_near).map_or(earliest, |time| time.max(earliest))
     }
 
     /// Beyond every mark and every saved reading. Gateways may have outlived the coordinators' last marks.
@@ -312,14 +329,23 @@ impl Timekeeper {
     fn wall_clocks(&self, now: Mono, voters: &Voters) -> Option<Vec<ClusterTime>> {
         let guesses = sorted(now, self.guesses.values().map(|(_, guess)| guess));
         let all_here = voters.members().all(|voter| self.guesses.contains_key(&voter));
-        let agreed = guesses.last()?.0 - guesses.first()?.0 <= AGREEMENT_US;
-        (all_here || agreed || now.since(self.started) >= PATIENCE).then_some(guesses)
+        (all_here || spread_us(&guesses) <= AGREEMENT_US || now.since(self.started) >= PATIENCE)
+            .then_some(guesses)
     }
 }
 
 /// Leaves out the clocks that are well behind `earliest`, and so have been set back.
 fn possible(sorted: &[ClusterTime], earliest: ClusterTime) -> &[ClusterTime] {
     &sorted[sorted.partition_point(|time| is_well_behind(*time, earliest))..]
+}
+
+fn spread_us(sorted: &[ClusterTime]) -> u64 {
+    sorted.last().zip(sorted.first()).map_or(0, |(last, first)| last.0 - first.0)
+}
+
+/// Whether most of several wall clocks agree.
+fn are_in_step(sorted: &[ClusterTime]) -> bool {
+    sorted.len() > 1 && sorted.windows(sorted.len() / 2 + 1).any(|most| spread_us(most) <= AGREEMENT_US)
 }
 
 fn is_well_behind(time: ClusterTime, other: ClusterTime) -> bool {

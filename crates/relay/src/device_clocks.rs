@@ -18,6 +18,8 @@ use crate::lookups::Lookups;
 
 /// One vote a seat, so that a few stolen keys can't outshout the fleet.
 const MAX_VOTES: usize = 1024;
+/// The median of fewer could be one device's.
+const FEW: usize = 3;
 const LISTEN: Duration = Duration::from_millis(50);
 /// How long a few devices wait for enough others. They are too few to overrule the wall clocks.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -99,17 +101,22 @@ impl DeviceClocks {
         let enough = quorum(roster);
         if self.offsets_us.len() < enough {
             let (many, heard_for) = (self.rebooted.len() >= enough, now.since(self.first_hello?));
+            let time = self.median(now).filter(|_| self.offsets_us.len() >= FEW);
             return match self.longest_wait(now).filter(|_| many) {
                 Some(uptime) => {
-                    Some(ClockReport::Rebooted(Waiting { uptime, heard_for }, self.witnesses.clone()))
+                    Some(ClockReport::Rebooted(Waiting { uptime, heard_for, time }, self.witnesses.clone()))
                 }
                 None => (many || heard_for >= PATIENCE).then_some(ClockReport::NoTime),
             };
         }
+        self.median(now).map(ClockReport::Time)
+    }
+
+    fn median(&self, now: Mono) -> Option<ClusterTime> {
+        self.first_vote.filter(|first| now.since(*first) >= LISTEN)?;
         let mut offsets: Vec<i64> = self.offsets_us.values().copied().collect();
         let median = *offsets.select_nth_unstable(self.offsets_us.len() / 2).1;
-        (now.since(self.first_vote?) >= LISTEN)
-            .then_some(ClockReport::Time(ClusterTime(now.0.wrapping_add_signed(median))))
+        Some(ClusterTime(now.0.wrapping_add_signed(median)))
     }
 
     fn read(&mut self, now: Mono, roster: &Roster) {
@@ -215,7 +222,8 @@ mod tests {
             }
         }
         look_up(&mut device_clocks, Mono(1_000_000), &roster);
-        let waiting = Waiting { uptime: Duration::from_secs(9), heard_for: Duration::from_secs(1) };
+        let waiting =
+            Waiting { uptime: Duration::from_secs(9), heard_for: Duration::from_secs(1), time: None };
         let Some(ClockReport::Rebooted(told, witnesses)) =
             device_clocks.clock_report(Mono(2_000_000), &roster)
         else {

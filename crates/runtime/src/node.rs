@@ -131,6 +131,11 @@ impl Handle {
         self.links.send([(to, message)]);
     }
 
+    /// Sends an urgent message to another address than the node is known at.
+    pub fn send_at(&self, to: NodeId, address: SocketAddr, message: &Message) {
+        self.links.send_at(to, address, message);
+    }
+
     /// Sends and empties the outbox. All its urgent messages leave in one system call.
     pub fn flush(&self, outbox: &mut Outbox) {
         for (_, message) in &mut outbox.0 {

@@ -1,6 +1,9 @@
 //! A coordinator's part in telling histories apart, and in finding the nodes after a restore.
 
-use nordlicht_core::{ClusterTime, Mono, NodeId, Outbox};
+use std::net::SocketAddr;
+
+use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 
 use super::Coordinator;
 use crate::background::Background;
@@ -13,10 +16,15 @@ impl<B: Background> Coordinator<B> {
         self.cluster().is_none_or(|cluster| cluster.map.settings.restored_to.is_some())
     }
 
-    pub(super) fn beginning(&self, now: Mono, at: ClusterTime, restore: Option<Restore>) -> Beginning {
+    pub(super) fn beginning(&self, now: Mono, at: ClusterTime, mut restore: Option<Restore>) -> Beginning {
+        for (index, info) in restore.iter_mut().flat_map(|it| &mut it.coordinators).flatten() {
+            let described =
+                self.founding.as_ref().and_then(|it| it.nodes.get(&Role::Coordinator.node(*index)));
+            described.inspect(|described| info.site.clone_from(&described.site));
+        }
         // On a coordinator that lags, the highest may be explained yet.
         let shown = self.shown.lost().or(self.shown.unexplained()).unwrap_or(0);
-        Beginning { at, is_tentative: self.is_tentative(now), shown, restore }
+        Beginning { at, is_tentative: self.is_tentative(now), step: self.step, shown, restore }
     }
 
     /// Begins a new history if nodes have seen more than the log has, or once the time is sure.
@@ -25,10 +33,42 @@ impl<B: Background> Coordinator<B> {
         let leads = self.leader == Some(self.me.index);
         let is_due = self.shown.lost().is_some()
             || leads
-                && (self.shown.overdue(now).is_some() || history.is_provisional && !self.is_tentative(now));
+                && (self.shown.overdue(now).is_some()
+                    || history.tentative_since.is_some() && !self.is_tentative(now));
         if is_due && self.history_pace.take(now, history.base) {
             self.propose(Command::Begin(self.beginning(now, time, None)), out);
         }
+    }
+
+    /// What the leader keeps telling the places that a restore has taken coordinators from. Most of them may have been
+    /// only cut off, and would go on granting leases.
+    pub fn notices(&self) -> impl Iterator<Item = (NodeId, SocketAddr, Message)> {
+        let history = &self.state.history;
+        let former = history.former.iter().filter(|_| self.leader == Some(self.me.index));
+        former.map(|&(index, address)| {
+            let notice = Message::Member(MemberMessage::Replaced { restored: history.restored });
+            (Role::Coordinator.node(index), address, notice)
+        })
+    }
+
+    pub(super) fn on_replaced(&mut self, restored: u64) {
+        if std::mem::replace(&mut self.replaced_at, restored) != restored && self.is_replaced() {
+            tracing::error!(
+                "the cluster has been restored on other machines, so this coordinator serves no more"
+            );
+        }
+    }
+
+    /// It ends if the coordinator gets that restore's log.
+    pub(super) fn is_replaced(&self) -> bool {
+        self.replaced_at > self.state.history.restored
+    }
+
+    /// Whether it has every order that has succeeded, as far as a majority has told it in the last moments.
+    pub(super) fn is_current(&self, now: Mono) -> bool {
+        let version = self.state.map_version();
+        let is_no_newer = |voter| self.peers.recent(now, voter).map(|gossip| gossip.map_version <= version);
+        self.voters().majority(is_no_newer) == Some(true)
     }
 
     /// False until the state has the coordinators that a restore puts in the place of the backup's.

@@ -2,7 +2,7 @@
 //!
 //! Any prefix of the file is an earlier state of the coordinator, so damage costs only what follows it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use openraft::entry::RaftEntry;
 
 use super::origin::{Copied, Home};
 use super::record::{HEAD, NAME, Origin, Record};
-use super::{Entry, LogId, SnapshotMeta, Vote, v1, v2};
+use super::{Entry, Index, LogId, SnapshotMeta, Vote, v1, v2};
 use crate::timekeeper::TimeMark;
 
 const FORMAT: u32 = 3;
@@ -46,6 +46,7 @@ pub struct Contents {
     pub copied: Option<Copied>,
     pub home: Option<Home>,
     pub base: u64,
+    pub down: BTreeSet<Index>,
     /// The file has more than this, and the coordinator has not caught up since.
     pub damaged: bool,
 }
@@ -53,6 +54,20 @@ pub struct Contents {
 impl Contents {
     pub fn last_log_id(&self) -> Option<LogId> {
         self.entries.back().map(RaftEntry::log_id).or(self.purged)
+    }
+
+    /// Whether no log can have both the entry `other`, and this one's entries up to `applied`.
+    pub fn contradicts(&self, applied: LogId, other: LogId) -> bool {
+        if other.index > applied.index {
+            return other.leader_id < applied.leader_id;
+        }
+        let place = self.entries.partition_point(|entry| entry.index() < other.index);
+        let known = [self.purged, self.entries.get(place).map(RaftEntry::log_id), Some(applied)];
+        known
+            .into_iter()
+            .flatten()
+            .filter(|own| (other.index..=applied.index).contains(&own.index))
+            .any(|own| own.leader_id < other.leader_id || own.index == other.index && own != other)
     }
 
     /// No entry has a higher version.
@@ -86,6 +101,7 @@ impl Contents {
             Record::Copied => self.copied = Some(Copied { last_index: 0, is_anothers: false }),
             Record::Home(home) => self.home = Some(home),
             Record::Base(base) => self.base = base,
+            Record::Down(down) => self.down = down,
             Record::TimeMark(mark) => self.mark = mark,
         }
     }
@@ -100,6 +116,7 @@ impl Contents {
             self.origin.map(Record::Origin),
             self.home.map(Record::Home),
             Some(Record::Base(self.base)),
+            Some(Record::Down(self.down)),
             Some(Record::TimeMark(self.mark)),
             self.vote.map(Record::Vote),
         ];

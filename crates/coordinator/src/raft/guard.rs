@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use nordlicht_core::{ClusterTime, Mono};
+use nordlicht_core::{ClusterTime, Mono, NodeInfo, NodeState};
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,8 @@ pub struct LogStatus {
     pub phase: Phase,
     /// By its disk, when it was last part of a working majority.
     pub in_majority: ClusterTime,
+    /// The coordinators that are down by its map.
+    pub down: BTreeSet<Index>,
     /// By its wall clock, and no earlier than its disk says.
     pub time: ClusterTime,
     pub origin: Option<Origin>,
@@ -87,6 +89,7 @@ impl LogStatus {
             damaged: contents.damaged,
             phase,
             in_majority: contents.mark.in_majority,
+            down: contents.down.clone(),
             time: contents.mark.in_majority.max(ClusterTime(wall_us)),
             origin: contents.origin,
             named: contents.cluster.is_some(),
@@ -182,15 +185,12 @@ impl Guard {
         let restore = match sets.iter().try_for_each(|voters| poll.suffices(voters, newest)) {
             Ok(()) => None,
             Err(_) if sets.iter().all(|voters| poll.is_restored(voters)) => poll.restore(None),
-            // The backup's voters have been replaced since.
-            Err(_)
-                if sets
-                    .iter()
-                    .any(|voters| !is_majority(voters.intersection(&configured[0]).count(), voters))
-                    && poll.is_restored(&configured[0]) =>
-            {
+            // Some of the backup's voters have been replaced since.
+            Err(_) if sets != configured && poll.is_restored(&configured[0]) => {
+                let info =
+                    |peer| NodeInfo { peer, public: None, site: String::new(), state: NodeState::Down };
                 poll.restore(Some(
-                    self.configured.iter().map(|(&index, &peer)| (index as u16, peer)).collect(),
+                    self.configured.iter().map(|(&it, &peer)| (it as u16, info(peer))).collect(),
                 ))
             }
             Err(wait) => return Err(wait),
@@ -263,12 +263,17 @@ impl Poll<'_> {
         if self.is_founded() && self.seen.ever > newest.reach {
             return Err(Wait::Behind);
         }
-        // A bare majority must be able to serve, if nodes have run all along or its disks stopped together. One that
-        // stopped earlier may be a snapshot, of a time before entries that only it shared.
+        // A bare majority must be able to serve if its disks stopped together. One that stopped earlier may be a
+        // snapshot, of a time before entries that only it shared, unless it was seen to go and nodes have run since.
         let last_majority = self.all().map(|log_status| log_status.in_majority.0).max().unwrap_or(0);
-        let together =
-            self.count(voters, |it| it.is_original() && it.in_majority.0 + TOGETHER_US >= last_majority);
-        (is_majority(together, voters) || self.seen.in_use > 0).then_some(()).ok_or(Wait::TooFew)
+        let is_believed = |voter: &&Index| {
+            let was_down = self.seen.in_use > 0 && newest.down.contains(voter);
+            let stopped_last = |it: &LogStatus| it.in_majority.0 + TOGETHER_US >= last_majority;
+            self.known.get(voter).is_some_and(|it| it.is_original() && (stopped_last(it) || was_down))
+        };
+        meets_every_majority(voters.iter().filter(is_believed).count(), voters)
+            .then_some(())
+            .ok_or(Wait::TooFew)
     }
 
     /// A folder that has merely moved is a copy too, so one that is away is waited for unless the copies are
@@ -282,7 +287,7 @@ impl Poll<'_> {
                 || self.has_waited && is_majority(answered, voters) && is_meant)
     }
 
-    fn restore(&self, coordinators: Option<BTreeMap<u16, SocketAddr>>) -> Option<Restore> {
+    fn restore(&self, coordinators: Option<BTreeMap<u16, NodeInfo>>) -> Option<Restore> {
         let last_index = self.all().filter_map(|it| it.copied).map(|copied| copied.last_index).max()?;
         let ends = self.all().max_by_key(|it| (it.last_log, it.in_majority))?.in_majority;
         Some(Restore { ends, last_index, coordinators })

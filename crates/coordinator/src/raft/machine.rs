@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
+use nordlicht_core::{NodeState, Role};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotOf, StoredMembershipOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
@@ -59,6 +60,12 @@ impl Machine {
 
     fn publish(&mut self, state: State) {
         self.note_base(&state);
+        let coordinators = state.cluster.iter().flat_map(|cluster| cluster.map.with_role(Role::Coordinator));
+        let down = coordinators.filter(|(_, info)| info.state == NodeState::Down);
+        let down = down.map(|(node, _)| node.index.into()).collect();
+        if self.store.read(|saved| saved.down != down) {
+            self.store.record(Record::Down(down));
+        }
         let origin = state.epochs.founded().map(Origin);
         if let Some(origin) = origin.filter(|_| self.store.read(|saved| saved.origin.is_none())) {
             self.store.record(Record::Origin(origin));

@@ -9,11 +9,14 @@ mod machine;
 mod members;
 mod origin;
 mod record;
+#[cfg(test)]
+mod replay_tests;
 mod rpc;
 mod store;
 mod task;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod v1;
 mod v2;
 

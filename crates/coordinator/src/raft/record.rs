@@ -1,11 +1,13 @@
 //! One record of a coordinator's file.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use nordlicht_core::ClusterTime;
 use serde::{Deserialize, Serialize};
 
 use super::origin::Home;
-use super::{Entry, SnapshotMeta, Vote};
+use super::{Entry, Index, SnapshotMeta, Vote};
 use crate::timekeeper::TimeMark;
 
 pub const NAME: &str = "raft.log";
@@ -36,6 +38,8 @@ pub enum Record {
     Home(Home),
     /// The [`crate::state::History::base`] of a state that has been applied.
     Base(u64),
+    /// The coordinators that are down, by a state that has been applied.
+    Down(BTreeSet<Index>),
 }
 
 impl Record {

@@ -16,20 +16,21 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use super::guard::LogStatus;
 use super::machine::Snapshot;
 use super::record::Origin;
 use super::store::Store;
+use super::transfer::{Pace, Parcel, SMALLEST};
 use super::{Index, SnapshotMeta, Types, Vote};
 
 const RESEND_DATAGRAM: Duration = Duration::from_millis(50);
+/// Twice this for a piece: a stream loses nothing unless it breaks, and a repeat queues behind the original.
 const RESEND_STREAM: Duration = Duration::from_millis(500);
 /// For a call that waits on the other's disk.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 const INSTALL_TIMEOUT: Duration = Duration::from_secs(30);
-const CHUNK_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub enum Packet {
@@ -45,14 +46,15 @@ pub enum Call {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Append(AppendEntriesRequest<Types>),
-    Chunk {
-        transfer: u64,
+    Piece {
+        parcel: Parcel,
         offset: usize,
         data: Bytes,
     },
+    /// The parcel is a call.
+    Unpack(Parcel),
     Install {
-        transfer: u64,
-        len: usize,
+        snapshot: Parcel,
         vote: Vote,
         meta: SnapshotMeta,
     },
@@ -64,7 +66,7 @@ pub enum Answer {
     LogStatus(LogStatus),
     Vote(VoteResponse<Types>),
     Append(StreamAppendResult<Types>),
-    Chunk,
+    Piece { received: usize },
     Install(SnapshotResponse<Types>),
     Transfer(TransferLeaderResponse<Types>),
 }
@@ -88,13 +90,17 @@ impl Exchange {
     pub async fn call(&self, to: Index, call: Call, limit: Duration) -> Option<Answer> {
         let (id, deadline) = (self.new_id(), Instant::now() + limit);
         let bytes = encode(&Packet::Call(id, self.store.read(|contents| contents.origin), call));
-        let resend = if bytes.len() < Lane::URGENT_BYTES { RESEND_DATAGRAM } else { RESEND_STREAM };
+        let resend = match bytes.len() {
+            ..Lane::URGENT_BYTES => RESEND_DATAGRAM,
+            Lane::URGENT_BYTES..SMALLEST => RESEND_STREAM,
+            _ => 2 * RESEND_STREAM,
+        };
         let (answered, mut answer) = oneshot::channel();
         self.pending().retain(|_, waiter| !waiter.is_closed());
         self.pending().insert((to, id), answered);
         while Instant::now() < deadline {
             (self.post)(to as u16, bytes.clone());
-            if let Ok(answer) = timeout(resend, &mut answer).await {
+            if let Ok(answer) = timeout_at(deadline.min(Instant::now() + resend), &mut answer).await {
                 return answer.ok();
             }
         }
@@ -121,7 +127,7 @@ impl Exchange {
     }
 }
 
-fn encode(packet: &Packet) -> Bytes {
+fn encode(packet: &impl Serialize) -> Bytes {
     postcard::to_stdvec(packet).expect("plain data always encodes").into()
 }
 
@@ -131,13 +137,14 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Client;
 
     async fn new_client(&mut self, to: Index, _node: &()) -> Client {
-        Client { exchange: self.0.clone(), to }
+        Client { exchange: self.0.clone(), to, pace: Pace::default() }
     }
 }
 
 pub struct Client {
     exchange: Arc<Exchange>,
     to: Index,
+    pace: Pace,
 }
 
 impl Client {
@@ -162,7 +169,14 @@ impl RaftNetworkV2<Types> for Client {
         option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let limit = if request.entries.is_empty() { 4 * option.hard_ttl() } else { WRITE_TIMEOUT };
-        match self.exchange.call(self.to, Call::Append(request), limit).await {
+        let mut call = Call::Append(request);
+        let bytes = encode(&call);
+        if !self.pace.fits(&bytes) {
+            call = Call::Unpack(
+                self.pace.send(&self.exchange, self.to, bytes).await.ok_or_else(|| self.silent())?,
+            );
+        }
+        match self.exchange.call(self.to, call, limit).await {
             Some(Answer::Append(result)) => Ok(result.map_err(Into::into)),
             _ => Err(self.silent().into()),
         }
@@ -191,16 +205,10 @@ impl RaftNetworkV2<Types> for Client {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let transfer = self.exchange.new_id();
+        let Self { exchange, to, pace } = self;
         let send = async {
-            for (number, chunk) in snapshot.chunks(CHUNK_BYTES).enumerate() {
-                let call =
-                    Call::Chunk { transfer, offset: number * CHUNK_BYTES, data: snapshot.slice_ref(chunk) };
-                self.exchange.call(self.to, call, WRITE_TIMEOUT).await?;
-            }
-            self.exchange
-                .call(self.to, Call::Install { transfer, len: snapshot.len(), vote, meta }, INSTALL_TIMEOUT)
-                .await
+            let snapshot = pace.send(exchange, *to, snapshot).await?;
+            exchange.call(*to, Call::Install { snapshot, vote, meta }, INSTALL_TIMEOUT).await
         };
         tokio::select! {
             closed = cancel => Err(closed.into()),

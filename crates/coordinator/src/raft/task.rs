@@ -22,6 +22,7 @@ use super::record::{NAME, Origin, Record};
 use super::rpc::{Answer, Call, Exchange, Network, Packet};
 use super::store::SET_ASIDE;
 use super::store::Store;
+use super::transfer::Arriving;
 use super::{End, Entry, Findings, Index, Input, Leadership, LogId, Options, Raft, Vote, members};
 use crate::Start;
 use crate::state::State;
@@ -79,8 +80,7 @@ pub struct Task {
     /// Each may end with another coordinator's log status.
     jobs: JoinSet<Option<(Index, LogStatus)>>,
     member_change: JoinSet<()>,
-    /// A snapshot that is arriving.
-    transfer: (u64, Vec<u8>),
+    arriving: Arriving,
     /// The staged rows and the coordinators at the last chores.
     landmarks: Option<(usize, Vec<NodeId>)>,
     complained: Instant,
@@ -122,7 +122,7 @@ impl Task {
             raft: None,
             jobs: JoinSet::new(),
             member_change: JoinSet::new(),
-            transfer: (0, Vec::new()),
+            arriving: Arriving::default(),
             landmarks: None,
             complained: Instant::now(),
             ballot: (None, Instant::now()),
@@ -422,61 +422,58 @@ impl Task {
                 }
                 Ok(Packet::Call(_, origin, _))
                     if self.store.read(|own| Origin::differ(own.origin, origin)) => {}
-                Ok(Packet::Call(id, _, call)) => match self.rival_entry(&call) {
-                    // One peer's word is not enough to give up a log.
-                    Some(entry) => {
-                        if self.rival.as_ref().is_none_or(|(known, _)| known.leader_id != entry.leader_id) {
-                            tracing::error!(
-                                "coordinator:{from} has a log that contradicts entries applied here"
-                            );
-                            self.rival = Some((entry, BTreeSet::new()));
-                        }
-                        let voters = self.log_status().voters.into_iter().flatten();
-                        self.ask_log_statuses(voters.filter(|voter| *voter != self.me).collect());
+                Ok(Packet::Call(id, _, Call::Unpack(parcel))) => {
+                    if let Some(Ok(call)) = self.arriving.take(parcel).map(|it| postcard::from_bytes(&it)) {
+                        self.on_call(from, id, call);
                     }
-                    None => self.serve(from, id, call),
-                },
+                }
+                Ok(Packet::Call(id, _, call)) => self.on_call(from, id, call),
                 Err(error) => tracing::warn!("coordinator:{from} sent a malformed Raft message: {error}"),
             },
         }
     }
 
-    /// Raft assumes that this can't happen, and would keep both histories.
+    fn on_call(&mut self, from: Index, id: u64, call: Call) {
+        let Some(entry) = self.rival_entry(&call) else { return self.serve(from, id, call) };
+        if self.rival.as_ref().is_none_or(|(known, _)| known.leader_id != entry.leader_id) {
+            tracing::error!("coordinator:{from} has a log that contradicts entries applied here");
+            self.rival = Some((entry, BTreeSet::new()));
+        }
+        // One peer's word is not enough to give up a log.
+        let voters = self.log_status().voters.into_iter().flatten();
+        self.ask_log_statuses(voters.filter(|voter| *voter != self.me).collect());
+    }
+
+    /// The first entry that the caller can have made, if it is the latest leader and contradicts what has been applied
+    /// here. Raft assumes that this can't happen, and would keep both histories.
     fn rival_entry(&self, call: &Call) -> Option<LogId> {
         let applied = self.raft.as_ref()?.data_metrics().borrow_watched().last_applied?;
-        let rival = |id: &LogId| id.index <= applied.index && id.leader_id > applied.leader_id;
-        match call {
-            Call::Append(request) => request
-                .prev_log_id
-                .into_iter()
-                .chain(request.entries.iter().map(|entry| entry.log_id))
-                .find(rival),
-            Call::Install { meta, .. } => meta.last_log_id.filter(rival),
-            _ => None,
-        }
+        let (vote, first, entries) = match call {
+            Call::Append(request) => (request.vote, request.prev_log_id, &request.entries[..]),
+            Call::Install { vote, meta, .. } => (*vote, meta.last_log_id, &[][..]),
+            _ => return None,
+        };
+        let mut ids = first.into_iter().chain(entries.iter().map(|entry| entry.log_id));
+        let is_rival = self.store.read(|own| {
+            own.vote.is_none_or(|own| own.leader_id <= vote.leader_id)
+                && ids.any(|id| own.contradicts(applied, id))
+        });
+        is_rival.then(|| LogId::new(vote.leader_id, 0))
     }
 
     fn serve(&mut self, from: Index, id: u64, call: Call) {
         let mut snapshot = Bytes::new();
         match &call {
             Call::PreVote(request) | Call::Vote(request) if !self.may_vote_for(request.last_log_id) => return,
-            Call::Chunk { transfer, offset, data } => {
-                if *offset == 0 && *transfer != self.transfer.0 {
-                    self.transfer = (*transfer, Vec::new());
-                }
-                if (*transfer, *offset) == (self.transfer.0, self.transfer.1.len()) {
-                    self.transfer.1.extend_from_slice(data);
-                }
-                if *transfer == self.transfer.0 && *offset < self.transfer.1.len() {
-                    self.exchange.answer(from, id, Answer::Chunk);
-                }
-                return;
+            Call::Piece { parcel, offset, data } => {
+                let received = self.arriving.add(*parcel, *offset, data);
+                return self.exchange.answer(from, id, Answer::Piece { received });
             }
-            Call::Install { transfer, len, .. } => {
-                if (*transfer, *len) != (self.transfer.0, self.transfer.1.len()) || self.raft.is_none() {
+            Call::Install { snapshot: parcel, .. } => {
+                let Some(bytes) = self.raft.as_ref().and_then(|_| self.arriving.take(*parcel)) else {
                     return;
-                }
-                snapshot = std::mem::take(&mut self.transfer.1).into();
+                };
+                snapshot = bytes;
             }
             _ => {}
         }
@@ -492,7 +489,7 @@ impl Task {
                     Answer::Install(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?)
                 }
                 Call::Transfer(request) => Answer::Transfer(raft.handle_transfer_leader(request).await.ok()?),
-                Call::LogStatus | Call::Chunk { .. } => return None,
+                Call::LogStatus | Call::Piece { .. } | Call::Unpack(_) => return None,
             };
             exchange.answer(from, id, answer);
             Some(())

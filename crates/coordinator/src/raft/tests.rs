@@ -12,6 +12,7 @@ use tokio::sync::watch;
 
 use super::file::{Contents, Ending};
 use super::machine::Machine;
+use super::origin::Home;
 use super::record::{NAME, Record};
 use super::rpc::Packet;
 use super::{Entry, LogId, Provenance, SnapshotMeta, Store, Types, Vote};
@@ -143,4 +144,62 @@ fn a_log_that_cannot_be_opened_stops_the_start_and_is_left_alone() {
     let disk = nordlicht_runtime::RealDisk::open(folder.path()).unwrap();
     assert!(Store::open(Arc::new(disk), false, &Provenance::default()).is_err());
     assert!(path.is_symlink());
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_is_left_alone_until_others_stand_in_and_is_then_kept() {
+    let disk = Arc::new(MemoryDisk::new());
+    let mut bytes = Contents { whole: true, ..Contents::default() }.encode();
+    (0..1000).for_each(|index| Record::Entry(entry(1, index)).write(&mut bytes));
+    disk.create(NAME).unwrap().write_all_at(&bytes, 0).unwrap();
+    let is_sound = |name| {
+        let mut read = vec![0; bytes.len()];
+        disk.open(name).unwrap().read_exact_at(&mut read, 0).is_ok() && read == bytes
+    };
+    disk.set_failing_reads(true);
+    let store = Store::open(disk.clone(), false, &Provenance::default()).unwrap();
+    assert!(!store.has_become_readable());
+    store.save_mark(Default::default());
+    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    disk.set_failing_reads(false);
+    assert!(store.has_become_readable() && is_sound(NAME));
+    store.close();
+
+    disk.spoil_bytes(NAME, 9000..9001);
+    let mut store = Store::open(disk.clone(), false, &Provenance::default()).unwrap();
+    let (whole, entries) = store.read(|contents| (contents.whole, contents.entries.len()));
+    assert!(!whole && (100..1000).contains(&entries));
+    store.adopt("");
+    store.save_vote(&Vote::new(2, 1)).await.unwrap();
+    store.close();
+    assert_eq!(disk.open("raft.damaged").unwrap().size().unwrap(), bytes.len() as u64);
+}
+
+#[test]
+fn a_log_is_a_copy_if_its_file_or_folder_is_not_the_one_that_it_was_written_to() {
+    let (home, written_us) = (Home { coordinator: 1, folder: 7 }, 1_800_000_000_000_000);
+    let entries = [entry(1, 0)].into();
+    let log = Contents { entries, home: Some(home), written_us: Some(written_us), ..Contents::default() };
+    let is_anothers = |log: &Contents, home, later_s: u64| {
+        let changed_us = Some(written_us + later_s * 1_000_000);
+        Provenance { cluster: String::new(), changed_us, home }.copy(log).map(|copy| copy.is_anothers)
+    };
+    assert_eq!(is_anothers(&log, home, 1), None);
+    assert_eq!(is_anothers(&log, home, 3), Some(false));
+    assert_eq!(is_anothers(&log, Home { folder: 8, ..home }, 0), Some(false));
+    assert_eq!(is_anothers(&log, Home { coordinator: 2, ..home }, 0), Some(true));
+
+    // Format 1 has only its marks: a time, how far that was ahead of the wall clock, and one more time.
+    let mark = postcard::to_stdvec(&(written_us + 60_700_000, 60_000_000_i64, 0_u64)).unwrap();
+    let old = Contents { home: None, written_us: None, mark: postcard::from_bytes(&mark).unwrap(), ..log };
+    assert_eq!([1, 3].map(|later_s| is_anothers(&old, home, later_s)), [None, Some(false)]);
+}
+
+#[test]
+fn an_entry_of_an_earlier_term_contradicts_a_log_as_one_of_a_later_does() {
+    let entries = [entry(2, 5), entry(7, 6), entry(7, 7), entry(8, 8)].into();
+    let own = Contents { purged: Some(entry(2, 4).log_id), entries, ..Contents::default() };
+    let contradicts = |(term, index)| own.contradicts(entry(7, 7).log_id, entry(term, index).log_id);
+    assert!([(3, 2), (1, 4), (2, 6), (9, 7), (2, 8), (6, 90)].into_iter().all(contradicts));
+    assert!(![(1, 2), (2, 4), (7, 6), (7, 8), (9, 8)].into_iter().any(contradicts));
 }

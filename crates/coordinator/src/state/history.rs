@@ -5,6 +5,7 @@
 //! outrank all that a device or node has seen. The versions that it skips name no map of its past, so a node that
 //! shows one proves that entries were lost.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::restore::{self, Restore};
+use super::step::Step;
 
 /// How many beginnings are remembered.
 const KEPT: usize = 1024;
@@ -27,8 +29,12 @@ pub struct History {
     pub restored: u64,
     /// The index of its entry.
     pub(super) restored_index: u64,
-    /// It began while the time was tentative, so it may not outrank every other yet.
-    pub is_provisional: bool,
+    /// The version since which the time has been tentative. Until that ends, it may not outrank every other history.
+    pub tentative_since: Option<u64>,
+    /// How the last tentative time ended.
+    pub(super) step: Step,
+    /// Where coordinators were that a restore has put elsewhere. They may still run there.
+    pub former: Vec<(u16, SocketAddr)>,
     /// In rising order.
     skipped: Vec<Range<u64>>,
 }
@@ -37,6 +43,8 @@ pub struct History {
 pub struct Beginning {
     pub at: ClusterTime,
     pub is_tentative: bool,
+    /// Set if the time was tentative until just now.
+    pub step: Option<Step>,
     /// A version that nodes had shown before this was proposed, or 0.
     pub shown: u64,
     /// Set if the coordinators' logs are copies.
@@ -44,6 +52,10 @@ pub struct Beginning {
 }
 
 impl Beginning {
+    pub fn at(at: ClusterTime) -> Self {
+        Self { at, is_tentative: false, step: None, shown: 0, restore: None }
+    }
+
     /// The least [`History::base`] from its entry on.
     pub fn base(&self) -> u64 {
         self.at.0.max(self.shown.saturating_add(MARGIN))
@@ -70,9 +82,16 @@ impl History {
     }
 }
 
+impl State {
+    /// Whether orders have been given at a tentative time, and have yet to be dated anew.
+    pub fn has_undated_orders(&self) -> bool {
+        self.history.tentative_since.zip(self.audit.back()).is_some_and(|(since, last)| last.version > since)
+    }
+}
+
 pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
     let State { cluster: Some(cluster), history, .. } = state else { return };
-    let &Beginning { at, is_tentative, shown, ref restore } = beginning;
+    let &Beginning { at, is_tentative, step, shown, ref restore } = beginning;
     let map = Arc::make_mut(&mut cluster.map);
     let has_lost = shown > map.version || history.has_lost(shown);
     // Each coordinator that has found copies says so.
@@ -81,7 +100,12 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
     };
     let restore = restore.as_ref().filter(|restore| !is_entered(restore));
     let version = history.leap(index, map.version, beginning.base());
-    history.is_provisional = is_tentative;
+    if is_tentative {
+        history.tentative_since.get_or_insert(version);
+    } else if let (Some(since), Some(step)) = (history.tentative_since.take(), step) {
+        history.step = step;
+        step.redate(&mut map.settings, state.audit.iter().rev().take_while(|entry| entry.version > since));
+    }
     // No lease counts for a controller that has the settings of another history.
     (map.version, map.settings.version) = (version, version);
     if restore.is_some() || has_lost {

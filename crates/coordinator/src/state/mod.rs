@@ -8,6 +8,7 @@ mod orders;
 mod precedence;
 mod redundancy;
 mod restore;
+mod step;
 mod summary;
 mod upgrade;
 mod uploads;
@@ -26,6 +27,7 @@ use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
 pub use restore::{Addresses, Restore};
 use serde::{Deserialize, Serialize};
+pub use step::Step;
 
 use crate::placement;
 
@@ -275,7 +277,14 @@ impl State {
         if self.voids(&order, &precondition).is_some() {
             return;
         }
-        let outcome = orders::obey(self, index, at, token, &order, precondition.force || !self.upgraded);
+        let outcome = orders::obey(
+            self,
+            index,
+            self.history.step.correct(at),
+            token,
+            &order,
+            precondition.force || !self.upgraded,
+        );
         if let Ok((_, note)) = &outcome {
             let note = [note.as_str(), if precondition.force { "forced" } else { "" }].join("; ");
             let note = note.trim_matches([';', ' ']).to_owned();

@@ -5,10 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use nordlicht_core::message::admin::{AuditEntry, Order};
-use nordlicht_core::{ClusterTime, NodeId, NodeInfo, NodeState, Role};
+use nordlicht_core::{ClusterTime, NodeId, NodeInfo, Role};
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::{History, State};
+
+/// How many former places of coordinators are remembered.
+const FORMER_KEPT: usize = 16;
 
 /// Peer and public.
 pub type Addresses = (SocketAddr, Option<SocketAddr>);
@@ -18,12 +21,12 @@ pub type Addresses = (SocketAddr, Option<SocketAddr>);
 pub struct Restore {
     pub ends: ClusterTime,
     pub last_index: u64,
-    /// Those of the config, if too few of the backup's voters are among them.
-    pub coordinators: Option<BTreeMap<u16, SocketAddr>>,
+    /// Those of the config, if they are not the backup's.
+    pub coordinators: Option<BTreeMap<u16, NodeInfo>>,
 }
 
 /// Gives the version of the entry at `index` to all that a node may have a later one of.
-pub fn outrank(state: &mut State, index: u64, coordinators: Option<&BTreeMap<u16, SocketAddr>>) {
+pub fn outrank(state: &mut State, index: u64, coordinators: Option<&BTreeMap<u16, NodeInfo>>) {
     let Some(cluster) = &mut state.cluster else { return };
     let version = state.history.base + index;
     (state.history.restored, state.history.restored_index) = (version, index);
@@ -34,11 +37,14 @@ pub fn outrank(state: &mut State, index: u64, coordinators: Option<&BTreeMap<u16
     (voters.version, voters.settings) = (version, version);
     if let Some(coordinators) = coordinators {
         (voters.current, voters.next) = (coordinators.keys().copied().collect(), None);
-        map.nodes.retain(|node, _| node.role != Role::Coordinator || coordinators.contains_key(&node.index));
+        let is_gone =
+            |node: &NodeId| node.role == Role::Coordinator && !coordinators.contains_key(&node.index);
+        for (node, info) in map.nodes.extract_if(.., |node, _| is_gone(node)) {
+            note_former(&mut state.history, node, info.peer);
+        }
         cluster.draining.retain(|node| node.role != Role::Coordinator);
-        for (&index, &peer) in coordinators {
-            let new = NodeInfo { peer, public: None, site: String::new(), state: NodeState::Down };
-            map.nodes.entry(Role::Coordinator.node(index)).or_insert(new);
+        for (&index, info) in coordinators {
+            map.nodes.entry(Role::Coordinator.node(index)).or_insert_with(|| info.clone());
         }
     }
 }
@@ -48,10 +54,18 @@ pub fn locate(state: &mut State, version: u64, node: NodeId, (peer, public): Add
     let Some(cluster) = state.cluster.as_mut().filter(|it| it.map.settings.restored_to.is_some()) else {
         return;
     };
-    if cluster.map.nodes.get(&node).is_some_and(|info| (info.peer, info.public) != (peer, public)) {
+    if let Some(old) = cluster.map.nodes.get(&node).filter(|it| (it.peer, it.public) != (peer, public)) {
+        note_former(&mut state.history, node, old.peer);
         let map = Arc::make_mut(&mut cluster.map);
         map.version = version;
         map.nodes.entry(node).and_modify(|info| (info.peer, info.public) = (peer, public));
+    }
+}
+
+fn note_former(history: &mut History, node: NodeId, address: SocketAddr) {
+    if node.role == Role::Coordinator && !history.former.contains(&(node.index, address)) {
+        history.former.push((node.index, address));
+        history.former.drain(..history.former.len().saturating_sub(FORMER_KEPT));
     }
 }
 

@@ -1,8 +1,9 @@
 //! Cluster time across restarts and stepped wall clocks.
 
+use nordlicht_coordinator::state::Command;
 use nordlicht_core::message::admin::Order;
 use nordlicht_core::message::lease::{Ask, LeaseMessage, Request};
-use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 
 use crate::world::{Devices, WALL_US, World, founding, info};
 
@@ -217,4 +218,58 @@ fn no_lease_rests_on_a_tentative_time() {
     world.devices = Devices::Running;
     world.run(400);
     assert!(floor(&mut world).is_some_and(|floor| floor.0 > 23_000 && floor < world.state.epochs.ceiling));
+}
+
+#[test]
+fn late_votes_overrule_only_wall_clocks_that_disagree() {
+    for (late_ms, steps, error) in
+        [(630, [0; 3], 0), (630, [0, 0, 60], 0), (630, [0, 60, -1], -630), (1500, [0; 3], -1500)]
+    {
+        let mut world = World::start(founding(2, 2, 4, 1));
+        (world.devices, world.votes_late_us) = (Devices::Running, late_ms * 1000);
+        blackout(&mut world, 4000, steps, |_| true);
+        assert!(error_ms(&world).abs_diff(error) <= 1, "{late_ms} ms, {steps:?}: {}", error_ms(&world));
+    }
+}
+
+#[test]
+fn a_few_devices_that_kept_the_time_count_once_the_wall_clocks_are_disproved() {
+    for (ahead_s, step, error) in [(0, -3600, 0), (3600, -3600, -5300), (60, 0, 0)] {
+        let mut world = World::start(founding(2, 2, 4, 1));
+        world.survivors_ahead_s = Some(ahead_s);
+        let found = all_dark(&mut world, 8000, 5000, [step; 3]);
+        assert!(found.abs_diff(error) <= 40, "{ahead_s} s ahead, wall clocks by {step}: {found}");
+    }
+}
+
+#[test]
+fn orders_that_were_given_at_a_tentative_time_last_as_long_as_they_say() {
+    let mut world = World::start(founding(2, 2, 4, 3));
+    let setpoint = |region| Order::Manual { region: Some(region), activation: -500, for_s: 25 };
+    world.order(setpoint(0)).unwrap();
+    world.devices = Devices::Silent;
+    blackout(&mut world, 30_000, [0; 3], |_| true);
+    let (given, at) = (world.now, world.coordinators[&0].time(Mono(world.now)).unwrap());
+    let dispatch = Order::Dispatch { region: 1, power_w: 1, for_s: 25, ramp_s: 0, reserve_w: 1 };
+    let give = |world: &mut World, id, order| {
+        let (who, precondition) = (String::new(), Default::default());
+        world.commit(&Command::Order { id, at, token: 1, who, order, precondition });
+    };
+    give(&mut world, 1001, setpoint(1));
+    give(&mut world, 1002, dispatch);
+    world.devices = Devices::Running;
+    world.run(400);
+    // It was on its way while the time stepped.
+    give(&mut world, 1003, setpoint(2));
+    let regions = &world.map().settings.regions;
+    let left_ms = |until: ClusterTime| (until.0 as i64 - (WALL_US + given) as i64) / 1000;
+    assert!(left_ms(regions[0].manual.unwrap().until) < 0);
+    for until in [
+        regions[1].manual.unwrap().until,
+        regions[1].dispatch.unwrap().until,
+        regions[2].manual.unwrap().until,
+    ] {
+        assert!(left_ms(until).abs_diff(25_000) <= 20, "{}", left_ms(until));
+    }
+    assert!(world.map().version > WALL_US + given, "a history that began at a tentative time leaps again");
 }

@@ -66,7 +66,7 @@ pub enum Devices {
     Few,
     /// They booted at this moment.
     Rebooted(u64),
-    /// They tell the true time, 8 ms late.
+    /// They tell the true time, a little late.
     Running,
 }
 
@@ -84,6 +84,9 @@ pub struct World {
     /// How long before that the rebooted devices' own readings end, and how many of them relays hear.
     pub absent_for_ms: i64,
     pub rebooted: u32,
+    /// Set if a few others have kept a time.
+    pub survivors_ahead_s: Option<u64>,
+    pub votes_late_us: u64,
     pub ailment: Ailment,
     /// Changes of owner or copy so far.
     pub moves: usize,
@@ -115,6 +118,8 @@ impl World {
             saved_until: 0,
             absent_for_ms: 0,
             rebooted: 40,
+            survivors_ahead_s: None,
+            votes_late_us: 8000,
             ailment: Box::new(|_, _, _| {}),
             moves: 0,
             leader: Some(0),
@@ -169,7 +174,9 @@ impl World {
             mark: self.marks[usize::from(me.index)],
             thresholds: self.thresholds,
         };
-        self.coordinators.insert(me.index, Coordinator::new(Mono(self.now), setup));
+        let mut coordinator = Coordinator::new(Mono(self.now), setup);
+        coordinator.start.begins = self.state.cluster.is_some() && self.coordinators.is_empty();
+        self.coordinators.insert(me.index, coordinator);
     }
 
     pub fn kill(&mut self, node: NodeId) {
@@ -234,14 +241,18 @@ impl World {
                     Devices::Silent => None,
                     Devices::Few => Some(ClockReport::NoTime),
                     Devices::Rebooted(at) => self.now.checked_sub(at).map(|us| {
+                        let time =
+                            self.survivors_ahead_s.map(|it| ClusterTime(WALL_US + self.now + it * 1_000_000));
                         let waiting =
-                            Waiting { uptime: Duration::from_micros(us), heard_for: Duration::ZERO };
+                            Waiting { uptime: Duration::from_micros(us), heard_for: Duration::ZERO, time };
                         ClockReport::Rebooted(
                             waiting,
                             Arc::new(witnesses(self.rebooted, -(at as i64) / 1000)),
                         )
                     }),
-                    Devices::Running => Some(ClockReport::Time(ClusterTime(WALL_US + self.now - 8000))),
+                    Devices::Running => {
+                        Some(ClockReport::Time(ClusterTime(WALL_US + self.now - self.votes_late_us)))
+                    }
                 };
                 if let Some(clock_report) =
                     clock_report.filter(|_| node.role == Role::Relay && member.roster().is_some())

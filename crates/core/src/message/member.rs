@@ -98,6 +98,10 @@ pub enum MemberMessage {
     Outlived {
         map_version: u64,
     },
+    /// To where a coordinator was before the restore with this version.
+    Replaced {
+        restored: u64,
+    },
 }
 
 impl MemberMessage {
@@ -118,6 +122,8 @@ pub struct Waiting {
     pub uptime: Duration,
     /// Since the relay heard its first hello.
     pub heard_for: Duration,
+    /// By the votes of a few others, which have kept it.
+    pub time: Option<ClusterTime>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

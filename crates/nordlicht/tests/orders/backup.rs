@@ -39,10 +39,10 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     cluster.kill_all();
     std::thread::sleep(AGEING);
     cluster.put_files(coordinators[0], &cluster.files(coordinators[0]));
-    // It starts last. With only one other, it can't be told from a backup.
-    let others = cluster.nodes().into_iter().filter(|node| *node != coordinators[0]);
+    // Another is slow to start, and is waited for.
+    let others = cluster.nodes().into_iter().filter(|node| *node != coordinators[2]);
     others.for_each(|node| cluster.start_node(node));
-    cluster.await_running();
+    eventually("the two to wait", || cluster.log(coordinators[0]).contains("not serving yet").then_some(()));
     cluster.start_all();
     assert_eq!(cluster.audit(), ["default limit 3000 W for each device", "disarm region 1"]);
 
@@ -51,16 +51,15 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     everything.iter().for_each(|(node, files)| cluster.put_files(*node, files));
     assert_starts_stopped(&mut cluster);
     let audit = cluster.audit();
-    // Coordinators that start apart may date the backup differently, and then each says so.
-    let is_stop = |order: &String| order.starts_with("emergency stop (restored from a backup");
-    assert!((2..=4).contains(&audit.len()) && audit[1..].iter().all(is_stop), "{audit:?}");
+    assert!(audit.len() == 2 && audit[1].starts_with("emergency stop (restored from a backup"), "{audit:?}");
     cluster.run("resume");
     eventually("the notice to end", || (!cluster.run("status").contains("RESTORED")).then_some(()));
     cluster.kill_all();
     cluster.start_all();
     assert_eq!(cluster.audit().len(), audit.len() + 1, "a restart stopped it again");
 
-    // As docs/backup.md says.
+    // As docs/backup.md says. Devices follow no route with a lower version than they have seen.
+    let version = cluster.await_running().map_version;
     cluster.kill_all();
     for node in coordinators {
         let mut files = cluster.files(node);
@@ -69,4 +68,5 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     }
     assert_starts_stopped(&mut cluster);
     assert_eq!(cluster.audit()[0], "default limit 3000 W for each device");
+    assert!(cluster.await_running().map_version > version);
 }

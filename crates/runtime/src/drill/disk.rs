@@ -72,7 +72,8 @@ impl VolatileDisk {
         }
         let real_name = folder.files.get(name).ok_or_else(|| not_found(name))?;
         let contents = match folder.open.entry(name.to_owned()) {
-            Entry::Occupied(open) => open.into_mut(),
+            // Somebody else may have deleted it.
+            Entry::Occupied(open) => self.real.open(real_name).map(|_| open.into_mut())?,
             Entry::Vacant(place) => place.insert(Arc::new(Contents::new(name, self.real.open(real_name)?)?)),
         };
         Ok(Box::new(VolatileFile { contents: contents.clone(), drill: self.drill.clone() }))

@@ -231,6 +231,16 @@ impl Links {
         self.send_later(Lane::Bulk, &delayed);
     }
 
+    /// Nothing is sent to where the node is known to be.
+    pub fn send_at(&self, to: NodeId, address: SocketAddr, message: &Message) {
+        let is_listed = lock(&self.peers).get(&to).is_some_and(|peer| peer.listed && peer.address == address);
+        if !is_listed && self.fate(to, Direction::Out) != Fate::Lose {
+            let mut datagrams = SendBatch::default();
+            datagrams.push(address, lock(&self.sealer).seal(to, &encode(message), true));
+            self.socket.send(&mut datagrams);
+        }
+    }
+
     /// Messages with the same delay stay one batch, so a drill's delay costs one wake-up for all of them.
     fn send_later(self: &Arc<Self>, lane: Lane, delayed: &[(Duration, NodeId, &Message)]) {
         let mut batches: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -356,7 +366,9 @@ impl Links {
         self.me.role == Role::Coordinator
             && match message {
                 Message::Member(MemberMessage::Heartbeat(_) | MemberMessage::FetchMap { .. }) => true,
-                Message::Member(MemberMessage::Raft(_)) => from.role == Role::Coordinator,
+                Message::Member(MemberMessage::Raft(_) | MemberMessage::Replaced { .. }) => {
+                    from.role == Role::Coordinator
+                }
                 _ => self.is_sought(from),
             }
     }

@@ -73,6 +73,16 @@ fn no_node_vouches_for_a_disk_that_has_lost_entries() {
 }
 
 #[test]
+fn a_disk_that_stopped_early_counts_only_if_the_others_saw_it_go() {
+    let seen = Seen { in_use: 9, ever: 9 };
+    let early = LogStatus { in_majority: ClusterTime(NOW_US - 5_000_000), last_log: None, ..original() };
+    let witness = LogStatus { down: [0].into(), ..trusted() };
+    assert_eq!(bar(&[early.clone(), trusted()], seen), Err(Wait::TooFew));
+    assert_eq!(bar(&[early.clone(), witness.clone()], Seen::default()), Err(Wait::TooFew));
+    assert!(bar(&[early, witness], seen).is_ok());
+}
+
+#[test]
 fn most_disks_empty_or_unreadable_wait_for_an_operator() {
     let marked = LogStatus { whole: true, ..empty() };
     let unreadable = LogStatus { damaged: true, ..empty() };

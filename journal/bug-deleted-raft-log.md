@@ -1,0 +1,14 @@
+# deleted-raft-log
+
+**Showed:** a coordinator went on confirming entries into a deleted file.
+
+**Cause:** the writer kept its handle until the next compaction.
+
+**Fix:** after each sync it opens the name again and compares the size. If that fails, it writes the whole file anew before it confirms. The drills'
+disk hid deletions of open files, and no longer does.
+
+**Tests:** `a_deleted_log_is_written_again_before_anything_more_is_confirmed`.
+
+**Cost:** one `open` for each write.
+
+**Left:** a replacement of exactly the same size is noticed one write later.

@@ -1,0 +1,16 @@
+# stale-nodes-vouch
+
+**Showed:** a stale coordinator and an emptied one elected a leader, and a confirmed stop was lost.
+
+**Cause:** any running node with any map let a bare majority go on, though it was as stale as its coordinator.
+
+**Fix:** only logs that are whole and no copies count towards a majority (`raft/guard.rs`). A disk that stopped earlier than the others counts only if
+the newest log has that coordinator as down, and nodes have run since.
+
+**Tests:** `a_stale_coordinator_and_its_nodes_do_not_vouch_for_an_emptied_one`, `no_node_vouches_for_a_disk_that_has_lost_entries`,
+`a_disk_that_stopped_early_counts_only_if_the_others_saw_it_go`.
+
+**Cost:** with one of three coordinators down, a second one that returns with a bad disk waits for it, or for a restore. One older test stopped the
+third coordinator before the emptied one had caught up, and now waits for that.
+
+**Left:** a snapshot of a whole disk, of a coordinator that the stale one knows as down, passes if no node with a later map is heard.

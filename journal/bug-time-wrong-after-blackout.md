@@ -1,0 +1,19 @@
+# time-wrong-after-blackout
+
+**Showed:** votes that were 0.5 s late set cluster time back against right wall clocks. With wall clocks set back, valid readings were refused or
+misdated.
+
+**Cause:** votes overruled the wall clocks beyond 150 ms in either direction, though delay only makes them look old. And under 25 devices with the
+time never counted, even when nothing else was known.
+
+**Fix:** wall clocks of which most agree are believed up to 1 s ahead of the votes. Once they are disproved, the median of three or more voting
+devices counts, up to 10 minutes beyond what is proven. Stolen keys gain nothing there that uptimes didn't give them.
+
+**Tests:** `late_votes_overrule_only_wall_clocks_that_disagree`, `a_few_devices_that_kept_the_time_count_once_the_wall_clocks_are_disproved`.
+
+**Cost:** wall clocks that are all wrong by the same, up to 1.15 s ahead, are believed.
+
+**Left:** `dark-late-half` and `dark-waiters-back`. For the dates, the argument that no fix exists holds: until the late devices are heard, the run is
+the same as one with a shorter power cut in which they are off, and by then the others' readings are acked under their dates. For the refusals it
+holds only if time may never be ahead. Resuming 10 minutes ahead would give every reading a free slot, and misdate all of them by minutes for two
+weeks. That was not done.
