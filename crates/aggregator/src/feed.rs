@@ -67,6 +67,10 @@ impl Feed {
         }
     }
 
+    pub fn boot(&self) -> Option<u64> {
+        self.newest.map(|(boot, _)| boot)
+    }
+
     /// Notes one `Publish`, and returns whether any before it was lost.
     pub fn on_publish(&mut self, window: Window, Head { boot, seq, refilled }: Head) -> bool {
         if self.newest.is_some_and(|newest| newest.0 == boot && seq <= newest.1) {

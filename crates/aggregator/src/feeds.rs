@@ -354,7 +354,12 @@ impl Feeds {
         if gaps.is_empty() && restoring.is_empty() {
             return;
         }
-        let cleared = |gateway: &u16, feeder| streams.get(gateway)?.has_cleared(feeder, now, map.version);
+        // Until the catalogue has checked a boot, nobody knows what the gateway has lost.
+        let cleared = |gateway: &u16, feeder| {
+            let checked = catalogue.disks.get(gateway).map(|disk| disk.stamp.boot);
+            let feed = streams.get(gateway).filter(|feed| checked.is_none() || checked == feed.boot())?;
+            feed.has_cleared(feeder, now, map.version)
+        };
         let compared = |feeder| {
             map.placement(feeder).filter(|it| it.owner == owner).and_then(|_| cleared(&owner, feeder))
         };

@@ -96,7 +96,7 @@ fn only_gateways_publish() {
     let time = ClusterTime(world.window().start_ms() * 1_000);
     let watermark = Watermark { time, map_version: 1, ..Watermark::default() };
     let regions = vec![RegionWindows { region: 0, refilled: 0, windows }];
-    let publish = WindowsMessage::Publish(Publish { boot: 1, seq: 1, regions, watermark });
+    let publish = WindowsMessage::Publish(Publish { boot: 0, seq: 1, regions, watermark });
     world.deliver(Role::Relay.node(0), 0, Message::Windows(publish));
     world.assert_exact(0, Step::Window, window..window.plus(1));
 }

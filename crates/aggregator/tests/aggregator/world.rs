@@ -393,7 +393,7 @@ impl World {
         report.set_roster(1, self.window());
         let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
-            let publish = WindowsMessage::Publish(Publish { boot: 1, seq, regions, watermark });
+            let publish = WindowsMessage::Publish(Publish { boot: 0, seq, regions, watermark });
             self.deliver(Role::Gateway.node(gateway), index, Message::Windows(publish));
             self.deliver(Role::Gateway.node(gateway), index, Message::Member(report));
         }

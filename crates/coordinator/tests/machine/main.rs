@@ -3,6 +3,7 @@
 mod disk;
 mod enrolment;
 mod history;
+mod logs;
 mod owners;
 mod pairs;
 mod placement;

@@ -330,7 +330,7 @@ impl Gateway {
         }
         self.make_offers(now);
         self.ask_tenures(time, out);
-        self.watch_disk(now);
+        self.watch_disk(now, time);
         self.files.tick(now, &self.log, out);
         self.age_ledgers(time);
         if self.ticks.is_multiple_of(TICKS_A_SECOND) {
@@ -338,12 +338,17 @@ impl Gateway {
         }
     }
 
-    fn watch_disk(&mut self, now: Mono) {
+    fn watch_disk(&mut self, now: Mono, time: ClusterTime) {
         self.reads.extend(self.disk.beat(now));
-        let unreadable = self.disk.is_unreadable() || self.log.state.unreadable;
+        // Its files would have the cluster seal, and so drop, time that is yet to come.
+        let is_ahead = self.log.is_ahead(time);
+        let unreadable = self.disk.is_unreadable() || self.log.state.unreadable || is_ahead;
         match (std::mem::replace(&mut self.files.stamp.unreadable, unreadable), unreadable) {
+            (false, true) if is_ahead => tracing::error!(
+                "the log was trimmed by a clock that was ahead, and would drop new readings; start on an empty folder"
+            ),
             (false, true) => tracing::error!("can't read the disk, so its copies don't count"),
-            (true, false) => tracing::info!("the disk can be read again"),
+            (true, false) => tracing::info!("the disk is of use again"),
             _ => {}
         }
     }

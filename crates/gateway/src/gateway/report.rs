@@ -68,7 +68,7 @@ impl Gateway {
             commit_ms: self.log.commit_ms(now),
             log_from: self.log.state.trimmed,
             log: self.log.report(now, time, self.files.stamp).into(),
-            disk_failed: self.log.state.failed || self.files.stamp.unreadable || self.log.is_ahead(time),
+            disk_failed: self.log.state.failed || self.files.stamp.unreadable,
             unreachable: unreachable.chain(self.publisher.unreachable(now)).collect(),
             owned,
             strays: joins.map(|(feeder, joins)| (feeder, per_s(joins))).collect(),
