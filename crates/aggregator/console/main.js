@@ -54,6 +54,7 @@ const state = {
   /** The aggregator that the status is from. */
   statusFrom: "",
   mayOrder: false,
+  seesFeeders: false,
   signedIn: true,
 };
 
@@ -139,7 +140,9 @@ async function fetchPlacement() {
 
 /** Loads come first, so that none is held against a limit that had been lifted by then. */
 async function fetchLoadsAndSettings() {
-  const loads = await get("feeders").catch((/** @type {Error} */ error) => error);
+  const loads = await (state.seesFeeders ? get("feeders") : Promise.resolve({ feeders: [] })).catch(
+    (/** @type {Error} */ error) => error,
+  );
   const [askedAt, origin] = [performance.now(), aggregator()];
   /** @type {Settings} */
   const settings = await get("settings");
@@ -159,7 +162,10 @@ function watch() {
   keep("caller", 60_000, async () => {
     const caller = await get("token");
     state.mayOrder = ["operator", "admin"].includes(caller.role);
-    byId("caller").textContent = `${caller.name} (${caller.role})`;
+    state.seesFeeders = caller.role !== "viewer";
+    for (const id of ["feeders", "worst-feeders"]) byId(id).hidden = !state.seesFeeders;
+    const limits = state.seesFeeders ? "" : ": rounded to 0.1 MW, no feeders";
+    byId("caller").textContent = `${caller.name} (${caller.role}${limits})`;
   });
   keep("stream", 0, async () => {
     await stream("regions/live", (event) => {

@@ -1,8 +1,10 @@
 //! A blocking client for the HTTP API, which fails over between a cluster's aggregators.
 
+mod bearer;
 mod order;
 
 use std::io::{BufRead, BufReader};
+use std::net::IpAddr;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,14 +14,15 @@ use std::time::Duration;
 
 use nordlicht_core::Roster;
 use nordlicht_core::roster::Listing;
-use nordlicht_core::token::{Token, TokenRole};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::{DeviceId, FeederId, Window};
 use serde::de::DeserializeOwned;
 use ureq::Body;
-use ureq::http::Response;
+use ureq::http::{Method, Response, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
+use self::bearer::Bearer;
+pub use self::bearer::{local_user, mint, usual_expiry_ms};
 pub use crate::error::Error;
 use crate::failover::{self, Pulse};
 use crate::reply::*;
@@ -50,15 +53,23 @@ pub struct Client {
     agent: ureq::Agent,
     urls: Arc<[String]>,
     first: Arc<AtomicUsize>,
-    bearer: String,
-    /// Sent only with orders, so that reading shows no aggregator a token that could give one.
-    order_bearer: String,
+    bearer: Arc<Bearer>,
 }
 
 impl Client {
     /// `urls` have no path. `https` ones are trusted if an authority in `ca_pem` signed their certificate.
     pub fn new(urls: Vec<String>, token: &str, ca_pem: Option<&str>) -> anyhow::Result<Self> {
+        Self::with(urls, Bearer::Given(token.to_owned()), ca_pem)
+    }
+
+    fn with(urls: Vec<String>, bearer: Bearer, ca_pem: Option<&str>) -> anyhow::Result<Self> {
         anyhow::ensure!(!urls.is_empty(), "the cluster has no aggregator");
+        for url in &urls {
+            anyhow::ensure!(
+                keeps_secrets(url),
+                "{url} would carry the token unencrypted; write https://HOST:PORT, or http for loopback"
+            );
+        }
         let mut roots = Vec::new();
         for item in parse_pem(ca_pem.unwrap_or_default().as_bytes()) {
             if let PemItem::Certificate(certificate) = item? {
@@ -78,26 +89,18 @@ impl Client {
             .max_idle_connections_per_host(32)
             .http_status_as_error(false)
             .timeout_connect(Some(QUICK));
-        let bearer = format!("Bearer {token}");
-        let order_bearer = bearer.clone();
         Ok(Self {
             agent: config.build().into(),
             urls: urls.into(),
             first: Arc::default(),
-            bearer,
-            order_bearer,
+            bearer: bearer.into(),
         })
     }
 
-    /// A client for the cluster whose files are in `dir`, with new tokens in the name of the local user.
+    /// A client for the cluster whose files are in `dir`, which makes its own tokens in the name of the local user.
     pub fn open(dir: &Path) -> anyhow::Result<Self> {
         let dir = ClusterDir::open(dir)?;
-        let reader = Self::new(
-            dir.api_urls(),
-            &mint(&dir, TokenRole::Analyst, local_user())?,
-            Some(&dir.api_authorities_pem()),
-        )?;
-        Ok(Self { order_bearer: format!("Bearer {}", mint(&dir, TokenRole::Admin, local_user())?), ..reader })
+        Self::with(dir.api_urls(), Bearer::maker(&dir)?, Some(&dir.api_authorities_pem()))
     }
 
     pub fn urls(&self) -> &[String] {
@@ -233,15 +236,16 @@ impl Client {
             Self::pulse,
             |_| false,
             move |client, url| {
-                let request = client.agent.get(format!("{url}/v1/{}/live", scope.name()));
-                let request = request.header("authorization", &client.bearer).config();
-                checked(
+                let path = format!("/v1/{}/live", scope.name());
+                checked(client.bearer.authorise((Method::GET, &path), duration, |bearer| {
+                    let request =
+                        client.agent.get(format!("{url}{path}")).header("authorization", bearer).config();
                     request
                         .timeout_recv_response(Some(QUICK))
                         .timeout_recv_body(Some(duration))
                         .build()
-                        .call(),
-                )
+                        .call()
+                }))
             },
         )?;
         let lines = BufReader::new(response.into_body().into_reader()).lines().map_while(Result::ok);
@@ -265,9 +269,11 @@ impl Client {
     }
 
     fn fetch(&self, url: &str, path: &str, patience: Duration) -> Result<Response<Body>, ureq::Error> {
-        let request = self.agent.get(format!("{url}{path}")).header("authorization", &self.bearer);
-        let request = request.header("accept", format!("{POSTCARD}, application/json"));
-        request.config().timeout_global(Some(patience)).build().call()
+        self.bearer.authorise((Method::GET, path), patience, |bearer| {
+            let request = self.agent.get(format!("{url}{path}")).header("authorization", bearer);
+            let request = request.header("accept", format!("{POSTCARD}, application/json"));
+            request.config().timeout_global(Some(patience)).build().call()
+        })
     }
 
     fn pulse(&self, url: &str) -> Pulse {
@@ -288,24 +294,16 @@ impl Client {
     }
 }
 
-/// A new token, signed with the admin key in `dir`.
-pub fn mint(dir: &ClusterDir, role: TokenRole, name: String) -> anyhow::Result<String> {
-    sign(dir, &Token { id: rand::random(), name, role, expires_ms: None })
-}
-
-/// Nodes accept it before and after they take up a new token key.
-pub fn sign(dir: &ClusterDir, token: &Token) -> anyhow::Result<String> {
-    Ok(token.mint_for_all([dir.token_signing_key()].into_iter().chain(dir.former_token_keys()))?)
-}
-
-/// The name for a token whose maker gives none.
-pub fn local_user() -> String {
-    std::env::var("USER").ok().filter(|user| !user.is_empty()).unwrap_or_else(|| "local".to_owned())
-}
-
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but builds without cmake")]
 pub fn crypto() -> Arc<rustls::crypto::CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn keeps_secrets(url: &str) -> bool {
+    let is_local = |host: &str| {
+        host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    };
+    url.parse().is_ok_and(|url: Uri| url.scheme_str() == Some("https") || url.host().is_some_and(is_local))
 }
 
 fn pages<P>(

@@ -82,6 +82,9 @@ pub struct Aggregate {
     /// Baseline less power, over the devices that hold a command.
     pub delivered_w: Option<f64>,
     pub class_balance: Option<ByClass<ClassBalance>>,
+    /// For a viewer, every power is rounded to a multiple of this, and those by class are null. Otherwise null.
+    #[serde(with = "only_in_text", default)]
+    pub rounded_to_w: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

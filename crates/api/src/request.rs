@@ -9,6 +9,10 @@ use utoipa::ToSchema;
 pub const GIVEN_AT: &str = "given-at";
 /// The header in which a reply tells that time.
 pub const CLUSTER_TIME: &str = "cluster-time";
+/// The header in which a reply tells the version of the aggregator's map.
+pub const MAP_VERSION: &str = "map-version";
+/// The header in which a 401 tells the time by which tokens expire.
+pub const TOKEN_TIME: &str = "token-time";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema, clap::Args)]
 #[group(skip)]

@@ -20,7 +20,7 @@ pub const MAX_NAME_BYTES: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TokenRole {
-    /// Reads everything but single households' readings. Every other role includes it.
+    /// Reads what shows no household's power. Every other role includes it, and sees all aggregates exactly.
     Viewer,
     /// Also arms, disarms and changes the control law.
     Operator,
@@ -59,6 +59,18 @@ pub struct Token {
     /// Milliseconds of cluster time since 1970. If there is one, it follows the other claims.
     #[serde(skip)]
     pub expires_ms: Option<u64>,
+    /// Only a token that expires can have one, which then follows the expiry.
+    #[serde(skip)]
+    pub errand: Option<Errand>,
+}
+
+/// What narrows the token that a subcommand makes for one request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Errand {
+    /// It is not valid before this. So it lasts for minutes, whichever clock it was made by.
+    pub from_ms: u64,
+    /// The one path of the API that it is for.
+    pub path: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,9 +102,10 @@ impl Token {
         if !(1..=MAX_NAME_BYTES).contains(&self.name.len()) || self.name.contains(char::is_control) {
             return Err(TokenError::BadName);
         }
-        let claims = match self.expires_ms {
-            Some(expires_ms) => postcard::to_stdvec(&(self, expires_ms)),
-            None => postcard::to_stdvec(self),
+        let claims = match (self.expires_ms, &self.errand) {
+            (Some(expires_ms), None) => postcard::to_stdvec(&(self, expires_ms)),
+            (expires_ms, Some(errand)) => postcard::to_stdvec(&(self, expires_ms.unwrap_or(0), errand)),
+            (None, None) => postcard::to_stdvec(self),
         };
         let claims = claims.expect("claims always encode");
         let signed = format!("{PREFIX}{}", URL_SAFE_NO_PAD.encode(claims));
@@ -119,13 +132,17 @@ impl Token {
         let (mut token, rest): (Self, _) =
             postcard::take_from_bytes(&claims).map_err(|_| TokenError::Malformed)?;
         if !rest.is_empty() {
-            token.expires_ms = Some(postcard::from_bytes(rest).map_err(|_| TokenError::Malformed)?);
+            let (expires_ms, rest) = postcard::take_from_bytes(rest).map_err(|_| TokenError::Malformed)?;
+            let errand = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose();
+            (token.expires_ms, token.errand) = (Some(expires_ms), errand.map_err(|_| TokenError::Malformed)?);
         }
         if revoked(token.id) { Err(TokenError::Revoked) } else { Ok(token) }
     }
 
     pub fn valid_at(&self, time: ClusterTime) -> Result<(), TokenError> {
-        if self.expires_ms.is_some_and(|end| end <= time.ms()) { Err(TokenError::Expired) } else { Ok(()) }
+        let from_ms = self.errand.as_ref().map_or(0, |errand| errand.from_ms);
+        let life = from_ms..self.expires_ms.unwrap_or(u64::MAX);
+        if life.contains(&time.ms()) { Ok(()) } else { Err(TokenError::Expired) }
     }
 
     pub fn require(&self, needed: TokenRole) -> Result<(), TokenError> {
@@ -145,7 +162,7 @@ mod tests {
     }
 
     fn token(role: TokenRole) -> Token {
-        Token { id: 7, name: "Søren, night shift".into(), role, expires_ms: None }
+        Token { id: 7, name: "Søren, night shift".into(), role, expires_ms: None, errand: None }
     }
 
     #[test]
@@ -184,6 +201,18 @@ mod tests {
             [4_999_999, 5_000_000].map(|us| read.valid_at(ClusterTime(us))),
             [Ok(()), Err(TokenError::Expired)]
         );
+    }
+
+    #[test]
+    fn an_errand_is_signed_and_holds_only_for_its_minutes() {
+        let errand = Some(Errand { from_ms: 4000, path: "/v1/status".into() });
+        let made = Token { expires_ms: Some(5000), errand, ..token(TokenRole::Viewer) };
+        let read = Token::verify(&made.mint(&key(1)).unwrap(), &key(1).verifying_key(), |_| false).unwrap();
+        assert_eq!(
+            [3999, 4000, 5000].map(|ms| read.valid_at(ClusterTime(ms * 1000)).is_ok()),
+            [false, true, false]
+        );
+        assert_eq!(read, made);
     }
 
     proptest! {

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use nordlicht_api::{DEFAULT_DIR, Target, client};
-use nordlicht_core::token::{Token, TokenRole};
+use nordlicht_core::token::TokenRole;
 use nordlicht_runtime::ClusterDir;
 
 #[derive(clap::Subcommand)]
@@ -32,9 +32,9 @@ pub enum Command {
         /// Who will hold it, for the audit log. The local user by default.
         #[arg(long)]
         name: Option<String>,
-        /// It ends after this long, such as 8h or 90d. By default it lasts until it is revoked.
-        #[arg(long, value_name = "SPAN", value_parser = expiry_ms)]
-        expires_in: Option<u64>,
+        /// It ends after this long, such as 8h or 90d, or `never` [default: 7d; never for a viewer]
+        #[arg(long, value_name = "SPAN", value_parser = expiry)]
+        expires_in: Option<Expiry>,
     },
     #[command(flatten)]
     Order(orders::Command),
@@ -46,14 +46,22 @@ fn token_role() -> impl TypedValueParser<Value = TokenRole> {
     PossibleValuesParser::new(TokenRole::ALL.map(TokenRole::name)).try_map(named)
 }
 
-fn expiry_ms(span: &str) -> Result<u64, &'static str> {
+/// In milliseconds since 1970.
+#[derive(Clone, Copy)]
+pub struct Expiry(Option<u64>);
+
+fn expiry(span: &str) -> Result<Expiry, &'static str> {
+    if span == "never" {
+        return Ok(Expiry(None));
+    }
     let now = jiff::Timestamp::now().to_zoned_datetime(jiff::tz::TimeZone::UTC);
     let end = span
         .parse()
         .ok()
         .filter(|span: &jiff::Span| span.is_positive())
         .and_then(|span| now.checked_add(span).ok());
-    Ok(end.ok_or("give a span with its unit, such as 30m, 8h or 90d")?.timestamp().as_millisecond() as u64)
+    let end = end.ok_or("give a span with its unit, such as 30m, 8h or 90d, or `never`")?;
+    Ok(Expiry(Some(end.timestamp().as_millisecond() as u64)))
 }
 
 impl Command {
@@ -63,14 +71,14 @@ impl Command {
                 let status = status::fetch(&cluster.client()?)?;
                 if json { serde_json::to_string_pretty(&status)? } else { status::render(&status) }
             }
-            Self::Token { dir, role, name, expires_in: expires_ms } => {
-                let token = Token {
-                    id: rand::random(),
-                    name: name.unwrap_or_else(client::local_user),
+            Self::Token { dir, role, name, expires_in } => {
+                let expires_ms = expires_in.map_or_else(|| client::usual_expiry_ms(role), |Expiry(ms)| ms);
+                client::mint(
+                    &ClusterDir::open(&dir)?,
                     role,
+                    name.unwrap_or_else(client::local_user),
                     expires_ms,
-                };
-                client::sign(&ClusterDir::open(&dir)?, &token)?
+                )?
             }
             Self::Order(order) => order.run()?,
         };

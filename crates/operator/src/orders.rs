@@ -269,8 +269,14 @@ fn token_id(cluster: &Target, text: &str) -> Result<String> {
         return Ok(text.to_owned());
     }
     anyhow::ensure!(cluster.api.is_empty(), "with --api, give the token's id: 16 hexadecimal digits");
-    let key = ClusterDir::open(&cluster.dir)?.token_signing_key().verifying_key();
-    Ok(format!("{:016x}", Token::verify(text, &key, |_| false)?.id))
+    // Nodes honour a former key until they restart.
+    let dir = ClusterDir::open(&cluster.dir)?;
+    let keys = [dir.token_signing_key()].into_iter().chain(dir.former_token_keys());
+    let token = keys
+        .map(|key| Token::verify(text, &key.verifying_key(), |_| false))
+        .reduce(Result::or)
+        .expect("there is a key");
+    Ok(format!("{:016x}", token?.id))
 }
 
 fn audit(client: &Client, json: bool) -> Result<String> {

@@ -156,9 +156,10 @@ fn megawatts(Region { window, .. }: &Region) -> String {
             watts.map_or("-".to_owned(), |watts| format!("{:.3} MW", (watts / 1e3).round() / 1e3 + 0.0))
         });
     format!(
-        "{:>6} {up:>11} {down:>13} {asked:>11} {delivered:>11} {:>14}",
+        "{:>6} {up:>11} {down:>13} {asked:>11} {delivered:>11} {:>14}{}",
         window.id,
-        percent(window.headroom_coverage)
+        percent(window.headroom_coverage),
+        if window.headroom_partial == Some(true) && window.enrolled > 0 { "  PARTIAL" } else { "" }
     )
 }
 

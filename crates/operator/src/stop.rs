@@ -47,7 +47,8 @@ pub fn emergency_stop(cluster: Target) -> Result<u64> {
 
 fn by_coordinators(dir: &Path) -> Result<u64> {
     let dir = ClusterDir::open(dir)?;
-    let (id, token) = (rand::random(), mint(&dir, TokenRole::Operator, local_user())?);
+    // Only coordinators see this token, and they could give any order anyway. So no clock can stand in its way.
+    let (id, token) = (rand::random(), mint(&dir, TokenRole::Operator, local_user(), None)?);
     let (mut precondition, began) = (Precondition { seen: 0, ..Precondition::default() }, Instant::now());
     let coordinators: Vec<_> = dir.spec.with_role(Role::Coordinator).map(|node| node.id).collect();
     let (mut rotation, mut cause) = (0, String::new());

@@ -31,6 +31,13 @@ test("a reader sees live data, no orders, and its name as text", async () => {
   await finish(page, "reader");
 });
 
+test("a viewer is told that its figures are rounded, and sees no feeder", async () => {
+  const page = await openAs("viewer");
+  await page.getByText("(viewer: rounded to 0.1 MW, no feeders)").waitFor();
+  for (const id of ["#feeders", "#worst-feeders"]) assert.equal(await page.locator(id).isVisible(), false);
+  await finish(page, "viewer");
+});
+
 test("an operator's orders take a confirmation, enter the audit log, and move nothing", async () => {
   const page = await openAs("operator", "Grace");
   const places = () =>
@@ -98,7 +105,7 @@ test("it looks back, zooms, and gives the values under the cursor", async () => 
 });
 
 test("operators' settings and an overloaded feeder are flagged", async () => {
-  const page = await openAs("viewer");
+  const page = await openAs("analyst");
   run("setpoint", "3", "--activation", "0.5", "--for-s", "600");
   await alarm(page, "MANUAL SETPOINT: region 3.").waitFor();
   run("disarm", "all");
@@ -112,7 +119,7 @@ test("operators' settings and an overloaded feeder are flagged", async () => {
 });
 
 test("a feeder that disagrees is named, and a routine move is not", async () => {
-  const page = await openAs("viewer");
+  const page = await openAs("analyst");
   const reply = status();
   reply.regions[5].disagreeing_feeders = [{ feeder: 17, median_hz: 50.3 }];
   await page.route("**/v1/status", (route) => route.fulfill({ json: { ...reply, one_copy: [7] } }));

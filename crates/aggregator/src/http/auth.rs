@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode, header};
-use nordlicht_api::request::GIVEN_AT;
+use nordlicht_api::request::{GIVEN_AT, TOKEN_TIME};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::token::{Token, TokenError, TokenRole};
 
@@ -52,6 +52,14 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
         let token = Token::verify(bearer.trim(), &api.token_key, |_| false)?;
         api.honours(&*api.view()?, &token)?;
         token.require(TokenRole::ALL[ROLE])?;
+        if let Some(errand) =
+            token.errand.as_ref().filter(|it| ![&it.path[..], "/v1/token"].contains(&request.uri.path()))
+        {
+            return Err(Failure::new(
+                StatusCode::FORBIDDEN,
+                format!("this token is only for {}", errand.path),
+            ));
+        }
         let room = match request.uri.path() {
             _ if request.method.is_safe() => admission::READS,
             "/v1/emergency-stop" => admission::STOPS,
@@ -72,6 +80,19 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
     }
 }
 
+impl<const ROLE: usize> Caller<ROLE> {
+    /// Returns once the token has expired or been revoked.
+    pub async fn dishonoured(&self) -> Failure {
+        let mut views = self.api.views.clone();
+        while views.changed().await.is_ok() {
+            if let Err(failure) = self.api.view().and_then(|view| self.api.honours(&view, &self.token)) {
+                return failure;
+            }
+        }
+        Failure::unavailable("this aggregator is stopping")
+    }
+}
+
 fn map_version(tag: &HeaderValue) -> Result<u64, Failure> {
     let version = tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok());
     version.ok_or_else(|| Failure::invalid("`If-Match` takes a `map_version`, such as \"41\""))
@@ -84,8 +105,16 @@ fn time(ms: &HeaderValue) -> Result<ClusterTime, Failure> {
 }
 
 impl Api {
+    /// The time by which tokens expire.
+    fn token_time(&self, view: &View) -> ClusterTime {
+        view.time_at(self.node.now())
+    }
+
     pub(super) fn honours(&self, view: &View, token: &Token) -> Result<(), Failure> {
-        token.valid_at(view.time)?;
+        let time = self.token_time(view);
+        token
+            .valid_at(time)
+            .map_err(|error| Failure::from(error).with_header(TOKEN_TIME, time.ms().into()))?;
         if view.map.settings.revoked_tokens.contains(&token.id) {
             Err(TokenError::Revoked.into())
         } else if self.node.now() >= view.tokens_until {

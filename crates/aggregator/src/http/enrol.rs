@@ -15,7 +15,7 @@ use utoipa_axum::routes;
 use super::admission::ENROLMENTS;
 use super::auth::Admin;
 use super::calls::unexpected;
-use super::{Failure, Routes, aside};
+use super::{Failure, Lane, Routes};
 
 const MAX_FILE_BYTES: usize = 512 << 20;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(300);
@@ -33,16 +33,20 @@ pub fn routes() -> Routes {
     responses((status = OK, body = Enrolled)))]
 async fn enrol(caller: Admin, body: Body) -> Result<Json<Enrolled>, Failure> {
     caller.api.admission.enter(ENROLMENTS)?;
-    let pieces = tokio::time::timeout(UPLOAD_PATIENCE, receive(body)).await;
+    let pieces = tokio::select! {
+        pieces = tokio::time::timeout(UPLOAD_PATIENCE, receive(body)) => pieces,
+        failure = caller.dishonoured() => return Err(failure),
+    };
     let pieces =
         pieces.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the upload took over 5 minutes"))??;
     // Joining them takes a second, and this thread also takes the orders.
-    let (hash, enrolment) = aside(move || {
-        let file = pieces.concat();
-        drop(pieces);
-        (blake3::hash(&file), nordlicht_enrolment::parse(&file))
-    })
-    .await;
+    let (hash, enrolment) = Lane::Enrolment
+        .run(move || {
+            let file = pieces.concat();
+            drop(pieces);
+            (blake3::hash(&file), nordlicht_enrolment::parse(&file))
+        })
+        .await;
     let (upload, enrolment) = (caller.id_for(hash.as_bytes()), enrolment?);
 
     let known = caller.api.view()?.roster.version;

@@ -1,7 +1,7 @@
 //! Errors, each as a status and a [`Problem`].
 
 use axum::Json;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use nordlicht_api::reply::Problem;
 use nordlicht_core::message::admin::Refusal;
@@ -15,13 +15,17 @@ use crate::Unknown;
 pub struct Failure {
     status: StatusCode,
     problem: Problem,
-    /// The version with which a superseded order can be given again.
-    map_version: Option<u64>,
+    /// What the client needs to try again.
+    header: Option<Box<(HeaderName, HeaderValue)>>,
 }
 
 impl Failure {
     pub fn new(status: StatusCode, cause: impl ToString) -> Self {
-        Self { status, problem: Problem { error: cause.to_string(), lines: Vec::new() }, map_version: None }
+        Self { status, problem: Problem { error: cause.to_string(), lines: Vec::new() }, header: None }
+    }
+
+    pub fn with_header(self, name: &'static str, value: HeaderValue) -> Self {
+        Self { header: Some(Box::new((HeaderName::from_static(name), value))), ..self }
     }
 
     pub fn invalid(cause: impl ToString) -> Self {
@@ -61,9 +65,9 @@ impl From<Refusal> for Failure {
             Refusal::Superseded { .. } | Refusal::Overtaken => StatusCode::PRECONDITION_FAILED,
             Refusal::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         };
-        let map_version =
-            if let Refusal::Superseded { map_version } = refusal { Some(map_version) } else { None };
-        Self { map_version, ..Self::new(status, refusal) }
+        let failure = Self::new(status, &refusal);
+        let Refusal::Superseded { map_version } = refusal else { return failure };
+        failure.with_header("etag", format!("\"{map_version}\"").try_into().expect("it is ASCII"))
     }
 }
 
@@ -82,8 +86,7 @@ impl IntoResponse for Failure {
             StatusCode::SERVICE_UNAVAILABLE => Some([(header::RETRY_AFTER, "1")]),
             _ => None,
         };
-        let tag = self.map_version.map(|version| [(header::ETAG, format!("\"{version}\""))]);
-        (self.status, advice, tag, Json(self.problem)).into_response()
+        (self.status, advice, self.header.map(|header| [*header]), Json(self.problem)).into_response()
     }
 }
 

@@ -14,6 +14,7 @@ use utoipa_axum::routes;
 use super::Routes;
 use super::auth::Viewer;
 use super::present::Present;
+use super::sight::Sight;
 use crate::{Copies, View};
 
 pub fn routes() -> Routes {
@@ -28,7 +29,9 @@ async fn metrics(caller: Viewer) -> impl IntoResponse {
     let present = Present::of(&caller.api, &caller.view, Scope::Regions, &[]);
     let (present, copies) = tokio::join!(present, caller.api.calls.confirm(&caller.view));
     of_copies(&caller.view, &copies, &mut families);
-    present.into_iter().for_each(|present| of_windows(&caller.view, present, &mut families));
+    present.into_iter().for_each(|present| {
+        of_windows(&caller.view, present.seen_with(Sight::of(&caller.token)), &mut families)
+    });
     families.add_reported(&caller.view.nodes());
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4")], families.0.into_values().collect::<String>())
 }
@@ -176,6 +179,12 @@ fn of_windows(view: &View, present: Present, out: &mut Families) {
         out.add("region_coverage_ratio", "Devices heard over devices enrolled.", at, window.coverage);
         out.flag("region_partial", "Coverage is below 90%.", at, window.partial);
         out.flag("region_stale", "This aggregator is out of touch with a gateway.", at, window.stale);
+        out.flag(
+            "region_headroom_partial",
+            "Its megawatts are of under 90% of the devices.",
+            at,
+            !window.has_whole_megawatts(),
+        );
         out.add("region_enrolled_devices", "Devices enrolled in that window.", at, window.enrolled);
         out.add("region_power_watts", "Power drawn by the devices heard.", at, window.power_w);
         let known = [

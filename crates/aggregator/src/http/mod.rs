@@ -10,6 +10,7 @@ mod devices;
 mod dispatch;
 mod enrol;
 mod failure;
+mod lanes;
 mod metrics;
 mod nodes;
 mod orders;
@@ -21,6 +22,7 @@ mod present;
 mod readings;
 mod roster;
 mod server;
+mod sight;
 mod strict;
 mod windows;
 
@@ -36,13 +38,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use failure::Failure;
+use lanes::Lane;
 use nordlicht_api::reply::POSTCARD;
-use nordlicht_api::request::{CLUSTER_TIME, GIVEN_AT};
+use nordlicht_api::request::{CLUSTER_TIME, GIVEN_AT, MAP_VERSION};
 use nordlicht_runtime::{Handle, NodeConfig};
 use nordlicht_wire::{RegionId, VerifyingKey};
 use serde::Serialize;
 pub use server::start;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tower_http::cors::{Any, CorsLayer};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Info, OpenApi, Paths};
@@ -80,7 +83,7 @@ impl Api {
         store: Arc<HistoryStore>,
     ) -> anyhow::Result<Arc<Self>> {
         let listen = config.public_listen()?;
-        let scheme = if listen.ip().is_loopback() { "http" } else { "https" };
+        let scheme = if config.spec().is_plain() { "http" } else { "https" };
         Ok(Arc::new(Self {
             url: format!("{scheme}://{}", config.public.unwrap_or(listen)),
             token_key: config.secrets.token_public_key()?,
@@ -108,18 +111,11 @@ async fn query<T: Serialize>(
     compact: bool,
     answer: impl FnOnce() -> Result<T, Failure> + Send + 'static,
 ) -> Result<Response, Failure> {
-    aside(move || answer().map(|reply| encode(compact, &reply))).await
+    Lane::Queries.run(move || answer().map(|reply| encode(compact, &reply))).await
 }
 
-/// Runs work that takes a while on the low-priority threads.
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    // Work waits here, where it ends with its client, and not in the pool's own queue.
-    static THREADS: Semaphore = Semaphore::const_new(server::QUERY_THREADS);
-    let thread = THREADS.acquire().await;
-    let work = move || (work(), drop(thread)).0;
-    tokio::task::spawn_blocking(work)
-        .await
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic()))
+    Lane::Queries.run(work).await
 }
 
 fn accepts_postcard(headers: &HeaderMap) -> bool {
@@ -142,6 +138,7 @@ fn encode(compact: bool, reply: &impl Serialize) -> Response {
 async fn tell_time(State(api): State<Arc<Api>>, mut response: Response) -> Response {
     if let Ok(view) = api.view() {
         response.headers_mut().insert(CLUSTER_TIME, view.time_at(api.node.now()).ms().into());
+        response.headers_mut().insert(MAP_VERSION, view.map.version.into());
     }
     response
 }

@@ -13,7 +13,8 @@ use utoipa_axum::routes;
 
 use super::auth::Viewer;
 use super::present::Present;
-use super::{Failure, Routes, aside, params};
+use super::sight::Sight;
+use super::{Failure, Lane, Routes, params};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -27,11 +28,11 @@ pub fn routes() -> Routes {
 /// Nodes, regions and whatever needs an operator's attention.
 #[utoipa::path(get, path = "/v1/status", responses((status = OK, body = Status)))]
 async fn status(caller: Viewer) -> Result<Json<Status>, Failure> {
-    let Viewer { api, view, .. } = caller;
+    let (sight, Viewer { api, view, .. }) = (Sight::of(&caller.token), caller);
     let (present, copies) =
         tokio::join!(Present::of(&api, &view, Scope::Regions, &[]), api.calls.confirm(&view));
-    let regions = present?.regions(&view);
-    Ok(Json(aside(move || view.status(&copies, api.url.clone(), regions)).await))
+    let regions = present?.seen_with(sight).regions(&view);
+    Ok(Json(Lane::Status.run(move || view.status(&copies, api.url.clone(), regions)).await))
 }
 
 /// Every node, with the Raft leader and the holders of leases.
@@ -58,7 +59,8 @@ async fn placement(
     let (Viewer { api, view, .. }, from, to) = (caller, query.from.as_deref(), query.to.as_deref());
     let range = from.or(to).map(|_| params::range_ms(from, to, view.time)).transpose()?;
     let copies = api.calls.confirm(&view).await;
-    let placements = aside(move || view.placements(&copies, range.as_ref().map(params::windows_of))).await;
+    let placements =
+        Lane::Listings.run(move || view.placements(&copies, range.as_ref().map(params::windows_of))).await;
     Ok(super::encode(super::accepts_postcard(&headers), &placements))
 }
 

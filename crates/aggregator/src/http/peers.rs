@@ -12,7 +12,7 @@ use nordlicht_wire::Window;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::{Api, aside};
+use super::{Api, Lane};
 use crate::query::{Part, Query, Question, Subscriptions, Wanted};
 use crate::silence::{PROBE_EVERY, Silence};
 use crate::{Unknown, View};
@@ -94,13 +94,13 @@ pub async fn ask(api: &Arc<Api>, me: NodeId, owner: u16, query: Query) -> Parts 
     if owner == me.index {
         return answer(api.clone(), query, |parts| parts).await;
     }
-    let (id, (sender, reply), is_large) = (rand::random(), oneshot::channel(), is_large(&query));
+    let (id, (sender, reply), lane) = (rand::random(), oneshot::channel(), lane(&query));
     let _waiting = Waiting(&api.peers, id);
     lock(&api.peers.waiting).insert(id, sender);
     send(api, owner, id, &query);
     let bytes = reply.await.unwrap_or_default();
     let decode = move || postcard::from_bytes(&bytes).unwrap_or_default();
-    if is_large { aside(decode).await } else { decode() }
+    if let Some(lane) = lane { lane.run(decode).await } else { decode() }
 }
 
 fn send(api: &Api, owner: u16, id: u64, query: &Query) {
@@ -148,8 +148,14 @@ pub async fn serve(api: Arc<Api>) {
     }
 }
 
-fn is_large(query: &Query) -> bool {
-    query.question.reads_history() || query.regions.iter().map(|it| it.ids.len()).sum::<usize>() > FEW
+/// None for what is quickly done.
+fn lane(query: &Query) -> Option<Lane> {
+    match &query.question {
+        question if question.reads_history() => Some(Lane::Queries),
+        _ if query.regions.iter().map(|it| it.ids.len()).sum::<usize>() <= FEW => None,
+        Question::News { .. } => Some(Lane::Listings),
+        _ => Some(if query.scope == Scope::Regions { Lane::Status } else { Lane::Present }),
+    }
 }
 
 async fn answer<T: Send + 'static>(
@@ -157,7 +163,7 @@ async fn answer<T: Send + 'static>(
     query: Query,
     then: impl FnOnce(Parts) -> T + Send + 'static,
 ) -> T {
-    let (mut views, is_large) = (api.views.clone(), is_large(&query));
+    let (mut views, lane) = (api.views.clone(), lane(&query));
     let is_due = |view: &View| {
         query
             .regions
@@ -173,5 +179,5 @@ async fn answer<T: Send + 'static>(
         };
         then(query.regions.iter().map(|wanted| one(wanted).map_err(|it| it.to_string())).collect())
     };
-    if is_large { aside(make).await } else { make() }
+    if let Some(lane) = lane { lane.run(make).await } else { make() }
 }

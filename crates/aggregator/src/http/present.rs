@@ -11,6 +11,7 @@ use nordlicht_wire::{RegionId, Window};
 use tokio::time::timeout;
 
 use super::owners::{self, Answer};
+use super::sight::Sight;
 use super::{Api, Failure, params};
 use crate::View;
 use crate::query::{Question, sort};
@@ -71,6 +72,11 @@ impl Present {
     /// An error if it would be of nothing but regions without an owner in reach.
     pub fn known(mut self) -> Result<Self, Failure> {
         self.failure.take().map_or(Ok(self), Err)
+    }
+
+    pub fn seen_with(mut self, sight: Sight) -> Self {
+        sight.blur(&mut self.windows);
+        self
     }
 
     pub fn regions(mut self, view: &View) -> Vec<Region> {

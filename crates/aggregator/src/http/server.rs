@@ -21,9 +21,9 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
-use super::Api;
 use super::admission::Admission;
 use super::connection::Connection;
+use super::{Api, Lane};
 
 const BACKLOG: u32 = 4096;
 /// Then the accepted get their turn, before newer ones can displace them.
@@ -35,16 +35,15 @@ const UNSENT_BYTES: u32 = 32 << 10;
 const HEAD_PATIENCE: Duration = Duration::from_secs(10);
 /// And when its client has taken no byte of a reply for this long.
 const WRITE_PATIENCE: Duration = Duration::from_secs(30);
-pub const QUERY_THREADS: usize = 4;
 const QUERY_NICENESS: i32 = 10;
 
 /// Binds the public address, and serves it until the process ends. Only loopback goes without TLS.
 pub fn start(config: &NodeConfig, api: Arc<Api>) -> anyhow::Result<()> {
     let address = config.public_listen()?;
-    let tls = if address.ip().is_loopback() { None } else { Some(acceptor(config.secrets.api_tls()?)?) };
+    let tls = if config.spec().is_plain() { None } else { Some(acceptor(config.secrets.api_tls()?)?) };
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .max_blocking_threads(QUERY_THREADS)
+        .max_blocking_threads(Lane::threads())
         .thread_name("http-query")
         .on_thread_start(yield_to_the_loop)
         .build()?;

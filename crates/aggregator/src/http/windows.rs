@@ -9,6 +9,7 @@ use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, CommandPage, Feeders, LiveEvent, Region, Regions, Step, WindowPage};
+use nordlicht_wire::WINDOW_MS;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -17,7 +18,8 @@ use super::admission::{QUERIES, STREAMS};
 use super::auth::Viewer;
 use super::owners::{self, Answer};
 use super::present::{Present, Stream};
-use super::{Failure, Routes, aside, params};
+use super::sight::Sight;
+use super::{Failure, Lane, Routes, lanes, params};
 use crate::Selection;
 use crate::query::{Part, Question, join_commands, join_windows};
 
@@ -76,12 +78,12 @@ struct CommandQuery {
 }
 
 async fn present(caller: &Viewer, scope: Scope, ids: &[u16]) -> Result<Present, Failure> {
-    Present::of(&caller.api, &caller.view, scope, ids).await?.known()
+    let sight = Sight::of(&caller.token).allowing(scope, false)?;
+    Present::of(&caller.api, &caller.view, scope, ids).await?.seen_with(sight).known()
 }
 
 /// Every region's part of a page, or else why one is missing.
 async fn parts(caller: &Viewer, selection: &Selection, question: Question) -> Result<Vec<Part>, Failure> {
-    caller.api.admission.enter(QUERIES)?;
     let answers = owners::ask(&caller.api, &caller.view, selection, question, &BTreeMap::new()).await;
     let checked = |(region, Answer { part, doubted_until })| {
         let part = part?;
@@ -109,14 +111,14 @@ async fn region(caller: Viewer, Path(id): Path<u16>) -> Result<Json<Region>, Fai
     Ok(Json(present(&caller, Scope::Regions, &[id]).await?.regions(&caller.view).remove(0)))
 }
 
-/// Every feeder's current window.
+/// Every feeder's current window. Not for viewers.
 #[utoipa::path(get, path = "/v1/feeders", params(Ids), responses((status = OK, body = Feeders)))]
 async fn feeders(caller: Viewer, headers: HeaderMap, Query(query): Query<Ids>) -> Result<Response, Failure> {
     let feeders = present(&caller, Scope::Feeders, &params::ids(query.ids.as_deref())?).await?.windows;
     Ok(super::encode(super::accepts_postcard(&headers), &Feeders { feeders }))
 }
 
-/// One feeder's current window.
+/// One feeder's current window. Not for viewers.
 #[utoipa::path(get, path = "/v1/feeders/{id}", responses((status = OK, body = Aggregate)))]
 async fn feeder(caller: Viewer, Path(id): Path<u16>) -> Result<Json<Aggregate>, Failure> {
     Ok(Json(present(&caller, Scope::Feeders, &[id]).await?.windows[0]))
@@ -133,7 +135,7 @@ async fn region_windows(
     windows(caller, &headers, Scope::Regions, query.0).await
 }
 
-/// The feeders' windows that overlap a time range and have ended.
+/// The feeders' windows that overlap a time range and have ended. Not for viewers.
 #[utoipa::path(get, path = "/v1/feeders/windows", params(WindowQuery),
     responses((status = OK, body = WindowPage)))]
 async fn feeder_windows(
@@ -150,14 +152,22 @@ async fn windows(
     scope: Scope,
     query: WindowQuery,
 ) -> Result<Response, Failure> {
-    let view = &caller.view;
+    let (view, compact) = (&caller.view, super::accepts_postcard(headers));
+    let sight = Sight::of(&caller.token).allowing(scope, compact)?;
     let selection = params::select(view, scope, &params::ids(query.ids.as_deref())?)?;
     let range = params::windows_of(&params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?);
     let (step, limit) = (query.step.unwrap_or_default(), params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?);
     let (now, rows) = (view.time.window(), limit / selection.count().max(1));
+    caller.api.admission.enter(QUERIES)?;
+    let most = range.end.0.min(now.0).saturating_sub(range.start.0).min(rows as u64) as usize;
+    let _memory = lanes::reserve(most.max(1) * selection.count()).await;
     let parts = parts(&caller, &selection, Question::Windows { step, range, now, rows }).await?;
-    let join = move || Ok(join_windows(parts.into_iter().map(|part| part.windows).collect()));
-    super::query(super::accepts_postcard(headers), join).await
+    let join = move || {
+        let mut page = join_windows(parts.into_iter().map(|part| part.windows).collect());
+        sight.blur(&mut page.windows);
+        Ok(page)
+    };
+    super::query(compact, join).await
 }
 
 /// The commands that controllers signed in a time range.
@@ -171,6 +181,10 @@ async fn commands(
     let selection = params::select(view, Scope::Regions, &params::ids(query.region.as_deref())?)?;
     let range = params::range_ms(query.from.as_deref(), query.to.as_deref(), view.time)?;
     let limit = params::limit(query.limit, DEFAULT_PAGE, MAX_PAGE)?;
+    caller.api.admission.enter(QUERIES)?;
+    // A region has few commands in a window.
+    let windows = (range.end.min(view.time.ms()).saturating_sub(range.start) / WINDOW_MS) as usize;
+    let _memory = lanes::reserve(limit.min(windows.saturating_mul(4 * selection.count()))).await;
     let (now, limit) = (view.time.window(), limit.div_ceil(selection.count().max(1)));
     let parts = parts(&caller, &selection, Question::Commands { range, now, limit }).await?;
     let join = move || Ok(join_commands(parts.into_iter().map(|part| part.commands).collect()));
@@ -184,7 +198,7 @@ async fn live_regions(caller: Viewer, Query(query): Query<Ids>) -> Result<Respon
     live(caller, Scope::Regions, params::ids(query.ids.as_deref())?).await
 }
 
-/// Server-sent events: each feeder window as it becomes current, and revisions of the last 10 seconds.
+/// Server-sent events: each feeder window as it becomes current, and revisions of the last 10 seconds. Not for viewers.
 #[utoipa::path(get, path = "/v1/feeders/live", params(Ids),
     responses((status = OK, body = LiveEvent, content_type = "text/event-stream")))]
 async fn live_feeders(caller: Viewer, Query(query): Query<Ids>) -> Result<Response, Failure> {
@@ -199,10 +213,11 @@ async fn live(caller: Viewer, scope: Scope, ids: Vec<u16>) -> Result<Response, F
     let events = futures_util::stream::unfold(start, |(api, token, mut stream)| async move {
         let view = stream.next_view(&api).await?;
         api.honours(&view, &token).ok()?;
-        let news = stream.event(&api, &view).await?;
+        let mut news = stream.event(&api, &view).await?;
+        Sight::of(&token).blur(&mut news.windows);
         let small = news.windows.len() <= 200;
         let encode = move || Event::default().json_data(news);
-        Some((if small { encode() } else { aside(encode).await }, (api, token, stream)))
+        Some((if small { encode() } else { Lane::Listings.run(encode).await }, (api, token, stream)))
     });
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }

@@ -5,12 +5,12 @@ use std::time::Instant;
 
 use serde::de::DeserializeOwned;
 use ureq::Body;
-use ureq::http::Response;
+use ureq::http::{Method, Response};
 
 use super::{Client, Error, PULSE, SLOW, checked, decode, unavailable};
 use crate::failover::Pulse;
 use crate::reply::Nodes;
-use crate::request::{CLUSTER_TIME, GIVEN_AT};
+use crate::request::{CLUSTER_TIME, GIVEN_AT, MAP_VERSION};
 
 /// A reply that is slow on its way dates an order too early. So one that seems overtaken is dated this many times.
 const DATINGS: usize = 5;
@@ -37,18 +37,21 @@ impl Client {
         let (key, body, is_file) = (rand::random::<u64>(), Arc::<[u8]>::from(body), media_type == "text/csv");
         let (began, patience) = (Instant::now(), if is_file { 4 * SLOW } else { SLOW / 2 });
         // A refusal tells the version too, and needs no room among the readers. But a file should go only once.
-        let mut seen = if is_file { self.status()?.map_version } else { 0 };
+        let mut seen = if is_file { self.map_version()? } else { 0 };
         let (mut given, mut datings) = (0, 0);
         while began.elapsed() < patience {
             let (path, media_type, body) = (path.to_owned(), media_type.to_owned(), body.clone());
             let send = move |client: &Self, url: &str| {
-                let request = client.agent.post(format!("{url}{path}")).content_type(&media_type);
-                let request = request
-                    .header("authorization", &client.order_bearer)
-                    .header("idempotency-key", key)
-                    .header("if-match", format!("\"{seen}\""))
-                    .header(GIVEN_AT, given);
-                match request.config().timeout_global(Some(patience)).build().send(&body[..]) {
+                let response = client.bearer.authorise((Method::POST, &path), patience, |bearer| {
+                    let request = client.agent.post(format!("{url}{path}")).content_type(&media_type);
+                    let request = request
+                        .header("authorization", bearer)
+                        .header("idempotency-key", key)
+                        .header("if-match", format!("\"{seen}\""))
+                        .header(GIVEN_AT, given);
+                    request.config().timeout_global(Some(patience)).build().send(&body[..])
+                });
+                match response {
                     Ok(response) if response.status() == 412 => Ok(Err(Late::of(response, began))),
                     response => decode(checked(response)?).map(Ok),
                 }
@@ -66,6 +69,15 @@ impl Client {
         Err(unavailable("other orders on the same subject kept coming first"))
     }
 
+    /// Even an aggregator that has no room for the request tells it.
+    fn map_version(&self) -> Result<u64, Error> {
+        let call = |client: &Self, url: &str| {
+            let response = client.fetch(url, "/v1/token", SLOW).map_err(unavailable)?;
+            number(&response, MAP_VERSION).ok_or_else(|| super::refusal(response))
+        };
+        self.ask(Self::pulse, |_| false, call)
+    }
+
     /// An order also needs the coordinators' leader.
     fn pulse_for_orders(&self, url: &str) -> Pulse {
         let Ok(response) = self.fetch(url, "/v1/nodes", PULSE) else { return Pulse::Silent };
@@ -81,9 +93,12 @@ impl Client {
 impl Late {
     /// The reply's time was read before now, so going back from it errs on the early side.
     fn of(response: Response<Body>, began: Instant) -> Self {
-        let number =
-            |name| response.headers().get(name)?.to_str().ok()?.trim_matches('"').parse::<u64>().ok();
-        let given = number(CLUSTER_TIME).unwrap_or(0).saturating_sub(began.elapsed().as_millis() as u64);
-        Self { map_version: number("etag"), given, refusal: super::refusal(response) }
+        let given =
+            number(&response, CLUSTER_TIME).unwrap_or(0).saturating_sub(began.elapsed().as_millis() as u64);
+        Self { map_version: number(&response, "etag"), given, refusal: super::refusal(response) }
     }
+}
+
+fn number(response: &Response<Body>, header: &str) -> Option<u64> {
+    response.headers().get(header)?.to_str().ok()?.trim_matches('"').parse().ok()
 }

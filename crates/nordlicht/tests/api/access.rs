@@ -31,6 +31,7 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
                 }
                 "post" => vec![&viewer, &analyst],
                 _ if path.ends_with("/readings") || path.ends_with("/blocks") => vec![&viewer, &operator],
+                _ if path.starts_with("/v1/feeders") => vec![&viewer],
                 _ => vec![],
             };
             for token in too_small {
@@ -41,7 +42,7 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
     assert!(
         cluster.http("GET /metrics", &viewer).1.contains("\nnordlicht_region_coverage_ratio{region=\"0\"} ")
     );
-    assert_eq!(cluster.client.get::<Value>("/v1/token").unwrap()["role"], "analyst");
+    assert_eq!(cluster.client.get::<Value>("/v1/token").unwrap()["role"], "viewer");
     assert_eq!(cluster.http("GET /v1/devices/0/readings", &analyst).0, 200);
     assert_eq!(cluster.http("GET /v1/regions/windows?from=1800000000&to=1800000060", &viewer).0, 400);
 
@@ -54,8 +55,9 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
     assert_eq!(cluster.http("GET /v1/token", lasting.trim()).0, 200);
     assert!(cluster.http("GET /", "").1.contains("<title>Nordlicht</title>"));
 
+    let reader = cluster.token("analyst");
     // More streams than there is room for, of which only the status line is ever read.
-    let mut stuck: Vec<_> = (0..70).map(|_| cluster.send("GET /v1/feeders/live", &viewer)).collect();
+    let mut stuck: Vec<_> = (0..70).map(|_| cluster.send("GET /v1/feeders/live", &reader)).collect();
     let turned_away = stuck.iter_mut().map(|stream| {
         let mut status = [0; 12];
         stream.read_exact(&mut status).unwrap();
@@ -65,13 +67,13 @@ fn every_operation_takes_a_token_of_its_role_and_greedy_clients_hold_up_nobody()
     assert_eq!(cluster.http("POST /v1/regions/0/disarm", &operator).0, 200);
 
     // Revoking ends the token's streams too.
-    cluster.run(&format!("revoke-token {viewer}"));
+    cluster.run(&format!("revoke-token {reader}"));
     for url in cluster.client.urls() {
-        let refusal = Client::new(vec![url.clone()], &viewer, None).unwrap().regions().unwrap_err();
+        let refusal = Client::new(vec![url.clone()], &reader, None).unwrap().regions().unwrap_err();
         assert!(matches!(refusal, Error::Refused { status: 401, .. } | Error::Unavailable(_)), "{refusal}");
     }
     eventually("the token to be refused", || {
-        (cluster.http("GET /v1/regions", &viewer).0 == 401).then_some(())
+        (cluster.http("GET /v1/regions", &reader).0 == 401).then_some(())
     });
     for mut stream in stuck {
         stream.read_to_end(&mut Vec::new()).unwrap();

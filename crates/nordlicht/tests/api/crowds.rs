@@ -27,7 +27,7 @@ fn no_crowd_locks_others_out() {
     let (_, most) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
     setrlimit(Resource::RLIMIT_NOFILE, most, most).unwrap();
     let cluster = Cluster::start();
-    let [greedy, viewer, operator] = ["viewer", "viewer", "operator"].map(|role| cluster.token(role));
+    let [greedy, viewer, operator] = ["analyst", "viewer", "operator"].map(|role| cluster.token(role));
     let head =
         |request: &str, token: &str| format!("{request} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n");
     let crowds = [
@@ -49,7 +49,7 @@ fn no_crowd_locks_others_out() {
 #[test]
 fn a_live_stream_that_is_read_slowly_skips_ahead_or_ends() {
     let cluster = Cluster::start();
-    let mut stream = cluster.send("GET /v1/feeders/live", &cluster.token("viewer"));
+    let mut stream = cluster.send("GET /v1/feeders/live", &cluster.token("analyst"));
     setsockopt(&stream, sockopt::RcvBuf, &(16 << 10)).unwrap();
     let (mut text, mut piece) = (String::new(), [0; 512]);
     // Of each whole event: when its window ended, and whether it holds no earlier one.

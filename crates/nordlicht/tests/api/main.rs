@@ -12,4 +12,5 @@ mod large_enrolment;
 mod orders;
 mod power;
 mod precedence;
+mod tokens;
 mod windows;

@@ -1,7 +1,7 @@
 //! Orders, enrolment and changes of nodes, from the command line.
 
-use nordlicht_api::client::Scope;
-use nordlicht_api::reply::{Basis, Region};
+use nordlicht_api::client::{Error, Scope};
+use nordlicht_api::reply::{Basis, Done, Region};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 
@@ -39,6 +39,15 @@ fn orders_reach_the_commands_survive_failover_and_enter_the_audit_log() {
         cluster.run(order);
     }
     await_region(&cluster, "the stop", |region| region.basis == Some(Basis::EmergencyStop) && !region.armed);
+    for (node, peer, site) in [("gateway:9", 9, "a\nb"), ("gateway:9", 0, "a"), ("gateway:65535", 9, "a")] {
+        let body = serde_json::json!({ "peer": format!("127.0.0.1:{peer}"), "public": "127.0.0.1:10", "site": site });
+        let added = cluster.client.post::<Done>(
+            &format!("/v1/nodes/{node}/add"),
+            "application/json",
+            body.to_string().as_bytes(),
+        );
+        assert!(matches!(added, Err(Error::Refused { status: 400, .. })), "{node}: {body}");
+    }
     assert!(cluster.refused("disarm 9").contains("no region 9"));
     assert!(cluster.refused("setpoint 0 --activation 7 --for-s 1").contains("from -1 to 1"));
 

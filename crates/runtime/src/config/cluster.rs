@@ -74,6 +74,11 @@ impl NodeSpec {
         self.site.clone().unwrap_or_else(|| self.peer.ip().to_string())
     }
 
+    /// Whether an aggregator serves without TLS. Behind a forwarder, `listen` alone says nothing of the way there.
+    pub fn is_plain(&self) -> bool {
+        [self.public, self.listen].into_iter().flatten().all(|address| address.ip().is_loopback())
+    }
+
     pub fn info(&self) -> NodeInfo {
         NodeInfo { peer: self.peer, public: self.public, site: self.site(), state: NodeState::Up }
     }

@@ -120,7 +120,7 @@ impl NodeConfig {
         self.initial.as_ref().with_context(|| format!("the config of {} has no [initial] table", self.id))
     }
 
-    fn spec(&self) -> NodeSpec {
+    pub fn spec(&self) -> NodeSpec {
         let Self { id, peer, public, listen, .. } = *self;
         NodeSpec { id, peer, public, listen, site: Some(self.site.clone()) }
     }

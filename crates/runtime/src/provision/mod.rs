@@ -132,8 +132,7 @@ impl ClusterDir {
     /// One for each aggregator. Only loopback is served without TLS.
     pub fn api_urls(&self) -> Vec<String> {
         let url = |node: &NodeSpec| {
-            let plain = node.listen.or(node.public)?.ip().is_loopback();
-            Some(format!("{}://{}", if plain { "http" } else { "https" }, node.public?))
+            Some(format!("{}://{}", if node.is_plain() { "http" } else { "https" }, node.public?))
         };
         self.spec.with_role(Role::Aggregator).filter_map(url).collect()
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::Signal;
-use nordlicht_api::client::{Client, local_user, mint};
+use nordlicht_api::client::{Client, local_user, mint, usual_expiry_ms};
 use nordlicht_api::reply::Status;
 use nordlicht_core::NodeId;
 use nordlicht_core::token::TokenRole;
@@ -133,7 +133,10 @@ fn scenario_text(devices: u32) -> String {
 
 fn console_link(cluster: &ClusterDir) -> Result<String> {
     let api = cluster.api_urls().into_iter().next().context("the cluster has no aggregator")?;
-    Ok(format!("{api}/#token={}", mint(cluster, TokenRole::Operator, local_user())?))
+    Ok(format!(
+        "{api}/#token={}",
+        mint(cluster, TokenRole::Operator, local_user(), usual_expiry_ms(TokenRole::Operator))?
+    ))
 }
 
 /// `None` stands for a question that no aggregator answered. The thread ends when the receiver is dropped.

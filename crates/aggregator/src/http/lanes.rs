@@ -1,0 +1,101 @@
+//! The low-priority threads. Each kind of work has its own, so that none waits behind another kind.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use super::Failure;
+
+#[derive(Clone, Copy)]
+pub enum Lane {
+    Status,
+    /// The current window of many feeders, which the checks of orders need too.
+    Present,
+    /// Live events and the placement.
+    Listings,
+    /// Whatever is asked by time range.
+    Queries,
+    Archive,
+    Enrolment,
+}
+
+const WIDTHS: [usize; 6] = [1, 2, 2, 4, 4, 1];
+static FREE: LazyLock<[Semaphore; 6]> = LazyLock::new(|| WIDTHS.map(Semaphore::new));
+
+const ARCHIVE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// The windows and commands of all pages in the making. Each takes up to 1.5 kB before its page is encoded.
+const ROWS_IN_THE_MAKING: usize = 250_000;
+/// Smaller pages reserve nothing, and so wait for no large one.
+const FEW_ROWS: usize = 1_000;
+
+impl Lane {
+    pub fn threads() -> usize {
+        WIDTHS.iter().sum()
+    }
+
+    pub async fn run<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        // Work waits here, where it ends with its client, and not in the pool's own queue.
+        let thread = FREE[self as usize].acquire().await;
+        let work = move || (work(), drop(thread)).0;
+        tokio::task::spawn_blocking(work)
+            .await
+            .unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic()))
+    }
+}
+
+/// A store that has stalled keeps the threads of its lane, and no client.
+#[expect(dead_code)]
+pub async fn in_archive<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
+    let late = || Failure::unavailable(format!("the archive did not answer within {ARCHIVE_PATIENCE:?}"));
+    timeout(ARCHIVE_PATIENCE, Lane::Archive.run(work)).await.map_err(|_| late())?
+}
+
+/// Waits for the memory of a page, which is to be kept until that is encoded.
+pub async fn reserve(rows: usize) -> Option<SemaphorePermit<'static>> {
+    static ROWS: Semaphore = Semaphore::const_new(ROWS_IN_THE_MAKING);
+    if rows <= FEW_ROWS { None } else { ROWS.acquire_many(rows.min(ROWS_IN_THE_MAKING) as u32).await.ok() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Barrier};
+
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn stalled_queries_and_a_stalled_store_hold_up_no_other_lane() {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .max_blocking_threads(Lane::threads())
+            .build()
+            .unwrap();
+        let stall =
+            Arc::new(Barrier::new(WIDTHS[Lane::Queries as usize] + WIDTHS[Lane::Archive as usize] + 1));
+        runtime.block_on(async {
+            for lane in [Lane::Queries, Lane::Archive] {
+                for _ in 0..WIDTHS[lane as usize] {
+                    let stall = stall.clone();
+                    assert!(lane.run(move || stall.wait()).now_or_never().is_none());
+                }
+                assert_eq!(FREE[lane as usize].available_permits(), 0);
+            }
+            for lane in [Lane::Status, Lane::Present, Lane::Listings, Lane::Enrolment] {
+                assert!(lane.run(|| true).await);
+            }
+        });
+        stall.wait();
+    }
+
+    #[test]
+    fn a_third_full_page_waits_and_a_small_one_does_not() {
+        let pages = [100_000; 3].map(|rows| reserve(rows).now_or_never());
+        assert_eq!(pages.each_ref().map(Option::is_some), [true, true, false]);
+        assert!(reserve(FEW_ROWS).now_or_never().is_some());
+    }
+}

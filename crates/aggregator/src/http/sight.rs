@@ -1,0 +1,61 @@
+//! What a token sees of power, so that a viewer's shows no household.
+//!
+//! A least size of feeder would not do. A class may have one device, two revisions of a window may differ by one
+//! reading, and a region less its other feeders is the one left. So a viewer gets only the totals of regions, rounded.
+
+use axum::http::StatusCode;
+use nordlicht_api::client::Scope;
+use nordlicht_api::reply::Aggregate;
+use nordlicht_core::token::{Token, TokenRole};
+use nordlicht_wire::WINDOW_MS;
+
+use super::Failure;
+
+/// Several times what a home can draw.
+const ROUNDED_TO_W: u32 = 100_000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Sight {
+    Exact,
+    Rounded,
+}
+
+impl Sight {
+    pub fn of(token: &Token) -> Self {
+        // `nordlicht status --dir` is run by whoever has every key, and its token is good for nothing else.
+        let is_for_status = token.errand.as_ref().is_some_and(|errand| errand.path == "/v1/status");
+        if token.role != TokenRole::Viewer || is_for_status { Self::Exact } else { Self::Rounded }
+    }
+
+    /// The compact form has no room to say that it is rounded.
+    pub fn allowing(self, scope: Scope, compact: bool) -> Result<Self, Failure> {
+        let what = match (self, scope, compact) {
+            (Self::Exact, ..) | (_, Scope::Regions, false) => return Ok(self),
+            (_, Scope::Feeders, _) => "the windows of feeders",
+            (_, Scope::Regions, true) => "exact windows",
+        };
+        let cause = format!(
+            "{what} can show a household, so this takes the analyst or operator role, and the token has viewer"
+        );
+        Err(Failure::new(StatusCode::FORBIDDEN, cause))
+    }
+
+    pub fn blur(self, windows: &mut [Aggregate]) {
+        let round = |watts: f64| (watts / f64::from(ROUNDED_TO_W)).round() * f64::from(ROUNDED_TO_W) + 0.0;
+        for window in windows.iter_mut().filter(|_| self == Self::Rounded) {
+            let eighths = 8 * (window.window_end - window.window_start) / WINDOW_MS;
+            window.power_w = round(window.power_w);
+            window.watt_eighths = window.power_w as i64 * eighths.cast_signed();
+            for watts in [
+                &mut window.reserve_up_w,
+                &mut window.reserve_down_w,
+                &mut window.asked_w,
+                &mut window.delivered_w,
+            ] {
+                *watts = watts.map(round);
+            }
+            (window.class_power_w, window.class_balance, window.rounded_to_w) =
+                (None, None, Some(ROUNDED_TO_W));
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! The token that a request presents. With a cluster's folder it is made for that request, and allows no more.
+
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use nordlicht_core::token::{Errand, Token, TokenRole};
+use nordlicht_runtime::ClusterDir;
+use nordlicht_wire::SigningKey;
+use ureq::Body;
+use ureq::http::{Method, Response};
+
+use crate::request::TOKEN_TIME;
+
+/// A request's token is valid from this long before it, until this long after its time is up.
+const MARGIN_MS: u64 = 120_000;
+/// How long a token lasts that can give orders or read households, unless its maker says otherwise.
+const USUAL_LIFE_MS: u64 = 7 * 86_400_000;
+
+pub enum Bearer {
+    Given(String),
+    Maker {
+        keys: Vec<SigningKey>,
+        /// The same for all requests, so that a retry is known as one.
+        id: u64,
+        name: String,
+        /// How far the cluster is ahead of this machine's wall clock.
+        ahead_ms: AtomicI64,
+    },
+}
+
+impl Bearer {
+    pub fn maker(dir: &ClusterDir) -> anyhow::Result<Self> {
+        let (id, name) = (rand::random(), local_user());
+        sign(
+            dir,
+            &Token { id, name: name.clone(), role: TokenRole::Viewer, expires_ms: None, errand: None },
+        )?;
+        Ok(Self::Maker { keys: keys(dir).collect(), id, name, ahead_ms: AtomicI64::new(0) })
+    }
+
+    /// Calls `send` with the `Authorization` header, and once more if this machine's clock turns out to be wrong.
+    pub fn authorise(
+        &self,
+        (method, path): (Method, &str),
+        patience: Duration,
+        send: impl Fn(String) -> Result<Response<Body>, ureq::Error>,
+    ) -> Result<Response<Body>, ureq::Error> {
+        let (keys, id, name, ahead_ms) = match self {
+            Self::Given(token) => return send(format!("Bearer {token}")),
+            Self::Maker { keys, id, name, ahead_ms } => (keys, *id, name, ahead_ms),
+        };
+        let path = path.split('?').next().unwrap_or(path);
+        let made_at = |ms: u64| {
+            let token = Token {
+                id,
+                name: name.clone(),
+                role: least_role(&method, path),
+                expires_ms: Some(ms.saturating_add(patience.as_millis() as u64 + MARGIN_MS)),
+                errand: Some(Errand { from_ms: ms.saturating_sub(MARGIN_MS), path: path.to_owned() }),
+            };
+            format!("Bearer {}", token.mint_for_all(keys.iter().cloned()).expect("the name has been tried"))
+        };
+        let response = send(made_at(wall_ms().saturating_add_signed(ahead_ms.load(Relaxed))))?;
+        let told = response.headers().get(TOKEN_TIME).and_then(|ms| ms.to_str().ok()?.parse::<u64>().ok());
+        let Some(told) = told else { return Ok(response) };
+        ahead_ms.store(told.wrapping_sub(wall_ms()).cast_signed(), Relaxed);
+        send(made_at(told))
+    }
+}
+
+fn least_role(method: &Method, path: &str) -> TokenRole {
+    let parts: Vec<_> = path.split('/').skip(2).collect();
+    match (method.is_safe(), &parts[..]) {
+        (false, ["enrolment" | "nodes" | "tokens", ..]) => TokenRole::Admin,
+        (false, _) => TokenRole::Operator,
+        (true, ["regions" | "feeders", ..] | [.., "readings" | "blocks"]) => TokenRole::Analyst,
+        (true, _) => TokenRole::Viewer,
+    }
+}
+
+/// When a new token ends, unless its maker says otherwise.
+pub fn usual_expiry_ms(role: TokenRole) -> Option<u64> {
+    (role != TokenRole::Viewer).then(|| wall_ms() + USUAL_LIFE_MS)
+}
+
+/// A new token, signed with the admin key in `dir`.
+pub fn mint(
+    dir: &ClusterDir,
+    role: TokenRole,
+    name: String,
+    expires_ms: Option<u64>,
+) -> anyhow::Result<String> {
+    sign(dir, &Token { id: rand::random(), name, role, expires_ms, errand: None })
+}
+
+fn sign(dir: &ClusterDir, token: &Token) -> anyhow::Result<String> {
+    Ok(token.mint_for_all(keys(dir))?)
+}
+
+/// Nodes accept what these sign before and after they take up a new token key.
+fn keys(dir: &ClusterDir) -> impl Iterator<Item = SigningKey> {
+    [dir.token_signing_key()].into_iter().chain(dir.former_token_keys())
+}
+
+/// The name for a token whose maker gives none.
+pub fn local_user() -> String {
+    std::env::var("USER").ok().filter(|user| !user.is_empty()).unwrap_or_else(|| "local".to_owned())
+}
+
+fn wall_ms() -> u64 {
+    jiff::Timestamp::now().as_millisecond().max(0).cast_unsigned()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use nordlicht_core::ClusterTime;
+
+    use super::*;
+
+    #[test]
+    fn a_request_gets_the_least_role_for_minutes_of_the_clusters_time() {
+        let (key, cluster_ms) = (SigningKey::from_bytes(&[1; 32]), wall_ms() + 86_400_000);
+        let bearer = Bearer::Maker { keys: vec![key.clone()], id: 1, name: "a".into(), ahead_ms: 0.into() };
+        let refused = RefCell::new(0);
+        for (method, path, role) in [
+            (Method::GET, "/v1/status", TokenRole::Viewer),
+            (Method::GET, "/v1/devices/3/readings?from=0", TokenRole::Analyst),
+            (Method::POST, "/v1/regions/1/disarm", TokenRole::Operator),
+            (Method::POST, "/v1/enrolment?force=true", TokenRole::Admin),
+        ] {
+            let response = bearer.authorise((method, path), Duration::from_secs(30), |header| {
+                let token =
+                    Token::verify(&header["Bearer ".len()..], &key.verifying_key(), |_| false).unwrap();
+                let errand = token.errand.as_ref().unwrap();
+                assert!(token.role == role && path.starts_with(&errand.path));
+                assert!(token.expires_ms.unwrap() - errand.from_ms <= 300_000);
+                let mut response = Response::builder();
+                if token.valid_at(ClusterTime(cluster_ms * 1000)).is_err() {
+                    *refused.borrow_mut() += 1;
+                    response = response.status(401).header(TOKEN_TIME, cluster_ms);
+                }
+                Ok(response.body(Body::builder().data("")).unwrap())
+            });
+            assert_eq!(response.unwrap().status(), 200);
+        }
+        assert_eq!(refused.into_inner(), 1);
+    }
+}
