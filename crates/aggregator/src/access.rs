@@ -50,7 +50,7 @@ impl Access {
         map: &ClusterMap,
     ) {
         let Some(made_ms) = report.roster().map(|(_, window)| window.start_ms()) else { return };
-        if made_ms <= time.ms() + AHEAD_MS && report.revoked_tokens() <= map.settings.revoked_tokens.len() {
+        if made_ms <= time.ms() + AHEAD_MS && report.revoked_tokens() <= map.settings.revocations() {
             let made = Mono(now.0.saturating_sub(time.ms().saturating_sub(made_ms) * 1000));
             self.agreed.insert(from, made);
         }
@@ -78,7 +78,9 @@ impl View {
         let revoked = &self.map.settings.revoked_tokens;
         let knows = |node: &&NodeId| {
             **node == self.me
-                || self.report(**node).is_some_and(|report| report.revoked_tokens() >= revoked.len())
+                || self
+                    .report(**node)
+                    .is_some_and(|report| report.revoked_tokens() >= self.map.settings.revocations())
         };
         let nodes = |role: Option<Role>| {
             self.map.nodes.keys().filter(move |node| role.is_none_or(|it| it == node.role))

@@ -22,6 +22,7 @@ const WAIT: Duration = Duration::from_secs(30);
 pub struct Context<'a> {
     pub state: &'a State,
     pub time: ClusterTime,
+    pub token_time: ClusterTime,
     pub has_leader: bool,
     /// No majority of coordinators has a newer map.
     pub is_current: bool,
@@ -134,7 +135,7 @@ impl Requests {
         // A token that revokes itself still hears the answer to that.
         let revoked = |token| state.outcome(id).is_none() && settings.revoked_tokens.contains(&token);
         let token = Token::verify(token, &self.token_key, revoked)
-            .and_then(|token| token.valid_at(at).map(|()| token))
+            .and_then(|token| token.valid_at(context.token_time).map(|()| token))
             .map_err(|error| Refusal::Unauthenticated(error.to_string()))?;
         token.require(request.needs()).map_err(|error| Refusal::Forbidden(error.to_string()))?;
         let is_stop = matches!(request, Request::Order(Order::EmergencyStop { stop: true }));

@@ -27,6 +27,9 @@ pub struct Settings {
     pub feeder_limits_w: BTreeMap<FeederId, u64>,
     /// The ids of bearer tokens that no longer count.
     pub revoked_tokens: BTreeSet<u64>,
+    /// How many have been taken out of those, since they have expired.
+    #[serde(default)]
+    pub lapsed_tokens: usize,
 }
 
 impl Settings {
@@ -44,7 +47,13 @@ impl Settings {
             limit_w_per_device: Self::DEFAULT_LIMIT_W_PER_DEVICE,
             feeder_limits_w: BTreeMap::new(),
             revoked_tokens: BTreeSet::new(),
+            lapsed_tokens: 0,
         }
+    }
+
+    /// How many tokens have ever been revoked.
+    pub fn revocations(&self) -> usize {
+        self.revoked_tokens.len() + self.lapsed_tokens
     }
 
     pub fn feeder_limit_w(&self, feeder: FeederId, enrolled: u32) -> u64 {

@@ -51,7 +51,7 @@ impl fmt::Display for TokenRole {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
-    /// Random. Revoking names it.
+    /// Revoking names it.
     pub id: u64,
     /// Who holds it, for the audit log.
     pub name: String,
@@ -87,6 +87,22 @@ pub enum TokenError {
     Expired,
     #[error("this takes the {needed} role, and the token has {held}")]
     TooSmall { held: TokenRole, needed: TokenRole },
+}
+
+/// The id of a token that expires begins with this, and goes on with the day by which it has.
+const DATED_ID: u64 = 0x4e4c;
+const DAY_MS: u64 = 86_400_000;
+/// Older releases made ids at random, and no token of theirs has an earlier day.
+const FIRST_DAY: u64 = 20_800;
+
+/// An id that says when its revocation may be forgotten.
+pub fn dated_id(random: u64, expires_ms: Option<u64>) -> u64 {
+    let day = expires_ms.and_then(|ms| u16::try_from(ms.div_ceil(DAY_MS)).ok());
+    day.map_or(random | 1 << 63, |day| DATED_ID << 48 | u64::from(day) << 32 | random >> 32)
+}
+
+pub fn has_expired(id: u64, time: ClusterTime) -> bool {
+    id >> 48 == DATED_ID && (FIRST_DAY..=time.ms() / DAY_MS).contains(&(id >> 32 & 0xffff))
 }
 
 impl Token {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use nordlicht_core::token::{Errand, Token, TokenRole};
+use nordlicht_core::token::{Errand, Token, TokenRole, dated_id};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::SigningKey;
 use ureq::Body;
@@ -90,7 +90,7 @@ pub fn mint(
     name: String,
     expires_ms: Option<u64>,
 ) -> anyhow::Result<String> {
-    sign(dir, &Token { id: rand::random(), name, role, expires_ms, errand: None })
+    sign(dir, &Token { id: dated_id(rand::random(), expires_ms), name, role, expires_ms, errand: None })
 }
 
 fn sign(dir: &ClusterDir, token: &Token) -> anyhow::Result<String> {

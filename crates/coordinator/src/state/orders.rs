@@ -5,6 +5,7 @@ use std::sync::Arc;
 use nordlicht_core::message::admin::{MAX_MANUAL_S, Order, Refusal, Reply};
 use nordlicht_core::message::lease::Voters;
 use nordlicht_core::settings::{Dispatch, Manual, RegionSettings};
+use nordlicht_core::token::has_expired;
 use nordlicht_core::{ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Role, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
 
@@ -121,9 +122,15 @@ fn change_settings(map: &mut ClusterMap, at: ClusterTime, order: &Order) -> Resu
             settings.limit_w_per_device = w_per_device;
         }
         Order::RevokeToken { id } => {
+            if settings.revoked_tokens.len() >= MAX_REVOKED_TOKENS {
+                settings.lapsed_tokens +=
+                    settings.revoked_tokens.extract_if(.., |id| has_expired(*id, at)).count();
+            }
             settings.revoked_tokens.insert(id);
             require(settings.revoked_tokens.len() <= MAX_REVOKED_TOKENS, || {
-                format!("at most {MAX_REVOKED_TOKENS} tokens can be revoked; replace the admin key instead")
+                format!(
+                    "{MAX_REVOKED_TOKENS} revoked tokens have yet to expire; end this one with `nordlicht rotate tokens`"
+                )
             })?;
         }
         Order::Enrol { .. } | Order::AddNode { .. } | Order::DrainNode { .. } | Order::RemoveNode { .. } => {}

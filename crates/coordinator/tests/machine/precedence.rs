@@ -1,8 +1,11 @@
 //! A stop wins over every resume that was given before it, and an objection never undoes an outcome.
 
+use std::sync::Arc;
+
 use nordlicht_coordinator::state::{Command, State};
 use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply};
+use nordlicht_core::token::dated_id;
 
 use crate::world::{World, founding};
 
@@ -54,4 +57,19 @@ fn an_objection_is_the_outcome_only_if_it_comes_first() {
     assert!(matches!(state.outcome(1), Some(Ok(_))));
     assert!(!give(&mut state, 2, RESUME, 2, 2));
     assert_eq!(state.outcome(2), Some(&Err(refusal)));
+}
+
+#[test]
+fn a_full_list_of_revocations_drops_the_expired_and_no_other() {
+    const NOW_MS: u64 = 1_900_000_000_000;
+    let ends = |number| [Some(NOW_MS - 86_400_000), Some(NOW_MS + 1), None][number as usize % 3];
+    let ids = Vec::from_iter((0..10_000).map(|number| dated_id(number << 32, ends(number))));
+    let mut state = founded();
+    Arc::make_mut(&mut state.cluster.as_mut().unwrap().map).settings.revoked_tokens.extend(&ids);
+    assert!(give(&mut state, 1, Order::RevokeToken { id: 7 }, 0, NOW_MS * 1000));
+    let settings = &state.cluster.unwrap().map.settings;
+    assert!(
+        ids.iter().enumerate().all(|(number, id)| settings.revoked_tokens.contains(id) == (number % 3 > 0))
+    );
+    assert_eq!(settings.revocations(), 10_001);
 }

@@ -181,7 +181,7 @@ impl Report {
 
     /// Tells aggregators how many revocations the sender has heard of, so that they notice one that they lack.
     pub fn set_revoked_tokens(&mut self, map: &ClusterMap) {
-        self.gauges.insert(Self::REVOKED_TOKENS.to_owned(), map.settings.revoked_tokens.len() as f64);
+        self.gauges.insert(Self::REVOKED_TOKENS.to_owned(), map.settings.revocations() as f64);
     }
 
     pub fn revoked_tokens(&self) -> usize {
