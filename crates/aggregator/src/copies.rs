@@ -148,6 +148,9 @@ impl Copies {
         if self.catalogue().is_some_and(|catalogue| self.is_behind(catalogue)) {
             gateways.extend(self.present());
         }
+        let ever = Window(0)..Window::NEVER;
+        let untracked = self.catalogue().into_iter().flat_map(|catalogue| catalogue.untracked_logs(&ever));
+        gateways.extend(untracked.filter(|gateway| self.is_present(*gateway)));
         if let Some(placement) = self.map.placement(feeder).filter(|_| !self.is_agreed(feeder)) {
             let runs = |gateway: &u16| {
                 self.map
@@ -169,11 +172,33 @@ impl Copies {
         self.catalogue().is_none_or(|catalogue| {
             catalogue.has_lost(feeder, windows)
                 || catalogue.is_unvouched(feeder, windows)
+                || self.lacks_untracked(catalogue, windows)
                 || catalogue.has_unlisted()
                 || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
                 || overlap(&catalogue.unaudited, &(windows.start..windows.end.min(catalogue.sealed_until)))
                 || catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0)
         })
+    }
+
+    /// Whether both holders of readings that no tenure names may be away. They are in two sites, if there are any.
+    fn lacks_untracked(&self, catalogue: &Catalogue, windows: &Range<Window>) -> bool {
+        let gateways = || self.map.with_role(Role::Gateway);
+        let mut away = gateways().filter(|(node, _)| {
+            !self.is_present(node.index) && catalogue.may_have_untracked(node.index, windows)
+        });
+        let Some((_, first)) = away.next() else { return false };
+        away.any(|(_, other)| other.site != first.site || gateways().all(|(_, any)| any.site == first.site))
+    }
+
+    /// Whether a device with seats from these windows on may have had another in `windows`, or a gateway that the map
+    /// lacks, by an order that a restore has undone. The operator repeats such orders before resuming.
+    pub fn may_have_undone(&self, windows: &Range<Window>, seated: &[Window]) -> bool {
+        self.catalogue().into_iter().flat_map(Catalogue::undone).filter(|it| overlap(it, windows)).any(
+            |undone| {
+                let is_open = self.map.settings.restored_to.is_some_and(|ends| ends.window() <= undone.start);
+                is_open || seated.iter().any(|from| *from >= undone.end)
+            },
+        )
     }
 
     /// Whether owner and copy may lack some of the feeder's `windows` that were published before `started`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, File, FileId};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FILES_IN_AN_ENTRY, File, FileId};
 use nordlicht_core::ranges::hull;
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
@@ -11,8 +11,6 @@ use nordlicht_wire::Window;
 use crate::contents::{Contents, Search};
 use crate::lives::Lives;
 use crate::record::{Life, Objects};
-
-const MOST_REPORTED: usize = 20_000;
 
 /// The sealed files of one listing, with the sizes that their names give.
 pub struct Listing {
@@ -29,9 +27,9 @@ impl Listing {
     pub fn compare(&self, catalogue: &Catalogue) -> ArchiveStock {
         let mut stock = ArchiveStock::default();
         for file in catalogue.files() {
-            if file.is_archived() && stock.missing.len() < MOST_REPORTED {
+            if file.is_archived() && stock.missing.len() < FILES_IN_AN_ENTRY {
                 self.check(file, &mut stock);
-            } else if file.holders.is_empty() && stock.found.len() < MOST_REPORTED {
+            } else if file.holders.is_empty() && stock.found.len() < FILES_IN_AN_ENTRY {
                 let is_back = self.has(file) && !catalogue.is_damaged_on(ARCHIVE, file.id);
                 stock.found.extend(is_back.then_some(file.id));
             }
@@ -99,7 +97,7 @@ impl Legacy {
     pub fn next_stock(&mut self, catalogue: &Catalogue) -> ArchiveStock {
         self.files.retain(|file| file.id.until > catalogue.sealed_until || catalogue.can_adopt(file.id));
         let ahead = self.files.partition_point(|file| file.id.until <= catalogue.sealed_until);
-        let first = ahead.saturating_sub(MOST_REPORTED);
+        let first = ahead.saturating_sub(FILES_IN_AN_ENTRY);
         let left = self.files[..first].iter().chain(&self.files[ahead..]).map(|file| file.id.windows());
         let mut stock = ArchiveStock {
             unlisted: self.files[first..ahead].to_vec(),

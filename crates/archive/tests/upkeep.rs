@@ -371,8 +371,9 @@ fn a_long_history_comes_back_in_parts_without_opening_its_files() {
     let before = old.catalogue.clone();
     assert!(old.tend(0).is_recorded);
     let mut new = Life::rebuilt(&old.store, NOW);
-    let parts: Vec<_> = (0..3).map(|_| new.tend(2).stock.unwrap().unlisted.len()).collect();
-    assert_eq!(parts, [20_000, 20_000, 10_000]);
+    assert_eq!(new.ids().len(), 20_000);
+    let parts: Vec<_> = (0..2).map(|_| new.tend(2).stock.unwrap().unlisted.len()).collect();
+    assert_eq!(parts, [20_000, 10_000]);
     assert!(new.catalogue.files().eq(before.files()) && new.catalogue.unaudited.is_empty());
 }
 

@@ -75,6 +75,11 @@ impl Log {
         self.report.clone()
     }
 
+    /// Whether an earlier process has written to it.
+    pub fn is_inherited(&self) -> bool {
+        self.report.found.iter().any(|end| end.position > 0)
+    }
+
     pub fn append(&mut self, block: Block) {
         self.count(&block);
         self.writes.push(Write::Append(block));

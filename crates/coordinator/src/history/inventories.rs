@@ -7,26 +7,41 @@ use nordlicht_wire::Window;
 
 #[derive(Default)]
 pub struct Inventories {
-    damaged: BTreeMap<u16, (DiskStamp, Vec<FileId>)>,
+    /// Each with its damaged files, and whether it started with a log.
+    told: BTreeMap<u16, (DiskStamp, Vec<FileId>, bool)>,
     /// The furthest that retention has gone on any gateway.
     kept_from: Window,
 }
 
 impl Inventories {
-    pub fn on_inventory(&mut self, gateway: u16, stamp: DiskStamp, damaged: Vec<FileId>, kept_from: Window) {
-        self.damaged.insert(gateway, (stamp, damaged));
+    pub fn on_inventory(
+        &mut self,
+        gateway: u16,
+        stamp: DiskStamp,
+        damaged: Vec<FileId>,
+        kept_from: Window,
+        had_log: bool,
+    ) {
+        self.told.insert(gateway, (stamp, damaged, had_log));
         self.kept_from = self.kept_from.max(kept_from);
     }
 
     /// Completes the `changes` that check gateways.
     pub fn add_to(&self, catalogue: &Catalogue, changes: &mut Vec<Change>) {
-        let damage = changes.iter().filter_map(|change| {
-            let &Change::Checked { gateway, stamp, .. } = change else { return None };
-            let (_, files) = self.damaged.get(&gateway).filter(|(listed, _)| *listed == stamp)?;
-            let is_news = !files.is_empty() || catalogue.damage.copies.contains_key(&gateway);
-            is_news.then(|| Change::Damaged { gateway, files: files.clone() })
-        });
-        changes.extend(Vec::from_iter(damage));
+        let mut more = Vec::new();
+        for change in changes.iter() {
+            let &Change::Checked { gateway, stamp, .. } = change else { continue };
+            let Some((_, files, had_log)) = self.told.get(&gateway).filter(|it| it.0 == stamp) else {
+                continue;
+            };
+            if !files.is_empty() || catalogue.damage.copies.contains_key(&gateway) {
+                more.push(Change::Damaged { gateway, files: files.clone() });
+            }
+            if *had_log && !catalogue.disks.contains_key(&gateway) {
+                more.push(Change::Untracked { gateway });
+            }
+        }
+        changes.append(&mut more);
         // First, or a catalogue from a backup would take the files that have expired since for lost.
         if self.kept_from.min(catalogue.sealed_until) > catalogue.kept_from {
             changes.insert(0, Change::Expire { before: self.kept_from });

@@ -103,8 +103,8 @@ impl History {
             (Role::Gateway, SealedMessage::Progress(progress)) => {
                 self.gateways.on_progress(from.index, *progress)
             }
-            (Role::Gateway, SealedMessage::Inventory { stamp, files, damaged, kept_from }) => {
-                self.inventories.on_inventory(from.index, stamp, damaged, kept_from);
+            (Role::Gateway, SealedMessage::Inventory { stamp, files, damaged, kept_from, had_log }) => {
+                self.inventories.on_inventory(from.index, stamp, damaged, kept_from, had_log);
                 self.gateways.on_inventory(from.index, stamp, files);
             }
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {

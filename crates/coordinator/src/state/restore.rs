@@ -74,7 +74,9 @@ pub fn stop(state: &mut State, version: u64, at: ClusterTime, restored_to: Clust
     let map = Arc::make_mut(&mut cluster.map);
     (map.version, map.settings.version) = (version, version);
     (map.settings.emergency_stop, map.settings.restored_to) = (true, Some(restored_to));
-    Arc::make_mut(&mut cluster.catalogue).restore(version);
+    let catalogue = Arc::make_mut(&mut cluster.catalogue);
+    catalogue.restore(version);
+    catalogue.undo(restored_to, at);
     let note = format!(
         "restored from a backup that ends {} s earlier; later orders, enrolments and revocations are undone",
         at.ms().saturating_sub(restored_to.ms()) / 1000

@@ -35,6 +35,7 @@ pub struct Disk {
     pub can_mend: bool,
     damaged: BTreeSet<FileId>,
     kept_from: Window,
+    had_log: bool,
     /// All that it has ever owned.
     pub feeders: BTreeSet<FeederId>,
     trimmed: Window,
@@ -47,6 +48,7 @@ impl Disk {
     pub fn boot(&mut self, boot: u64) {
         (self.stamp, self.log_found) = (DiskStamp { boot, ..DiskStamp::default() }, self.log_saved);
         self.unrecorded.clear();
+        self.had_log = !self.feeders.is_empty();
     }
 
     pub fn report(&mut self, report: &mut GatewayReport) {
@@ -70,6 +72,7 @@ impl Disk {
                 files: Vec::from_iter(self.files.clone()).into(),
                 damaged: self.damaged.iter().copied().collect(),
                 kept_from: self.kept_from,
+                had_log: self.had_log,
             };
         }
         let seal = |file: &FileJob| {

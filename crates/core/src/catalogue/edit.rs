@@ -114,6 +114,10 @@ pub enum Change {
         gateway: u16,
         from: Window,
     },
+    /// At its first check, the gateway has a log that it wrote for other coordinators.
+    Untracked {
+        gateway: u16,
+    },
     /// The gateway has set exactly these files aside.
     Damaged {
         gateway: u16,
@@ -141,6 +145,7 @@ impl Catalogue {
             self.forget_vouched();
             self.spare_needed(None);
             self.tidy_damage();
+            self.forget_tracked();
         }
     }
 
@@ -256,6 +261,7 @@ impl Catalogue {
                 self.damage.rivals.insert((gateway, file));
                 self.shed(file, gateway);
             }
+            Change::Untracked { gateway } => self.untrack(gateway, Window(0), at),
             Change::Damaged { gateway, ref files } => self.note_damaged(gateway, files),
             Change::Salvaged { gateway, damaged, ref remains } => self.salvage(gateway, damaged, remains),
             Change::Deleted { gateway, ref files } => {
@@ -321,7 +327,9 @@ impl Catalogue {
             all.resize(all.len().max(feeder + 1), Vec::new());
             let tenures = &mut all[feeder];
             let earliest = tenures.iter().map(|it| it.windows.start).min();
-            let earliest = earliest.unwrap_or(at.window().minus(SPAN_WINDOWS).max(self.sealed_until));
+            // After a rebuild, devices bring what they have taken before it.
+            let first = if self.inherited.is_some() { Window(0) } else { at.window().minus(SPAN_WINDOWS) };
+            let earliest = earliest.unwrap_or(first.max(self.sealed_until));
             let from = earliest.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
             add(tenures, Tenure::new(from..Window::NEVER, holders));
         }
@@ -336,6 +344,7 @@ impl Catalogue {
         self.awaited.remove(&gateway);
         self.spare_needed(None);
         self.tidy_damage();
+        self.forget_tracked();
     }
 
     pub(super) fn forget_expired(&mut self) {

@@ -9,6 +9,7 @@ mod file;
 mod holdings;
 mod logs;
 mod replica;
+mod untracked;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -22,12 +23,16 @@ pub use logs::{CheckedLog, FormerLog, LogMark, RUNS_KEPT, Restart, SavedLog, Unv
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 pub use replica::{Cursor, Replica, Update};
 use serde::{Deserialize, Serialize};
+pub use untracked::Untracked;
 
 use crate::ClusterTime;
 use crate::ranges::overlap;
 
 /// Periods and gateways' ledgers begin at multiples of this: 10 s.
 pub const SPAN_WINDOWS: u64 = 50;
+
+/// The most files that one entry of the coordinators' log brings from the archive: about 2 MB.
+pub const FILES_IN_AN_ENTRY: usize = 20_000;
 
 /// No reading before this is accepted at `now`, or still on its way to a disk. Gateways keep the windows from here on
 /// in memory and compare them, and earlier ones can be sealed.
@@ -49,6 +54,8 @@ pub struct Catalogue {
     pub inherited: Option<Inheritance>,
     #[serde(default)]
     pub damage: Damage,
+    #[serde(default)]
+    pub untracked: Untracked,
     /// Retention has given up every period that ends by this window.
     pub kept_from: Window,
     pub sealed_until: Window,
@@ -206,9 +213,10 @@ impl Catalogue {
         sealed.map(|file| &file.holders[..]).chain(open.map(|tenure| &tenure.holders[..]))
     }
 
-    /// Whether a gateway that was away may yet add readings to these sealed windows.
+    /// Whether a gateway that was away, or is not named as a holder, may yet add readings to these windows.
     pub fn awaits(&self, windows: &Range<Window>) -> bool {
-        self.awaited.values().any(|awaited| overlap(awaited, windows))
+        self.untracked_logs(windows).next().is_some()
+            || self.awaited.values().any(|awaited| overlap(awaited, windows))
     }
 
     /// How far the gateway may trim its log. Below `sealed_until`, it has a supplement to seal first.
@@ -226,12 +234,21 @@ impl Catalogue {
         (self.version, self.unaudited) = (version, all_time());
     }
 
-    /// Leaves the files of a rebuilt catalogue for the aggregators to bring back, a part at a time: a year of them
-    /// doesn't fit into an entry of the log.
+    /// Leaves all but the newest files of a rebuilt catalogue for the aggregators to bring back, a part at a time: a
+    /// year of them doesn't fit into an entry of the log. They also bring those that are missing, with their loss.
     pub fn leave_files_to_audit(&mut self) {
         let of = self.inherited.map(|it| it.of).unwrap_or_default();
         self.inherited = Some(Inheritance { of, until: self.sealed_until });
-        (self.periods, self.unaudited) = (Arc::default(), all_time());
+        let mut count = 0;
+        let newest = self.periods.iter().rev().take_while(|(_, period)| {
+            count += period.files.len();
+            count <= FILES_IN_AN_ENTRY
+        });
+        let held = newest.filter_map(|(from, period)| {
+            let files: Vec<_> = period.files.iter().filter(|file| file.is_archived()).cloned().collect();
+            (!files.is_empty()).then(|| (*from, Arc::new(Period { version: period.version, files })))
+        });
+        (self.periods, self.unaudited) = (Arc::new(held.collect()), all_time());
     }
 
     pub fn has_lost(&self, feeder: FeederId, windows: &Range<Window>) -> bool {

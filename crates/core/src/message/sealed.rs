@@ -23,6 +23,8 @@ pub enum SealedMessage {
         damaged: Vec<FileId>,
         /// Retention has made it delete files that end by this window.
         kept_from: Window,
+        /// Its log was not empty at its start.
+        had_log: bool,
     },
     /// Gateway to gateway.
     FetchPiece {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use check::Missing;
 use indicatif::{HumanCount, ProgressBar};
 use nordlicht_api::client::Client;
@@ -37,6 +37,8 @@ struct Doubts {
     unchecked: u64,
     /// Written, but from before their seat's device was enrolled.
     unattributed: u64,
+    /// Left out, since the roster has no device on their seat.
+    unseated: u64,
     omissions: Omissions,
 }
 
@@ -45,6 +47,7 @@ impl Doubts {
         self.missing += other.missing;
         self.unchecked += other.unchecked;
         self.unattributed += other.unattributed;
+        self.unseated += other.unseated;
         self.omissions.join(other.omissions);
     }
 
@@ -59,6 +62,7 @@ impl Doubts {
                 self.unattributed,
                 "readings are from before their device was enrolled, and may be another device's",
             ),
+            (self.unseated, "readings are left out: the roster has no device on their seats"),
         ];
         let counts = counts.into_iter().filter(|(count, _)| *count > 0);
         let counts = counts.map(|(count, what)| format!("warning: {} {what}", HumanCount(count)));
@@ -166,23 +170,35 @@ impl Export<'_> {
                 ),
                 None => {}
             }
-            doubts.unattributed += self.write(&fetched.blocks, &windows, &mut batch)?;
+            self.write(&fetched.blocks, &windows, &mut batch, &mut doubts)?;
             self.bar.inc(1);
         }
     }
 
-    /// Returns how many are unattributed.
-    fn write(&self, blocks: &[Block], windows: &Range<Window>, batch: &mut Batch<Reading>) -> Result<u64> {
-        let (mut rows, mut unattributed) = (Vec::new(), 0);
+    fn write(
+        &self,
+        blocks: &[Block],
+        windows: &Range<Window>,
+        batch: &mut Batch<Reading>,
+        doubts: &mut Doubts,
+    ) -> Result<()> {
+        let mut rows = Vec::new();
         for block in blocks {
             let feeder = block.feeder();
             let roll = &self.selection.roster.feeders()[usize::from(feeder)];
             rows.clear();
             block.rows(&mut rows)?;
             for &row in rows.iter().filter(|row| windows.contains(&row.window)) {
-                let (device, is_sure) = device_of(roll, row.seat, row.window).with_context(|| {
-                    format!("the roster lacks seat {} of feeder {feeder}; try again", row.seat)
-                })?;
+                let Some((device, is_sure)) = device_of(roll, row.seat, row.window) else {
+                    ensure!(
+                        self.selection.allow_missing,
+                        "the roster lacks seat {} of feeder {feeder}; try again. After a restore, send the enrolments \
+                         since the backup again, or give --allow-missing to export the rest",
+                        row.seat
+                    );
+                    doubts.unseated += 1;
+                    continue;
+                };
                 ensure!(
                     is_sure || self.selection.allow_missing,
                     "seat {} of feeder {feeder} has a reading of {}, before device {device} was enrolled on it. The \
@@ -191,11 +207,11 @@ impl Export<'_> {
                     row.seat,
                     moment::text(row.window.start_ms())
                 );
-                unattributed += u64::from(!is_sure);
+                doubts.unattributed += u64::from(!is_sure);
                 batch.push(Reading { row, device, feeder, region: roll.region })?;
             }
         }
-        Ok(unattributed)
+        Ok(())
     }
 }
 

@@ -76,6 +76,7 @@ pub struct Files {
     version: u64,
     checked: Option<DiskStamp>,
     leader: Option<NodeId>,
+    had_log: bool,
     spare_bytes: u64,
     /// What the folder was last tidied for, and what was found then.
     tidied: Option<(Tidy, Survey)>,
@@ -121,6 +122,7 @@ impl Files {
         }
         (self.version, self.checked, self.leader) = (jobs.version, jobs.checked, Some(from));
         if !self.is_checked() {
+            self.had_log = log.is_inherited();
             self.tasks.extend(self.listing.take(now).then_some(Task::List));
             return;
         }
@@ -225,7 +227,13 @@ impl Files {
                 let (Some((damaged, listing)), Some(leader)) = (listed, self.leader) else { return };
                 self.on_damaged(damaged);
                 let (Listing { files, damaged, kept_from }, stamp) = (listing, self.stamp);
-                let inventory = SealedMessage::Inventory { stamp, files: files.into(), damaged, kept_from };
+                let inventory = SealedMessage::Inventory {
+                    stamp,
+                    files: files.into(),
+                    damaged,
+                    kept_from,
+                    had_log: self.had_log,
+                };
                 out.send(leader, Message::Sealed(inventory));
             }
             Outcome::Tidied(tidied) => {

@@ -1,0 +1,70 @@
+//! Time in which gateways may have saved readings without these coordinators: before their founding, or after their backup.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalogue, SPAN_WINDOWS};
+use crate::ClusterTime;
+use crate::ranges::{hull, overlap};
+
+/// Beyond this the two oldest become one.
+const RESTORES_KEPT: usize = 16;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Untracked {
+    /// By gateway: the windows of which its log may have readings that no tenure names. Sealing ends that.
+    logs: BTreeMap<u16, Range<Window>>,
+    /// From the end of each backup to its restore.
+    undone: Vec<Range<Window>>,
+}
+
+impl Catalogue {
+    /// It was restored `at` this time from a backup that `ends` then.
+    pub fn undo(&mut self, ends: ClusterTime, at: ClusterTime) {
+        let from = ends.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS);
+        Vec::from_iter(self.disks.keys().copied())
+            .into_iter()
+            .for_each(|gateway| self.untrack(gateway, from, at));
+        let undone = &mut self.untracked.undone;
+        undone.push(ends.window()..at.window());
+        if undone.len() > RESTORES_KEPT {
+            let oldest = undone.remove(0);
+            undone[0] = hull(&oldest, &undone[0]);
+        }
+    }
+
+    pub(super) fn untrack(&mut self, gateway: u16, from: Window, at: ClusterTime) {
+        let new = from..at.window();
+        self.untracked.logs.entry(gateway).and_modify(|old| *old = hull(old, &new)).or_insert(new);
+    }
+
+    pub(super) fn forget_tracked(&mut self) {
+        let mut logs = std::mem::take(&mut self.untracked.logs);
+        logs.retain(|gateway, windows| {
+            windows.start = windows.start.max(self.trimmable(*gateway));
+            self.disks.contains_key(gateway) && windows.start < windows.end
+        });
+        self.untracked.logs = logs;
+    }
+
+    /// The gateways that may have readings of `windows` without being named as their holders.
+    pub fn untracked_logs(&self, windows: &Range<Window>) -> impl Iterator<Item = u16> {
+        self.untracked.logs.iter().filter(move |(_, own)| overlap(own, windows)).map(|(gateway, _)| *gateway)
+    }
+
+    /// Whether the gateway is one of them, or has not been checked since the founding.
+    pub fn may_have_untracked(&self, gateway: u16, windows: &Range<Window>) -> bool {
+        match self.disks.contains_key(&gateway) {
+            true => self.untracked.logs.get(&gateway).is_some_and(|own| overlap(own, windows)),
+            false => self.inherited.is_none() && windows.start < self.founded.window().min(windows.end),
+        }
+    }
+
+    /// The times whose enrolments and changes of nodes a restore has undone, oldest first.
+    pub fn undone(&self) -> &[Range<Window>] {
+        &self.untracked.undone
+    }
+}
