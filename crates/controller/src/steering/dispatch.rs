@@ -11,8 +11,9 @@ use nordlicht_core::settings::Dispatch;
 
 use super::response::{FULL, Response, STEP, Swing, sides};
 
-/// Slow classes are made up for with at most a third more.
-const LEAST_QUICK: f32 = 0.75;
+/// Slow classes are made up for with at most so many times what the devices' word asks, in case they are not slow.
+const MOST_LEAD: f32 = 4.0 / 3.0;
+const LEAST_QUICK: f32 = 0.2;
 /// A smaller offset is too coarse, so it goes back and forth between two steps,
 const COARSE: f32 = 50.0;
 /// and makes up for its rounding within about this time.
@@ -22,6 +23,8 @@ const ROUNDING: Duration = Duration::from_millis(500);
 pub struct Dispatcher {
     /// All that a standby needs to go on without a step.
     pub state: Dispatching,
+    /// The share by which the swing is above the devices' word.
+    pub surplus: f32,
     aim: f32,
     owed: f32,
 }
@@ -36,7 +39,15 @@ impl Dispatcher {
         let reserve = [[dispatch.reserve_w as f32; 2], [0.0; 2], [0.0; 2], [0.0; 2]];
         let swing = Swing(self.state.swing.unwrap_or(reserve));
         let aim = Response(self.state.response).order_for(&swing, asked_w as f32, LEAST_QUICK);
-        self.aim = aim.clamp(-FULL, FULL);
+        let settled = swing.order_for(asked_w as f32);
+        let size = self
+            .state
+            .response
+            .as_flattened()
+            .iter()
+            .fold(settled.abs(), |most, it| most.max(FULL * it / MOST_LEAD));
+        let lead = size * (MOST_LEAD * (1.0 + self.surplus.max(0.0)) - 1.0);
+        self.aim = (settled + (aim - settled).max(-lead).min(lead)).clamp(-FULL, FULL);
         let owed = if self.aim != 0.0 && self.aim.abs() < COARSE { self.owed } else { 0.0 };
         ((self.aim + owed).round() as i16, asked_w)
     }

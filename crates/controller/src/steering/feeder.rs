@@ -12,9 +12,13 @@ use super::limit::Bounds;
 use super::makeup::{self, Makeup};
 use super::response::{FULL, LAG_S, Past, Swing, side_of, sides};
 
-/// From a command's signing to its devices, and from a sample to its gateway.
-const DOWN: Duration = Duration::from_millis(35);
+/// From a command's signing to its devices, with the step by which [`Past`] runs ahead, and from a sample to its gateway.
+const DOWN: Duration = Duration::from_millis(55);
 const UP: Duration = Duration::from_millis(25);
+/// Devices may be this much earlier or later than that.
+const SLACK: Duration = Duration::from_millis(100);
+/// The share of their headroom by which that may change what batteries give, in a report that is to show lags.
+const MOST_BLUR: f32 = 0.04;
 /// Delivery says little of the devices' word while it changes by more than this share,
 const CALM: f32 = 0.15;
 /// in this time before and after,
@@ -68,7 +72,7 @@ impl Feeder {
     pub fn on_told(&mut self, now: Mono, wanted: [i16; 2], limit: Option<&Limit>) -> [i16; 2] {
         let [low, high] = limit.map_or([-FULL_ACTIVATION, FULL_ACTIVATION], |it| [it.low, it.high]);
         self.told = wanted.map(|order| order.max(low).min(high));
-        self.bounds.on_told([low, high], wanted);
+        self.bounds.on_told(now, [low, high], wanted);
         self.limited = if self.bounds.acts() { Some(now) } else { self.limited };
         [low, high]
     }
@@ -87,12 +91,13 @@ impl Feeder {
         (self.devices, self.batteries, self.overruling) =
             (devices, share(load.batteries), share(load.overruling));
         let load_w = load.power_w as f32 * devices / load.devices as f32;
-        let response = self.past.window(now.since(at) + UP + DOWN);
+        let age = now.since(at) + UP + DOWN;
+        let responses = [age + SLACK, age, age.saturating_sub(SLACK)].map(|age| self.past.window(age));
         self.bounds.on_load(
             [at, now],
             load.devices,
             [load_w, self.limit_w],
-            (response, &self.swing(typical)),
+            (responses, &self.swing(typical)),
         );
         self.update_bounds(now, typical);
     }
@@ -117,15 +122,26 @@ impl Feeder {
         let is_commanded = context.armed_since.is_some_and(|since| at >= since + 2 * AROUND);
         self.makeup.on_obedience(is_commanded.then_some(power));
         if !is_commanded {
+            self.makeup.speeds.interrupt();
             return self.makeup.gauge.interrupt();
         }
         let (age, is_limited) =
             (now.since(at) + DOWN, self.limited.is_some_and(|last| at < last + 6 * AROUND));
-        self.catch_up(power);
         let response = self.past.window(age);
+        // In the midst of a step, a link's delay would pass for a lag.
+        let [earlier, later] = [age + SLACK, age.saturating_sub(SLACK)].map(|age| self.past.window(age).0[0]);
+        let is_sharp = (0..2).all(|side| (later[side] - earlier[side]).abs() < MOST_BLUR);
+        if obeying.iter().sum::<f32>() < 0.9 * offered.total().iter().sum::<f32>() {
+            self.makeup.speeds.interrupt();
+        } else if (is_sharp || is_limited) && self.makeup.speeds.on_power(power, response, is_limited) {
+            self.makeup.doubt_delivery();
+            self.bounds.forget_demand();
+        }
+        let offered = self.makeup.reported(power);
         let devices = power.classes.iter().map(|class| makeup::devices(class.unreported_eighths)).sum();
         let sample = Sample { devices, power_w: power.unreported_w as f32, response };
-        self.makeup.gauge.on_sample(sample, &Makeup::unreported(power, typical), is_limited);
+        let assumed = self.makeup.unreported(power, typical);
+        self.makeup.gauge.on_sample(sample, &assumed, is_limited);
 
         let promised_w = response.watts(&offered);
         let is_near =
@@ -135,6 +151,7 @@ impl Feeder {
         let weight = promised_w.powi(2) / (promised_w.powi(2) + (FAINT * all_w).powi(2));
         if context.is_dispatching
             && obeying_w > 0.0
+            && self.makeup.is_steady()
             && is_near(age + AROUND)
             && is_near(age.saturating_sub(AROUND))
         {
@@ -157,23 +174,10 @@ impl Feeder {
 
     /// What orders before this controller's time have left. Quick classes show a known order sooner than any report.
     fn assume_reported(&mut self, power: &FeederPower, is_told: bool) {
-        for class in (0..4).filter(|class| !is_told || is_slow(*class)) {
+        for class in (0..4).filter(|class| !is_told || LAG_S[*class] > 1.0) {
             self.past.assume(class, reported(&power.classes[class]));
         }
         self.bounds.forget_demand();
-    }
-
-    /// Relief that slow classes report to have given already is not still to come.
-    fn catch_up(&mut self, power: &FeederPower) {
-        let [low, high] = self.bounds.orders();
-        let relief = sides(if low > 0 { low } else { high.min(0) }.into());
-        for class in (0..4).filter(|class| is_slow(*class)) {
-            let (assumed, reported) = (self.past.now().0[class], reported(&power.classes[class]));
-            let given = [0, 1].map(|side| assumed[side].max(reported[side].min(relief[side])));
-            if (0..2).any(|side| given[side] > assumed[side] + FAINT) {
-                self.past.assume(class, given);
-            }
-        }
     }
 
     /// Of one device, if a report or a load has told of any.
@@ -185,10 +189,6 @@ impl Feeder {
     fn swing(&self, typical: &Swing) -> Swing {
         self.each(typical).unwrap_or_default() * self.devices
     }
-}
-
-fn is_slow(class: usize) -> bool {
-    LAG_S[class] > 1.0
 }
 
 /// The shares of its headroom that a class gives, by its baselines.

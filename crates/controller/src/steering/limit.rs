@@ -23,6 +23,10 @@ const FORGIVING: Duration = Duration::from_secs(200);
 /// assumed. From then on its excess counts double every [`DOUBLING`], up to the full order.
 const PATIENCE: Duration = Duration::from_millis(500);
 const DOUBLING: Duration = Duration::from_millis(150);
+/// For this long after a step of what is asked, a change of the demand may only be the devices' own way of following.
+/// It is acted on, but not remembered.
+const SETTLING: Duration = Duration::from_millis(1500);
+const LEAST_STEP: u16 = 50;
 /// Slow classes get up to twice the order that they need in the end.
 const LEAST_QUICK: f32 = 0.5;
 /// Devices that go unheard still draw power. Each one heard stands for at most so many that were never heard.
@@ -54,6 +58,9 @@ pub struct Bounds {
     /// Since when each limit is known to be passed, and the relief that is asked on top for that.
     over: [Option<(Mono, f32)>; 2],
     last_over: Option<Mono>,
+    /// What it was last asked, and when that last moved its order by a step.
+    wanted: i16,
+    stepped: Option<Mono>,
     /// How often [`RELEASE`] has been doubled.
     caution: f32,
     /// Whether each bound changed the last order.
@@ -90,16 +97,20 @@ impl Bounds {
     }
 
     /// Takes a load that was admitted: `load_w` for the whole feeder, whose devices had been told to give `response`.
+    /// They may be a little behind that, or ahead.
     pub fn on_load(
         &mut self,
         [at, now]: [Mono; 2],
         heard: u32,
         [load_w, limit_w]: [f32; 2],
-        (response, swing): (Response, &Swing),
+        ([earlier, response, later], swing): ([Response; 3], &Swing),
     ) {
         let passed = at.since(std::mem::replace(&mut self.known, at));
         let mut new = Demand { load_w: SIGNS.map(|sign| sign * load_w), response };
         let (old_w, new_w) = (self.demand.unwrap_or(new).watts(swing), new.watts(swing));
+        let unsure_w = [earlier, later].map(|it| (it.watts(swing) - response.watts(swing)).abs());
+        let (unsure_w, is_settling) =
+            (unsure_w[0].max(unsure_w[1]), self.stepped.is_some_and(|it| at < it + SETTLING));
         self.caution = (self.caution - passed.div_duration_f32(FORGIVING)).max(0.0);
         let release = RELEASE.mul_f32(self.caution.exp2());
         for side in 0..2 {
@@ -116,12 +127,19 @@ impl Bounds {
             // A few devices can show an overload at once, but not that it has ended.
             let believed = match 2.0 * heard as f32 >= self.usual.0 {
                 false => passed.div_duration_f32(LONGEST_RELEASE),
-                true if self.acts[side] => passed.div_duration_f32(release),
+                true if self.acts[side] && !is_settling => passed.div_duration_f32(release),
                 true => 1.0,
             };
-            // What is not believed yet never takes the load past zero.
-            let doubt_w = (old_w[side] - new_w[side]) * (1.0 - believed.min(1.0));
-            new.load_w[side] += doubt_w.min(LIMIT_TARGET * limit_w).max(0.0);
+            let fall_w = old_w[side] - new_w[side];
+            let doubt_w =
+                (fall_w * (1.0 - believed.min(1.0))).max(0.0).max(fall_w.clamp(-unsure_w, unsure_w));
+            // While the power moves, the demand changes only as far as it must. And what is not believed yet never takes
+            // the load past zero.
+            new.load_w[side] += if fall_w < 0.0 {
+                fall_w.max(-unsure_w)
+            } else {
+                doubt_w.min(LIMIT_TARGET * limit_w + unsure_w)
+            };
         }
         self.demand = Some(new);
     }
@@ -142,7 +160,10 @@ impl Bounds {
     }
 
     /// Notes the bounds of a command, which were to hold `wanted`.
-    pub fn on_told(&mut self, [low, high]: [i16; 2], wanted: [i16; 2]) {
+    pub fn on_told(&mut self, now: Mono, [low, high]: [i16; 2], wanted: [i16; 2]) {
+        let [old, new] =
+            [std::mem::replace(&mut self.wanted, wanted[0]), wanted[0]].map(|it| it.max(low).min(high));
+        self.stepped = if old.abs_diff(new) >= LEAST_STEP { Some(now) } else { self.stepped };
         self.acts = [wanted[0].min(wanted[1]) < low, wanted[0].max(wanted[1]) > high];
     }
 
@@ -165,7 +186,7 @@ impl Bounds {
 
     /// What the devices were taken to give was wrong. The bounds stand until the next load.
     pub fn forget_demand(&mut self) {
-        self.demand = None;
+        (self.demand, self.caution, self.last_over) = (None, 0.0, None);
     }
 
     pub fn acts(&self) -> bool {

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 use nordlicht_core::message::power::{ByClass, FeederPower, Learned};
-
 use nordlicht_wire::FeederId;
 
 use super::gauge::Gauge;
 use super::response::Swing;
+use super::speeds::Speeds;
 
 /// What a device of each class is taken to give while none of its class in the region has said.
 const GUESS: Swing = Swing([[5000.0; 2], [300.0; 2], [300.0; 2], [300.0; 2]]);
@@ -66,8 +66,10 @@ pub struct Makeup {
     pub whole: Option<(Mono, FeederPower)>,
     most: f32,
     pub gauge: Gauge,
+    pub speeds: Speeds,
     /// The share by which the devices that report give more than they say.
-    surplus: f32,
+    pub surplus: f32,
+    is_surplus_doubted: bool,
     /// In each of the last reports: the share of the headroom up and down whose devices held no command.
     idle: [[f32; 2]; LAPSE],
 }
@@ -110,8 +112,18 @@ impl Makeup {
 
     /// The devices that report have given `ratio` times what they promised. `weight` is 1 if that is sure.
     pub fn on_delivery(&mut self, ratio: f32, weight: f32) {
-        self.surplus +=
-            LEARNING * weight * ((ratio - 1.0).clamp(-MOST_SURPRISE, MOST_SURPRISE) - self.surplus);
+        let rate = if std::mem::take(&mut self.is_surplus_doubted) { 1.0 } else { LEARNING };
+        self.surplus += rate * weight * ((ratio - 1.0).clamp(-MOST_SURPRISE, MOST_SURPRISE) - self.surplus);
+    }
+
+    /// Whether about as many held a command in the last two reports.
+    pub fn is_steady(&self) -> bool {
+        (0..2).all(|side| (self.idle[0][side] - self.idle[1][side]).abs() < 0.05)
+    }
+
+    /// It was measured against the wrong lags, so the next measurement replaces it.
+    pub fn doubt_delivery(&mut self) {
+        self.is_surplus_doubted = true;
     }
 
     /// What was measured in one dispatch says little of the next.
@@ -143,9 +155,16 @@ impl Makeup {
         self.latest.map_or(0.0, |(_, power)| devices(power.heard_eighths))
     }
 
+    /// Of the devices with a report.
+    pub fn reported(&self, power: &FeederPower) -> Swing {
+        self.speeds.spread(offered(power))
+    }
+
     /// What the devices without a report are taken to give, before the gauge.
-    pub fn unreported(power: &FeederPower, typical: &Swing) -> Swing {
-        typical.times(power.classes.map(|class| devices(class.unreported_eighths))).hastened()
+    pub fn unreported(&self, power: &FeederPower, typical: &Swing) -> Swing {
+        self.speeds
+            .spread(typical.times(power.classes.map(|class| devices(class.unreported_eighths))))
+            .hastened()
     }
 
     /// Of the mean device, by its own word. For a limit, too high a figure only slows the approach, and a low one rings.
@@ -153,7 +172,7 @@ impl Makeup {
         let (_, whole) = self.whole?;
         let gain = self.gauge.gain.map_or(1.0, |gain| gain.max(1.0));
         Some(
-            (offered(&whole) + Self::unreported(&whole, typical) * gain)
+            (self.reported(&whole) + self.unreported(&whole, typical) * gain)
                 * (1.0 / devices(whole.heard_eighths.max(1))),
         )
     }
@@ -163,8 +182,8 @@ impl Makeup {
     pub fn obeying(&self, enrolled: f32, alive: f32, typical: &Swing, each: Swing) -> Swing {
         let of = |report: Option<(Mono, FeederPower)>| {
             report.map_or(Swing::default(), |(_, power)| {
-                offered(&power) * (1.0 + self.surplus)
-                    + Self::unreported(&power, typical) * self.gauge.gain.unwrap_or(1.0)
+                self.reported(&power) * (1.0 + self.surplus)
+                    + self.unreported(&power, typical) * self.gauge.gain.unwrap_or(1.0)
             })
         };
         let unheard = (enrolled - self.heard()).max(0.0);

@@ -10,6 +10,7 @@ mod limit;
 mod makeup;
 mod peak;
 mod response;
+mod speeds;
 
 use std::time::Duration;
 
@@ -250,6 +251,8 @@ impl Steering {
         // With no feeder heard, the dispatch holds.
         if self.is_heard {
             self.dispatcher.state.swing = Some(all.0);
+            let surplus = self.feeders.iter().map(|it| it.makeup.surplus * it.enrolled as f32).sum::<f32>();
+            self.dispatcher.surplus = surplus / enrolled.max(1.0);
         }
     }
 

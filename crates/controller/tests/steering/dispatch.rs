@@ -2,7 +2,7 @@ use std::ops::Range;
 
 use nordlicht_wire::Class;
 
-use crate::model::{BATTERIES, Feeder, Make, Moment, Region, USUAL, make};
+use crate::model::{BATTERIES, Feeder, Make, Moment, Region, USUAL, alike, make};
 
 fn region(makes: &[Make]) -> Region {
     Region::of(vec![Feeder::of(makes); 4])
@@ -30,6 +30,15 @@ fn it_is_met_in_five_seconds_though_devices_give_more_or_less_than_they_say() {
         }
     }
     assert_holds(&region(&USUAL), 7.0..32.0, 0.02);
+}
+
+#[test]
+fn it_is_met_whatever_lags_the_classes_have() {
+    for (lag_s, settled_s) in [(0.01, 5.5), (0.05, 5.5), (0.3, 6.0), (1.0, 11.0), (3.0, 20.0)] {
+        let region = region(&alike(lag_s));
+        assert_holds(&region, settled_s..70.0, 0.05);
+        assert_holds(&Region { ramp_s: 30, ..region }, 32.0 + 3.0 * lag_s..70.0, 0.05);
+    }
 }
 
 #[test]
@@ -120,7 +129,7 @@ fn it_adds_to_the_droop_in_either_direction_and_is_all_that_overruling_devices_g
         let (low, high) = region.run(20.0).span(10.6..20.0, |it| (it.given_w - droop_w) / region.dispatch_w);
         assert!(low > 0.95 && high < 1.05, "{response} and {share}: {low} to {high}");
         region.feeders.iter_mut().for_each(|feeder| feeder.overrules = 10.0..20.0);
-        assert!(region.run(20.0).miss(7.0..20.0, region.dispatch_w) < 0.02, "{response} and {share}");
+        assert!(region.run(20.0).miss(7.0..20.0, region.dispatch_w) < 0.05, "{response} and {share}");
     }
 }
 

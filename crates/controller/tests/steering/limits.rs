@@ -3,7 +3,7 @@ use nordlicht_core::message::control::Load;
 use nordlicht_core::{ClusterTime, Mono};
 use nordlicht_wire::Class;
 
-use crate::model::{BATTERIES, DEVICES, Feeder, Make, Region, Trace, USUAL, make};
+use crate::model::{BATTERIES, DEVICES, Feeder, Make, Region, Trace, USUAL, alike, make};
 
 const LIMIT_W: f64 = 4e6;
 
@@ -83,6 +83,17 @@ fn devices_of_any_class_and_speed_settle_whether_or_not_they_report() {
         }
     }
     assert_held(&overloaded(&[make(Class::Charger, DEVICES, 5700.0, 0.0)], 1.43), 10.0..50.0, 0.95, 0.99);
+}
+
+#[test]
+fn a_feeder_of_quick_heat_pumps_and_chargers_gives_the_frequency_what_its_limit_allows() {
+    for (limit_w, first) in [(2.5e6, 777), (2.5e6, 0), (1.4e6, 777), (1.4e6, 0)] {
+        let feeder = Feeder { demand_w: vec![(0.0, 2e6)], ..Feeder::of(&alike(0.05)) };
+        let response = vec![(5.0, first), (9.0, -500), (15.0, 777), (17.0, -500)];
+        let region = Region { limit_w, response, ..Region::of(vec![feeder]) };
+        assert_held(&region, 11.0..15.0, 0.9, 1.0);
+        assert_held(&region, 17.5..40.0, 0.9, 1.0);
+    }
 }
 
 #[test]

@@ -42,6 +42,11 @@ pub const USUAL: [Make; 4] = [
     make(Class::Solar, 250, 0.0, 2500.0),
 ];
 
+/// Equal devices of all four classes, which all have this lag.
+pub fn alike(lag_s: f64) -> [Make; 4] {
+    Class::ALL.map(|class| Make { lag_s, ..make(class, 250, 3000.0, 3000.0) })
+}
+
 #[derive(Clone, Debug)]
 pub struct Feeder {
     pub makes: Vec<Make>,
