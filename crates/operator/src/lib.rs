@@ -1,5 +1,6 @@
 //! The operators' subcommands: status, tokens and orders.
 
+mod forgotten;
 mod orders;
 mod status;
 mod stop;
@@ -69,7 +70,10 @@ impl Command {
         let text = match self {
             Self::Status { cluster, json } => {
                 let status = status::fetch(&cluster.client()?)?;
-                if json { serde_json::to_string_pretty(&status)? } else { status::render(&status) }
+                match json {
+                    true => serde_json::to_string_pretty(&status)?,
+                    false => status::render(&status) + &forgotten::remark(&status, &cluster),
+                }
             }
             Self::Token { dir, role, name, expires_in } => {
                 let expires_ms = expires_in.map_or_else(|| client::usual_expiry_ms(role), |Expiry(ms)| ms);

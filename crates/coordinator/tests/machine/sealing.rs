@@ -183,3 +183,18 @@ fn a_file_with_only_damaged_copies_is_mended_or_else_costs_one_block() {
         assert!(catalogue.holders(0, &file.id.windows()).all(|holders| holders.len() == 2));
     }
 }
+
+#[test]
+fn new_coordinators_count_on_every_old_log_until_its_time_is_sealed() {
+    let mut world = world(3, Limits::default());
+    let before = catalogue(&world).sealed_until..catalogue(&world).sealed_until.plus(3000);
+    assert_eq!(catalogue(&world).untracked_logs(&before).count(), 0);
+    restore(&mut world, Arc::default());
+    world.devices = Devices::Few;
+    assert!((0..120).any(|_| (world.run(1000), world.state.cluster.is_some()).1), "it is founded again");
+    world.run(5000);
+    assert_eq!(Vec::from_iter(catalogue(&world).untracked_logs(&before)), [0, 1, 2]);
+    assert!(catalogue(&world).awaits(&before));
+    world.run(13 * MINUTE_MS);
+    assert_eq!(catalogue(&world).untracked, Default::default());
+}

@@ -1,0 +1,15 @@
+# one-bit-in-each-copy
+
+**Showed:** one flipped bit in each copy of a file, in different blocks, cost all its readings. `node remove` then destroyed the rest.
+
+**Cause:** a damaged file left the inventory, so the catalogue knew of no copy at all.
+
+**Fix:** inventories name damaged files, and the catalogue keeps them (`catalogue/damage.rs`). They block a removal while nobody has a sound copy. One holder fetches each of the other
+damaged copies, the archive's too, and takes every block whose checksum is right from either (`store/src/sealed/mend.rs`). Where both are wrong in one block or in the index, it tries each mix of the bytes
+that differ. If blocks are still bad, the rest is sealed as a new file, and the loss narrows to the feeders and spans of those blocks. The damaged files stay until they expire.
+
+**Tests:** `store/tests/mend.rs`, and `a_file_with_only_damaged_copies_is_mended_or_else_costs_one_block` in `coordinator/tests/machine/sealing.rs`. They use new calls, so only the case was seen to fail before. It is right.
+
+**Cost:** the loss is shown for the seconds that mending takes. Files are mended one at a time.
+
+**Left:** a file whose index no copy or mix gives is lost whole. A loss is one range of time, so two bad blocks far apart name all between them.
