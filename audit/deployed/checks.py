@@ -3,7 +3,6 @@
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Iterator
-from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -101,25 +100,9 @@ def acked_is_readable(h: History) -> Iterator[str]:
                 yield f"{last['api']}, device {device}: lacks {list(due - stored)[:3]}, adds {list(stored - sent)[:3]}"
 
 
-def between_two_moves(h: History) -> set[int]:
-    """The readings of a seat that the device never learnt of, since it had been moved again. Those are refused.
-
-    A device that is refused takes any new seat at once, so a third move can cost it the next seat's readings too.
-    """
-    files = [{"from_ms": 0, "counts": [1, 0]}, *h.of("enrolment")]
-    moves = [b for a, b in pairwise(files) if bool(a["counts"][1]) != bool(b["counts"][1])]
-    refused = [e for e in h.devices[WANDERER]["acked"] if e["verdict"] == "not_enrolled"]
-    saved = h.saved[WANDERER]
-    seats = [range(a["from_ms"], b["from_ms"]) for a, b in pairwise(moves)]
-    missed = [at for at, seat in enumerate(seats) if not any(time in seat for time in saved)]
-    skipped = [seat for at in missed for seat in seats[at : at + 2]]
-    return {e["time"] for e in refused if any(e["time"] in stretch for stretch in skipped)}
-
-
 def backlog_drains(h: History) -> Iterator[str]:
     for device, sampled in h.sampled.items():
-        settled = h.saved[device].keys() | (between_two_moves(h) if device == WANDERER else set())
-        if unsaved := [t for t in sampled if h.span.start <= t < h.span.stop and t not in settled]:
+        if unsaved := [t for t in sampled if h.span.start <= t < h.span.stop and t not in h.saved[device]]:
             yield f"device {device}: {len(unsaved)} readings were never acked as saved, from {unsaved[0]}"
 
 
