@@ -27,22 +27,19 @@ pub fn check(record: &Record, health: &Health, evidence: Evidence, slack: Micros
     held.extend(listed(record, health, &dropped));
     held.sort_unstable();
     held.dedup_by(|later, first| (&later.feeders, &later.holders) == (&first.feeders, &first.holders));
-    // No disk tells which feeders' readings two gateways have lost at once.
-    let damaged = || health.gateway_outages().filter(|it| it.damaged);
-    let with_another = |one: &Outage| {
-        damaged()
-            .any(|other| other.gateway != one.gateway && other.from < one.until && one.from < other.until)
-    };
-    let unknowable_from = damaged().filter(with_another).map(|it| it.until).min().unwrap_or(NEVER);
+    let unknowable = unknowable(health, &held);
     for aggregator in 0..record.run.cluster.aggregators {
         let claims: Vec<_> = record.claims.iter().filter(|claim| claim.aggregator == aggregator).collect();
         let seen = |gateway| Seen::of(health, &claims, gateway, slack);
         let exposure = Exposure::of(&held, &(0..record.run.cluster.gateways).map(seen).collect::<Vec<_>>());
         for claim in claims {
-            let invented = claim.lost.0.iter().find(|feeder| !incomplete.contains(feeder));
-            let invented = invented
-                .filter(|_| claim.at_us < unknowable_from)
-                .map(|feeder| format!("reported a loss of feeder {feeder}, which lost nothing"));
+            let excused = |feeder: &FeederId| {
+                incomplete.contains(feeder)
+                    || unknowable.iter().any(|(since, safe)| *since <= claim.at_us && !safe.contains(feeder))
+            };
+            let invented = claim.lost.0.iter().find(|feeder| !excused(feeder));
+            let invented =
+                invented.map(|feeder| format!("reported a loss of feeder {feeder}, which lost nothing"));
             let fault = exposure.denied_by(claim).or(invented);
             findings.add(Kind::FalseHealth, fault.is_some().into(), claim.at_us, || {
                 format!("aggregator:{aggregator} {}", fault.unwrap_or_default())
@@ -50,6 +47,27 @@ pub fn check(record: &Record, health: &Health, evidence: Evidence, slack: Micros
         }
     }
     check_pages(record, health, slack, findings);
+}
+
+/// No disk tells which feeders' readings two gateways have lost at once. For each such time: when it ended, and the
+/// feeders that were safe all the same, since an undamaged gateway had each of their acked readings.
+fn unknowable(health: &Health, held: &[Held]) -> Vec<(Micros, BTreeSet<FeederId>)> {
+    let damaged = || health.gateway_outages().filter(|it| it.damaged);
+    let with_another = |one: &Outage| {
+        damaged()
+            .any(|other| other.gateway != one.gateway && other.from < one.until && one.from < other.until)
+    };
+    let safe_in = |outage: Outage| {
+        let is_sound = |&(gateway, from, _): &(u16, Micros, Micros)| {
+            from <= outage.until && !damaged().any(|it| it.gateway == gateway && it.from < outage.until)
+        };
+        let (safe, at_risk): (Vec<_>, Vec<_>) =
+            held.iter().filter(|it| it.acked <= outage.until).partition(|it| it.holders.iter().any(is_sound));
+        let feeders =
+            |held: Vec<&Held>| held.iter().flat_map(|it| &it.feeders).copied().collect::<BTreeSet<_>>();
+        (outage.until, &feeders(safe) - &feeders(at_risk))
+    };
+    damaged().filter(with_another).map(safe_in).collect()
 }
 
 /// The longest time for which no aggregator said that every feeder has two copies, until the last claim.

@@ -125,3 +125,19 @@ fn a_gateway_that_has_dropped_a_sealed_file_may_have_been_a_holder() {
     assert!(with_file(FIRST_WINDOW - 10..FIRST_WINDOW + 5, [0, 1]));
     assert!(with_file(FIRST_WINDOW - 10..FIRST_WINDOW + 50, [0, 3]));
 }
+
+#[test]
+fn two_disks_that_are_torn_together_may_name_only_feeders_that_had_no_other_holder() {
+    let is_invented = |feeder, second_ms| {
+        let doctor = |record: &mut Record| {
+            record.run.cluster.gateways = 3;
+            record.disks.push(Disk { gateway: 2, ..record.disks[0] });
+            let moved = record.copies.iter_mut().filter(|copy| copy.feeder == 3 && copy.gateway == 0);
+            moved.for_each(|copy| copy.gateway = 2);
+            let torn = |node, ms| Fault { disk: Some("torn".into()), ..fault("kill", &[node], ms..ms + 100) };
+            record.run.faults = vec![torn("gateway:0", 2000), torn("gateway:1", second_ms)];
+        };
+        is_false(doctor, Claim { lost: Numbers(vec![feeder]), ..claim(5000, &ALL, "10 11") })
+    };
+    assert_eq!([is_invented(2, 2050), is_invented(3, 2050), is_invented(2, 3000)], [false, true, true]);
+}
