@@ -142,6 +142,11 @@ impl Aggregator {
                     .into_iter()
                     .for_each(|map| crate::notices::pass_on(from, message.clone(), map, out));
             }
+            (Role::Gateway, Message::Power(PowerMessage::Repeated { region, windows, feeders })) => {
+                if let Some(region) = self.regions.get_mut(&region) {
+                    region.balancer.missed.on_repeated(from, &windows, feeders);
+                }
+            }
             (_, Message::Control(message)) => self.loads.on_message(from, &message),
             (Role::Gateway, Message::Windows(WindowsMessage::Publish(publish))) => {
                 self.on_publish(now, from, publish);
@@ -163,7 +168,7 @@ impl Aggregator {
                 .catalogue()
                 .into_iter()
                 .for_each(|catalogue| region.feeds.follow_catalogue(catalogue, window));
-            region.balancer.tick(time, &map.settings, &fleet.roster, &mut region.recent);
+            region.balance((now, time), map, &fleet.roster, out);
             region.advance(now, time, &fleet.roster);
             if checks_leases {
                 region.recent.mark_logged(region.recall.tick(id, window, map, &self.signers));

@@ -1,12 +1,15 @@
 //! Makes a region's [`Balance`] from its feeders' headroom, its commands and its limits.
 
+mod missed;
+
 use std::collections::BTreeMap;
 
-use nordlicht_api::reply::activation;
+use missed::{Missed, Powers};
+use nordlicht_api::reply::{Basis, activation};
 use nordlicht_core::message::power::{FeederPower, Headroom};
 use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_core::{ClusterTime, Roster, Settings};
-use nordlicht_wire::{MAX_HOLD_MS, WINDOW_MS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, MAX_HOLD_MS, WINDOW_MS, Window};
 
 use crate::balance::{Balance, Watts};
 use crate::chunk::Logged;
@@ -14,9 +17,9 @@ use crate::recent::Recent;
 
 /// Gateways send a window 100 to 150 ms after its end.
 const ARRIVED_MS: u64 = 190;
-/// What arrives later is left out, and the coverage shows it.
+/// What arrives later is left out, until the gateways are asked for it again.
 const OPEN_WINDOWS: u64 = 15;
-/// Just after a start, it has not heard every gateway or the commands in force. Other aggregators have these windows.
+/// Just after a start, it has not heard every gateway or the commands in force. It asks for these windows again.
 const WARMING_WINDOWS: u64 = 5;
 
 #[derive(Default)]
@@ -32,6 +35,9 @@ pub struct Balancer {
     /// Every window before it has had its first balance.
     next: Window,
     first: Option<Window>,
+    /// Earlier windows are no longer open.
+    closed: Window,
+    pub missed: Missed,
 }
 
 impl Balancer {
@@ -50,26 +56,77 @@ impl Balancer {
         window < self.next
     }
 
-    pub fn tick(&mut self, time: ClusterTime, settings: &Settings, roster: &Roster, recent: &mut Recent) {
+    /// `feeders` are the region's.
+    pub fn tick(
+        &mut self,
+        time: ClusterTime,
+        settings: &Settings,
+        (roster, feeders): (&Roster, &[FeederId]),
+        recent: &mut Recent,
+    ) {
         let due = Window::of_ms(time.ms().saturating_sub(ARRIVED_MS));
         let first_new = std::mem::replace(&mut self.next, due);
-        // A region of which nothing has come has no reserve. Of the time before a start or in a pause, nothing is known.
+        // A region of which nothing has come has no headroom coverage. Of the time before a start or in a pause, nothing is known.
         if first_new.plus(1) == due {
             self.open.entry(first_new).or_default().changed = true;
         }
         let first = *self.first.get_or_insert(time.window().plus(WARMING_WINDOWS));
-        self.open.retain(|window, _| *window >= first.max(time.window().minus(OPEN_WINDOWS)));
+        let closed = first.max(time.window().minus(OPEN_WINDOWS));
+        let from = std::mem::replace(&mut self.closed, closed).max(closed.minus(HORIZON_WINDOWS));
+        for window in (from.0..closed.0).map(Window) {
+            let open = self.open.get(&window).map_or(&[][..], |open| &open.feeders);
+            let is_missing = |(place, feeder): (usize, &FeederId)| {
+                open.get(place).is_none_or(Option::is_none)
+                    && roster.feeders()[usize::from(*feeder)].enrolled(window) > 0
+            };
+            if feeders.iter().enumerate().any(is_missing) {
+                self.missed.add(window..window.plus(1));
+            }
+        }
+        self.open.retain(|window, _| *window >= closed);
         for (&window, open) in self.open.range_mut(..due).filter(|(_, open)| open.changed) {
             open.changed = false;
-            let mut sums = Sums::default();
-            for feeder in open.feeders.iter().flatten() {
-                let enrolled = roster.feeders()[usize::from(feeder.feeder)].enrolled(window);
-                sums.add(feeder, enrolled, settings.feeder_limit_w(feeder.feeder, enrolled));
-            }
-            let balance = sums.close(&in_force(window, recent));
-            recent.revise_balance(window, balance);
+            recent.revise_balance(
+                window,
+                balance(window, open.feeders.iter().flatten(), settings, roster, recent),
+            );
         }
     }
+
+    /// A command of this window has come late, and holds in the next ones too.
+    pub fn on_late_command(&mut self, window: Window) {
+        let windows = window..window.plus(1 + u64::from(MAX_HOLD_MS) / WINDOW_MS);
+        self.open.range_mut(windows.clone()).for_each(|(_, open)| open.changed = true);
+        self.missed.add(windows.start..windows.end.min(self.closed));
+    }
+}
+
+/// Revises the balances that the gateways' repeated windows know more of.
+pub fn make_up(powers: &Powers, settings: &Settings, roster: &Roster, recent: &mut Recent) {
+    let powers = Vec::from_iter(powers.values().filter(|it| roster.roll(it.feeder).is_some()));
+    for feeders in powers.chunk_by(|a, b| a.window == b.window) {
+        let window = feeders[0].window;
+        let new = balance(window, feeders.iter().copied(), settings, roster, recent);
+        let old = recent.row(window).and_then(|row| row.balance).unwrap_or_default();
+        if new.knowledge() > old.knowledge() {
+            recent.revise_balance(window, new);
+        }
+    }
+}
+
+fn balance<'a>(
+    window: Window,
+    feeders: impl Iterator<Item = &'a FeederPower>,
+    settings: &Settings,
+    roster: &Roster,
+    recent: &Recent,
+) -> Balance {
+    let mut sums = Sums::default();
+    for feeder in feeders {
+        let enrolled = roster.feeders()[usize::from(feeder.feeder)].enrolled(window);
+        sums.add(feeder, enrolled, settings.feeder_limit_w(feeder.feeder, enrolled));
+    }
+    sums.close(&in_force(window, recent))
 }
 
 /// A region's feeders, added up by class.
@@ -115,6 +172,12 @@ impl Sums {
                 let part = (class.towards(dispatch_w) + 0.25) / (offered.towards(dispatch_w) + 1.0);
                 watts.asked += (share * (class.at(droop) + part * dispatch_w)).round() as i64;
             }
+        }
+        // Devices that obey a stop follow, but can be asked for nothing.
+        let is_stop = |basis| matches!(basis, Basis::Disarmed | Basis::EmergencyStop);
+        let stopped: f64 = commands.iter().filter(|(it, _)| is_stop(it.basis)).map(|(_, share)| share).sum();
+        for reserve in self.watts.iter_mut().flat_map(|it| [&mut it.reserve_up, &mut it.reserve_down]) {
+            *reserve = (*reserve as f64 * (1.0 - stopped)).round() as i64;
         }
         let commanded = (!commands.is_empty()).into();
         Balance { windows: 1, eighths: self.known_eighths, commanded, classes: self.watts }

@@ -1,20 +1,24 @@
 //! Runs an aggregator: one thread for the state machine, one for history, and the HTTP threads.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError::Disconnected, SyncSender};
 use std::time::Duration;
 
-use nordlicht_core::message::history::HistoryMessage;
+use nordlicht_core::catalogue::ARCHIVE;
+use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::member::Report;
-use nordlicht_core::{Message, Mono, NodeId, Outbox};
+use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_runtime::{Handle, Node, NodeConfig};
+use nordlicht_store::Archive;
 use nordlicht_wire::RegionId;
 use tokio::sync::watch;
 
 use crate::Aggregator;
 use crate::chunk::Chunk;
-use crate::history::{HistoryStore, HistoryWriter, Retention};
+use crate::history::{HistoryStore, HistoryWriter, Retention, archived};
 use crate::http::{self, Api, Views};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -52,10 +56,18 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let ages = [limits.windows_age_s, limits.seconds_age_s, limits.minutes_age_s, limits.commands_age_s];
     let retention =
         Retention { age: ages.map(|age| age.map(Duration::from_secs)), bytes: limits.history_bytes };
-    let (writer, handle) = (HistoryWriter::new(store.clone(), retention, node.boot), node.handle());
+    let (mut writer, handle) = (HistoryWriter::new(store.clone(), retention, node.boot), node.handle());
     let (jobs, waiting) = mpsc::sync_channel(MAX_JOBS);
+    let (questions, asked) = mpsc::sync_channel(MAX_JOBS);
+    let (answers, counted) = mpsc::sync_channel(MAX_JOBS);
+    if let Some(archive) = api.archive.clone() {
+        let views = watched.clone();
+        let count = move || count_archived(&archive, &asked, &views, &answers);
+        std::thread::Builder::new().name("archive-count".into()).spawn(count)?;
+        writer.use_archive();
+    }
     let history = std::thread::Builder::new().name("history".into());
-    let history = history.spawn(move || write_history(writer, &waiting, watched, &handle))?;
+    let history = history.spawn(move || write_history(writer, &waiting, &questions, watched, &handle))?;
 
     let mut aggregator = Aggregator::new(config.id, config.coordinator_ids(), node.boot);
     let mut out = Outbox::default();
@@ -93,6 +105,13 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
             if has_backlog {
                 break;
             }
+        }
+        for answer in counted.try_iter() {
+            queue(
+                &jobs,
+                Job::Message(Role::Gateway.node(ARCHIVE), HistoryMessage::Recounted(answer)),
+                &store,
+            );
         }
         let now = node.now();
         if now >= next_tick {
@@ -140,7 +159,34 @@ fn queue(jobs: &SyncSender<Job>, job: Job, store: &HistoryStore) {
     }
 }
 
-fn write_history(mut writer: HistoryWriter, jobs: &Receiver<Job>, mut views: Views, handle: &Handle) {
+/// Answers the writer's questions to the archive. Those that were repeated meanwhile count once.
+fn count_archived(
+    archive: &Archive,
+    asked: &Receiver<Message>,
+    views: &Views,
+    answers: &SyncSender<Recounted>,
+) {
+    while let Ok(first) = asked.recv() {
+        let questions = [first].into_iter().chain(asked.try_iter()).filter_map(|message| match message {
+            Message::Query(QueryMessage::Recount { span, feeders }) => Some((span, feeders)),
+            _ => None,
+        });
+        for (span, feeders) in BTreeSet::from_iter(questions) {
+            let view = views.borrow().clone();
+            if let Some(catalogue) = view.as_ref().and_then(|view| view.copies.catalogue()) {
+                _ = answers.try_send(archived::count(archive, catalogue, span, feeders));
+            }
+        }
+    }
+}
+
+fn write_history(
+    mut writer: HistoryWriter,
+    jobs: &Receiver<Job>,
+    archive: &SyncSender<Message>,
+    mut views: Views,
+    handle: &Handle,
+) {
     let (mut out, mut busy) = (Outbox::default(), false);
     loop {
         let first = jobs.recv_timeout(if busy { Duration::ZERO } else { HISTORY_TICK });
@@ -162,6 +208,9 @@ fn write_history(mut writer: HistoryWriter, jobs: &Receiver<Job>, mut views: Vie
             writer.follow(view.assignment());
         }
         busy = writer.tick(handle.now(), &mut out);
+        for (_, question) in out.0.extract_if(.., |(to, _)| *to == Role::Gateway.node(ARCHIVE)) {
+            _ = archive.try_send(question);
+        }
         handle.flush(&mut out);
     }
 }

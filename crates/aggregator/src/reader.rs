@@ -5,11 +5,10 @@ use std::sync::Arc;
 
 use nordlicht_api::reply::{CommandPage, Gap, GapCause, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
 use nordlicht_core::message::history::Absences;
-use nordlicht_wire::Window;
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
 use crate::history::{Causes, FileError, RegionFiles};
-use crate::recent::FINAL_WINDOWS;
 use crate::region_view::{Found, Group, RegionView};
 use crate::unknown::Unknown;
 
@@ -201,7 +200,7 @@ impl<'a> Reader<'a> {
     /// Adds to a row in memory what the disk has from an earlier life, the other owner or a count by the gateways.
     fn with_stored(&mut self, view: &RegionView, window: Window, mut found: Found) -> Found {
         let now = view.time.window();
-        let is_old = window < view.started || window.plus(FINAL_WINDOWS) <= now;
+        let is_old = window < view.started || window.plus(HORIZON_WINDOWS) <= now;
         let may_have_balance = self.wants_balances && window.plus(NEWEST_WINDOWS) <= now;
         if !is_old && !may_have_balance {
             return found;

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::message::control::Issued;
-use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Roster};
+use nordlicht_core::{ClusterMap, ClusterTime, Mono, NodeId, Outbox, Roster};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
 
-use crate::balancer::Balancer;
+use crate::balancer::{Balancer, make_up};
 use crate::chunk::{Chunk, Logged};
 use crate::completeness::Completeness;
 use crate::copies::Copies;
@@ -69,8 +69,27 @@ impl OwnedRegion {
     }
 
     pub fn on_recalled(&mut self, from: NodeId, windows: Range<Window>, issued: &[Issued]) {
-        issued.iter().for_each(|issued| _ = self.recent.log(Logged::new(from, issued)));
+        for command in issued.iter().map(|issued| Logged::new(from, issued)) {
+            let window = Window::of_ms(command.time_ms);
+            if self.recent.row(window).is_some_and(|row| row.commands.binary_search(&command).is_err()) {
+                self.balancer.on_late_command(window);
+                self.recent.log(command);
+            }
+        }
         self.recent.mark_logged(self.recall.on_recalled(from, windows));
+    }
+
+    /// Makes the balances of new windows, and of those that it has missed.
+    pub fn balance(
+        &mut self,
+        (now, time): (Mono, ClusterTime),
+        map: &ClusterMap,
+        roster: &Roster,
+        out: &mut Outbox,
+    ) {
+        self.balancer.tick(time, &map.settings, (roster, self.feeds.feeders()), &mut self.recent);
+        let repeated = self.balancer.missed.tick((now, time.window()), self.id, map, out);
+        make_up(&repeated, &map.settings, roster, &mut self.recent);
     }
 
     /// Moves the current window on, and the first that is known back.

@@ -1,12 +1,16 @@
 //! A gateway's view of the last few milliseconds: its feeders' loads.
 
+mod power_log;
+
+use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_core::loads::{Receivers, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{Class, FeederId, Mode, ReadingHead, RegionId, Values, WINDOW_MS};
+use nordlicht_wire::{Class, FeederId, Mode, ReadingHead, RegionId, Values, WINDOW_MS, Window};
+use power_log::PowerLog;
 
 /// Half a window. Each load covers two of these, and so every device once.
 const LOAD_INTERVAL: Duration = Duration::from_millis(WINDOW_MS / 2);
@@ -50,6 +54,7 @@ pub struct LiveView {
     regions: Vec<RegionId>,
     aggregators: Receivers,
     loads_due: Mono,
+    sent: PowerLog,
 }
 
 impl LiveView {
@@ -60,6 +65,7 @@ impl LiveView {
             regions: Vec::new(),
             aggregators: Receivers::new(),
             loads_due: Mono(0),
+            sent: PowerLog::default(),
         }
     }
 
@@ -82,15 +88,21 @@ impl LiveView {
     }
 
     /// Passes windows on to their regions' aggregators.
-    pub fn send_power(&self, feeders: Vec<FeederPower>, out: &mut Outbox) {
+    pub fn send_power(&mut self, feeders: Vec<FeederPower>, out: &mut Outbox) {
         let placed = |power: FeederPower| Some((*self.regions.get(usize::from(power.feeder))?, power));
         let feeders = Vec::from_iter(feeders.into_iter().filter_map(placed));
+        self.sent.add(&feeders);
         for (aggregator, regions) in &self.aggregators {
             let theirs = of_regions(&feeders, regions);
             if !theirs.is_empty() {
                 out.send(*aggregator, Message::Power(PowerMessage::Feeders(theirs)));
             }
         }
+    }
+
+    pub fn repeat_power(&self, to: NodeId, region: RegionId, windows: Range<Window>, out: &mut Outbox) {
+        let feeders = self.sent.of(region, &windows);
+        out.send(to, Message::Power(PowerMessage::Repeated { region, windows, feeders }));
     }
 
     /// Call it about every millisecond.

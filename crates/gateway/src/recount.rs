@@ -15,6 +15,7 @@ const PAGE_BYTES: usize = 8 << 20;
 
 pub fn recount(stored: &Stored, span: Span, feeders: &[FeederId]) -> io::Result<Recounted> {
     let (mut ledgers, mut cursor) = (BTreeMap::<FeederId, Ledger>::new(), Some(0));
+    let before = stored.sealed.overlapping(&span.windows())?;
     while let Some(at) = cursor {
         let page = stored.sealed.scan(&stored.log, feeders, span.windows(), at, PAGE_BYTES)?;
         for bytes in page.blocks {
@@ -27,11 +28,15 @@ pub fn recount(stored: &Stored, span: Span, feeders: &[FeederId]) -> io::Result<
         let entries = ledger.since(span.windows().start);
         entries.map(move |(window, entry)| FeederWindow { feeder, window, totals: entry.totals() })
     });
+    let mut files = stored.sealed.overlapping(&span.windows())?;
+    files.retain(|id| before.contains(id));
     Ok(Recounted {
         span: span.0,
         feeders: feeders.to_vec(),
         windows: windows.collect(),
         damaged: stored.damaged(),
+        files,
+        log_from: stored.log.trimmed(),
     })
 }
 

@@ -3,6 +3,7 @@
 mod common;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -11,6 +12,7 @@ use common::eventually;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use nordlicht_api::client::{Client, Scope};
+use nordlicht_api::reply::Enrolled;
 use nordlicht_core::{NodeState, Role};
 use nordlicht_runtime::ClusterDir;
 use nordlicht_wire::Window;
@@ -165,6 +167,29 @@ fn an_export_is_whole_or_fails() {
     eventually("the API to doubt it", || first_page().filter(|page| page.stale && page.readings.is_empty()));
     assert!(names(cluster.folder.path()).iter().all(|name| ["cluster", "out.csv"].contains(&name.as_str())));
     assert!(cluster.csv(&windows, "readings --allow-missing").is_empty());
+}
+
+#[test]
+fn a_feeder_that_is_enrolled_meanwhile_is_left_out() {
+    let (cluster, _) = Cluster::start();
+    let client = Client::open(&cluster.path("cluster")).unwrap();
+    // The export waits for the minute to end, and says so once it has its roster.
+    let now = eventually("a minute with time left", || {
+        Some(client.nodes().ok()?.time).filter(|now| now % 60_000 < 50_000)
+    });
+    let mut export = Command::new(NORDLICHT);
+    export.current_dir(&cluster.folder).args(["export", "windows", "--dir", "cluster", "--step", "1min"]);
+    export.args(["--from", &(now - now % 60_000).to_string(), "--out", "out.csv", "--allow-missing"]);
+    let mut export = export.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(export.stderr.take().unwrap()).lines();
+    assert!(said.next().unwrap().unwrap().starts_with("Waiting"));
+
+    let feeders = client.roster_without_seats().unwrap().feeders().len();
+    let rows = format!("device,feeder,region\n1000000,{feeders},0\n");
+    client.post::<Enrolled>("/v1/enrolment", "text/csv", rows.as_bytes()).unwrap();
+    let said = Vec::from_iter(said.map(Result::unwrap));
+    assert!(export.wait().unwrap().success(), "{said:?}");
+    assert_eq!(csv::Reader::from_path(cluster.path("out.csv")).unwrap().records().count(), feeders);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! History: each region's chunks on disk, and the one writer of them all.
 
 mod absences;
+pub mod archived;
 mod aside;
 mod files;
 pub(crate) mod format;
@@ -70,6 +71,7 @@ pub struct HistoryWriter {
     unsplit: Option<Vec<ChunkKey>>,
     /// Some of those could not be split, and are left alone.
     has_leftovers: bool,
+    has_archive: bool,
     journal_is_behind: bool,
     retry: Mono,
     /// Since when the disk has failed to read a file that belongs to no one region.
@@ -98,6 +100,7 @@ impl HistoryWriter {
             regions,
             unsplit,
             has_leftovers,
+            has_archive: false,
             journal_is_behind,
             retry,
             ailing_since,
@@ -109,6 +112,12 @@ impl HistoryWriter {
             scrubs,
             next_scrub,
         }
+    }
+
+    /// From now on it sends questions to the gateway [`nordlicht_core::catalogue::ARCHIVE`] too. Its driver
+    /// answers those with [`archived::count`].
+    pub fn use_archive(&mut self) {
+        self.has_archive = true;
     }
 
     /// Merges a chunk into what is stored, at a later tick.
@@ -131,6 +140,7 @@ impl HistoryWriter {
             let bytes = self.retention.bytes.map(|bytes| (bytes / all.max(1)).saturating_mul(weight(id)));
             region.retention = Retention { bytes, ..self.retention };
             region.follow(&assignment);
+            region.recount.has_archive = self.has_archive;
         }
         self.assignment = Some(assignment);
     }

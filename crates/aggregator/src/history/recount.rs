@@ -1,6 +1,7 @@
 //! Settles each chunk that left memory without being final, as happens in an outage of over ten minutes.
 //!
-//! The holders that the catalogue names count the region's feeders again. A chunk's number is also that of the gateways' span.
+//! The holders that the catalogue names count the region's feeders again, or else this aggregator does from the archive.
+//! A chunk's number is also that of the gateways' span.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -8,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_api::reply::Step;
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, settled_before};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, has_archive, settled_before};
 use nordlicht_core::message::history::{ChunkSummary, Recounted};
 use nordlicht_core::message::query::QueryMessage;
+use nordlicht_core::ranges::hull;
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
@@ -32,6 +34,8 @@ const CHUNKS_AT_ONCE: usize = 30;
 /// This often it looks whether some chunks that stayed open could now be settled.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const REVIEWED_AT_ONCE: usize = 4;
+/// After the archive has failed, or a gateway has not had what the catalogue says.
+const RETRY_AFTER: Duration = Duration::from_secs(5);
 const MAX_UNSETTLED: usize = 4096;
 
 #[derive(Default)]
@@ -47,6 +51,11 @@ struct Count {
     grade: Grade,
     /// The feeders that each gateway has yet to count.
     awaited: BTreeMap<u16, Vec<FeederId>>,
+    /// What each must have counted, for the grade to hold: these files, and its log if the time is not sealed.
+    files: BTreeSet<(u16, FileId)>,
+    is_sealed: bool,
+    /// One has answered without that.
+    has_failed: bool,
     asked: Mono,
     /// Zero until they have been asked.
     patience: Duration,
@@ -54,11 +63,16 @@ struct Count {
 
 #[derive(Default)]
 pub struct Recount {
+    pub has_archive: bool,
     /// The region's, in rising order.
     feeders: Arc<[FeederId]>,
     copies: Option<Arc<Copies>>,
     /// The chunks that this round has yet to look at, from the end.
     round: Range<u64>,
+    /// What was left of a round when newer chunks came up, which don't wait for a long one.
+    postponed: Option<Range<u64>>,
+    /// When to try again what has been missed.
+    retry: Option<Mono>,
     /// The next round takes the chunks from this one on.
     next_from: u64,
     /// The end of the newest round, and so of all.
@@ -72,7 +86,8 @@ pub struct Recount {
     /// They are asked for together, and given out together.
     counts: Vec<Count>,
     rest_until: Mono,
-    has_begun: bool,
+    /// The chunks between the horizon and `until` have been looked at since the start, and since a gateway returned.
+    has_seen_young: bool,
     awaited_until: Option<Mono>,
 }
 
@@ -107,8 +122,10 @@ impl Recount {
         self.feeders = feeders;
         let sealed = |copies: &Copies| copies.catalogue().map_or(0, |it| number(it.sealed_until));
         if let Some(old) = &self.copies {
+            let has_returned = copies.present().any(|gateway| !old.is_present(gateway));
+            self.has_seen_young &= !has_returned;
             if let Some(from) = self.missed
-                && (copies.present().any(|gateway| !old.is_present(gateway))
+                && (has_returned
                     || old
                         .catalogue()
                         .zip(copies.catalogue())
@@ -141,7 +158,7 @@ impl Recount {
 
     /// Whether a round is under way.
     pub fn is_counting(&self) -> bool {
-        !self.round.is_empty() || !self.counts.is_empty()
+        !self.round.is_empty() || !self.counts.is_empty() || self.postponed.is_some()
     }
 
     /// Whether the next tick has work that waits for nobody.
@@ -154,11 +171,15 @@ impl Recount {
             return;
         };
         let report = self.copies.as_ref().and_then(|copies| copies.report(from.index));
-        let is_sound = report.is_some_and(|report| report.stamp.damaged == answer.damaged);
+        let is_sound =
+            from.index == ARCHIVE || report.is_some_and(|report| report.stamp.damaged == answer.damaged);
         if !is_sound || count.awaited.get(&from.index) != Some(&answer.feeders) {
             return;
         }
         let key = count.chunk.key;
+        // This replica of the catalogue may be behind a trim or a move.
+        count.has_failed |= !count.is_sealed && answer.log_from > key.windows().start
+            || count.files.iter().any(|(holder, file)| *holder == from.index && !answer.files.contains(file));
         for new in answer.windows.iter().filter(|new| key.windows().contains(&new.window)) {
             if let Ok(place) = self.feeders.binary_search(&new.feeder) {
                 Arc::make_mut(&mut count.chunk.rows[key.row_of(new.window)].1).revise(place, new.totals);
@@ -181,6 +202,8 @@ impl Recount {
         };
         if !self.is_counting() {
             self.review(now, copies, catalogue);
+        }
+        if self.counts.is_empty() {
             self.begin_round(window);
         }
         self.round.start = self.round.start.max(number(kept_from.max(catalogue.kept_from)));
@@ -208,9 +231,19 @@ impl Recount {
 
     fn begin_round(&mut self, window: Window) {
         self.until = self.until.max(number(settled_before(window)));
-        self.round = std::mem::replace(&mut self.next_from, self.until)..self.until;
-        if !std::mem::replace(&mut self.has_begun, true) {
-            // After a start, memory reaches back only to the horizon.
+        let new = std::mem::replace(&mut self.next_from, self.until)..self.until;
+        if new.is_empty() && self.has_seen_young {
+            if self.round.is_empty() {
+                self.round = self.postponed.take().unwrap_or(new);
+            }
+            return;
+        }
+        let rest =
+            [Some(std::mem::replace(&mut self.round, new)), self.postponed.take()].into_iter().flatten();
+        let rest = rest.map(|it| it.start..it.end.min(self.round.start)).filter(|it| !it.is_empty());
+        self.postponed = rest.reduce(|a, b| hull(&a, &b));
+        if !std::mem::replace(&mut self.has_seen_young, true) {
+            // Gateways publish again only what is within the horizon.
             self.round.end = number(window.minus(HORIZON_WINDOWS)) + 1;
         }
         self.missed.take_if(|from| *from >= self.round.start);
@@ -226,9 +259,9 @@ impl Recount {
         self.next_review = now + REVIEW_EVERY;
         self.unsettled.retain(|(number, _)| key(*number).windows().end > catalogue.kept_from);
         let count = self.unsettled.len().min(REVIEWED_AT_ONCE);
-        let is_better =
-            |&(number, had): &_| Count::new(key(number), &self.feeders, copies, catalogue).grade > had;
-        if self.unsettled.iter().take(count).any(is_better) {
+        let is_better = |&(number, had): &_| self.plan(key(number), copies, catalogue).grade > had;
+        if self.unsettled.iter().take(count).any(is_better) || self.retry.take_if(|due| now >= *due).is_some()
+        {
             self.next_from = self.next_from.min(self.missed.unwrap_or(u64::MAX));
         }
         self.unsettled.rotate_left(count);
@@ -249,22 +282,17 @@ impl Recount {
         match summary {
             // Release 0.3 stored an empty chunk for a time without readings.
             Some(summary) if summary == ChunkSummary::default() => off.push(windows),
-            // One that is too young to be settled is only counted if nothing is known of it.
-            Some(summary) if key.is_final(summary) || key.number >= self.until && summary.grades > 0 => {}
+            Some(summary) if key.is_final(summary) => {}
             None if had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
             _ if is_off && catalogue.files_in(&windows).next().is_some() => {}
             _ if windows.start >= catalogue.sealed_until => {
                 let mut tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it));
                 let is_begun = tenures.any(|it| it.windows.start < windows.end);
-                // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
-                if is_begun && catalogue.seal_due <= catalogue.sealed_until {
-                    self.begin(Count::new(key, &self.feeders, copies, catalogue));
+                if is_begun {
+                    self.begin(self.plan(key, copies, catalogue));
                     return LIGHT_READINGS;
                 }
                 self.round.end = number(catalogue.sealed_until);
-                if is_begun {
-                    self.miss(self.round.end, Grade::Stale);
-                }
             }
             _ if catalogue.files_in(&windows).next().is_none() => {
                 let earlier = catalogue.periods.range(..windows.start).next_back();
@@ -273,13 +301,12 @@ impl Recount {
                     self.miss(self.round.end, Grade::Open);
                 }
             }
-            // Only gateways count.
-            _ if catalogue.files_in(&windows).all(|file| file.holders == [ARCHIVE]) => {
+            _ if !self.has_archive && catalogue.files_in(&windows).all(|file| file.holders == [ARCHIVE]) => {
                 self.round.end =
                     catalogue.files_in(&windows).map(|file| number(file.id.from)).min().unwrap_or(0);
             }
             _ => {
-                self.begin(Count::new(key, &self.feeders, copies, catalogue));
+                self.begin(self.plan(key, copies, catalogue));
                 let chunks = |file: &File| (number(file.id.until) - number(file.id.from)).max(1);
                 return catalogue.files_in(&windows).map(|file| file.seal.readings / chunks(file)).sum();
             }
@@ -305,7 +332,12 @@ impl Recount {
         if let Some(first) = self.counts.first().filter(|_| readings * 2 >= LIGHT_READINGS) {
             self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
         }
-        for Count { mut chunk, grade, .. } in self.counts.drain(..) {
+        for Count { mut chunk, grade, has_failed, .. } in std::mem::take(&mut self.counts) {
+            if has_failed {
+                self.miss(chunk.key.number, Grade::Open);
+                self.retry = Some(now + RETRY_AFTER);
+                continue;
+            }
             let stored = files.summary(chunk.key).unwrap_or_default();
             let is_young = chunk.key.number >= self.until && grade == Grade::Open;
             if chunk.summary().readings + stored.readings + stored.grades > 0 || is_young {
@@ -324,37 +356,51 @@ impl Recount {
             self.left_stale = oldest(self.left_stale);
         }
     }
-}
 
-impl Count {
-    fn new(key: ChunkKey, feeders: &[FeederId], copies: &Copies, catalogue: &Catalogue) -> Self {
-        let (windows, (awaited, asked, patience)) = (key.windows(), Default::default());
+    /// Who must count a chunk, and how far their word can be trusted.
+    fn plan(&self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) -> Count {
+        let (windows, (awaited, files, has_failed, asked, patience)) = (key.windows(), Default::default());
         // A gateway that was away when the time was sealed may yet add to it.
         let grade = if catalogue.awaits(&windows) { Grade::Open } else { Grade::Final };
-        let mut count = Self { chunk: Chunk::empty(key), grade, awaited, asked, patience };
-        for &feeder in feeders {
+        let (chunk, is_sealed) = (Chunk::empty(key), windows.end <= catalogue.sealed_until);
+        let mut count = Count { chunk, grade, awaited, files, is_sealed, has_failed, asked, patience };
+        if !is_sealed && catalogue.seal_due > catalogue.sealed_until {
+            // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
+            count.grade = if windows.start < catalogue.seal_due { Grade::Stale } else { Grade::Open };
+        }
+        for &feeder in self.feeders.iter() {
             let sets = BTreeSet::from_iter(catalogue.holders(feeder, &windows));
-            let gateways = copies.cover(feeder, sets.iter().copied());
+            let mut gateways = copies.cover(feeder, sets.iter().copied());
+            let mut needs_archive = sets.iter().any(|set| copies.needs_archive(set));
+            if needs_archive && self.has_archive && sets.iter().all(|set| has_archive(set)) {
+                (gateways, needs_archive) = (vec![ARCHIVE], false);
+            }
             // The totals of two gateways can't be added up, since they may share readings.
-            if gateways.len() > 1
-                || sets.iter().any(|set| copies.needs_archive(set))
-                || copies.lacks(feeder, &windows)
-            {
+            if gateways.len() > 1 || needs_archive || copies.lacks(feeder, &windows) {
                 count.grade = Grade::Stale;
-            } else if windows.end > catalogue.sealed_until
-                && !sets.iter().copied().flatten().all(|it| copies.is_present(*it))
-            {
+            } else if !is_sealed && !sets.iter().copied().flatten().all(|it| copies.is_present(*it)) {
                 count.grade = count.grade.min(Grade::Open);
             }
-            gateways.into_iter().for_each(|gateway| count.awaited.entry(gateway).or_default().push(feeder));
+            for gateway in gateways {
+                let is_held = |file: &&File| file.has_feeder(feeder) && file.holders.contains(&gateway);
+                count
+                    .files
+                    .extend(catalogue.files_in(&windows).filter(is_held).map(|file| (gateway, file.id)));
+                count.awaited.entry(gateway).or_default().push(feeder);
+            }
         }
         count
     }
+}
 
+impl Count {
     /// Asks those who owe an answer, when that is due.
     fn ask(&mut self, now: Mono, out: &mut Outbox) {
         if !self.awaited.is_empty() && now.since(self.asked) >= self.patience {
             (self.asked, self.patience) = (now, (self.patience * 2).clamp(FIRST_PATIENCE, LONGEST_PATIENCE));
+            if self.awaited.contains_key(&ARCHIVE) {
+                self.patience = LONGEST_PATIENCE;
+            }
             for (gateway, feeders) in &self.awaited {
                 let ask = QueryMessage::Recount { span: self.chunk.key.number, feeders: feeders.clone() };
                 out.send(Role::Gateway.node(*gateway), Message::Query(ask));

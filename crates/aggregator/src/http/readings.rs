@@ -9,12 +9,12 @@ use axum::http::HeaderMap;
 use axum::response::Response;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{BlockPage, Reading, ReadingPage};
-use nordlicht_core::catalogue::{ARCHIVE, File};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::roster::Listing;
 use nordlicht_core::{Message, Role};
 use nordlicht_store::{Archive, Block, Row};
-use nordlicht_wire::{DeviceId, FeederId, Mode, SeatId, Window};
+use nordlicht_wire::{DeviceId, FeederId, HORIZON_WINDOWS, Mode, SeatId, Window};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -71,6 +71,7 @@ async fn readings(
     let sizes = seats.iter().filter_map(|(seat, _)| Some(view.roster.roll(seat.feeder)?.seats()));
     let largest = sizes.max().unwrap_or(1);
     let (asked, copies) = (params::windows_of(&range), api.calls.confirm(&view).await);
+    let enrolled_from = seats.iter().map(|(_, term)| term.from).min().unwrap_or(Window::NEVER);
     let (mut sources, mut stale) = (Vec::new(), false);
     for (nordlicht_wire::Seat { feeder, index: seat }, term) in seats {
         // A pair that had no notice of a forced enrolment may have saved more. No other device gets the seat.
@@ -102,9 +103,29 @@ async fn readings(
     let still = api.calls.confirm(&view).await;
     stale |=
         sources.iter().any(|it| copies.report(it.gateway).is_some() && still.report(it.gateway).is_none());
+    stale |= sources.iter().any(|it| {
+        let covered = asked.start.max(it.held.start)..page.end;
+        let read = Vec::from_iter(sources.iter().filter(|of| of.feeder == it.feeder).map(|of| of.gateway));
+        still.catalogue().is_some_and(|catalogue| may_have_missed(catalogue, it.feeder, &covered, &read))
+    });
+    stale |= still.catalogue().is_some_and(|it| has_deleted(it, asked.start.max(enrolled_from)..page.end));
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };
     super::query(super::accepts_postcard(&headers), || Ok(page)).await
+}
+
+/// Whether some of the feeder's `windows` have been sealed or moved away from the gateways that were `read`.
+fn may_have_missed(catalogue: &Catalogue, feeder: FeederId, windows: &Range<Window>, read: &[u16]) -> bool {
+    let mut files = catalogue.files_in(windows).filter(|file| file.has_feeder(feeder));
+    files.any(|file| !file.holders.iter().any(|holder| read.contains(holder)))
+}
+
+/// Whether retention may have deleted readings of `windows`. In a young cluster, its mark lies before any reading.
+fn has_deleted(catalogue: &Catalogue, windows: Range<Window>) -> bool {
+    let founded = catalogue.founded.window();
+    let is_rebuilt =
+        catalogue.periods.keys().next().is_some_and(|first| first.plus(HORIZON_WINDOWS) < founded);
+    windows.start < windows.end.min(catalogue.kept_from) && (catalogue.kept_from > founded || is_rebuilt)
 }
 
 /// One gateway's stored blocks that touch some feeders and a time range, for `nordlicht export`. 65535 is the archive. Analyst.
@@ -265,5 +286,33 @@ fn reading(feeder: FeederId, row: &Row) -> Reading {
         overruling: state.mode() == Mode::Overruling,
         charge: state.charge(),
         fault: state.mode() == Mode::Fault,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::ClusterTime;
+    use nordlicht_core::catalogue::{FileId, Seal};
+
+    use super::*;
+
+    #[test]
+    fn a_page_is_stale_if_its_time_is_deleted_or_has_moved_to_a_gateway_that_was_not_read() {
+        let mut catalogue =
+            Catalogue { founded: ClusterTime(Window(3000).start_ms() * 1000), ..Catalogue::default() };
+        let (id, windows) = (FileId::new(Window(6000)..Window(9000), 1, 0), Window(0)..Window(7000));
+        catalogue.seal(
+            id.until,
+            vec![File { id, feeders: vec![4].into(), seal: Seal::default(), holders: vec![0, 1] }],
+        );
+        assert_eq!([1, 2].map(|read| may_have_missed(&catalogue, 4, &windows, &[read])), [false, true]);
+
+        let deleted = |kept_from, from| {
+            has_deleted(
+                &Catalogue { kept_from: Window(kept_from), ..catalogue.clone() },
+                Window(from)..Window(7000),
+            )
+        };
+        assert_eq!([deleted(2000, 0), deleted(6000, 5999), deleted(6000, 6000)], [false, true, false]);
     }
 }

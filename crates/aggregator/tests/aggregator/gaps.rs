@@ -154,3 +154,30 @@ fn windows_that_memory_cannot_make_final_are_counted_again_as_soon_as_they_are_s
     world.run_s(35.0);
     assert_final(&world, 0, Step::Window, 1, 40);
 }
+
+#[test]
+fn a_gateway_that_no_longer_has_a_file_makes_nothing_final_or_off() {
+    let mut world = after_a_day_off();
+    world.has_moved_files = true;
+    world.run_s(60.0);
+    assert!(causes(&world, 0, Step::Window, World::span(0, 3600)).contains(&GapCause::Unknown));
+    assert!(world.read(0, Step::Window, World::span(1, 44)).unwrap().iter().all(|window| !window.is_final));
+    world.has_moved_files = false;
+    world.run_s(10.0);
+    assert_final(&world, 0, Step::Window, 1, 44);
+}
+
+#[test]
+fn windows_that_passed_the_horizon_while_their_gateways_were_away_are_back_at_once() {
+    let mut world = World::after(590.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks[0].restore(&Snapshot::default());
+    (0..2).for_each(|absent| set_state(&mut world, absent, NodeState::Down));
+    world.cuts = vec![(0, 0), (1, 0)];
+    world.start(0);
+    world.run_s(40.0);
+    world.cuts.clear();
+    (0..2).for_each(|back| set_state(&mut world, back, NodeState::Up));
+    world.run_s(3.0);
+    world.assert_exact(0, Step::Window, World::span(1, 100));
+}

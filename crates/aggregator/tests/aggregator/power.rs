@@ -9,6 +9,11 @@ use crate::world::{SIZES, World};
 
 /// Half of feeder 3's devices have reported. Its region is asked for an activation of 0.5.
 fn run_s(world: &mut World, seconds: u64) {
+    run_keeping(world, seconds, false);
+}
+
+/// The gateway repeats these windows if it `keeps` them.
+fn run_keeping(world: &mut World, seconds: u64, keeps: bool) {
     let headroom = |up_w| Headroom { up_w, down_w: 2 * up_w };
     let batteries = ClassPower {
         offered: headroom(1_000_000),
@@ -27,6 +32,7 @@ fn run_s(world: &mut World, seconds: u64) {
             classes,
             ..FeederPower::default()
         };
+        world.powers.extend(keeps.then_some(power));
         for index in Vec::from_iter((0..2).filter(|index| !world.cuts.contains(&(1, *index)))) {
             world.deliver(Role::Gateway.node(1), index, Message::Power(PowerMessage::Feeders(vec![power])));
         }
@@ -87,4 +93,24 @@ fn an_owner_that_was_cut_off_from_a_gateway_gets_the_megawatts_from_the_other() 
     run_s(&mut world, 1000);
     assert_known(&world, 1, (60, 120));
     assert_known(&world, 0, (60, 120));
+}
+
+#[test]
+fn they_come_from_the_gateways_if_both_owners_were_gone_or_cut_off() {
+    let mut world = World::after(2.0);
+    world.holder = Some(0);
+    run_keeping(&mut world, 70, true);
+    (0..2).for_each(|index| world.kill(index));
+    run_keeping(&mut world, 60, true);
+    world.disks[0].restore(&Default::default());
+    world.start(0);
+    run_keeping(&mut world, 20, true);
+    world.cuts = vec![(1, 0)];
+    world.controllers[0].as_mut().unwrap().cuts.push(0);
+    run_keeping(&mut world, 40, true);
+    world.cuts.clear();
+    run_keeping(&mut world, 20, true);
+    world.controllers[0].as_mut().unwrap().cuts.clear();
+    run_keeping(&mut world, 50, true);
+    assert_known(&world, 0, (60, 240));
 }

@@ -20,6 +20,7 @@ use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::lease::{LeaseMessage, Promises, Stamp, Voters};
 use nordlicht_core::message::member::{Echo, GatewayReport, MemberMessage, Report};
+use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::message::windows::{FeederWindow, Publish, RegionWindows, Watermark, WindowsMessage};
@@ -72,6 +73,10 @@ pub struct World {
     pub catalogue: Catalogue,
     /// How often a gateway has counted a span of the first ten minutes again.
     pub recounts: usize,
+    /// The gateways no longer have the files that the aggregators' catalogue says.
+    pub has_moved_files: bool,
+    /// The windows of power that gateway 1 would repeat.
+    pub powers: Vec<FeederPower>,
     pub controllers: [Option<Controller>; 2],
     /// The controller that signs a command with each tick, while it runs.
     pub holder: Option<usize>,
@@ -121,6 +126,8 @@ impl World {
             saved: BTreeMap::new(),
             catalogue,
             recounts: 0,
+            has_moved_files: false,
+            powers: Vec::new(),
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
             signed: BTreeMap::new(),
@@ -462,6 +469,20 @@ impl World {
                     self.deliver(to, index, Message::History(answer));
                     continue;
                 }
+                Message::Power(PowerMessage::Repeat { region, windows })
+                    if !self.cuts.contains(&(to.index, index)) =>
+                {
+                    let is_asked = |it: &&FeederPower| {
+                        it.feeder == 2 * to.index + region && windows.contains(&it.window)
+                    };
+                    let feeders = self.powers.iter().filter(is_asked).copied().collect();
+                    self.deliver(
+                        to,
+                        index,
+                        Message::Power(PowerMessage::Repeated { region, windows, feeders }),
+                    );
+                    continue;
+                }
                 Message::Sealed(SealedMessage::FetchCatalogue(after)) => {
                     let update = SealedMessage::Catalogue(self.catalogue.update(after).unwrap().into());
                     self.deliver(to, index, Message::Sealed(update));
@@ -484,7 +505,10 @@ impl World {
         let windows =
             saved.map(|(&(window, feeder), &totals)| FeederWindow { feeder, window, totals }).collect();
         self.recounts += usize::from(Self::span(0, 600).contains(&start));
-        Recounted { span, feeders, windows, damaged: 0 }
+        let is_held = |_: &FileId| !self.has_moved_files;
+        let files = self.catalogue.files_in(&(start..end)).map(|file| file.id).filter(is_held).collect();
+        let windows = if self.has_moved_files { Vec::new() } else { windows };
+        Recounted { span, feeders, windows, damaged: 0, files, log_from: self.catalogue.sealed_until }
     }
 
     fn refill(&mut self, gateway: u16, index: usize, (region, id): (u16, u64), from: Window) {

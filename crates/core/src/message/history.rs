@@ -7,6 +7,7 @@ use nordlicht_wire::{FeederId, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use super::windows::FeederWindow;
+use crate::catalogue::FileId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HistoryMessage {
@@ -71,6 +72,9 @@ pub struct Recounted {
     pub windows: Vec<FeederWindow>,
     /// How many of its sealed files it had found damaged, once it had counted.
     pub damaged: u64,
+    /// Its sealed files of that time, and where its log began. It had these both before and after it counted.
+    pub files: Vec<FileId>,
+    pub log_from: Window,
 }
 
 /// Without retention there are 3.7 million files a year, which no one message can name.

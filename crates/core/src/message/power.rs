@@ -1,5 +1,7 @@
 //! Headroom and delivered power: from the gateways to the aggregators, and from there to the controllers.
 
+use std::ops::Range;
+
 use nordlicht_wire::{FeederId, Limit, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +12,10 @@ use crate::ClusterTime;
 pub enum PowerMessage {
     /// Gateway to aggregators, and on to controllers. Of two for one feeder and window, the one with more `known_eighths` stands.
     Feeders(Vec<FeederPower>),
+    /// Aggregator to gateways, which keep what they have sent up to the horizon.
+    Repeat { region: RegionId, windows: Range<Window> },
+    /// The answer.
+    Repeated { region: RegionId, windows: Range<Window>, feeders: Vec<FeederPower> },
     /// A region's holder to its standbys, with each command.
     Told(Box<Told>),
     /// The same, a few times a second: what it has learned that a standby which has just started can't know.
@@ -19,7 +25,9 @@ pub enum PowerMessage {
 impl PowerMessage {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Feeders(_) | Self::Learned { .. } => Lane::Bulk,
+            Self::Feeders(_) | Self::Repeat { .. } | Self::Repeated { .. } | Self::Learned { .. } => {
+                Lane::Bulk
+            }
             // A limit takes at most 9 bytes, and the rest 120.
             Self::Told(told) if 9 * told.limits.len() + 120 > Lane::URGENT_BYTES => Lane::Bulk,
             Self::Told(_) => Lane::Urgent,

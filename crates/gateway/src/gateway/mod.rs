@@ -20,6 +20,7 @@ use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::member::Member;
 use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::message::member::{Gathered, MemberMessage, Report};
+use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, MasterKey};
@@ -186,6 +187,9 @@ impl Gateway {
             }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
+            (Role::Aggregator, Message::Power(PowerMessage::Repeat { region, windows })) => {
+                self.live.repeat_power(from, region, windows, out);
+            }
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
             (_, Message::Enrolment(message)) => self.vouching.on_message(from, message),
             (Role::Coordinator, Message::Copy(CopyMessage::Tenures { map_version, former })) => {

@@ -24,6 +24,13 @@ pub struct RawPage {
 }
 
 impl Sealed {
+    /// The files that it has of these windows, in order, damaged or not.
+    pub fn overlapping(&self, windows: &Range<Window>) -> io::Result<Vec<FileId>> {
+        self.with_files(|held| {
+            Ok(held.keys().filter(|id| overlap(&id.windows(), windows)).copied().collect())
+        })
+    }
+
     /// As [`Reader::scan`], through the log and then the sealed files. Until the log is trimmed, both may have a reading.
     ///
     /// The call that finds a file damaged fails. Later ones leave out what is lost of it.
@@ -45,11 +52,7 @@ impl Sealed {
         }
         if page.next.is_none() {
             // Asked after the log, so that a trim in between hides no reading.
-            let mut files = Vec::new();
-            self.with_files(|held| {
-                files.extend(held.keys().filter(|id| overlap(&(id.from..id.until), &windows)));
-                Ok(())
-            })?;
+            let files = self.overlapping(&windows)?;
             Scan { source: self, feeders: Feeders::new(feeders), windows }
                 .fill(&mut page, &files, cursor, max_bytes)?;
         }
