@@ -1,6 +1,6 @@
 //! The data folders of every release still open whole. `keep` makes them, and notes what that release exported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use nordlicht_aggregator::history::{Assignment, HistoryStore, HistoryWriter, Retention, parse_file_name};
 use nordlicht_aggregator::{Copies, Layout};
 use nordlicht_api::reply::Step;
-use nordlicht_coordinator::raft::{Options, Replica};
+use nordlicht_coordinator::raft::{Options, Provenance, Replica};
 use nordlicht_coordinator::timekeeper::TimeMark;
 use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::{Disk, MemoryDisk};
@@ -60,6 +60,17 @@ impl Release {
         disks
     }
 
+    fn is_format_1(&self) -> bool {
+        name(&self.folder) < "0.3"
+    }
+
+    /// The name that its folders bear, if any.
+    fn cluster(&self) -> String {
+        let files = paths(&self.folder.join("coordinator-0"));
+        let owner = files.iter().find_map(|file| name(file).strip_prefix("owner.")?.split('.').next());
+        owner.unwrap_or_default().to_owned()
+    }
+
     fn until(&self) -> Window {
         Window::of_ms(self.exported["until_ms"] as u64)
     }
@@ -69,15 +80,21 @@ impl Release {
     }
 }
 
+/// All of the log and of the sealed files.
+fn blocks(log: &Store, sealed: &Sealed) -> impl Iterator<Item = Block> + use<> {
+    let page = sealed.scan(&log.reader(), &[], Window(0)..Window::NEVER, 0, usize::MAX).unwrap();
+    page.blocks.into_iter().map(|bytes| Block::parse(bytes).unwrap())
+}
+
 #[test]
 fn gateways_hold_two_copies_of_every_exported_reading() {
     for release in releases() {
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for disk in release.disks("gateway") {
             assert!(disk.list().unwrap().iter().any(|name| name.ends_with(".idx")));
-            let store = Store::open(disk).unwrap();
-            for block in store.reader().scan(&[], Window(0)..Window::NEVER, 0, usize::MAX).unwrap().blocks {
-                assert!(block.planes().all(|plane| !plane.totals.has_breakdown()), "format 1 has none");
+            let (store, sealed) = (Store::open(disk.clone()).unwrap(), Sealed::new(disk));
+            for block in blocks(&store, &sealed) {
+                assert!(!release.is_format_1() || block.planes().all(|plane| !plane.totals.has_breakdown()));
                 let mut rows = Vec::new();
                 block.rows(&mut rows).unwrap();
                 for row in rows.into_iter().filter(|row| row.window < release.until()) {
@@ -87,7 +104,7 @@ fn gateways_hold_two_copies_of_every_exported_reading() {
                         .push(row.values);
                 }
             }
-            assert_eq!(store.damaged(), 0);
+            assert_eq!((store.damaged(), sealed.damaged()), (0, 0));
         }
         assert!(copies.values().all(|values| values.len() >= 2 && values.iter().all(|it| *it == values[0])));
         let power = copies.values().map(|it| i64::from(it[0].power_w)).sum();
@@ -106,11 +123,9 @@ fn sealing_an_old_log_keeps_every_reading_wherever_the_power_fails() {
         sealed.verify(id, Check::Readings).and_then(|_| log.trim(id.until))
     };
     let rows = |disk: &Arc<MemoryDisk>| {
-        let (log, mut all) = (Store::open(disk.clone()).unwrap().reader(), Vec::new());
-        for bytes in
-            Sealed::new(disk.clone()).scan(&log, &[], Window(0)..Window::NEVER, 0, usize::MAX).unwrap().blocks
-        {
-            let (block, mut rows) = (Block::parse(bytes).unwrap(), Vec::new());
+        let mut all = Vec::new();
+        for block in blocks(&Store::open(disk.clone()).unwrap(), &Sealed::new(disk.clone())) {
+            let mut rows = Vec::new();
             block.rows(&mut rows).unwrap();
             all.extend(rows.into_iter().map(|row| (block.feeder(), row)));
         }
@@ -164,7 +179,8 @@ fn aggregators_hold_the_sums_of_those_readings_and_the_commands() {
             disk.power_cut();
             let store = split(&disk, release.until());
             let (mut sums, mut commands) = ([0; 3], 0);
-            for name in disk.list().unwrap() {
+            let is_chunk = |name: &String| release.is_format_1() || name.starts_with("region");
+            for name in disk.list().unwrap().into_iter().filter(is_chunk) {
                 let (region, key) =
                     parse_file_name(&name).unwrap_or_else(|| panic!("{name} is no region's chunk"));
                 let chunk = store.region(region).load(key).unwrap().unwrap();
@@ -175,7 +191,7 @@ fn aggregators_hold_the_sums_of_those_readings_and_the_commands() {
                     assert!(row.commands.iter().all(|command| command.region == region));
                     commands += row.commands.len() as i64;
                     for cell in &row.cells {
-                        assert_eq!(cell.has_breakdown(), cell.readings == 0, "format 1 has none");
+                        assert_eq!(cell.has_breakdown(), cell.readings == 0 || !release.is_format_1());
                         sums[0] += i64::from(cell.readings);
                         sums[1] += cell.watt_eighths / 8;
                         sums[2] += cell.frequency_sum_mhz as i64;
@@ -204,7 +220,7 @@ fn coordinators_recover_the_roster_the_settings_and_the_time() {
                 coordinators,
                 form: false,
                 disk,
-                provenance: Default::default(),
+                provenance: Provenance { cluster: release.cluster(), ..Provenance::default() },
                 post,
                 wake,
             })
@@ -212,6 +228,12 @@ fn coordinators_recover_the_roster_the_settings_and_the_time() {
         };
         let mut replicas: Vec<_> = (0..).zip(release.disks("coordinator")).map(start).collect();
         assert!(replicas.iter().all(|replica| replica.mark() != TimeMark::default()));
+
+        let held = (0..).zip(release.disks("gateway")).flat_map(|(gateway, disk)| {
+            Sealed::new(disk).list().unwrap().into_iter().map(move |id| (gateway, id))
+        });
+        let sealed = BTreeSet::from_iter(held);
+        assert_eq!(sealed.is_empty(), release.is_format_1());
 
         // The enrolment is in a snapshot, and the limit in an entry after it.
         let (deadline, mut recovered) = (Instant::now() + Duration::from_secs(60), [false; 3]);
@@ -225,7 +247,11 @@ fn coordinators_recover_the_roster_the_settings_and_the_time() {
                     continue;
                 };
                 let seats: u32 = cluster.roster.feeders().iter().map(|roll| roll.seats()).sum();
-                *recovered = seats == 25 && cluster.map.settings.feeder_limits_w.get(&0) == Some(&123_456);
+                let listed =
+                    cluster.catalogue.files().flat_map(|file| file.holders.iter().map(|it| (*it, file.id)));
+                *recovered = BTreeSet::from_iter(listed) == sealed
+                    && seats == 25
+                    && cluster.map.settings.feeder_limits_w.get(&0) == Some(&123_456);
             }
         }
     }
