@@ -178,13 +178,15 @@ frozen! {
         Sealed { until: u64, files: Vec<File>, sources: Vec<u16> },
         Supplemented { gateway: u16, until: u64, files: Vec<File> },
         Adopted { gateway: u16, asked: Vec<FileId>, files: Vec<File> },
-        Saved(Vec<(u16, u64)>),
+        Saved(Vec<SavedLog>),
         Copied { gateway: u16, files: Vec<FileId> },
         Surplus { gateway: u16, files: Vec<FileId> },
         Deleted { gateway: u16, files: Vec<FileId> },
         Audited(ArchiveStock),
         Expire { before: u64 },
     }
+    // Format 2 had a pair, which has the same bytes.
+    struct SavedLog { gateway: u16, position: u64 }
     struct ArchiveStock { missing: Vec<FileId>, found: Vec<FileId>, unlisted: Vec<File>, unaudited: Range<u64> }
 
     struct Precondition { seen: u64, until: u64, force: bool }
@@ -222,5 +224,48 @@ frozen! {
         Unavailable,
         Superseded { map_version: u64 },
         NeedsForce(String),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use nordlicht_core::catalogue;
+    use nordlicht_core::message::admin;
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+    use serde::Serialize;
+    use serde::de::DeserializeOwned;
+
+    use super::*;
+    use crate::state;
+
+    /// Converts whatever decodes of many small numbers, and returns how many first bytes, and so variants, there were.
+    fn converted<Old: Serialize + DeserializeOwned, New: DeserializeOwned>() -> usize {
+        let (mut rng, mut variants) = (StdRng::seed_from_u64(1), HashSet::new());
+        for first in (0..16).cycle().take(4000) {
+            let small =
+                |_| if rng.random_ratio(1, 50) { rng.random_range(2..16) } else { rng.random_range(0..2) };
+            let bytes = Vec::from_iter([first].into_iter().chain((0..400).map(small)));
+            if let Ok(old) = postcard::from_bytes::<Old>(&bytes) {
+                by_name::<New>(old)
+                    .unwrap_or_else(|error| panic!("{}, {bytes:?}: {error}", std::any::type_name::<Old>()));
+                variants.insert(first);
+            }
+        }
+        variants.len()
+    }
+
+    #[test]
+    fn todays_types_hold_every_variant_and_field() {
+        assert_eq!(converted::<Command, state::Command>(), 11);
+        assert_eq!(converted::<Change, catalogue::Change>(), 12);
+        assert_eq!(converted::<Order, admin::Order>(), 14);
+        assert_eq!(converted::<Row, admin::Row>(), 4);
+        assert_eq!(converted::<Reply, admin::Reply>(), 4);
+        assert_eq!(converted::<Refusal, admin::Refusal>(), 9);
+        assert_eq!(converted::<Catalogue, catalogue::Catalogue>(), 16);
+        assert_eq!(converted::<State, state::State>(), 2);
     }
 }
