@@ -182,17 +182,18 @@ impl Guard {
         let newest = poll.all().max_by_key(|log_status| log_status.last_log).unwrap_or(own);
         let configured = [self.configured.keys().copied().collect()];
         let sets = if newest.voters.is_empty() { &configured[..] } else { &newest.voters };
+        let all_answer = sets.iter().flatten().all(|voter| poll.known.contains_key(voter));
         let restore = match sets.iter().try_for_each(|voters| poll.suffices(voters, newest)) {
             Ok(()) => None,
-            Err(_) if sets.iter().all(|voters| poll.is_restored(voters)) => poll.restore(None),
             // Some of the backup's voters have been replaced since.
-            Err(_) if sets != configured && poll.is_restored(&configured[0]) => {
+            Err(_) if sets != configured && !all_answer && poll.is_restored(&configured[0]) => {
                 let info =
                     |peer| NodeInfo { peer, public: None, site: String::new(), state: NodeState::Down };
                 poll.restore(Some(
                     self.configured.iter().map(|(&it, &peer)| (it as u16, info(peer))).collect(),
                 ))
             }
+            Err(_) if sets.iter().all(|voters| poll.is_restored(voters)) => poll.restore(None),
             Err(wait) => return Err(wait),
         };
         let any = |phase| poll.all().any(|log_status| log_status.phase == phase);

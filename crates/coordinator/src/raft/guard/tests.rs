@@ -112,8 +112,14 @@ fn a_start_without_a_running_coordinator_takes_a_term_beyond_any_earlier_one() {
 
 #[test]
 fn a_backup_whose_voters_were_replaced_gets_those_of_the_config() {
-    let backup = LogStatus { voters: vec![[2, 7, 8].into()], ..copy(true) };
-    let restore = bar(&[backup.clone(), backup], Seen::default()).unwrap().restore.unwrap();
-    assert!(restore.coordinators.unwrap().into_keys().eq(0..3));
-    assert_eq!(bar(&[copy(true), copy(true)], Seen::default()).unwrap().restore.unwrap().coordinators, None);
+    let voters = |of_backup: &[Index], answering: usize| {
+        let backup = LogStatus { voters: vec![of_backup.iter().copied().collect()], ..copy(true) };
+        let restore = bar(&vec![backup; answering], Seen::default()).unwrap().restore.unwrap();
+        restore.coordinators.map(|coordinators| Vec::from_iter(coordinators.into_keys()))
+    };
+    assert_eq!(voters(&[2, 7, 8], 2), Some(vec![0, 1, 2]));
+    assert_eq!(voters(&[0, 1, 8], 2), Some(vec![0, 1, 2]));
+    assert_eq!(voters(&[0, 1, 2], 2), None);
+    // The config may still name one that has been removed.
+    assert_eq!(voters(&[0, 1], 2), None);
 }
