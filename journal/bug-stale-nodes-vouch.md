@@ -10,7 +10,8 @@ the newest log has that coordinator as down, and nodes have run since.
 **Tests:** `a_stale_coordinator_and_its_nodes_do_not_vouch_for_an_emptied_one`, `no_node_vouches_for_a_disk_that_has_lost_entries`,
 `a_disk_that_stopped_early_counts_only_if_the_others_saw_it_go`.
 
-**Cost:** with one of three coordinators down, a second one that returns with a bad disk waits for it, or for a restore. One older test stopped the
+**Cost:** with one of three coordinators down, a second one that returns with a bad disk waits for it, or for a restore. In `drills/field/coordinators-away.toml` control is back 6 s later for that.
+One older test stopped the
 third coordinator before the emptied one had caught up, and now waits for that.
 
 **Left:** a snapshot of a whole disk, of a coordinator that the stale one knows as down, passes if no node with a later map is heard.

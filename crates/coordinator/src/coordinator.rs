@@ -469,8 +469,8 @@ impl<B: Background> Coordinator<B> {
 
     /// Catching up needs the time. After a blackout, relays need the roster first, to get that from the devices.
     fn serves_maps(&self, now: Mono) -> bool {
-        (self.floor.is_some() || self.leader.is_some() && self.time(now).is_none())
-            && self.shown.lost().is_none()
+        let is_ready = self.floor.is_some() && !self.shown.has_missed_a_history();
+        (is_ready || self.leader.is_some() && self.time(now).is_none()) && self.shown.lost().is_none()
     }
 
     fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {

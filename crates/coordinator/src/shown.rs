@@ -9,6 +9,8 @@ use crate::state::State;
 
 /// Versions are read as doubles. This leaves room below 2^53, and no real one comes near it before the year 2220.
 const MAX_VERSION: u64 = 8_000_000_000_000_000;
+/// No lag is this many entries, and no new history begins closer to the last.
+const LEAP: u64 = 100_000;
 /// A leader may take this long to apply what a follower has already served.
 const LAG: Duration = Duration::from_secs(1);
 
@@ -27,6 +29,7 @@ pub struct Shown {
     /// Each node's version that the state doesn't account for, and since when.
     unexplained: BTreeMap<NodeId, (u64, Mono)>,
     lost: Option<u64>,
+    has_missed_a_history: bool,
 }
 
 impl Shown {
@@ -37,7 +40,8 @@ impl Shown {
         self.seen =
             Seen { in_use: self.seen.in_use.max(in_use), ever: self.seen.ever.max(in_use).max(saved) };
         for version in [in_use, saved] {
-            if is_unexplained(version, state) && !self.unexplained.contains_key(&node) {
+            let yields = |&(known, _): &(u64, Mono)| version > known + LEAP && !state.history.has_lost(known);
+            if is_unexplained(version, state) && self.unexplained.get(&node).is_none_or(yields) {
                 self.unexplained.insert(node, (version, now));
                 self.on_state(state);
             }
@@ -47,6 +51,13 @@ impl Shown {
     pub fn on_state(&mut self, state: &State) {
         self.unexplained.retain(|_, (version, _)| is_unexplained(*version, state));
         self.lost = self.credible(|version, _| state.history.has_lost(version));
+        self.has_missed_a_history =
+            self.credible(|version, _| version > state.map_version() + LEAP).is_some();
+    }
+
+    /// Whether nodes have maps of a later history than the state's.
+    pub fn has_missed_a_history(&self) -> bool {
+        self.has_missed_a_history
     }
 
     /// A version that proves that the log has lost entries.
@@ -75,4 +86,25 @@ impl Shown {
 
 fn is_unexplained(version: u64, state: &State) -> bool {
     version > state.map_version() || state.history.has_lost(version)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_history_takes_the_word_of_a_controller_or_of_two_nodes() {
+        let has_missed = |nodes: &[NodeId], version| {
+            let (mut shown, state) = (Shown::default(), State::default());
+            for version in [3, version] {
+                nodes.iter().for_each(|node| shown.hear(Mono(0), *node, version, 0, &state));
+            }
+            shown.has_missed_a_history()
+        };
+        let (relays, later) = ([Role::Relay.node(0), Role::Relay.node(1)], 1_800_000_000_000_000);
+        assert!(has_missed(&relays, later) && has_missed(&[Role::Controller.node(0)], later));
+        assert!(
+            !has_missed(&relays[..1], later) && !has_missed(&relays, 500) && !has_missed(&relays, u64::MAX)
+        );
+    }
 }

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::agreement::{Digest, Standing, standing};
+use super::file::Contents;
 use super::guard::{Bar, Guard, LogStatus, Phase, Verdict, Wait};
 use super::machine::{Machine, Snapshot};
 use super::origin::{REMEDY, file_time_us};
@@ -23,7 +24,9 @@ use super::rpc::{Answer, Call, Exchange, Network, Packet};
 use super::store::SET_ASIDE;
 use super::store::Store;
 use super::transfer::Arriving;
-use super::{End, Entry, Findings, Index, Input, Leadership, LogId, Options, Raft, Vote, members};
+use super::{
+    End, Entry, Findings, Index, Input, Leadership, LogId, Options, Raft, SnapshotMeta, Vote, members,
+};
 use crate::Start;
 use crate::state::State;
 
@@ -86,6 +89,8 @@ pub struct Task {
     complained: Instant,
     /// A leader's entry that contradicts one applied here, and the coordinators that are known to have it or more.
     rival: Option<(LogId, BTreeSet<Index>)>,
+    /// The end of a leader's snapshot that is beyond this log, and of an earlier term than its last entries.
+    outdone_by: Option<LogId>,
     /// The latest vote, and when it was first seen.
     ballot: (Option<Vote>, Instant),
     digest: watch::Receiver<Option<Digest>>,
@@ -118,6 +123,7 @@ impl Task {
             findings,
             cluster: provenance.cluster,
             rival: None,
+            outdone_by: None,
             started: Instant::now(),
             raft: None,
             jobs: JoinSet::new(),
@@ -216,6 +222,15 @@ impl Task {
         {
             tracing::info!(after_ms = self.now().0 / 1000, "caught up with the log");
             self.store.caught_up();
+        }
+        if let Some(snapshot) = self.outdone_by.take() {
+            self.restart(false).await;
+            // No leader can commit those, and Raft installs no snapshot over them.
+            let void = |own: &Contents| own.entries.iter().map(|it| it.log_id).find(|id| *id > snapshot);
+            if let Some(first) = self.store.read(void) {
+                self.store.record(Record::Truncate(first.index));
+            }
+            return;
         }
         self.consult_guard().await;
         if self.checked.elapsed() >= CHECK_EVERY {
@@ -468,6 +483,15 @@ impl Task {
             Call::Piece { parcel, offset, data } => {
                 let received = self.arriving.add(*parcel, *offset, data);
                 return self.exchange.answer(from, id, Answer::Piece { received });
+            }
+            Call::Install { vote, meta: SnapshotMeta { last_log_id: Some(end), .. }, .. }
+                if self.store.read(|own| {
+                    own.vote.is_none_or(|own| own.leader_id <= vote.leader_id)
+                        && own.last_log_id().is_some_and(|last| last > *end && last.index < end.index)
+                }) =>
+            {
+                self.outdone_by = self.raft.as_ref().and(Some(*end));
+                return;
             }
             Call::Install { snapshot: parcel, .. } => {
                 let Some(bytes) = self.raft.as_ref().and_then(|_| self.arriving.take(*parcel)) else {
