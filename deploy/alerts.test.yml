@@ -89,6 +89,26 @@ tests:
 
   - interval: 5s
     input_series:
+      - { series: 'nordlicht_coordinator_disk_failed{node="coordinator:1",role="coordinator"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="CoordinatorDiskFailed"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="CoordinatorDiskFailed"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="CoordinatorDiskFailed",alertstate="firing",node="coordinator:1",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
+      - { series: 'nordlicht_coordinator_state_differs{node="coordinator:1",role="coordinator"}', values: 0x119 1x120 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="CoordinatorsDiffer"}', eval_time: 9m, exp_samples: [] }
+      - expr: 'ALERTS{alertname="CoordinatorsDiffer"}'
+        eval_time: 19m
+        exp_samples:
+          - { labels: 'ALERTS{alertname="CoordinatorsDiffer",alertstate="firing",node="coordinator:1",severity="critical"}', value: 1 }
+
+  - interval: 5s
+    input_series:
       - { series: 'nordlicht_raft_has_leader', values: 1x119 0x120 }
     promql_expr_test:
       - { expr: 'ALERTS{alertname="NoRaftLeader"}', eval_time: 9m, exp_samples: [] }

@@ -87,6 +87,22 @@ groups:
           summary: "{{ $labels.node }} can't write to its disk"
           runbook: docs/runbook.md#gatewaydiskfailed
 
+      - alert: CoordinatorDiskFailed
+        expr: max by (node) (nordlicht_coordinator_disk_failed) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} can't write to its disk"
+          runbook: docs/runbook.md#coordinatordiskfailed
+
+      - alert: CoordinatorsDiffer
+        expr: max by (node) (nordlicht_coordinator_state_differs) == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} has another state than another coordinator"
+          runbook: docs/runbook.md#coordinatorsdiffer
+
       - alert: NoRaftLeader
         expr: max(nordlicht_raft_has_leader) == 0
         for: 30s
