@@ -22,8 +22,6 @@ counters! {
     readings_accepted,
     readings_acked,
     duplicates_accepted,
-    /// Sent on under the seat that their device had in their window.
-    readings_forwarded,
     headroom_reports,
     routes_sent,
     refused_too_old,

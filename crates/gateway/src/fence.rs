@@ -1,7 +1,8 @@
 //! Ends a former owner's commits, so that the coordinators can know when a replaced pair has stopped acking.
 //!
 //! A copy that learns of a move goes on confirming its former owner's commits while that hands over. It stops for good
-//! once they pause, or when the handover should have ended.
+//! once they pause, or when the handover should have ended. It also stops at a slot that it has already: the two
+//! owners may have taken different readings for that, and only one of them may be acked.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +16,7 @@ const QUIET: Duration = Duration::from_millis(600);
 const LONGEST: Duration = Duration::from_secs(3);
 
 struct Parting {
-    since: Mono,
+    ends: Mono,
     last_commit: Mono,
 }
 
@@ -30,8 +31,9 @@ impl Fence {
     /// The feeder has a new pair.
     pub fn on_move(&mut self, now: Mono, feeder: FeederId) {
         if let Some(last_commit) = self.last_commit.remove(&feeder) {
-            let parting = self.partings.entry(feeder).or_insert(Parting { since: now, last_commit });
-            *parting = Parting { since: now, last_commit: last_commit.max(parting.last_commit) };
+            let earlier = self.partings.get(&feeder).map(|it| it.last_commit);
+            let last_commit = earlier.map_or(last_commit, |earlier| earlier.max(last_commit));
+            self.partings.insert(feeder, Parting { ends: now + LONGEST, last_commit });
         }
     }
 
@@ -42,13 +44,20 @@ impl Fence {
         feeder: FeederId,
         (pair, epoch): ([u16; 2], u64),
         placed: Option<&Placement>,
+        overlaps: impl FnOnce() -> bool,
     ) -> bool {
         if placed.is_none_or(|it| it.epoch <= epoch || [it.owner, it.copy] == pair) {
             self.last_commit.insert(feeder, now);
             return true;
         }
-        let is_open = |it: &&mut Parting| now.since(it.last_commit) < QUIET && now.since(it.since) < LONGEST;
-        self.partings.get_mut(&feeder).filter(is_open).map(|it| it.last_commit = now).is_some()
+        let is_open = |it: &&mut Parting| now.since(it.last_commit) < QUIET && now < it.ends;
+        let Some(parting) = self.partings.get_mut(&feeder).filter(is_open) else { return false };
+        if overlaps() {
+            parting.ends = now;
+            return false;
+        }
+        parting.last_commit = now;
+        true
     }
 
     /// The feeders of which it may still confirm a former owner's commits, or has just done so.
@@ -63,7 +72,7 @@ mod tests {
     use super::*;
 
     /// When gateway 1, the copy until 1 s and then the owner, confirms commits that gateway 0 sends at these times.
-    fn confirmed(times_ms: impl IntoIterator<Item = u64>) -> Vec<u64> {
+    fn confirmed(times_ms: impl IntoIterator<Item = u64>, overlap_ms: u64) -> Vec<u64> {
         let [old, new] = [(1, 0, 1), (2, 1, 2)].map(|(epoch, owner, copy)| Placement {
             epoch,
             owner,
@@ -71,14 +80,18 @@ mod tests {
             relays: [0; 2],
         });
         let mut fence = Fence::default();
-        assert!(fence.admits(Mono(900_000), 7, ([0, 1], 1), Some(&old)));
+        assert!(fence.admits(Mono(900_000), 7, ([0, 1], 1), Some(&old), || true));
         fence.on_move(Mono(1_000_000), 7);
-        times_ms.into_iter().filter(|ms| fence.admits(Mono(ms * 1000), 7, ([0, 1], 1), Some(&new))).collect()
+        times_ms
+            .into_iter()
+            .filter(|ms| fence.admits(Mono(ms * 1000), 7, ([0, 1], 1), Some(&new), || *ms == overlap_ms))
+            .collect()
     }
 
     #[test]
     fn a_former_owner_is_confirmed_through_a_handover_but_not_after_a_pause_or_for_ever() {
-        assert_eq!(confirmed((1100..9000).step_by(400)).last(), Some(&3900));
-        assert_eq!(confirmed([1300, 2000, 2100]), [1300]);
+        assert_eq!(confirmed((1100..9000).step_by(400), 0).last(), Some(&3900));
+        assert_eq!(confirmed([1300, 2000, 2100], 0), [1300]);
+        assert_eq!(confirmed([1100, 1200, 1300], 1200), [1100], "its retry would be acked as a duplicate");
     }
 }

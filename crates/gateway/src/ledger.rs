@@ -263,6 +263,16 @@ impl Ledger {
         }
     }
 
+    /// Whether any of the block's slots is taken.
+    pub fn overlaps(&self, block: &Block) -> bool {
+        block.planes().any(|plane| {
+            let entry = self.get(plane.window);
+            entry.is_some_and(|entry| {
+                plane.words().any(|(index, bits)| bits & entry.word(plane.slot, index) != 0)
+            })
+        })
+    }
+
     /// Adds a block from a disk or a peer, each reading once.
     pub fn merge(&mut self, block: &Block) -> News {
         let (mut overlaps, mut adds) = (false, false);

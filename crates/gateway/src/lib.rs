@@ -28,6 +28,7 @@ mod publisher;
 mod receipts;
 mod recount;
 mod replication;
+mod rivals;
 pub mod sealed;
 pub mod storage;
 pub mod stored;

@@ -1,8 +1,9 @@
 //! Readings that a device has sent under a seat which it didn't have in their window.
 //!
-//! A welcome names only a device's newest seat, or none if it is revoked. So one that was moved twice, or booted just
-//! before a move, or was moved and then revoked, has readings of a seat that it can't learn. The gateway that gets such
-//! a reading asks the coordinators for the device's seats, sends it on under the right one, and passes the verdict back.
+//! A welcome usually names a device's newest seat, or none if it is revoked. So one that was moved twice, or booted just
+//! before a move, or was moved and then revoked, would never learn the seat of some of its readings. The gateway that
+//! gets such a reading asks the coordinators for the device's seats. It has the relays name the one that the device
+//! needs next, and then tells the device that it has another.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -11,65 +12,61 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::roster::DEVICES_IN_A_QUESTION;
 use nordlicht_core::roster::Term;
-use nordlicht_wire::{Ack, DeviceId, Reading, Refusal, Seat, Verdict, Window};
+use nordlicht_wire::{DeviceId, HORIZON_WINDOWS, ReadingHead, Refusal, Seat, Verdict, Window};
 
-/// Of each of the three kinds that are kept. The devices of further readings send them again.
+/// Readings that wait, and histories. The devices of further readings send them again.
 const MOST: usize = 200_000;
+/// The relays have this long to hear of a detour, before its device is told to ask them.
+const ROUND: Duration = Duration::from_millis(40);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 /// Then a reading from after its seat's term gets the verdict of that term, and an earlier one none.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// Longer than any commit, so that no verdict comes for a reading that is forgotten.
-const FORWARDED_LIFE: Duration = Duration::from_secs(35);
+const NOT_ENROLLED: Verdict = Verdict::Refused(Refusal::NotEnrolled);
+
+type History = Vec<(Seat, Term)>;
 
 /// An authentic, valid reading, and the term of the seat that it names.
 #[derive(Clone, Copy, Debug)]
 pub struct Stray {
     pub device: DeviceId,
-    pub reading: Reading,
+    pub head: ReadingHead,
     pub term: Term,
     pub from: SocketAddr,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
-    Answer(Verdict),
-    Forward(Seat),
+/// What to send now.
+pub struct Round {
+    pub verdicts: Vec<(Stray, Verdict)>,
+    pub detours: Vec<(DeviceId, Option<Seat>)>,
 }
-
-type Slot = (Seat, Window, u8);
 
 #[derive(Default)]
 pub struct Misseated {
     /// The version of the roster that `histories` are at least as new as.
     version: u64,
-    histories: BTreeMap<DeviceId, Vec<(Seat, Term)>>,
+    histories: BTreeMap<DeviceId, History>,
     waiting: VecDeque<(Mono, Stray)>,
+    /// Those whose detours went out in the last round.
+    moved: Vec<Stray>,
+    next_round: Mono,
     asked: Option<Mono>,
-    /// By their right slots.
-    forwarded: BTreeMap<Slot, Stray>,
-    expiring: VecDeque<(Mono, Slot)>,
+    /// Rises with each question that goes unanswered.
+    turn: usize,
 }
 
 impl Stray {
-    /// `history` is None if the coordinators have not told it.
-    fn fate(&self, history: Option<&[(Seat, Term)]>) -> Option<Fate> {
-        let (window, not_enrolled) = (self.reading.head.window(), Verdict::Refused(Refusal::NotEnrolled));
-        let is_later = window >= self.term.until;
-        let Some(history) = history else {
-            return is_later.then_some(Fate::Answer(if self.term.moved {
-                Verdict::Moved
-            } else {
-                not_enrolled
-            }));
+    /// The seat that its device is to take next, unless the reading is to be refused.
+    fn next_seat(&self, history: &History, now: Window) -> Option<(Seat, Term)> {
+        let covering = history.iter().find(|(_, term)| term.covers(self.head.window()));
+        if self.head.window() < self.term.until {
+            return covering.copied();
+        }
+        // Its device may have older readings still. After a revocation, its last seat refuses this one.
+        let is_next = |(_, term): &&(Seat, Term)| {
+            self.term.until <= term.from && term.from.max(now.minus(HORIZON_WINDOWS)) < term.until
         };
-        Some(match history.iter().find(|(_, term)| term.covers(window)) {
-            None => Fate::Answer(not_enrolled),
-            // It will take its newest seat, and send the reading again under that.
-            Some(_) if is_later && history.iter().any(|(_, term)| term.is_open()) => {
-                Fate::Answer(Verdict::Moved)
-            }
-            Some((seat, _)) => Fate::Forward(*seat),
-        })
+        let next = history.iter().filter(is_next).min_by_key(|(_, term)| term.from);
+        next.filter(|_| self.term.moved || covering.is_some()).copied()
     }
 }
 
@@ -80,7 +77,7 @@ impl Misseated {
         }
     }
 
-    pub fn on_histories(&mut self, version: u64, histories: Vec<(DeviceId, Vec<(Seat, Term)>)>) {
+    pub fn on_histories(&mut self, version: u64, histories: Vec<(DeviceId, History)>) {
         if self.histories.len() >= MOST {
             self.histories.clear();
         }
@@ -90,41 +87,38 @@ impl Misseated {
         }
     }
 
-    /// The waiting readings whose fate is known by this version of the roster.
-    pub fn decide(&mut self, now: Mono, version: u64) -> Vec<(Stray, Fate)> {
+    /// Decides on the waiting readings by this version of the roster, if a round is due.
+    pub fn decide(&mut self, now: Mono, window: Window, version: u64) -> Option<Round> {
+        if now < self.next_round || self.waiting.is_empty() && self.moved.is_empty() {
+            return None;
+        }
+        self.next_round = now + ROUND;
         if std::mem::replace(&mut self.version, version) != version {
             self.histories.clear();
         }
-        while let Some((_, slot)) = self.expiring.pop_front_if(|(at, _)| now.since(*at) > FORWARDED_LIFE) {
-            self.forwarded.remove(&slot);
-        }
-        let mut decided = Vec::new();
-        self.waiting.retain(|(since, stray)| {
-            let history = self.histories.get(&stray.device).map(Vec::as_slice);
-            let waits = history.is_none() && now.since(*since) < PATIENCE;
-            decided.extend(stray.fate(history).filter(|_| !waits).map(|fate| (*stray, fate)));
-            waits
+        let mut verdicts = Vec::from_iter(self.moved.drain(..).map(|stray| (stray, Verdict::Moved)));
+        let mut needed = BTreeMap::<DeviceId, (Seat, Term)>::new();
+        self.waiting.retain(|&(since, stray)| {
+            match self.histories.get(&stray.device).map(|history| stray.next_seat(history, window)) {
+                Some(Some(next)) => {
+                    let first = needed.entry(stray.device).or_insert(next);
+                    *first = if next.1.from < first.1.from { next } else { *first };
+                    self.moved.push(stray);
+                }
+                Some(None) => verdicts.push((stray, NOT_ENROLLED)),
+                None if now.since(since) < PATIENCE => return true,
+                None if stray.head.window() < stray.term.until => {}
+                None => verdicts.push((stray, if stray.term.moved { Verdict::Moved } else { NOT_ENROLLED })),
+            }
+            false
         });
-        decided.retain(|(stray, fate)| match fate {
-            Fate::Answer(_) => true,
-            Fate::Forward(seat) => self.note_forwarded(now, *seat, *stray),
-        });
-        decided
+        let detours =
+            needed.into_iter().map(|(device, (seat, term))| (device, (!term.is_open()).then_some(seat)));
+        Some(Round { verdicts, detours: detours.collect() })
     }
 
-    /// An ack names only slots, so a slot is forwarded for one reading alone.
-    fn note_forwarded(&mut self, now: Mono, seat: Seat, stray: Stray) -> bool {
-        let slot = (seat, stray.reading.head.window(), stray.reading.head.slot());
-        if !self.forwarded.contains_key(&slot) && self.forwarded.len() < MOST {
-            self.expiring.push_back((now, slot));
-            self.forwarded.insert(slot, stray);
-        }
-        let known = self.forwarded.get_mut(&slot).filter(|known| known.reading == stray.reading);
-        known.map(|known| known.from = stray.from).is_some()
-    }
-
-    /// The devices to ask a coordinator about, and whether the last question has gone unanswered.
-    pub fn question(&mut self, now: Mono) -> Option<(Vec<DeviceId>, bool)> {
+    /// The devices to ask about, and a number that picks the coordinator.
+    pub fn question(&mut self, now: Mono) -> Option<(Vec<DeviceId>, usize)> {
         if self.waiting.is_empty() || self.asked.is_some_and(|at| now.since(at) < ASK_AGAIN_AFTER) {
             return None;
         }
@@ -134,86 +128,57 @@ impl Misseated {
                 break;
             }
         }
-        Some((Vec::from_iter(devices), self.asked.replace(now).is_some()))
-    }
-
-    /// The device whose readings were forwarded under this seat.
-    pub fn device_at(&self, seat: Seat) -> Option<DeviceId> {
-        let mut all = self.forwarded.range((seat, Window(0), 0)..(seat, Window::NEVER, 0));
-        all.next().map(|(_, stray)| stray.device)
-    }
-
-    /// The readings that this verdict on forwarded ones is for.
-    pub fn covered(&self, ack: &Ack) -> impl Iterator<Item = &Stray> {
-        let slots = (ack.seat, ack.first, 0)..(ack.seat, ack.first.plus(Ack::WINDOWS), 0);
-        self.forwarded
-            .range(slots)
-            .filter(|((_, window, slot), _)| ack.covers(*window, *slot))
-            .map(|(_, it)| it)
+        self.turn += usize::from(self.asked.replace(now).is_some());
+        Some((Vec::from_iter(devices), self.turn))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Interval, ReadingHead, Values};
+    use nordlicht_wire::Interval;
 
     use super::*;
 
-    const NOT_ENROLLED: Fate = Fate::Answer(Verdict::Refused(Refusal::NotEnrolled));
-
-    fn seat(feeder: u16) -> Seat {
-        Seat { feeder, index: 0 }
-    }
-
     /// On feeder 0 from window 10, on 1 from 20, and from 30 on feeder 2 or revoked.
-    fn history(is_revoked: bool) -> Vec<(Seat, Term)> {
-        let terms = [(10, 20, true), (20, 30, !is_revoked), (30, u64::MAX, false)];
-        let terms = terms.map(|(from, until, moved)| Term {
-            from: Window(from),
-            until: Window(until).min(Window::NEVER),
-            moved,
-        });
-        (0..).map(seat).zip(terms).take(3 - usize::from(is_revoked)).collect()
+    fn history(is_revoked: bool) -> History {
+        let terms = [(10, Window(20), true), (20, Window(30), !is_revoked), (30, Window::NEVER, false)];
+        let terms = terms.map(|(from, until, moved)| Term { from: Window(from), until, moved });
+        (0..).map(|feeder| Seat { feeder, index: 0 }).zip(terms).take(3 - usize::from(is_revoked)).collect()
     }
 
-    fn stray(feeder: u16, window: u64, power_w: i32) -> Stray {
-        let head = ReadingHead {
-            seat: seat(feeder),
-            time_ms: Window(window).start_ms(),
-            interval: Interval::Ms200,
-            boot: 1,
-        };
-        let reading = Reading { head, values: Values { power_w, ..Values::default() } };
-        Stray {
-            device: 7,
-            reading,
-            term: history(false)[usize::from(feeder)].1,
-            from: ([127, 0, 0, 1], 1).into(),
-        }
-    }
-
-    fn fates(history: Option<Vec<(Seat, Term)>>, strays: &[Stray]) -> Vec<Fate> {
-        let mut misseated = Misseated::default();
-        strays.iter().for_each(|stray| misseated.add(Mono(0), *stray));
-        assert!(misseated.decide(Mono(0), 1).is_empty());
-        assert_eq!(misseated.question(Mono(0)), Some((vec![7], false)));
-        misseated.on_histories(1, Vec::from_iter(history.map(|it| (7, it))));
-        misseated.decide(Mono(0) + PATIENCE, 1).into_iter().map(|(_, fate)| fate).collect()
+    /// The feeder of the detour and the verdict, for a reading of `window` under the seat on `feeder`.
+    fn fate(told: Option<History>, feeder: usize, window: u64) -> (Option<u16>, Option<Verdict>) {
+        let ((seat, term), mut misseated) =
+            (told.clone().unwrap_or(history(false))[feeder], Misseated::default());
+        let head =
+            ReadingHead { seat, time_ms: Window(window).start_ms(), interval: Interval::Ms200, boot: 1 };
+        misseated.add(Mono(0), Stray { device: 7, head, term, from: ([127, 0, 0, 1], 1).into() });
+        assert!(misseated.decide(Mono(0), Window(40), 1).unwrap().verdicts.is_empty());
+        assert_eq!(misseated.question(Mono(0)), Some((vec![7], 0)));
+        misseated.on_histories(1, Vec::from_iter(told.map(|it| (7, it))));
+        let first = misseated.decide(Mono(0) + PATIENCE, Window(40), 1).unwrap();
+        assert!(first.detours.is_empty() || first.verdicts.is_empty(), "the relays hear first");
+        let later =
+            misseated.decide(Mono(0) + 2 * PATIENCE, Window(40), 1).into_iter().flat_map(|it| it.verdicts);
+        let detour = first.detours.first().and_then(|(_, seat)| Some((*seat)?.feeder));
+        (detour, first.verdicts.into_iter().chain(later).next().map(|(_, verdict)| verdict))
     }
 
     #[test]
-    fn a_reading_goes_to_the_seat_of_its_window_unless_its_device_can_take_it_there() {
-        let [moved, to_0, to_1] =
-            [Fate::Answer(Verdict::Moved), Fate::Forward(seat(0)), Fate::Forward(seat(1))];
-        let strays = [stray(0, 25, 1), stray(2, 25, 1), stray(1, 15, 1), stray(2, 5, 1)];
-        assert_eq!(fates(Some(history(false)), &strays), [moved, to_1, to_0, NOT_ENROLLED]);
-        assert_eq!(fates(Some(history(true)), &[stray(0, 25, 1), stray(0, 35, 1)]), [to_1, NOT_ENROLLED]);
-        assert_eq!(fates(None, &strays), [moved], "without coordinators nothing is refused on a guess");
+    fn a_device_is_led_through_every_seat_that_it_may_have_readings_of() {
+        let (moved, refused) = (Some(Verdict::Moved), Some(NOT_ENROLLED));
+        let twice =
+            [(0, 35), (1, 35), (2, 25), (1, 15), (2, 5)].map(|(on, at)| fate(Some(history(false)), on, at));
+        assert_eq!(
+            twice,
+            [(Some(1), moved), (None, moved), (Some(1), moved), (Some(0), moved), (None, refused)]
+        );
+        let revoked = [(0, 25), (0, 35), (1, 35)].map(|(on, at)| fate(Some(history(true)), on, at));
+        assert_eq!(revoked, [(Some(1), moved), (Some(1), moved), (None, refused)]);
     }
 
     #[test]
-    fn a_slot_is_forwarded_for_one_reading_alone() {
-        let strays = [stray(2, 25, 1), stray(2, 25, 2), stray(2, 25, 1)];
-        assert_eq!(fates(Some(history(false)), &strays).len(), 2);
+    fn without_coordinators_nothing_is_refused_on_a_guess() {
+        assert_eq!([fate(None, 0, 25), fate(None, 2, 25)], [(None, Some(Verdict::Moved)), (None, None)]);
     }
 }

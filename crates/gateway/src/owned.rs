@@ -15,6 +15,7 @@ use crate::intake::Intake;
 use crate::ledger::Ledger;
 use crate::receipts::Receipts;
 use crate::replication::PendingAcks;
+use crate::rivals::Seats;
 use crate::vetting::{Findings, Trust};
 use crate::vouching::Vouched;
 
@@ -39,6 +40,8 @@ pub struct Owned {
     pub agreement: Agreement,
     /// The windows of which acked readings may be with former holders alone. None until the coordinators have told.
     pub elsewhere: Option<Range<Window>>,
+    /// Those of which a former holder that is away may have readings that were never acked.
+    pub unacked_elsewhere: Range<Window>,
     /// The newest blocks. A new copy gets them unasked, so that no ack or total waits for its repair.
     recent: VecDeque<Block>,
     copy_is_new: bool,
@@ -60,6 +63,7 @@ impl Owned {
             handed_over: None,
             agreement: Agreement::default(),
             elsewhere: None,
+            unacked_elsewhere: Range::default(),
             recent: VecDeque::new(),
             copy_is_new: false,
             offered: 0,
@@ -83,9 +87,14 @@ impl Owned {
     }
 
     /// The intake, and how far it can go by the ledger.
-    pub fn intake_with_trust(&mut self, steady_since: Option<ClusterTime>) -> (&mut Intake, Trust<'_>) {
+    pub fn intake_with_trust<'a>(
+        &'a mut self,
+        steady_since: Option<ClusterTime>,
+        rivals: Option<&'a Seats>,
+    ) -> (&'a mut Intake, Trust<'a>) {
         let known = self.agreement.unsettled().zip(self.elsewhere.as_ref());
-        (&mut self.intake, Trust::new(steady_since, known, &self.vouched))
+        let trust = Trust::new(steady_since, known, &self.vouched);
+        (&mut self.intake, trust.with_rivals(rivals, &self.unacked_elsewhere))
     }
 
     /// Settles the intake's suspects whose slots are in the newest blocks. The others are left for the log.
@@ -137,6 +146,7 @@ impl Owned {
             feeder: self.feeder,
             epoch: self.placement.epoch,
             ended: self.ended,
+            rivals: Vec::new(),
             blocks: self.for_the_copy(blocks),
             marks: windows.iter().map(|window| ledger.mark(*window)).collect(),
             complete_from: compares_all.then_some(floor),
@@ -181,7 +191,7 @@ mod tests {
             (Window(9_000_000_000), Placement { epoch: 1, owner: 0, copy: 1, relays: [0, 1] });
         let (mut owned, started) = (Owned::new(0, placement, now, 0), ClusterTime(now.start_ms() * 1000));
         owned.hand_over(1);
-        let (_, trust) = owned.intake_with_trust(Some(started));
+        let (_, trust) = owned.intake_with_trust(Some(started), None);
         assert!(!trust.covers_free(now.minus(10)) && trust.covers_free(now.plus(10)));
     }
 }

@@ -14,6 +14,7 @@ use nordlicht_core::ClusterTime;
 use nordlicht_store::{Block, Reader, Row};
 use nordlicht_wire::{FeederId, MAX_AHEAD_MS, SeatId, Window};
 
+use crate::rivals::Seats;
 use crate::vouching::Vouched;
 
 /// The most that is read for one commit's duplicates, oldest first. The others' devices send again.
@@ -31,21 +32,47 @@ pub struct Trust<'a> {
     /// None is everywhere.
     lacking: Option<Lacking<'a>>,
     pub roster: &'a Vouched,
+    rivals: Option<&'a Seats>,
+    /// The windows of which a former holder that is away may have readings that were never acked.
+    unacked_elsewhere: Option<&'a Range<Window>>,
 }
 
 impl<'a> Trust<'a> {
     pub fn new(steady_since: Option<ClusterTime>, lacking: Option<Lacking<'a>>, roster: &'a Vouched) -> Self {
         let from = steady_since.map_or(Window::NEVER, |time| Window::of_ms(time.ms() + MAX_AHEAD_MS).plus(1));
-        Self { from, lacking, roster }
+        Self { from, lacking, roster, rivals: None, unacked_elsewhere: None }
+    }
+
+    pub fn with_rivals(self, seats: Option<&'a Seats>, unacked_elsewhere: &'a Range<Window>) -> Self {
+        Self { rivals: seats, unacked_elsewhere: Some(unacked_elsewhere), ..self }
+    }
+
+    /// The seats that get no free slot of this window yet.
+    #[inline]
+    pub fn waiting(&self, window: Window) -> Option<&'a Seats> {
+        self.rivals.filter(|_| !self.is_compared(window) || self.may_be_elsewhere(window))
+    }
+
+    /// Whether a misdated reading of this window could meet one that an absent gateway has.
+    #[inline]
+    pub fn may_be_misdated(&self, window: Window) -> bool {
+        window < self.from && self.may_be_elsewhere(window)
+    }
+
+    #[inline]
+    fn may_be_elsewhere(&self, window: Window) -> bool {
+        self.unacked_elsewhere.is_some_and(|windows| windows.contains(&window))
+    }
+
+    #[inline]
+    fn is_compared(&self, window: Window) -> bool {
+        self.lacking.is_some_and(|(copy, formers)| !copy.contains(&window) && !formers.contains(&window))
     }
 
     /// Whether a clear bit means that no other gateway has an acked reading in that slot.
     #[inline]
     pub fn covers_free(&self, window: Window) -> bool {
-        window >= self.from
-            || self
-                .lacking
-                .is_some_and(|(copy, formers)| !copy.contains(&window) && !formers.contains(&window))
+        window >= self.from || self.is_compared(window)
     }
 }
 

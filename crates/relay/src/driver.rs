@@ -42,6 +42,7 @@ struct Shared {
     device_clocks: Mutex<DeviceClocks>,
     /// For the reception, which has asked for each.
     found: Mutex<Vec<Found>>,
+    detours: Mutex<Vec<Found>>,
     reception_counters: Mutex<Report>,
     dispatch: Mutex<Dispatch>,
     /// One for each sender.
@@ -57,6 +58,7 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
         membership: Mutex::default(),
         device_clocks: Mutex::new(DeviceClocks::new(node.id, config.secrets.control_key()?)),
         found: Mutex::default(),
+        detours: Mutex::default(),
         reception_counters: Mutex::default(),
         dispatch: Mutex::new(Dispatch::new(node.boot)),
         calls: Default::default(),
@@ -110,6 +112,7 @@ impl Shared {
                     Some(Membership { map: map.clone(), roster: roster.clone(), clocks });
                 if clocks.is_some() {
                     lock(&self.found).append(&mut relay.found);
+                    lock(&self.detours).append(&mut relay.detours);
                 } else if member.has_its_tables() {
                     let mut device_clocks = lock(&self.device_clocks);
                     relay.found.drain(..).for_each(|found| device_clocks.on_found(found));
@@ -169,6 +172,8 @@ impl Shared {
                 let now = self.node.now();
                 let time = ClusterTime(clocks.1.0 + now.since(clocks.0).as_micros() as u64);
                 reception.configure(&map, &roster);
+                let detours = std::mem::take(&mut *lock(&self.detours));
+                detours.into_iter().for_each(|detour| reception.on_detour(now, detour));
                 reception.on_batch(now, arrived.is_full());
                 for arrival in arrived.iter_with_age() {
                     reception.on_datagram(now, time, arrival, |frame| replies.bundle(arrival.0, frame));

@@ -3,6 +3,7 @@
 //! [`Relay`] talks to other nodes, [`Reception`] hears devices, and [`Dispatch`] sends them commands.
 
 pub mod cli;
+mod detours;
 mod device_clocks;
 pub mod digester;
 mod directory;
@@ -24,7 +25,7 @@ pub use dispatch::{Batch, Dispatch};
 use nordlicht_core::member::Member;
 use nordlicht_core::message::control::ControlMessage;
 use nordlicht_core::message::member::MemberMessage;
-use nordlicht_core::message::roster::RosterAnswer;
+use nordlicht_core::message::roster::{EnrolmentMessage, RosterAnswer};
 use nordlicht_core::{Message, Mono, NodeId, Outbox, Role};
 use nordlicht_wire::{DeviceId, Seat};
 pub use reception::Reception;
@@ -42,6 +43,8 @@ pub struct Relay {
     pub member: Member,
     /// The driver drains this, for [`Reception::on_found`] or [`DeviceClocks::on_found`].
     pub found: Vec<Found>,
+    /// And this, for [`Reception::on_detour`].
+    pub detours: Vec<Found>,
 }
 
 impl Relay {
@@ -52,6 +55,7 @@ impl Relay {
             handover: Handover::default(),
             member: Member::new(me, coordinators, boot),
             found: Vec::new(),
+            detours: Vec::new(),
         }
     }
 
@@ -77,6 +81,11 @@ impl Relay {
                 Role::Coordinator,
                 Message::Member(MemberMessage::Roster { answer: RosterAnswer::Seats(found), .. }),
             ) => self.found.extend(found),
+            (Role::Gateway, Message::Enrolment(EnrolmentMessage::Detours(detours)))
+                if self.member.time_for_devices(now).is_some() =>
+            {
+                self.detours.extend(detours)
+            }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Controller, Message::Control(ControlMessage::Probe { boot, sent })) => {
                 let clock = ControlMessage::Clock {

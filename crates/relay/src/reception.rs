@@ -18,6 +18,7 @@ use nordlicht_wire::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Found;
+use crate::detours::Detours;
 use crate::digester::Digester;
 use crate::directory::Directory;
 use crate::hello_limiter::HelloLimiter;
@@ -113,6 +114,7 @@ pub struct Reception {
     roster: Arc<Roster>,
     map: Option<Arc<ClusterMap>>,
     directory: Directory,
+    detours: Detours,
     lookups: Lookups<(Hello, SocketAddr)>,
     feeders: FxHashMap<FeederId, Feeder>,
     guest_seats: u32,
@@ -139,6 +141,7 @@ impl Reception {
             key_list: None,
             roster: Arc::default(),
             map: None,
+            detours: Detours::default(),
             directory: Directory::default(),
             lookups: Lookups::new(me),
             feeders: FxHashMap::default(),
@@ -238,6 +241,11 @@ impl Reception {
             let key_and_lot = self.key.key_and_lot(device);
             self.welcome(now, time, (hello, from), key_and_lot, seat, &mut |frame| reply(from, frame));
         }
+    }
+
+    /// A gateway's word on which seat a device needs.
+    pub fn on_detour(&mut self, now: Mono, (device, seat): Found) {
+        self.detours.set(now, device, seat);
     }
 
     /// Sends the digest that is due. Call it after each batch of datagrams.
@@ -401,7 +409,10 @@ impl Reception {
             relay_boot: self.boot,
             relay_clock: now,
             cluster_time: time,
-            place,
+            place: self
+                .map
+                .as_ref()
+                .and_then(|map| self.detours.apply(now, device, place, (map, &self.roster))),
         };
         self.unique += 1;
         self.hello_limiter.on_welcome(now);

@@ -17,12 +17,14 @@ mod plan;
 mod reached;
 mod server;
 mod substation;
+mod twin;
 mod world;
 
 pub use fault::{Damage, Fault, Ways};
 pub use oracle::Tally;
 pub use party::Party;
 pub use plan::Plan;
+pub use twin::TwinPlan;
 
 /// Microseconds of true time since the run began.
 type Micros = u64;

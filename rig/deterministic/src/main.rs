@@ -43,7 +43,7 @@ fn main() -> ExitCode {
     let sum = |field: fn(&Tally) -> u64| passed.iter().map(field).sum::<u64>();
     let (acked, applied, epochs) = (sum(|it| it.acked), sum(|it| it.applied), sum(|it| it.epochs));
     println!("{acked} readings acked, {applied} commands applied, {epochs} epochs issued");
-    println!("{} readings refused because an earlier boot had their slot", sum(|it| it.rivals));
+    println!("{} readings refused because an earlier boot or a twin had their slot", sum(|it| it.rivals));
     println!(
         "{} seeds sealed a period, {} without a holder, {} supplemented one, {} copied a file, {} archived one",
         sum(|it| it.history.sealed.into()),

@@ -18,6 +18,7 @@ use crate::copies::Copies;
 use crate::heard::{ALLOWED, Heard};
 use crate::plan::Plan;
 use crate::reached::Reached;
+use crate::twin::FIRST_TWIN;
 use crate::{MS, Micros};
 
 type Identity = (FeederId, Window, SeatId, u8);
@@ -29,7 +30,7 @@ pub struct Tally {
     pub history: Reached,
     pub applied: u64,
     pub epochs: u64,
-    /// Readings that were refused because an earlier boot had their slot.
+    /// Readings that were refused because an earlier boot or a twin had their slot.
     pub rivals: u64,
     /// From a lone fault to the first applied command of the last region to change hands, or 0.
     pub takeover_us: u64,
@@ -54,6 +55,8 @@ pub struct Oracle {
     /// See [`Plan::loses_time`] and [`Plan::misdates`].
     pub loses_time: bool,
     pub misdates: bool,
+    /// The homes that have twins, and their readings that those have yet to match.
+    pub twinned: BTreeMap<DeviceId, Vec<Reading>>,
     pub heard: Heard,
     pub reigns: BTreeMap<RegionId, Reigns>,
     readings: BTreeMap<Identity, Sampled>,
@@ -131,8 +134,10 @@ impl Oracle {
         clock: DeviceTime,
         event: Event,
     ) {
+        let has_twin = self.twinned.contains_key(&(device % FIRST_TWIN));
         match event {
             Event::Sampled(reading) => {
+                self.twinned.entry(device).and_modify(|unmatched| unmatched.push(reading));
                 let (identity, row) = row_of(&reading);
                 if let Entry::Vacant(slot) = self.readings.entry(identity) {
                     slot.insert(Sampled { row, copies: Copies::default(), acked: false });
@@ -140,7 +145,7 @@ impl Oracle {
                     self.rivals.insert(identity, row);
                     // No server can know of a reading that its device took with it when it lost power.
                     let unknown = self.loses_time && !self.readings[&identity].copies.exist();
-                    self.require(self.misdates || unknown, now, || {
+                    self.require(self.misdates || unknown || device >= FIRST_TWIN, now, || {
                         format!("a slot was used twice: {reading:?}")
                     });
                 }
@@ -158,7 +163,7 @@ impl Oracle {
                     format!("acked with {copies:?}: {reading:?}")
                 });
             }
-            Event::Refused(reading, Refusal::Invalid) if self.misdates => {
+            Event::Refused(reading, Refusal::Invalid) if self.misdates || has_twin => {
                 self.tally.rivals += 1;
                 let (identity, row) = row_of(&reading);
                 let taken = self.readings[&identity].row != row;

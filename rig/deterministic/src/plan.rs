@@ -20,6 +20,7 @@ use rand::{Rng, SeedableRng};
 use crate::constants::FEEDER_SIZES;
 use crate::fault::{Damage, Fault, Ways};
 use crate::party::Party;
+use crate::twin::TwinPlan;
 use crate::{MS, Micros, SECOND, STEP};
 
 const FAULTY_FOR: Micros = 10 * SECOND;
@@ -27,6 +28,8 @@ const FAULTY_FOR: Micros = 10 * SECOND;
 const LONG_ONE_IN: u64 = 500;
 /// One seed in this many has a past.
 const PAST_ONE_IN: u64 = 3;
+/// One seed in this many has second devices with the ids of some.
+const TWINS_ONE_IN: u64 = 7;
 const LONE_ONE_IN: u64 = 8;
 /// One seed in this many has more than two aggregators, and replaces some as owners.
 const REPLACES_ONE_IN: u64 = 4;
@@ -56,10 +59,38 @@ pub struct Plan {
     pub hides_uptime: bool,
     /// If set, the cluster starts with a past, and seals and repairs it by these.
     pub thresholds: Option<Thresholds>,
+    pub twins: Vec<TwinPlan>,
 }
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
+        let plan = Self::without_twins(seed);
+        let has_twins = seed % TWINS_ONE_IN == 5 && !plan.loses_time && plan.gateways_away() < 2;
+        if has_twins { plan.with_twins(seed) } else { plan }
+    }
+
+    /// While both holders of a feeder are away, their successors can't know that a twin's slot is taken.
+    fn gateways_away(&self) -> usize {
+        let away = self.faults.iter().flat_map(|(_, fault)| match *fault {
+            Fault::PowerCut(node, _) | Fault::Pause(node) => [Some(Party::Node(node)), None],
+            Fault::Cut { from, to, .. } => [from, to],
+            _ => [None; 2],
+        });
+        let away = Vec::from_iter(away.flatten());
+        self.nodes.iter().filter(|it| it.role == Role::Gateway && away.contains(&Party::Node(**it))).count()
+    }
+
+    /// One that is live and one that sends only backlogs, each both direct and behind the concentrator of the first.
+    pub fn with_twins(self, seed: u64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(seed ^ 0x7714);
+        let homes = (0..FEEDER_SIZES.iter().sum()).choose_multiple(rng, 4);
+        let kinds = [(0, false), (0, true), (3 * SECOND, false), (3 * SECOND, true)];
+        let twins =
+            homes.into_iter().zip(kinds).map(|(home, (lag, bundled))| TwinPlan { home, lag, bundled });
+        Self { twins: twins.collect(), ..self }
+    }
+
+    fn without_twins(seed: u64) -> Self {
         // A stream of its own, so that a kept seed keeps the faults with which it found its bug.
         let rng = &mut SmallRng::seed_from_u64(seed.rotate_left(32) ^ 0x5eed);
         let mut plan = Self::overlapping(seed);
@@ -340,6 +371,7 @@ impl Plan {
             misdates: false,
             hides_uptime: false,
             thresholds: None,
+            twins: Vec::new(),
         }
     }
 
@@ -402,6 +434,7 @@ impl fmt::Display for Plan {
         let names: Vec<String> = self.nodes.iter().map(NodeId::to_string).collect();
         writeln!(f, "{}, concentrators on {:?}", names.join(" "), self.bundled)?;
         writeln!(f, "meters: {:?}", self.meters)?;
+        writeln!(f, "twins: {:?}", self.twins)?;
         writeln!(f, "a past: {:?}", self.thresholds)?;
         for (during, fault) in &self.faults {
             writeln!(f, "{} to {} ms: {fault:?}", during.start / MS, during.end / MS)?;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::{FeederId, SeatId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::SeatSet;
@@ -45,11 +45,7 @@ pub enum CopyMessage {
     Doubted {
         id: u64,
     },
-    /// Readings that devices sent under another of their seats, sealed again under those of their windows.
-    Forward(Vec<u8>),
-    /// The frames that answer them.
-    Verdicts(Vec<u8>),
-    /// To the coordinators, from a gateway that has started within the horizon.
+    /// To the coordinators.
     AskTenures,
     /// Those of the former holders of the feeders that it owns by this map, in the order of feeders.
     Tenures {
@@ -88,6 +84,8 @@ pub struct Batch {
     pub epoch: u64,
     /// How many seats have an end in the table by which it takes readings.
     pub ended: u32,
+    /// The seats that have lately sent two readings for one slot.
+    pub rivals: Vec<SeatId>,
     pub blocks: Vec<Bytes>,
     /// What the owner holds of some windows, these blocks included, in the order of windows.
     pub marks: Vec<Mark>,

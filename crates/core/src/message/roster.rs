@@ -56,7 +56,12 @@ pub enum EnrolmentMessage {
     Noticed { gateway: u16, id: u64 },
     /// Leader to gateway: whatever became of that enrolment is in this version of the roster.
     Over { id: u64, version: u64 },
+    /// Gateway to every relay: each device has readings of this former seat, or with None is to take its newest.
+    Detours(Vec<(DeviceId, Option<Seat>)>),
 }
+
+/// So many fit a datagram.
+pub const DETOURS_IN_A_MESSAGE: usize = 80;
 
 /// The seats that the next enrolment will end.
 #[derive(Clone, Debug, Serialize, Deserialize)]

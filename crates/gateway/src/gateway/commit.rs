@@ -26,14 +26,16 @@ impl Gateway {
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
             for (owned, ledger, packed) in jobs {
                 owned.vet_recent(&mut worker.counters);
+                let rivals = owned.intake.rival_seats();
                 let receipts = owned.intake.close(time.window(), credit);
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
-                *packed = Some((owned.pack(number, &blocks, ledger, floor, receipts), blocks));
+                *packed = Some((owned.pack(number, &blocks, ledger, floor, receipts), blocks, rivals));
             }
         });
         for (owned, _, packed) in jobs {
-            let Some(((batch, pending), blocks)) = packed else { continue };
+            let Some(((mut batch, pending), blocks, rivals)) = packed else { continue };
+            batch.rivals = self.rivals.on_found(owned.feeder, &rivals, time.window());
             if owned.handed_over.is_some() {
                 let windows = blocks.iter().flat_map(Block::planes).map(|plane| plane.window);
                 self.unshared.note(owned.feeder, windows);

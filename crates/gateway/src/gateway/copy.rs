@@ -47,9 +47,6 @@ impl Gateway {
                 }
             }
             CopyMessage::Offer { purpose, spans } => self.reads.push(Read::Compare { from, purpose, spans }),
-            CopyMessage::Forward(_) | CopyMessage::Verdicts(_) => {
-                self.forwarding.receive(from.index, message)
-            }
             CopyMessage::AskTenures | CopyMessage::Tenures { .. } => {}
             CopyMessage::Taken { id } => self.offers.on_taken(from.index, id),
             CopyMessage::Doubt { .. } if self.view.is_none() => {}
@@ -72,9 +69,13 @@ impl Gateway {
     fn save_batches(&mut self, now: Mono, owner: u16, batches: Vec<Batch>) -> Option<Comparison> {
         let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
         let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
-        for Batch { feeder, epoch, blocks, marks, complete_from, .. } in batches {
+        for Batch { feeder, epoch, blocks, marks, complete_from, rivals, .. } in batches {
+            self.rivals.on_told(feeder, &rivals, self.member.time(now)?.window());
             let placed = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));
-            if !self.fence.admits(now, feeder, ([owner, self.me.index], epoch), placed) {
+            let ledger = self.ledgers.of(feeder);
+            let overlaps =
+                || blocks.iter().flat_map(|it| Block::parse(it.clone())).any(|it| ledger.overlaps(&it));
+            if !self.fence.admits(now, feeder, ([owner, self.me.index], epoch), placed, overlaps) {
                 refused.push(feeder);
                 continue;
             }

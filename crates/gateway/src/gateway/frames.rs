@@ -7,7 +7,6 @@ use nordlicht_runtime::{prefetch_all, prefetch_at};
 use nordlicht_wire::{Key, Kind, Reading, Route, Seat, Servers, frames};
 
 use super::Gateway;
-use super::forwarding::is_forwarded;
 use crate::intake::{Context, Intake, Run};
 use crate::pool;
 use crate::receipts::Replies;
@@ -55,9 +54,8 @@ impl Gateway {
         }
         runs.retain(|run| self.is_for_a_intake(time, run, replies));
         self.take_runs(time, runs, replies);
-        // One that was forwarded goes no further. Its sender will have a newer roster when the device tries again.
         let misseated = self.workers.iter_mut().flat_map(|worker| worker.misseated.drain(..));
-        misseated.filter(|it| !is_forwarded(it.from)).for_each(|it| self.forwarding.misseated.add(now, it));
+        misseated.for_each(|it| self.misseated.add(now, it));
     }
 
     fn malformed(&mut self, bytes: &[u8]) -> usize {
@@ -108,7 +106,7 @@ impl Gateway {
                 };
                 let Some(table) = roster.table(owned.feeder) else { continue };
                 let mut tally = crate::live::LoadSums::new(owned.feeder);
-                let (intake, trust) = owned.intake_with_trust(steady_since);
+                let (intake, trust) = owned.intake_with_trust(steady_since, self.rivals.of(owned.feeder));
                 let context = &mut Context {
                     time,
                     time_is_sure,

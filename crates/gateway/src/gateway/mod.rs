@@ -4,11 +4,11 @@ mod commit;
 mod copy;
 mod disk_health;
 mod enrolment;
-mod forwarding;
 mod frames;
 mod handover;
 mod placement;
 mod report;
+mod reseating;
 mod sealed;
 mod tenures;
 
@@ -26,7 +26,6 @@ use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Rol
 use nordlicht_wire::{FeederId, MasterKey};
 
 use self::disk_health::DiskHealth;
-use self::forwarding::{Diverted, Forwarding};
 use crate::counters::Counters;
 use crate::credit::Credit;
 use crate::doubt::Doubt;
@@ -35,12 +34,14 @@ use crate::fetcher::Fetcher;
 use crate::ledger::Ledgers;
 use crate::live::LiveView;
 use crate::log::Log;
+use crate::misseated::Misseated;
 use crate::offers::Offers;
 use crate::owned::Owned;
 use crate::pool::{MOST_WORKERS, Worker};
 use crate::publisher::Publisher;
 use crate::receipts::{AckQueue, Replies};
 use crate::replication::Replication;
+use crate::rivals::Rivals;
 use crate::sealed::{Files, Task};
 use crate::storage::{Done, FoundLog, Read, Write};
 use crate::strays::Strays;
@@ -83,7 +84,8 @@ pub struct Gateway {
     files: Files,
     unshared: Unshared,
     fence: Fence,
-    forwarding: Forwarding,
+    rivals: Rivals,
+    misseated: Misseated,
     vouching: Vouching,
     withheld: Withheld,
     strays: Strays,
@@ -142,7 +144,8 @@ impl Gateway {
             offers: Offers::new(boot),
             unshared: Unshared::default(),
             fence: Fence::default(),
-            forwarding: Forwarding::default(),
+            rivals: Rivals::default(),
+            misseated: Misseated::default(),
             vouching: Vouching::default(),
             withheld: Withheld::default(),
             strays: Strays::default(),
@@ -182,8 +185,7 @@ impl Gateway {
                     answer: RosterAnswer::Histories(version, all), ..
                 }),
             ) => {
-                self.forwarding.misseated.on_histories(version, all);
-                self.forwarding.is_due = true;
+                self.misseated.on_histories(version, all);
             }
             (_, Message::Member(message)) => self.member.on_message(now, from, message, out),
             (Role::Aggregator, Message::Windows(message)) => self.publisher.on_message(now, from, &message),
@@ -251,9 +253,8 @@ impl Gateway {
     pub fn work(&mut self, now: Mono, replies: &mut impl Replies, out: &mut Outbox) -> bool {
         let Some(time) = self.member.time(now) else { return false };
         // Acks go out whatever else waits, or an overload would breed retries.
-        let mut replies = Diverted::new(replies);
-        let acked = self.ack_queue.send_some(&mut replies);
-        self.forward(now, replies, out);
+        let acked = self.ack_queue.send_some(replies);
+        self.reseat(now, time, replies, out);
         // A large enrolment has seconds of keys to derive, so commits take turns with it.
         let enrolled = self.to_enrol.pop_front().map(|feeder| self.enrol(feeder)).is_some();
         if !self.to_commit.is_empty() {
@@ -321,7 +322,6 @@ impl Gateway {
         self.running += (share(&mut self.ran) - self.running) / 6.0;
         self.credit.adjust(elapsed, self.owned.iter().flatten().map(|it| it.intake.seats()).sum(), self.busy);
         self.strays.tick();
-        self.forwarding.is_due = true;
         self.send_power(time, out);
         if let Some((map, _)) = &self.view {
             self.doubt.tick(now, map, out);
@@ -333,7 +333,7 @@ impl Gateway {
             self.fetcher.ask(now, out);
         }
         self.make_offers(now);
-        self.ask_tenures(time, out);
+        self.ask_tenures(out);
         self.watch_disk(now, time);
         self.files.tick(now, &self.log, out);
         self.age_ledgers(time);
@@ -375,6 +375,7 @@ impl Gateway {
         if floor > self.ledgers.floor() {
             self.ledgers.raise_floor(floor);
             self.unshared.forget_before(floor);
+            self.rivals.forget_before(floor);
         }
     }
 

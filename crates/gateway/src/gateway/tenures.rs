@@ -1,22 +1,18 @@
 //! Which windows of an owned feeder may have acked readings that only its former holders have.
 //!
 //! Before this gateway saw time run steadily, a rebooted device may date a new reading into the slot of one of those.
+//! A seat with [rivals](crate::rivals) may do so at any time.
 
 use nordlicht_core::message::copy::{CopyMessage, FormerTenure};
 use nordlicht_core::ranges::hull;
-use nordlicht_core::{ClusterTime, Message, Outbox, Role};
-use nordlicht_wire::HORIZON_WINDOWS;
+use nordlicht_core::{Message, Outbox, Role};
 
 use super::{Gateway, TICKS_A_SECOND};
 
 impl Gateway {
     /// Every coordinator at each beat while a feeder lacks the answer, and otherwise one, twice a second.
-    pub(super) fn ask_tenures(&self, time: ClusterTime, out: &mut Outbox) {
-        let is_needed = |since: ClusterTime| since.window().plus(HORIZON_WINDOWS + 10) > time.window();
-        let Some((map, _)) = self.view.as_ref().filter(|_| self.member.steady_since().is_none_or(is_needed))
-        else {
-            return;
-        };
+    pub(super) fn ask_tenures(&self, out: &mut Outbox) {
+        let Some((map, _)) = &self.view else { return };
         let is_urgent =
             self.owned.iter().flatten().any(|it| it.handed_over.is_none() && it.elsewhere.is_none());
         let (count, every) = (map.with_role(Role::Coordinator).count() as u64, TICKS_A_SECOND / 2);
@@ -42,10 +38,17 @@ impl Gateway {
             let own = former[former.partition_point(|it| it.feeder < feeder)..]
                 .iter()
                 .take_while(|it| it.feeder == feeder);
-            let lacking =
-                own.filter(|it| it.windows.end > self.ledgers.floor() && !it.holders.iter().any(is_at_hand));
-            owned.elsewhere =
-                Some(lacking.map(|it| it.windows.clone()).reduce(|a, b| hull(&a, &b)).unwrap_or_default());
+            let recent = own.filter(|it| it.windows.end > self.ledgers.floor());
+            let hull_of = |chosen: &dyn Fn(&&FormerTenure) -> bool| {
+                recent
+                    .clone()
+                    .filter(chosen)
+                    .map(|it| it.windows.clone())
+                    .reduce(|a, b| hull(&a, &b))
+                    .unwrap_or_default()
+            };
+            owned.elsewhere = Some(hull_of(&|it| !it.holders.iter().any(is_at_hand)));
+            owned.unacked_elsewhere = hull_of(&|it| !it.holders.iter().all(is_at_hand));
         }
     }
 }

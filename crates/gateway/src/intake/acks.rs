@@ -14,7 +14,7 @@ const DRAFTS: usize = 4;
 /// An ack for readings outside the windows of `SeatState::slots`.
 #[derive(Clone, Copy)]
 pub struct Note {
-    seat: SeatId,
+    pub seat: SeatId,
     source: u32,
     first: Window,
     slots: u32,

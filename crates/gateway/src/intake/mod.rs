@@ -7,6 +7,7 @@ mod rejects;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use nordlicht_core::ClusterTime;
@@ -86,6 +87,8 @@ pub struct Intake {
     pub suspects: Vec<Suspect>,
     /// Those that turned out to be other readings.
     rivals: Vec<Note>,
+    /// The seats of suspects that may be misdated, until one is found to be a retry. Their next readings may be misdated too.
+    unvetted: BTreeSet<SeatId>,
     joins: usize,
     pub headrooms: Headrooms,
     pub contacts: Contacts,
@@ -107,6 +110,7 @@ impl Intake {
             repeats,
             suspects,
             rivals,
+            unvetted: BTreeSet::new(),
             joins,
             headrooms: Headrooms::default(),
             contacts: Contacts::new(now),
@@ -129,6 +133,11 @@ impl Intake {
                 self.seat_states.push(SeatState { key, slots, source, quota, ends });
             }
         }
+    }
+
+    /// The seats that the next commit refuses a slot to, since it has another reading.
+    pub fn rival_seats(&self) -> Vec<SeatId> {
+        self.rivals.iter().map(|note| note.seat).collect()
     }
 
     pub fn seats(&self) -> usize {

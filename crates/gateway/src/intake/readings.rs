@@ -118,6 +118,7 @@ impl Intake {
         let (bits, mut intervals) = ledger.slot(window, slot);
         let step = window.0.wrapping_sub(self.first.0);
         let is_unsure = window < self.all_enrolled_from || !trust.roster.covers_all(window);
+        let (waiting, may_be_misdated) = (trust.waiting(window), trust.may_be_misdated(window));
         let mut power = self.headrooms.counter(window, interval, time.window());
         let seat_states = &mut self.seat_states[..];
         for (index, frame) in frames.iter().enumerate() {
@@ -150,6 +151,12 @@ impl Intake {
             };
             if !matches!(sort, Sort::Live | Sort::Old) || !values.is_valid() {
                 return (index, Some(Stop::NotNew(sort, values)));
+            }
+            if waiting.is_some_and(|seats| seats.contains_key(&seat))
+                || may_be_misdated && self.unvetted.contains(&seat)
+            {
+                worker.counters.shed_uncompared += 1;
+                continue;
             }
             if !intervals.allow(seat, interval) {
                 return (

@@ -35,7 +35,7 @@ impl Intake {
         match sort {
             Sort::Repeated if values.is_valid() => self.repeat(&head, values, source, context),
             Sort::Unwanted(verdict) if values.is_valid() => self.refuse(&head, verdict, source, context),
-            Sort::Misseated if values.is_valid() => self.pass_on(Reading { head, values }, source, context),
+            Sort::Misseated if values.is_valid() => self.pass_on(head, source, context),
             _ => self.refuse(&head, Verdict::Refused(Refusal::Invalid), source, context),
         }
     }
@@ -44,6 +44,7 @@ impl Intake {
         let quota = &mut self.seat_states[head.seat.index as usize].quota;
         quota.repeated = quota.repeated.saturating_add(head.interval.eighths().into());
         context.worker.credit_spent += 1;
+        self.unvetted.extend(context.trust.may_be_misdated(head.window()).then_some(head.seat.index));
         self.suspects.push(Suspect { row: row(head, values), from: self.sources[source as usize] });
     }
 
@@ -51,6 +52,7 @@ impl Intake {
     pub fn on_vetted(&mut self, Suspect { row, from }: Suspect, same: bool, counters: &mut Counters) {
         let source = self.source(from, true);
         let (notes, counter) = if same {
+            self.unvetted.remove(&row.seat);
             (&mut self.repeats, &mut counters.duplicates_accepted)
         } else {
             (&mut self.rivals, &mut counters.refused_slot_taken)
@@ -63,11 +65,11 @@ impl Intake {
     }
 
     #[cold]
-    fn pass_on(&mut self, reading: Reading, source: u32, context: &mut Context<'_>) {
-        let (seat, from) = (reading.head.seat.index, self.sources[source as usize]);
+    fn pass_on(&mut self, head: ReadingHead, source: u32, context: &mut Context<'_>) {
+        let (seat, from) = (head.seat.index, self.sources[source as usize]);
         self.seat_states[seat as usize].quota.answers += 1;
         let held = context.table.device(seat).zip(context.table.term(seat));
-        context.worker.misseated.extend(held.map(|(device, term)| Stray { device, reading, term, from }));
+        context.worker.misseated.extend(held.map(|(device, term)| Stray { device, head, term, from }));
     }
 
     /// Counts a refusal, and keeps its cause for an operator who asks about the seat.

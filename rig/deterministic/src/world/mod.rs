@@ -33,6 +33,7 @@ use crate::plan::Plan;
 use crate::reached::is_past;
 use crate::server::{Machine, Server};
 use crate::substation::Substation;
+use crate::twin::{FIRST_TWIN, Twin, TwinPlan};
 use crate::{MS, Micros, SECOND, STEP};
 
 /// From the last fault's end until every device must obey. Sampling stops then.
@@ -45,6 +46,7 @@ pub struct World {
     pub network: Network,
     pub servers: Vec<Server>,
     pub homes: Vec<Home>,
+    twins: Vec<Twin>,
     /// Those that have power.
     pub substations: BTreeMap<FeederId, Substation>,
     pub founding: Arc<Founding>,
@@ -74,7 +76,13 @@ impl World {
         let mut oracle = Oracle::default();
         oracle.majority = coordinators / 2 + 1;
         (oracle.loses_time, oracle.misdates) = (plan.loses_time, plan.misdates);
+        oracle.twinned = plan.twins.iter().map(|twin| (twin.home, Vec::new())).collect();
+        let twin = |it: &TwinPlan| {
+            let feeder = feeders.clone().nth(it.home as usize).expect("a twin has a home");
+            Twin::new(TwinPlan { bundled: it.bundled && plan.bundled.contains(&feeder), ..*it }, feeder)
+        };
         Self {
+            twins: plan.twins.iter().map(twin).collect(),
             servers: plan.nodes.iter().map(|id| Server::new(*id, &mut rng)).collect(),
             homes: feeders
                 .zip(0..)
@@ -155,6 +163,10 @@ impl World {
 
     fn deliver(&mut self, packet: Packet) {
         match (packet.to, &packet.payload) {
+            (End::Device(_, id @ FIRST_TWIN..), Payload::Datagram(bytes)) => {
+                let twins = self.twins.iter_mut().filter(|twin| FIRST_TWIN + twin.plan.home == id);
+                twins.for_each(|twin| twin.receive(self.network.now, bytes, &mut self.oracle));
+            }
             (End::Device(_, id), Payload::Datagram(bytes)) => {
                 self.with_homes(false, |homes, around| homes[id as usize].receive(bytes, around));
             }
@@ -203,6 +215,14 @@ impl World {
         }
         self.substations.iter_mut().for_each(|(feeder, it)| it.tick(*feeder, &mut self.network));
         self.with_homes(sampling, |homes, around| homes.iter_mut().for_each(|home| home.tick(around)));
+        let gateways = self.servers.iter().filter(|server| server.id.role == Role::Gateway).count() as u16;
+        for twin in &mut self.twins {
+            let unmatched = self.oracle.twinned.insert(twin.plan.home, Vec::new()).unwrap_or_default();
+            unmatched.into_iter().for_each(|reading| twin.sample(now, reading, &mut self.oracle));
+            if sampling {
+                twin.tick(gateways, &mut self.network);
+            }
+        }
     }
 
     fn flush(&mut self, index: usize) {
