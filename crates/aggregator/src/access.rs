@@ -19,8 +19,6 @@ const AHEAD_MS: u64 = 1000;
 
 #[derive(Default)]
 pub struct Access {
-    /// When the first map came, which a coordinator vouched for.
-    started: Option<Mono>,
     /// When each node last knew of no revocation that this one lacked.
     agreed: BTreeMap<NodeId, Mono>,
 }
@@ -36,10 +34,6 @@ pub enum Spread {
 }
 
 impl Access {
-    pub fn tick(&mut self, now: Mono) {
-        self.started.get_or_insert(now);
-    }
-
     /// A report counts from when it was made, however long it has queued.
     pub fn on_report(
         &mut self,
@@ -58,7 +52,7 @@ impl Access {
 
     pub fn tokens_until(&self, me: NodeId, map: &ClusterMap) -> Mono {
         let agreed = |node: &NodeId| {
-            if *node == me { Some(Mono(u64::MAX)) } else { self.agreed.get(node).copied().or(self.started) }
+            if *node == me { Some(Mono(u64::MAX)) } else { self.agreed.get(node).copied() }
         };
         let times = |role: Option<Role>| {
             let nodes = map.nodes.keys().filter(|node| role.is_none_or(|role| role == node.role));

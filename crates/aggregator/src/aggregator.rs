@@ -161,7 +161,6 @@ impl Aggregator {
         let (Some(time), Some(fleet)) = (self.follow(now), &mut self.fleet) else { return };
         let (map, window) = (&fleet.map, time.window());
         self.loads.tick(now, map, &fleet.roster, out);
-        self.access.tick(now);
         let checks_leases = self.leases_checked.replace(window) != Some(window);
         for (&id, region) in &mut self.regions {
             self.cluster
@@ -239,6 +238,7 @@ impl Aggregator {
             current: fleet.current,
             cluster: self.cluster.clone(),
             copies,
+            is_tentative: !self.member.time_is_sure(),
             tokens_until: self.access.tokens_until(self.me, &fleet.map),
         })
     }

@@ -27,6 +27,8 @@ pub struct View {
     pub current: Window,
     pub(crate) cluster: Cluster,
     pub copies: Copies,
+    /// Cluster time may be far behind, since no device has been heard after a blackout.
+    pub is_tentative: bool,
     /// From then on, a token may have been revoked without this aggregator knowing.
     pub tokens_until: Mono,
 }

@@ -107,7 +107,8 @@ fn time(ms: &HeaderValue) -> Result<ClusterTime, Failure> {
 impl Api {
     /// The time by which tokens expire.
     fn token_time(&self, view: &View) -> ClusterTime {
-        view.time_at(self.node.now())
+        let time = view.time_at(self.node.now());
+        if view.is_tentative { time.max(ClusterTime(self.node.wall().0)) } else { time }
     }
 
     pub(super) fn honours(&self, view: &View, token: &Token) -> Result<(), Failure> {

@@ -47,7 +47,6 @@ impl Lane {
 }
 
 /// A store that has stalled keeps the threads of its lane, and no client.
-#[expect(dead_code)]
 pub async fn in_archive<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
 ) -> Result<T, Failure> {

@@ -114,10 +114,6 @@ async fn query<T: Serialize>(
     Lane::Queries.run(move || answer().map(|reply| encode(compact, &reply))).await
 }
 
-async fn aside<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    Lane::Queries.run(work).await
-}
-
 fn accepts_postcard(headers: &HeaderMap) -> bool {
     headers
         .get(header::ACCEPT)

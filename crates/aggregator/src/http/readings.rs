@@ -21,7 +21,7 @@ use utoipa_axum::routes;
 
 use super::admission::{QUERIES, ROSTERS};
 use super::auth::{Analyst, Viewer};
-use super::{Api, Failure, Routes, aside, params};
+use super::{Api, Failure, Lane, Routes, lanes, params};
 
 const ARCHIVE_PAGE_BYTES: usize = 2 << 20;
 const GATEWAY_PATIENCE: Duration = Duration::from_secs(10);
@@ -94,7 +94,7 @@ async fn readings(
         while let Some(cursor) = next {
             let (blocks, seat) = (source.fetch(&api, &page, cursor).await?, source.seat);
             next = blocks.next;
-            let mut rows = aside(move || rows_of(blocks, seat)).await?;
+            let mut rows = Lane::Queries.run(move || rows_of(blocks, seat)).await?;
             rows.retain(|row| page.contains(&row.window) && range.contains(&row.time_ms()));
             found.extend(rows.iter().map(|row| ((row.window, row.slot()), reading(source.feeder, row))));
         }
@@ -248,7 +248,7 @@ async fn fetch_archived(
     cursor: u64,
 ) -> Result<BlockPage, Failure> {
     let (view, archive) = (api.view()?, api.archive.clone());
-    aside(move || {
+    lanes::in_archive(move || {
         let archive =
             archive.ok_or_else(|| Failure::unavailable("this aggregator's config has no [archive]"))?;
         let catalogue = view.copies.catalogue();

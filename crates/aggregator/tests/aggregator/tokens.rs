@@ -48,3 +48,11 @@ fn reports_that_waited_out_a_pause_count_for_nothing() {
         assert_eq!(world.now < world.view(0).tokens_until, counts);
     }
 }
+
+#[test]
+fn a_map_alone_vouches_for_no_token() {
+    let mut world = World::new(Retention::default());
+    world.cuts = vec![(0, 0), (1, 0)];
+    world.run_s(0.2);
+    assert!(world.now >= world.view(0).tokens_until);
+}
