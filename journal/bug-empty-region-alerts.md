@@ -1,0 +1,9 @@
+# empty-region-alerts
+
+**Showed:** `RegionUncontrolled` fired for good for a region without devices.
+
+**Cause:** no controller takes a region without readings.
+
+**Fix:** the rule leaves out regions that are known to have none enrolled. An unreachable region has no such gauge, and still fires.
+
+**Tests:** `deploy/alerts.test.yml`, which was not run against the old rule. The case was right afterwards.

@@ -1,0 +1,22 @@
+# old-resume-lifts-stop
+
+**Showed:** a Resume that hung at a paused aggregator lifted a later, confirmed stop. So did a `nordlicht resume` that was still under way,
+and an Arm after a later `disarm`.
+
+**Cause:** an order was void only if its sender had given up. While the sender waited, the aggregator or the client read the newest map
+version and tried again.
+
+**Fix:** an order carries a cluster time no later than when it was given. The log voids a resume or an arming if a stop or disarming is as
+new (`state/precedence.rs`). A version would not do, since the aggregator that is asked for it may be the paused one. The aggregator dates a
+request by the kernel's record of its arrival, less any TLS handshake that held it up. The client dates it by the time in a reply, less all
+the time since it began, which no proxy can make too late; a slow reply makes it too early, so it tries five datings. The console sends the
+time of the status on its screen.
+
+**Tests:** `api/precedence.rs` (a paused aggregator, a proxy, and a resume right after a stop), `machine/precedence.rs`, and three in
+`console/test/orders.test.js`. Only those of the console were run against the old code.
+
+**Cost:** a new 412, and `unsafe` for one `getsockopt`. An aggregator whose clock is behind by more than a stop takes to confirm would
+refuse a resume that follows at once.
+
+**Left:** a client that sends neither `Given-At` nor `If-Match` is dated when its request reaches the machine. So a proxy that holds it, or
+its own retry after the stop, still lifts the stop. Only requiring a header would end that, and every documented client would break.
