@@ -40,7 +40,7 @@ impl Log {
         Self {
             writes,
             state,
-            report: LogReport { found: runs, was_torn, saved: state.mark, open_from: Window(0) },
+            report: LogReport { found: runs, was_torn, saved: state.mark, ..LogReport::default() },
             oldest: [Window::NEVER; 2],
             turned: Mono(0),
             next: Ticket(1),

@@ -54,6 +54,7 @@ struct Answer {
 }
 
 pub struct Replication {
+    boot: u64,
     next_id: u64,
     unsent: BTreeMap<u16, (Vec<Batch>, Vec<PendingAcks>)>,
     in_flight: VecDeque<InFlight>,
@@ -66,7 +67,7 @@ impl Replication {
     pub fn new(boot: u64) -> Self {
         let (unsent, in_flight, answers, silent_since) = Default::default();
         // Ids start at random, so that an answer to an earlier boot matches nothing.
-        Self { next_id: boot, unsent, in_flight, answers, silent_since }
+        Self { boot, next_id: boot, unsent, in_flight, answers, silent_since }
     }
 
     pub fn add(&mut self, peer: u16, batch: Batch, pending: PendingAcks) {
@@ -80,7 +81,10 @@ impl Replication {
         for (peer, (batches, pending)) in std::mem::take(&mut self.unsent) {
             self.next_id = self.next_id.wrapping_add(1);
             let id = self.next_id;
-            out.send(Role::Gateway.node(peer), Message::Copy(CopyMessage::Copy { id, batches }));
+            out.send(
+                Role::Gateway.node(peer),
+                Message::Copy(CopyMessage::Copy { id, boot: self.boot, batches }),
+            );
             self.in_flight.push_back(InFlight {
                 id,
                 peer,

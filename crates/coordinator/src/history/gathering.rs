@@ -23,9 +23,29 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
     let returning =
         catalogue.awaited.iter().filter(|(gateway, it)| it.end > from && states.present(**gateway).is_some());
     let mut returning = BTreeMap::from_iter(returning.map(|(gateway, _)| (*gateway, 0)));
+    // For a feeder whose owner and copy are level, the gateways of which they have all.
+    let mut gather = |feeder: FeederId, has_all_of: &dyn Fn(&u16) -> bool| {
+        let Some((_, former)) = catalogue.tenures(feeder).split_last() else { return };
+        // A pair that has not parted may still add to what either has.
+        let has_parted = |gateway: &u16| {
+            former.iter().all(|it| it.windows.end != Window::NEVER || !it.holders.contains(gateway))
+        };
+        let recent = former.iter().filter(|tenure| tenure.windows.end > from);
+        let holders = recent.flat_map(|it| &it.holders).copied();
+        let gateways: Vec<u16> = holders.filter(|it| has_all_of(it)).filter(has_parted).collect();
+        for tenure in former.iter().filter(|it| it.is_gathered(from, &gateways)) {
+            let windows =
+                from.max(tenure.windows.end.minus(HORIZON_WINDOWS + 2 * SPAN_WINDOWS))..tenure.windows.end;
+            for &gateway in tenure.holders.iter().filter(|it| states.present(**it).is_none()) {
+                awaited.entry(gateway).and_modify(|it| *it = hull(it, &windows)).or_insert(windows.clone());
+            }
+        }
+        if !gateways.is_empty() {
+            gathered.entry(gateways).or_default().push(feeder);
+        }
+    };
     for (owner, _, report) in states.all_present() {
         for entry in &report.owned {
-            let Some((_, former)) = catalogue.tenures(entry.feeder).split_last() else { continue };
             let Some(placement) = cluster.map.placement(entry.feeder) else { continue };
             let copy = states.present(placement.copy).map(|copy| copy.stamp.boot);
             if placement.owner != owner || !copy.is_some_and(|boot| report.agrees(entry, placement, boot)) {
@@ -44,25 +64,17 @@ pub fn plan(at: ClusterTime, cluster: &Cluster, states: &States, changes: &mut V
                 }
             }
             returning.iter_mut().for_each(|(gateway, feeders)| *feeders += usize::from(has_all_of(gateway)));
-            // A pair that has not parted may still add to what either has.
-            let has_parted = |gateway: &u16| {
-                former.iter().all(|it| it.windows.end != Window::NEVER || !it.holders.contains(gateway))
-            };
-            let recent = former.iter().filter(|tenure| tenure.windows.end > from);
-            let holders = recent.flat_map(|it| &it.holders).copied();
-            let gateways: Vec<u16> = holders.filter(has_all_of).filter(has_parted).collect();
-            for tenure in former.iter().filter(|it| it.is_gathered(from, &gateways)) {
-                let windows = from.max(tenure.windows.end.minus(HORIZON_WINDOWS + 2 * SPAN_WINDOWS))
-                    ..tenure.windows.end;
-                for &gateway in tenure.holders.iter().filter(|it| states.present(**it).is_none()) {
-                    awaited
-                        .entry(gateway)
-                        .and_modify(|it| *it = hull(it, &windows))
-                        .or_insert(windows.clone());
-                }
-            }
-            if !gateways.is_empty() {
-                gathered.entry(gateways).or_default().push(entry.feeder);
+            gather(entry.feeder, &has_all_of);
+        }
+    }
+    for (copy, _, report) in states.all_present() {
+        for claim in &report.log.caught_up {
+            let placement =
+                cluster.map.placement(claim.feeder).filter(|it| (it.epoch, it.copy) == (claim.epoch, copy));
+            let has_boot =
+                |owner: &u16| catalogue.disks.get(owner).is_some_and(|it| it.stamp.boot == claim.owner_boot);
+            if let Some(owner) = placement.map(|it| it.owner).filter(has_boot) {
+                gather(claim.feeder, &|gateway| *gateway == owner);
             }
         }
     }

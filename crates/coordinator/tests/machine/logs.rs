@@ -2,7 +2,8 @@
 
 use nordlicht_core::catalogue::{Catalogue, LogMark};
 use nordlicht_core::message::admin::{Order, Precondition, Refusal};
-use nordlicht_core::{ClusterTime, Role};
+use nordlicht_core::message::member::CaughtUp;
+use nordlicht_core::{ClusterTime, Placement, Role};
 use nordlicht_wire::Window;
 
 use crate::placement::gateway;
@@ -105,6 +106,27 @@ fn a_loss_is_withdrawn_when_either_log_comes_back() {
         world.boot(gateway(mounted));
         world.run(5000);
         assert_eq!((catalogue(&world).losses.len(), catalogue(&world).unvouched.len()), (0, 0));
+    }
+}
+
+#[test]
+fn a_new_copy_that_has_caught_up_outlasts_both_former_holders() {
+    for is_that_boot in [true, false] {
+        let mut world = start(3, &[]);
+        let owner_boot = world.disks[&1].stamp.boot + u64::from(!is_that_boot);
+        world.ailment = Box::new(move |_, map, report| {
+            report.owned.iter_mut().for_each(|it| it.agreed = false);
+            let claim = |(feeder, it): (_, &Placement)| CaughtUp { feeder, epoch: it.epoch, owner_boot };
+            report.log.caught_up = (0..).zip(&map.placements).map(claim).collect();
+        });
+        for index in 0..2 {
+            world.kill(gateway(index));
+            world.disks.remove(&index);
+            world.run(2000);
+            world.boot(gateway(index));
+            world.run(500);
+        }
+        assert_eq!(catalogue(&world).losses.is_empty(), is_that_boot);
     }
 }
 

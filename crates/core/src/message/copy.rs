@@ -13,6 +13,7 @@ pub enum CopyMessage {
     /// Owner to copy: save these, and compare.
     Copy {
         id: u64,
+        boot: u64,
         batches: Vec<Batch>,
     },
     /// Everything in that `Copy` is fsynced.

@@ -226,6 +226,15 @@ pub struct LogReport {
     pub saved: LogMark,
     /// The oldest window that it is taking readings of.
     pub open_from: Window,
+    pub caught_up: Vec<CaughtUp>,
+}
+
+/// A feeder's copy has saved all recent readings that this boot of its owner had at its last commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CaughtUp {
+    pub feeder: FeederId,
+    pub epoch: u64,
+    pub owner_boot: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

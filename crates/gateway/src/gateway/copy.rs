@@ -27,10 +27,14 @@ impl Gateway {
         out: &mut Outbox,
     ) {
         match message {
-            CopyMessage::Copy { id, batches } => match self.save_batches(now, from.index, batches) {
-                Some(comparison) => self.replication.answer_after(self.log.barrier(), from, id, comparison),
-                None => self.counters.copies_rejected += 1,
-            },
+            CopyMessage::Copy { id, boot, batches } => {
+                match self.save_batches(now, (from.index, boot), batches) {
+                    Some(comparison) => {
+                        self.replication.answer_after(self.log.barrier(), from, id, comparison)
+                    }
+                    None => self.counters.copies_rejected += 1,
+                }
+            }
             CopyMessage::Copied { id, comparison } => {
                 self.replication.on_copied(from.index, id, comparison);
             }
@@ -66,9 +70,15 @@ impl Gateway {
     }
 
     /// `None` if it can't save everything.
-    fn save_batches(&mut self, now: Mono, owner: u16, batches: Vec<Batch>) -> Option<Comparison> {
+    fn save_batches(
+        &mut self,
+        now: Mono,
+        (owner, boot): (u16, u64),
+        batches: Vec<Batch>,
+    ) -> Option<Comparison> {
         let (floor, mut differing) = (self.ledgers.floor(), Vec::new());
         let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
+        batches.iter().for_each(|batch| self.catching_up.on_batch(now, boot, batch));
         for Batch { feeder, epoch, blocks, marks, complete_from, rivals, .. } in batches {
             self.rivals.on_told(feeder, &rivals, self.member.time(now)?.window());
             let placed = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));

@@ -1,5 +1,6 @@
 //! The gateway's state machine. It owns no socket, clock or disk.
 
+mod catching_up;
 mod commit;
 mod copy;
 mod disk_health;
@@ -25,6 +26,7 @@ use nordlicht_core::message::roster::RosterAnswer;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
 use nordlicht_wire::{FeederId, MasterKey};
 
+use self::catching_up::CatchingUp;
 use self::disk_health::DiskHealth;
 use crate::counters::Counters;
 use crate::credit::Credit;
@@ -71,6 +73,7 @@ pub struct Gateway {
     workers: Vec<Worker>,
     log: Log,
     disk: DiskHealth,
+    catching_up: CatchingUp,
     reads: Vec<Read>,
     replication: Replication,
     ack_queue: AckQueue,
@@ -133,6 +136,7 @@ impl Gateway {
             workers: vec![Worker::default()],
             log,
             disk: DiskHealth::default(),
+            catching_up: CatchingUp::default(),
             reads: Vec::new(),
             replication: Replication::new(boot),
             ack_queue: AckQueue::default(),

@@ -1,7 +1,7 @@
 //! What a gateway tells the coordinators and aggregators about itself.
 
 use itertools::Itertools;
-use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
+use nordlicht_core::message::member::{FeederReport, GatewayReport, LogReport, Report};
 use nordlicht_core::message::windows::Watermark;
 use nordlicht_core::{ClusterTime, Mono, Role};
 use nordlicht_wire::FeederId;
@@ -58,6 +58,7 @@ impl Gateway {
         let unreachable = silent.iter().map(|peer| Role::Gateway.node(*peer));
         let joins = self.strays.take_joins();
         let fenced = Vec::from_iter(self.fence.partings(now));
+        let caught_up = self.catching_up.claims(now, &mut self.ledgers, &self.log);
         let gateway = GatewayReport {
             map_version: self.view.as_ref().map_or(0, |(map, _)| map.version),
             parting: self.handed_over().merge(fenced).collect(),
@@ -67,7 +68,7 @@ impl Gateway {
             busy: self.busy,
             commit_ms: self.log.commit_ms(now),
             log_from: self.log.state.trimmed,
-            log: self.log.report(now, time, self.files.stamp).into(),
+            log: LogReport { caught_up, ..self.log.report(now, time, self.files.stamp) }.into(),
             disk_failed: self.log.state.failed || self.files.stamp.unreadable,
             unreachable: unreachable.chain(self.publisher.unreachable(now)).collect(),
             owned,
