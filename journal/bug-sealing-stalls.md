@@ -12,7 +12,7 @@ running holders. A page between gateways left out damaged blocks without saying 
   something, without the sealer that waits for it. Supplements make up for it later. A failed deletion no longer costs the survey.
 - A supplement fetches from a running holder first, and reports a damaged object, which then counts as no copy. A gateway is not awaited for periods of which it was a source.
 - The other holder takes over the uploads of a gateway that can't reach the store.
-- A page that meets damage fails for gateways too, so nothing is taken as fetched that was not.
+- An offer counts as fetched only from its source, and only if the pages add up to it (`gateway/src/fetcher.rs`, with its own test).
 
 **Tests:** in `coordinator/tests/machine/sealing.rs`, `no_single_gateway_or_link_stops_sealing_and_the_gateway_catches_up_afterwards`, `a_supplement_takes_an_archived_file_from_a_gateway_that_still_has_it` and
 `the_other_holder_uploads_for_a_gateway_that_cannot_reach_the_store`. They use new messages, so only the cases were seen to fail before. Four cases are right as they are. The fifth, of the damaged object, looks for the

@@ -63,6 +63,8 @@ pub struct Files {
     pub stamp: DiskStamp,
     pub sealing: Sealing,
     pub bytes: u64,
+    /// Blocks of the log and sealed files, since the start.
+    pub found_damaged: u64,
     copying: Copying,
     uploading: Uploading,
     verifying: Verifying,
@@ -269,6 +271,7 @@ impl Files {
 
     /// What was done before may be what is damaged. The next inventory tells.
     fn on_damaged(&mut self, damaged: Damaged) {
+        self.found_damaged = damaged.found;
         let stamp = DiskStamp { damaged: damaged.all, lost_blocks: damaged.in_log, ..self.stamp };
         if std::mem::replace(&mut self.stamp, stamp) != stamp {
             self.sealing.follow(None, &mut self.tasks);

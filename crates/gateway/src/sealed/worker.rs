@@ -56,7 +56,10 @@ pub struct Tidy {
 /// What has been found damaged since the start.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Damaged {
+    /// With the sealed files that have come to count again.
     pub all: u64,
+    /// Without them.
+    pub found: u64,
     /// Blocks of the log that had been fsynced.
     pub in_log: u64,
 }
@@ -172,7 +175,11 @@ impl Worker {
     fn damaged(&self) -> Damaged {
         // In this order, so that `all` has every block of `in_log`.
         let in_log = self.log.lost();
-        Damaged { all: self.log.damaged() + self.sealed.changes(), in_log }
+        Damaged {
+            all: self.log.damaged() + self.sealed.changes(),
+            found: self.log.damaged() + self.sealed.damaged(),
+            in_log,
+        }
     }
 
     fn list(&self) -> io::Result<Listing> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nordlicht_api::reply::Basis;
+use nordlicht_api::reply::{Basis, ReadingPage};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
 
@@ -52,7 +52,14 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     assert_starts_stopped(&mut cluster);
     let audit = cluster.audit();
     assert!(audit.len() == 2 && audit[1].starts_with("emergency stop (restored from a backup"), "{audit:?}");
+    // Until then, a device may have been moved in the time that is undone.
+    let ends = cluster.await_running().restored_to.unwrap();
+    let path = format!("/v1/devices/0/readings?from={ends}&to={}", ends + 400);
+    let is_stale = |cluster: &Cluster| cluster.client().get::<ReadingPage>(&path).ok().map(|page| page.stale);
+    cluster.await_status("two copies", |status| status.one_copy.is_empty());
+    assert!(eventually("a page", || is_stale(&cluster)));
     cluster.run("resume");
+    eventually("the page to be whole", || is_stale(&cluster).filter(|stale| !stale));
     eventually("the notice to end", || (!cluster.run("status").contains("RESTORED")).then_some(()));
     cluster.kill_all();
     cluster.start_all();
