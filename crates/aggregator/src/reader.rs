@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_api::reply::{CommandPage, Gap, GapCause, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
+use nordlicht_api::reply::{Aggregate, CommandPage, Gap, GapCause, Step, UNSETTLED_LOG_WINDOWS, WindowPage};
 use nordlicht_core::message::history::Absences;
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
 use crate::history::{Causes, FileError, RegionFiles};
@@ -18,6 +18,7 @@ pub const MAX_PAGE_WINDOWS: usize = 1500;
 const COMMANDS_REPAIRED_WINDOWS: u64 = 125;
 /// The disk has nothing better of newer windows than memory has.
 const NEWEST_WINDOWS: u64 = 10;
+const FINEST: Series = Series::Windows(Step::Window);
 
 pub struct Reader<'a> {
     files: &'a RegionFiles,
@@ -27,7 +28,9 @@ pub struct Reader<'a> {
     unpacked: Option<Arc<Chunk>>,
     absences: Arc<Absences>,
     /// The rows are read for a region, and not for its feeders.
-    wants_balances: bool,
+    is_region: bool,
+    /// The feeders that lack readings of the time that was looked at last.
+    lacking: (Range<Window>, Vec<FeederId>),
     /// A row was neither in memory nor final on disk, and there may have been readings.
     missed: bool,
 }
@@ -38,8 +41,8 @@ impl<'a> Reader<'a> {
     }
 
     pub(crate) fn of_files(files: &'a RegionFiles) -> Self {
-        let (view, loaded, unpacked, wants_balances, missed) = Default::default();
-        Self { files, view, loaded, unpacked, absences: files.absences(), wants_balances, missed }
+        let (view, loaded, unpacked, is_region, lacking, missed) = Default::default();
+        Self { files, view, loaded, unpacked, absences: files.absences(), is_region, lacking, missed }
     }
 
     /// The windows that overlap `range` and have ended by `now`, up to `most_rows` of them.
@@ -59,7 +62,7 @@ impl<'a> Reader<'a> {
         let (mut page, mut from) = (WindowPage::default(), range.start);
         let mut rows = most_rows.clamp(1, MAX_PAGE_WINDOWS);
         let last = range.end.min(now.minus(now.0 % step.windows()));
-        self.wants_balances = groups.iter().any(Group::is_region);
+        self.is_region = groups.iter().any(Group::is_region);
         loop {
             let start = self.next_recorded(view, step, from);
             let end = start.plus(step.windows());
@@ -74,13 +77,37 @@ impl<'a> Reader<'a> {
                 Some(found) => {
                     // Late readings may have been shown that had not reached this disk.
                     self.missed |= found.stored != Grade::Final;
+                    let first = page.windows.len();
                     page.windows.extend(view.aggregates(groups, start..end, &found));
+                    if found.stored == Grade::Open {
+                        self.doubt(view, step, &mut page.windows[first..]);
+                    }
                 }
                 None => self.name_gap(&mut page, view, step, start.max(range.start)..end.min(last)),
             }
             (from, rows) = (end, rows - 1);
         }
         if self.missed && !self.files.is_whole() { Err(Unknown::Repairing) } else { Ok(page) }
+    }
+
+    /// A row that was saved before it was final is stale while the gateways can't give all its readings.
+    fn doubt(&mut self, view: &RegionView, step: Step, row: &mut [Aggregate]) {
+        let Some(first) = row.first().map(Aggregate::window) else { return };
+        let windows = if step == Step::Minute {
+            first..first.plus(step.windows())
+        } else {
+            FINEST.key(first).windows()
+        };
+        if self.lacking.0 != windows {
+            let lacking =
+                view.feeders.iter().copied().filter(|it| view.copies.lacks(*it, &windows)).collect();
+            self.lacking = (windows, lacking);
+        }
+        for aggregate in row {
+            let lacking = &self.lacking.1;
+            aggregate.stale |=
+                if self.is_region { !lacking.is_empty() } else { lacking.contains(&aggregate.id) };
+        }
     }
 
     fn name_gap(&mut self, page: &mut WindowPage, view: &RegionView, step: Step, windows: Range<Window>) {
@@ -125,7 +152,7 @@ impl<'a> Reader<'a> {
             if !view.is_logged(window) || window < view.started {
                 let mut is_whole = view.is_logged(window);
                 // Windows that retention had removed may have been counted again since, without their commands.
-                for series in [Series::Windows(Step::Window), Series::Commands] {
+                for series in [FINEST, Series::Commands] {
                     let Some(chunk) = self.load(series.key(window))? else { continue };
                     let stored = &chunk.rows[chunk.key.row_of(window)].1.commands;
                     let stored = &stored[stored.partition_point(|it| it.time_ms < window.start_ms())..];
@@ -201,7 +228,7 @@ impl<'a> Reader<'a> {
     fn with_stored(&mut self, view: &RegionView, window: Window, mut found: Found) -> Found {
         let now = view.time.window();
         let is_old = window < view.started || window.plus(HORIZON_WINDOWS) <= now;
-        let may_have_balance = self.wants_balances && window.plus(NEWEST_WINDOWS) <= now;
+        let may_have_balance = self.is_region && window.plus(NEWEST_WINDOWS) <= now;
         if !is_old && !may_have_balance {
             return found;
         }

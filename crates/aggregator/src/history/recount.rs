@@ -231,6 +231,8 @@ impl Recount {
 
     fn begin_round(&mut self, window: Window) {
         self.until = self.until.max(number(settled_before(window)));
+        self.has_seen_young &=
+            self.next_from == self.until || self.unsettled.iter().all(|it| it.0 < self.until);
         let new = std::mem::replace(&mut self.next_from, self.until)..self.until;
         if new.is_empty() && self.has_seen_young {
             if self.round.is_empty() {
@@ -263,6 +265,7 @@ impl Recount {
         if self.unsettled.iter().take(count).any(is_better) || self.retry.take_if(|due| now >= *due).is_some()
         {
             self.next_from = self.next_from.min(self.missed.unwrap_or(u64::MAX));
+            self.has_seen_young = false;
         }
         self.unsettled.rotate_left(count);
     }
@@ -316,9 +319,10 @@ impl Recount {
 
     fn begin(&mut self, mut count: Count) {
         let number = count.chunk.key.number;
-        if number >= self.until {
-            count.grade = count.grade.min(Grade::Open);
-        } else if count.grade < Grade::Final {
+        // A young one is looked at again anyway, but a start must wait for its gateways.
+        let best = if number >= self.until { Grade::Open } else { Grade::Final };
+        count.grade = count.grade.min(best);
+        if count.grade < best {
             self.miss(number, count.grade);
             self.unsettled.push_back((number, count.grade));
             self.unsettled.truncate(MAX_UNSETTLED);

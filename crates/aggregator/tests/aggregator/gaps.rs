@@ -181,3 +181,27 @@ fn windows_that_passed_the_horizon_while_their_gateways_were_away_are_back_at_on
     world.run_s(3.0);
     world.assert_exact(0, Step::Window, World::span(1, 100));
 }
+
+#[test]
+fn an_older_revision_just_beyond_the_horizon_is_refused_or_stale_until_it_is_counted_again() {
+    let mut world = World::new(Retention::default());
+    world.reporting[1] = 5;
+    world.run_s(43.0);
+    (0..2).for_each(|index| world.kill(index));
+    let span = World::span(25, 26);
+    world.publish(1, span.start, 10);
+    // No period is due for sealing yet, and the gateways' disks have not been checked since they started.
+    world.now = world.now + Duration::from_secs(590);
+    let disks = std::mem::take(&mut world.catalogue.disks);
+    world.catalogue.version += 1;
+    world.start(0);
+    world.run_s(0.5);
+    for _ in 0..80 {
+        world.run_s(0.5);
+        let read = world.read_of(0, (Scope::Feeders, &[1]), Step::Window, span.clone());
+        assert!(read.as_ref().ok().is_none_or(|read| read[0].stale), "{read:?}");
+    }
+    (world.catalogue.disks, world.catalogue.version) = (disks, world.catalogue.version + 1);
+    world.run_s(3.0);
+    assert!(world.assert_exact(0, Step::Window, span).iter().all(|window| !window.stale));
+}
