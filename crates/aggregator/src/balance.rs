@@ -81,3 +81,29 @@ impl Balance {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_api::reply::Aggregate;
+
+    use super::*;
+
+    #[test]
+    fn time_without_a_command_asks_nothing() {
+        let minute = Balance { windows: 300, eighths: 1, commanded: 75, ..Balance::default() };
+        assert_eq!(
+            minute.mean(Watts { asked: 75 * 4000, ..Watts::default() }).unwrap().asked_w,
+            Some(1000.0)
+        );
+    }
+
+    #[test]
+    fn the_mark_of_partial_megawatts_arrives_in_postcard_without_changing_its_layout() {
+        let unmarked = Aggregate { headroom_coverage: Some(0.899_999), ..Aggregate::default() };
+        let marked = Aggregate { headroom_partial: Some(true), ..unmarked };
+        let bytes = postcard::to_stdvec(&marked).unwrap();
+        assert_eq!(bytes, postcard::to_stdvec(&unmarked).unwrap());
+        assert_eq!(postcard::from_bytes(&bytes), Ok(marked));
+        assert_eq!(serde_json::to_value(marked).unwrap()["headroom_partial"], true);
+    }
+}

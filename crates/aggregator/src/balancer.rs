@@ -236,4 +236,30 @@ mod tests {
             assert_eq!(kilowatts(100_000), [197, 0]);
         }
     }
+
+    #[test]
+    fn a_stopped_region_has_no_reserve() {
+        let reserve_w = |basis| {
+            let mut sums = Sums::default();
+            sums.watts[0].reserve_up = 1000;
+            let command = Logged {
+                time_ms: 0,
+                region: 0,
+                fence: Default::default(),
+                controller: 0,
+                activation: 0,
+                boost: 0,
+                classes: 15,
+                basis,
+                frequency_mhz: 50_000,
+                feeders: (0, 0),
+                limited_feeders: 0,
+                limits: [].into(),
+                dispatch: 0,
+                dispatch_w: 0,
+            };
+            sums.close(&[(&command, 1.0)]).total().reserve_up
+        };
+        assert_eq!([Basis::Droop, Basis::Disarmed, Basis::EmergencyStop].map(reserve_w), [1000, 0, 0]);
+    }
 }

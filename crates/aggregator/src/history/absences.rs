@@ -1,17 +1,25 @@
 //! Why a region has no windows of some time. Only evidence makes a time `off` or `deleted`; all other is unknown.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 use nordlicht_api::reply::{GapCause, Step};
 use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::message::history::Absences;
 use nordlicht_core::ranges::merged;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_core::{Mono, lock};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
+use super::Assignment;
+use super::region::RegionHistory;
 use crate::Copies;
+use crate::chunk::{ChunkKey, Series};
+use crate::recent::KEPT_WINDOWS;
 
 /// Beyond it the oldest but the first are forgotten, and become unknown.
 const MAX_RANGES: usize = 50_000;
+const SURVEY_EVERY: Duration = Duration::from_secs(1);
 
 pub trait Causes {
     /// Takes what `other` knows, and returns the times that were not known to be off.
@@ -59,6 +67,51 @@ impl Causes for Absences {
             }
         }
         parts
+    }
+}
+
+impl RegionHistory {
+    /// Takes what is known of the times without windows.
+    pub fn learn(&mut self, news: &Absences) {
+        let old = self.files.absences();
+        let mut all = Absences::clone(&old);
+        for off in all.learn(news) {
+            // A coarse window on its edge has all its parts after all.
+            let edges = [off.start, off.end.minus(1)].into_iter();
+            let keys =
+                edges.flat_map(|it| [Step::Second, Step::Minute].map(|step| ChunkKey::containing(step, it)));
+            self.unsummed
+                .extend(keys.filter(|key| self.files.summary(*key).is_some_and(|it| !key.is_final(it))));
+        }
+        if all != *old {
+            (*lock(&self.files.absences), self.has_learnt) = (Arc::new(all), true);
+        }
+    }
+
+    pub(super) fn learn_off(&mut self, off: impl IntoIterator<Item = Range<Window>>) {
+        let off = Vec::from_iter(off.into_iter().map(|it| (it.start, it.end)));
+        if !off.is_empty() {
+            self.learn(&Absences { off, ..Absences::default() });
+        }
+    }
+
+    /// Asks the catalogue and the roster which times have no readings. Later ones than the horizon may yet get some.
+    pub(super) fn survey(&mut self, now: Mono, Assignment { copies, layout, .. }: &Assignment) {
+        let Some(catalogue) = copies.catalogue() else { return };
+        let (region, until) = (self.files.region, self.window.minus(HORIZON_WINDOWS));
+        let mut off = self.survey.idle(copies, &layout.feeders(region), until);
+        if catalogue.unaudited.is_empty() {
+            off.push((Window(0), layout.first_enrolled(region).min(until)));
+        }
+        // The catalogue has forgotten its beginning. A history that begins with the cluster shows that nothing is older.
+        let founded = catalogue.founded.window();
+        let first_hour = self.files.first_stored(Series::Windows(Step::Minute), Window(0));
+        let begun = ChunkKey::containing(Step::Minute, founded.minus(KEPT_WINDOWS)).windows().start..=founded;
+        if catalogue.kept_from > founded && first_hour.is_some_and(|it| begun.contains(&it)) {
+            off.push((Window(0), founded.minus(HORIZON_WINDOWS)));
+        }
+        self.next_survey = now + SURVEY_EVERY;
+        self.learn_off(off.into_iter().map(|(start, end)| start..end).filter(|it| !it.is_empty()));
     }
 }
 

@@ -46,3 +46,51 @@ pub fn count(archive: &Archive, catalogue: &Catalogue, span: u64, feeders: Vec<F
     let (windows, files) = counted.unwrap_or_default();
     Recounted { span, feeders, windows, damaged: 0, files, log_from: Window::NEVER }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nordlicht_core::catalogue::{ARCHIVE, FileId};
+    use nordlicht_core::disk::MemoryDisk;
+    use nordlicht_store::{Encoder, Row, Sealed};
+    use nordlicht_wire::Interval;
+
+    use super::*;
+
+    #[test]
+    fn a_file_and_its_supplement_count_each_reading_and_device_once_and_a_missing_object_counts_nothing() {
+        let (window, bucket) = (Window(9_000_000_000), Arc::new(MemoryDisk::new()));
+        let (archive, sealed) = (Archive(bucket.clone()), Sealed::new(Arc::new(MemoryDisk::new())));
+        let file = |attempt, readings: &[(u32, u8)]| {
+            let row = |&(seat, offset_ms): &_| Row {
+                window,
+                seat,
+                offset_ms,
+                interval: Interval::Ms100,
+                ..Row::default()
+            };
+            let id = FileId::new(window..window.plus(3000), attempt, 0);
+            let mut writer = sealed.create(id, &[7]).unwrap();
+            writer
+                .push(vec![Encoder::default().encode(7, &Vec::from_iter(readings.iter().map(row)))])
+                .unwrap();
+            writer.finish().unwrap();
+            File {
+                id,
+                feeders: vec![7].into(),
+                seal: archive.upload(&sealed, id).unwrap(),
+                holders: vec![ARCHIVE],
+            }
+        };
+        let mut catalogue = Catalogue::default();
+        catalogue.seal(window.plus(3000), vec![file(1, &[(1, 0), (2, 0)]), file(2, &[(1, 0), (1, 100)])]);
+        let span = ChunkKey::containing(Step::Window, window).number;
+
+        let counted = count(&archive, &catalogue, span, vec![7]);
+        let [FeederWindow { feeder: 7, totals, .. }] = counted.windows[..] else { panic!("{counted:?}") };
+        assert_eq!((totals.readings, totals.devices, counted.files.len()), (3, 2, 2));
+        archive.0.delete(&bucket.files()[0].0).unwrap();
+        assert_eq!(count(&archive, &catalogue, span, vec![7]).files, []);
+    }
+}

@@ -1,7 +1,7 @@
 //! One region's history: chunks on disk, their coarser sums, and repair from its other owners and the gateways.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,24 +11,22 @@ use nordlicht_core::message::history::{
     Absences, CATALOG_PAGE, ChunkSummary, FilesMessage, HistoryMessage, RegionReport,
 };
 use nordlicht_core::time::Ageing;
-use nordlicht_core::{Message, Mono, NodeState, Outbox, Role, lock};
+use nordlicht_core::{Message, Mono, NodeState, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
-use super::absences::{Causes, Survey};
-use super::aside::PATIENCE;
+use super::absences::Survey;
 use super::files::{Entry, FileError, RegionFiles};
 use super::recount::{Counted, Recount};
 use super::repair::{FILES_AT_ONCE, Repair};
 use super::{Assignment, format};
-use crate::chunk::{Chunk, ChunkKey, Series};
+use crate::chunk::{Chunk, ChunkKey};
 use crate::reader::Reader;
 use crate::recent::KEPT_WINDOWS;
 
 /// Chunks held in memory while the disk refuses them. Beyond it the oldest is dropped, and repaired later.
 const MAX_UNSAVED: usize = 128;
 const HEADERS_PER_TICK: usize = 500;
-const RETRY_AFTER: Duration = Duration::from_secs(1);
-const SURVEY_EVERY: Duration = Duration::from_secs(1);
+pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A chunk's commands leave the journal for its own file this long after its end, unless its totals take them along.
 const JOURNAL_WINDOWS: u64 = 15;
 
@@ -45,10 +43,10 @@ pub struct RegionHistory {
     /// The last write failed.
     pub(super) failing: bool,
     /// Files that the disk has failed to read, each with since when.
-    ailing: BTreeMap<ChunkKey, Mono>,
+    pub(super) ailing: BTreeMap<ChunkKey, Mono>,
     pub(super) next_read: Mono,
-    survey: Survey,
-    next_survey: Mono,
+    pub(super) survey: Survey,
+    pub(super) next_survey: Mono,
     /// Its absences have grown since they were saved.
     pub(super) has_learnt: bool,
     /// Coarser chunks that lack something that a finer one has.
@@ -132,30 +130,6 @@ impl RegionHistory {
         let is_empty = self.files.entries().is_empty() && self.unsaved.is_empty() && self.logs.is_empty();
         let ready = self.files.is_whole() && !self.failing && self.ailing.is_empty();
         (self.is_owned || !is_empty).then(|| RegionReport { ready, fetched_from: self.fetched_from.clone() })
-    }
-
-    /// Takes what is known of the times without windows.
-    pub fn learn(&mut self, news: &Absences) {
-        let old = self.files.absences();
-        let mut all = Absences::clone(&old);
-        for off in all.learn(news) {
-            // A coarse window on its edge has all its parts after all.
-            let edges = [off.start, off.end.minus(1)].into_iter();
-            let keys =
-                edges.flat_map(|it| [Step::Second, Step::Minute].map(|step| ChunkKey::containing(step, it)));
-            self.unsummed
-                .extend(keys.filter(|key| self.files.summary(*key).is_some_and(|it| !key.is_final(it))));
-        }
-        if all != *old {
-            (*lock(&self.files.absences), self.has_learnt) = (Arc::new(all), true);
-        }
-    }
-
-    fn learn_off(&mut self, off: impl IntoIterator<Item = Range<Window>>) {
-        let off = Vec::from_iter(off.into_iter().map(|it| (it.start, it.end)));
-        if !off.is_empty() {
-            self.learn(&Absences { off, ..Absences::default() });
-        }
     }
 
     /// Some chunk has not reached the disk, or has left it.
@@ -301,25 +275,6 @@ impl RegionHistory {
         worked
     }
 
-    /// Asks the catalogue and the roster which times have no readings. Later ones than the horizon may yet get some.
-    fn survey(&mut self, now: Mono, Assignment { copies, layout, .. }: &Assignment) {
-        let Some(catalogue) = copies.catalogue() else { return };
-        let (region, until) = (self.files.region, self.window.minus(HORIZON_WINDOWS));
-        let mut off = self.survey.idle(copies, &layout.feeders(region), until);
-        if catalogue.unaudited.is_empty() {
-            off.push((Window(0), layout.first_enrolled(region).min(until)));
-        }
-        // The catalogue has forgotten its beginning. A history that begins with the cluster shows that nothing is older.
-        let founded = catalogue.founded.window();
-        let first_hour = self.files.first_stored(Series::Windows(Step::Minute), Window(0));
-        let begun = ChunkKey::containing(Step::Minute, founded.minus(KEPT_WINDOWS)).windows().start..=founded;
-        if catalogue.kept_from > founded && first_hour.is_some_and(|it| begun.contains(&it)) {
-            off.push((Window(0), founded.minus(HORIZON_WINDOWS)));
-        }
-        self.next_survey = now + SURVEY_EVERY;
-        self.learn_off(off.into_iter().map(|(start, end)| start..end).filter(|it| !it.is_empty()));
-    }
-
     /// Writes all that it can before an orderly stop.
     pub fn finish(&mut self, now: Mono) {
         while self.write_one(now) {}
@@ -351,13 +306,6 @@ impl RegionHistory {
         true
     }
 
-    /// Tries a file that a reader or the writer has failed to read.
-    fn read_again(&mut self, now: Mono) {
-        let suspect = lock(&self.files.suspect).take();
-        let ailing = self.ailing.keys().next().copied().filter(|_| now >= self.next_read);
-        suspect.into_iter().chain(ailing).for_each(|key| _ = self.check(now, key));
-    }
-
     fn wants(&self, key: ChunkKey, theirs: ChunkSummary) -> bool {
         let ours = self.files.summary(key).unwrap_or_default();
         let end = key.windows().end;
@@ -377,44 +325,6 @@ impl RegionHistory {
     /// The chunk's windows have all left memory.
     pub(super) fn is_closed(&self, key: ChunkKey) -> bool {
         key.windows().end.plus(KEPT_WINDOWS) < self.window
-    }
-
-    /// The stored chunk, if there is a sound one. An error means that the disk may give it later.
-    pub(super) fn check(&mut self, now: Mono, key: ChunkKey) -> Result<Option<Chunk>, FileError> {
-        let loaded = self.files.load(key);
-        lock(&self.files.suspect).take_if(|it| *it == key);
-        match loaded {
-            Err(error) if !self.on_error(now, &error) => Err(error),
-            loaded => {
-                self.ailing.remove(&key);
-                Ok(loaded.unwrap_or_default())
-            }
-        }
-    }
-
-    /// Returns whether the chunk was given up, to be made again from finer ones and other aggregators.
-    fn on_error(&mut self, now: Mono, error: &FileError) -> bool {
-        let key = error.key();
-        tracing::warn!("history of region {}: {error}", self.files.region);
-        if error.is_gone() {
-            self.files.enter(key, None);
-        } else if error.is_unreadable() || error.is_damage() {
-            let since = *self.ailing.entry(key).or_insert(now);
-            if error.is_unreadable() && now.since(since) < PATIENCE || self.files.set_aside(key).is_err() {
-                self.next_read = now + RETRY_AFTER;
-                return false;
-            }
-        } else {
-            self.ailing.remove(&key);
-            self.next_read = now + RETRY_AFTER;
-            return false;
-        }
-        self.ailing.remove(&key);
-        self.files.counters.damaged.fetch_add(1, Relaxed);
-        self.unsummed
-            .extend(Some(key).filter(|key| key.step != Step::Window && key.series() != Series::Commands));
-        self.start_over();
-        true
     }
 
     fn write_one(&mut self, now: Mono) -> bool {
