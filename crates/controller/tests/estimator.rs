@@ -71,6 +71,35 @@ fn dark_feeders_do_not_outvote_the_live_one() {
 }
 
 #[test]
+fn a_small_region_keeps_its_estimate_when_a_relay_dies() {
+    for (seed, devices) in (0..).zip([2, 3, 9, 25, 31, 40]) {
+        for off in [0.0, 0.2 * f64::from(devices >= 25)] {
+            let world =
+                World { feeders: 1, off: (0, off), dead_relays: (1500, 1), ..World::new(seed, devices) };
+            assert!(world.run(4000, |_| -300.0)[1000..].iter().all(Option::is_some), "{world:?}");
+        }
+    }
+}
+
+#[test]
+fn it_returns_as_soon_with_a_relay_that_stays_dead() {
+    for (seed, devices) in [(1, 300), (2, 4000), (3, 25_000)] {
+        let world = World { dead_relays: (0, 1), starts_ms: 500, off: (0, 0.1), ..World::new(seed, devices) };
+        assert!(world.run(800, |_| 0.0)[770].is_some(), "{world:?}");
+    }
+}
+
+#[test]
+fn a_region_with_few_running_meters_takes_the_votes_that_its_relays_invite() {
+    // Of 330,000 meters, 120 have about two members, and in some regions none.
+    for seed in 0..12 {
+        let world = World { off: (0, 1.0 - 120.0 / 330_000.0), invites: true, ..World::new(seed, 330_000) };
+        let estimates = world.run(3000, |_| -300.0);
+        assert!(estimates[2000..].iter().all(|mhz| mhz.is_some_and(|mhz| mhz < -280)), "seed {seed}");
+    }
+}
+
+#[test]
 fn regions_of_a_few_meters_are_followed_too() {
     for devices in [1, 2, 7, 40] {
         let ms = World::new(5, devices).step_ms(200);

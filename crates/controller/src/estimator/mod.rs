@@ -32,8 +32,10 @@ const HEARD_US: u64 = 270_000;
 const STALL_US: u64 = 42_000;
 /// A member is alive for this long after a sample. After a silence, the first to return wait as long for the rest.
 const ALIVE_US: u64 = 700_000;
-/// The fewest meters that speak for a region, unless it has fewer than twice as many.
+/// The fewest meters that speak for a region, unless it has fewer than twice as many, or has lost a relay.
 const QUORUM: u32 = 16;
+/// Devices take this long to find the relay that replaces a dead one.
+const REPLACEMENT_US: u64 = 30_000_000;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
 const SILENCE_US: u64 = 60_000;
 /// Between polls of all members, and how far back those go. A small region's are cheap, and come sooner.
@@ -79,7 +81,11 @@ pub struct Estimator {
     /// From the first sample that proved the latest step until the estimate moved.
     decision: Option<Duration>,
     last_vote_us: u64,
+    /// Since when only votes that it did not ask for have come.
+    unasked_us: Option<u64>,
     returned_us: u64,
+    /// The least share of the members that have had a relay of late, and until when that counts.
+    served: (f32, u64),
     /// Votes that were not calm have come since the last quick poll, the last poll of all, and the last census.
     has_news: [bool; 3],
     updated_us: u64,
@@ -99,14 +105,19 @@ impl Estimator {
     /// Takes a vote from a relay's digest. Repeats, old votes and those that nobody asked for are dropped.
     #[inline]
     pub fn on_vote(&mut self, now: ClusterTime, vote: &Vote) {
-        if vote.rank >= self.quota() || !Vote::is_fresh(vote.seat, vote.window, now) {
+        // Relays ask more meters to vote while they hear few. If only those vote, they are all that the region has.
+        let is_asked = vote.rank < self.quota();
+        if !Vote::is_fresh(vote.seat, vote.window, now)
+            || !(is_asked || now.0.abs_diff(*self.unasked_us.get_or_insert(now.0)) > HEARD_US)
+        {
             return;
         }
         if now.0.abs_diff(self.last_vote_us) > HEARD_US {
             (self.members.estimate_mhz, self.moved_us, self.returned_us) = (NOMINAL_MHZ, [0; 2], now.0);
             (self.census, self.quota) = Default::default();
         }
-        self.last_vote_us = now.0;
+        self.quota = if is_asked { self.quota } else { Some(u8::MAX) };
+        (self.last_vote_us, self.unasked_us) = (now.0, None);
         self.waiting.push(*vote);
         if self.waiting.len() == BATCH {
             self.take_votes();
@@ -229,10 +240,16 @@ impl Estimator {
             abstained += u32::from(row.sampled_us >= heard_us && self.members.abstains(row, suspects[0]));
         }
         let asked = self.panel.members(self.quota());
-        let quorum = QUORUM.min(asked.div_ceil(2)).max(1);
-        let is_back = now_us >= self.returned_us + if 2 * heard > asked { WINDOW_US } else { ALIVE_US };
+        let served = self.schedule.served(&self.members);
+        let wait_us = if 2.0 * heard as f32 > served * asked as f32 { WINDOW_US } else { ALIVE_US };
+        let is_back = now_us >= self.returned_us + wait_us;
+        if !is_back || served <= self.served.0 || now_us >= self.served.1 {
+            self.served = (served, now_us + REPLACEMENT_US);
+        }
+        let quorum = ((QUORUM.min(asked.div_ceil(2)) as f32 * self.served.0) as u32).max(1);
         let is_enough = is_back && heard >= quorum && heard - abstained >= quorum / 4;
-        let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota());
+        let quota = if is_back { self.panel.quota(nominal) } else { self.quota() };
+        let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota().min(quota));
         let known_us = is_enough.then_some(newest_us.min(now_us));
         let may_rest = is_enough && heard as usize >= POLL_VOTES && 4 * suspected < heard;
         let running = running as f32 / self.panel.share(self.quota());
@@ -241,9 +258,7 @@ impl Estimator {
         if is_back && polls {
             self.count_all(now_us);
         }
-        if is_enough {
-            self.quota = Some(self.panel.quota(nominal));
-        }
+        self.quota = Some(quota);
         let listed = self.schedule.members();
         if now_us.abs_diff(self.scheduled_us) > RESCHEDULE_US || listed.abs_diff(alive as usize) > listed / 16
         {

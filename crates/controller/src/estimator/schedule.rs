@@ -156,6 +156,19 @@ impl Schedule {
         }
     }
 
+    /// The share of the seats that can vote. A feeder with one silent relay has lost half of its own. One with two is
+    /// not made up for, since the other feeders are no sample of it.
+    pub fn served(&self, members: &Members) -> f32 {
+        let latest_us = members.pairs.iter().flatten().map(|relay| self.reported(*relay)).max().unwrap_or(0);
+        let (mut all, mut lost) = (0.0, 0.0);
+        for feeder in &members.feeders {
+            let [one, other] = feeder.relays.map(|relay| self.reported(relay) + STALL_US > latest_us);
+            all += feeder.enrolled as f32;
+            lost += f32::from(one != other) * feeder.enrolled as f32 / 2.0;
+        }
+        1.0 - lost / f32::max(all, 1.0)
+    }
+
     /// For how many members one stands, given which relays have reported from `since_us` on. Half of a feeder's
     /// members vote through each of its two.
     pub fn stands_for(&self, member: &Member, members: &Members, since_us: u64) -> u32 {

@@ -69,6 +69,8 @@ pub struct World {
     pub off: (u64, f64),
     /// Further feeders of the same size, which are enrolled and have no power.
     pub dark_feeders: u16,
+    /// The relays ask every meter that has a rank to vote.
+    pub invites: bool,
     /// Each feeder has two of them.
     pub relays: u16,
     /// From this time on, this many relays are dead.
@@ -101,6 +103,7 @@ impl World {
             bad_make: None,
             off: (0, 0.0),
             dark_feeders: 0,
+            invites: false,
             relays: 2,
             dead_relays: (0, 0),
             far_relay_ms: 0,
@@ -125,8 +128,9 @@ impl World {
             .configure(&Vec::from_iter(sizes.into_iter().map(|(id, size)| (id, size, self.relays_of(id)))));
         let mut quota = NOMINAL_QUOTA;
         let each_ms = |ms| {
-            for device in
-                devices[((ms + AHEAD_MS) % 200) as usize].iter_mut().take_while(|it| it.rank < quota)
+            for device in devices[((ms + AHEAD_MS) % 200) as usize]
+                .iter_mut()
+                .take_while(|it| it.rank < if self.invites { u8::MAX } else { quota })
             {
                 self.sample(device, ms + AHEAD_MS, &truth, &mut rng, &mut servers);
             }
