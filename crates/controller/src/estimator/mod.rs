@@ -138,7 +138,7 @@ impl Estimator {
         let is_due = |period_us: u64| (now_us + shift_us) / period_us != (before_us + shift_us) / period_us;
         let poll_us = POLL_US.min(self.members.rows.len().max(500).next_power_of_two() as u64);
         if std::mem::take(&mut self.has_news[0]) {
-            self.take_poll(Voters::Quick, now_us);
+            self.take_poll(Voters::Latest, now_us);
             if self.poll.misses_many() {
                 self.take_poll(Voters::Remaining, now_us);
             }
@@ -217,7 +217,7 @@ impl Estimator {
             self.schedule.poll(voters, suspects, &self.members, &mut self.poll);
             for direction in [Direction::Down, Direction::Up] {
                 let oldest_us =
-                    self.opposed_us(direction) + if voters != Voters::Quick { STALL_US } else { 0 };
+                    self.opposed_us(direction) + if voters != Voters::Latest { STALL_US } else { 0 };
                 if let Some((mhz, since_us)) =
                     self.poll.verdict(self.members.estimate_mhz, direction, oldest_us)
                 {
