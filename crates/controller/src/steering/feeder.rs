@@ -165,6 +165,9 @@ impl Feeder {
 
     pub fn adopt(&mut self, now: Mono, learned: &Learned) {
         self.makeup.adopt(now, learned);
+        if self.makeup.speeds.adopt(learned.lags) {
+            self.bounds.forget_demand();
+        }
         if !std::mem::replace(&mut self.has_adopted, true) {
             self.has_reported = true;
             (0..).zip(learned.response).for_each(|(class, given)| self.past.assume(class, given));

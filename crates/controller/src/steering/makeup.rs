@@ -134,10 +134,11 @@ impl Makeup {
     pub fn learned(&self, feeder: FeederId, response: ByClass, is_limited: bool) -> Option<Learned> {
         let whole =
             self.whole.map(|(_, whole)| whole).filter(|_| is_limited || self.heard() < WHOLE * self.most);
-        let (gain, surplus) = (self.gauge.gain, self.surplus);
-        (gain.is_some() || surplus != 0.0 || whole.is_some()).then_some(Learned {
+        let (gain, surplus, lags) = (self.gauge.gain, self.surplus, self.speeds.learned());
+        (gain.is_some() || surplus != 0.0 || whole.is_some() || lags.is_some()).then_some(Learned {
             feeder,
             gain,
+            lags,
             surplus,
             response,
             whole,

@@ -4,12 +4,9 @@
 
 use std::collections::VecDeque;
 
-use nordlicht_core::message::power::FeederPower;
+use nordlicht_core::message::power::{FeederPower, Lags};
 
 use super::response::{LAG_S, Response, Swing};
-
-/// For each class, the two classes whose usual lags the halves of its devices have.
-type Lags = [[u8; 2]; 4];
 
 const USUAL: Lags = [[0, 0], [1, 1], [2, 2], [3, 3]];
 /// Each report is compared with the one before, and for the sake of ramps with the one so many before.
@@ -78,6 +75,17 @@ impl Default for Speeds {
 }
 
 impl Speeds {
+    /// `None` while all are usual.
+    pub fn learned(&self) -> Option<Lags> {
+        Some(self.lags).filter(|lags| *lags != USUAL)
+    }
+
+    /// Returns whether that changes any.
+    pub fn adopt(&mut self, lags: Option<Lags>) -> bool {
+        let lags = lags.map_or(self.lags, |lags| lags.map(|class| class.map(|lag| lag % 4)));
+        std::mem::replace(&mut self.lags, lags) != lags
+    }
+
     /// Moves each class's watts to the classes whose lags it has.
     pub fn spread(&self, swing: Swing) -> Swing {
         let mut spread = Swing::default();

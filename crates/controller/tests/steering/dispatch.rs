@@ -37,6 +37,8 @@ fn it_is_met_whatever_lags_the_classes_have() {
     for (lag_s, settled_s) in [(0.01, 5.5), (0.05, 5.5), (0.3, 6.0), (1.0, 11.0), (3.0, 20.0)] {
         let region = region(&alike(lag_s));
         assert_holds(&region, settled_s..70.0, 0.05);
+        let (holder, restarts) = (vec![(8.0, 1)], vec![(7.0, 1)]);
+        assert_holds(&Region { holder, restarts, ..region.clone() }, settled_s..70.0, 0.05);
         assert_holds(&Region { ramp_s: 30, ..region }, 32.0 + 3.0 * lag_s..70.0, 0.05);
     }
 }

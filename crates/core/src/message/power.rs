@@ -120,12 +120,16 @@ pub struct Told {
     pub dispatching: Dispatching,
 }
 
+/// For each class, the two classes whose usual lags the halves of its devices have.
+pub type Lags = [[u8; 2]; 4];
+
 /// What a holder has learned of a feeder.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Learned {
     pub feeder: FeederId,
     /// What its devices without a report give, over what is assumed of them.
     pub gain: Option<f32>,
+    pub lags: Option<Lags>,
     /// The share by which the others give more than they say.
     pub surplus: f32,
     /// The shares of their headroom that its classes give for the orders so far.
