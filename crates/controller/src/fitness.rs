@@ -63,6 +63,10 @@ impl Fitness {
             .collect()
     }
 
+    pub fn rivals_heard(&self) -> BTreeSet<NodeId> {
+        self.rivals.keys().copied().collect()
+    }
+
     /// The rivals that lack loads, each with the regions.
     pub fn uninformed(&self) -> Receivers {
         let lacking = self.rivals.iter().filter(|(_, (_, reach))| !reach.uninformed.is_empty());

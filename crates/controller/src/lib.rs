@@ -190,6 +190,7 @@ impl Controller {
             });
             self.fitness.survey(self.me, &context, &self.regions, &self.holder, out);
             self.holder.yields = self.fitness.yields(now);
+            self.holder.heard = Some(self.fitness.rivals_heard());
         }
         if self.relays.is_probe_due(now) {
             let relays: BTreeSet<u16> = self.regions.values().flat_map(|region| region.relays(now)).collect();

@@ -50,6 +50,8 @@ pub struct Holder {
     settings: u64,
     /// The regions that it should hand over, though it is not draining.
     pub yields: BTreeSet<RegionId>,
+    /// The other controllers that it hears. One that is dead may still be up in the map.
+    pub heard: Option<BTreeSet<NodeId>>,
     handover: Option<Handover>,
     /// A lease that it was letting run out can't wait for the next turn.
     renews_at_once: bool,
@@ -67,6 +69,7 @@ impl Holder {
             last_sent: None,
             settings: 0,
             yields: BTreeSet::new(),
+            heard: None,
             handover: None,
             renews_at_once: false,
         }
@@ -138,7 +141,7 @@ impl Holder {
             || has_news
             || self.last_sent.is_none_or(|sent| now.since(sent) >= RENEW);
         for (region, tenure) in (0..=RegionId::MAX).zip(&mut self.tenures) {
-            let wait = |last_holder| wait_in_line(self.me, map, region, last_holder);
+            let wait = |last_holder| wait_in_line(self.me, map, region, last_holder, self.heard.as_ref());
             is_due |= tenure.expire(now) || tenure.claim(now, able(region), &self.voters, wait);
         }
         if is_due {
@@ -192,10 +195,17 @@ impl Holder {
 }
 
 /// The region's controllers claim it in their order, which spreads the regions and avoids split votes.
-fn wait_in_line(me: NodeId, map: &ClusterMap, region: RegionId, last_holder: Option<u16>) -> Duration {
+fn wait_in_line(
+    me: NodeId,
+    map: &ClusterMap,
+    region: RegionId,
+    last_holder: Option<u16>,
+    heard: Option<&BTreeSet<NodeId>>,
+) -> Duration {
     let line = Homes::of(map).controllers(region).into_iter();
     let line = line.filter(|node| map.nodes[node].state == NodeState::Up && Some(node.index) != last_holder);
-    let place = line.take_while(|node| *node != me).count();
-    let head_start = if last_holder.is_none() && place > 0 { FIRST_STAGGER } else { Duration::ZERO };
-    head_start + STAGGER * place as u32
+    let ahead: Vec<NodeId> = line.take_while(|node| *node != me).collect();
+    let is_awaited = ahead.iter().any(|node| heard.is_none_or(|heard| heard.contains(node)));
+    let head_start = if last_holder.is_none() && is_awaited { FIRST_STAGGER } else { Duration::ZERO };
+    head_start + STAGGER * ahead.len() as u32
 }
