@@ -209,6 +209,7 @@ fn main() {
         (0.45, Who::Crowding),
         (0.3, Who::Early),
         (0.4, Who::Early),
+        (0.49, Who::Early),
     ] {
         for (kind, is_frozen) in [("frozen", true), ("scattering", false)] {
             let bad = bad(share, who, -300, is_frozen);

@@ -28,10 +28,10 @@ fn assert_unmoved(world: World) -> Vec<Option<i32>> {
 }
 
 #[test]
-fn a_step_is_seen_within_ten_ms_of_the_links() {
+fn a_step_is_seen_within_twenty_ms_of_the_links() {
     for (seed, devices) in [(1, 2500), (2, 25_000), (3, 100_000)] {
         let ms = World::new(seed, devices).step_ms(-250);
-        assert!(ms.is_some_and(|ms| ms <= 14), "{devices} devices: {ms:?}");
+        assert!(ms.is_some_and(|ms| ms <= 23), "{devices} devices: {ms:?}");
     }
 }
 
@@ -256,7 +256,7 @@ fn real_meters_are_followed_in_calm_in_steps_and_in_ramps() {
                 .all(|mhz| mhz.is_some_and(|mhz| mhz.abs_diff(-103) <= 3)),
             "{world:?}"
         );
-        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 14), "{world:?}");
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 23), "{world:?}");
         let lags_ms = world.lags_ms(|ms| -0.05 * ms);
         assert!(lags_ms[lags_ms.len() * 99 / 100] <= 40, "{world:?}");
     }
@@ -285,6 +285,15 @@ fn liars_gain_nothing_by_timing_their_votes_or_by_taking_turns() {
 }
 
 #[test]
+fn liars_gain_nothing_by_sending_early() {
+    for (seed, devices) in (0..24).zip([300, 2500, 25_000].into_iter().cycle()) {
+        for share in [0.4, 0.45, 0.49] {
+            assert_unmoved(World { bad: lying(share, Who::Early, -300), ..World::new(seed, devices) });
+        }
+    }
+}
+
+#[test]
 fn a_region_that_is_hardly_heard_draws_its_members_from_the_living() {
     assert!(World { off: (0, 0.99), ..World::new(1, 330_000) }.step_ms(-250).is_some_and(|ms| ms <= 30));
 }
@@ -303,7 +312,7 @@ fn clocks_that_drift_neither_hold_a_step_back_nor_take_it_back() {
 
 #[test]
 fn a_relay_that_stays_dead_holds_no_step_back() {
-    for (seed, relays, devices, most_ms) in [(1, 2, 25_000, 14), (2, 3, 25_000, 14), (3, 2, 300, 55)] {
+    for (seed, relays, devices, most_ms) in [(1, 2, 25_000, 23), (2, 3, 25_000, 23), (3, 2, 300, 55)] {
         let world = World { relays, dead_relays: (400, 1), ..World::new(seed, devices) };
         assert!(world.step_ms(-250).is_some_and(|ms| ms <= most_ms), "{world:?}");
     }
@@ -378,7 +387,7 @@ fn liars_that_are_the_first_to_be_heard_after_a_stall_move_nothing() {
 fn a_small_step_is_answered_by_its_first_command() {
     for seed in 0..24 {
         let coarse = World { meters: REAL_METERS[0], ..World::new(seed * 37, 40_000) };
-        assert!(coarse.step_ms(60).is_some_and(|ms| ms <= 10), "{coarse:?}");
+        assert!(coarse.step_ms(60).is_some_and(|ms| ms <= 19), "{coarse:?}");
         let fine = World::new(seed * 37, 4000);
         assert!(fine.step_from_ms(-110, 5).is_some_and(|ms| ms <= 30), "{fine:?}");
     }
@@ -394,7 +403,7 @@ fn meters_that_were_frozen_from_the_start_show_in_the_first_ramp_or_event() {
 
         let world = World { meters, bad: bad(0.39), step_at_ms: 3000, ..World::new(seed, 800) };
         let event = |ms| if (1500.0..2300.0).contains(&ms) { 300.0 } else { 0.0 };
-        assert!(world.step_after_ms(event, -250).is_some_and(|ms| ms <= 30), "{world:?}");
+        assert!(world.step_after_ms(event, -250).is_some_and(|ms| ms <= 39), "{world:?}");
     }
 }
 
@@ -403,6 +412,6 @@ fn coarse_meters_that_froze_a_second_ago_hold_no_step_back() {
     for seed in 0..4 {
         let bad = stuck(0.45, Who::Scattered, 0).map(|bad| Bad { from_ms: 6000, ..bad });
         let world = World { meters: REAL_METERS[0], bad, step_at_ms: 7000, ..World::new(seed, 25_000) };
-        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 20), "{world:?}");
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 29), "{world:?}");
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{ClusterTime, Roster};
 
-/// The quicker half of so many give the 25 votes that prove a step in 2 ms.
+/// So many give the 50 votes that prove a step on most links in 2 ms.
 pub const MEMBERS: u32 = 5_000;
 /// The ranks below it are those members.
 pub const NOMINAL_QUOTA: u8 = nordlicht_wire::Vote::NOMINAL_QUOTA;

@@ -1,7 +1,7 @@
 //! A region's frequency, from the votes of known meters of which any minority may be wrong.
 //!
-//! The estimate moves as far as [`rule`] proves. That one rule is put to three polls: the latest votes of the quick
-//! members, those of all members, and as a safety net a census, in which suspects count too. While the votes are
+//! The estimate moves as far as [`rule`] proves. That one rule is put to three polls: the latest few votes,
+//! a longer span of them, and as a safety net a census, in which suspects count too. While the votes are
 //! calm, no poll is taken. `docs/control.md` explains it.
 
 mod members;
@@ -86,7 +86,7 @@ pub struct Estimator {
     returned_us: u64,
     /// The least share of the members that have had a relay of late, and until when that counts.
     served: (f32, u64),
-    /// Votes that were not calm have come since the last quick poll, the last poll of all, and the last census.
+    /// Votes that were not calm have come since the last poll of the latest, the last poll of all, and the last census.
     has_news: [bool; 3],
     updated_us: u64,
     scheduled_us: u64,

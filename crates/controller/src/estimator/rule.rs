@@ -46,9 +46,9 @@ impl Poll {
         self.votes.extend(vote);
     }
 
-    /// Whether more are missing than the links lose.
+    /// Whether a fifth are missing. Liars that withhold so many votes have too few left to be most of the quick ones.
     pub fn misses_many(&self) -> bool {
-        32 * self.missing as usize > self.votes.len()
+        4 * self.missing as usize > self.votes.len()
     }
 
     /// Makes a span of all votes so far. `listed` members were due in it, with or without a say, where its length

@@ -1,5 +1,9 @@
 //! Whose votes are due when. A member is due at its seat's phase plus its usual delay, once its relay has reported.
 
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+
 use super::members::{Member, Members};
 use super::record::Suspects;
 use super::rule::Poll;
@@ -9,6 +13,8 @@ use super::{HEARD_US, STALL_US, WINDOW_US};
 const LATE_US: u64 = 1000;
 /// Votes that come up to this much early count at once, and make up for those that are a little late.
 const EARLY_US: u64 = 3000;
+/// Members up to this much slower than the region's median are equally quick, so that being first gains little.
+const TIE_US: i32 = 2000;
 /// The longest span of chosen members, so that no slight bias in their choice can add up to a lead.
 const SHORT_VOTES: usize = 200;
 /// So many slots show how densely members are due.
@@ -20,7 +26,8 @@ pub enum Voters {
     Latest,
     /// All members, back to so many votes.
     All(usize),
-    /// The latest up to [`STALL_US`] ago, without those whose votes are missing still.
+    /// The quicker half of each feeder's members up to [`STALL_US`] ago, without those whose votes are missing still.
+    /// A slow link's vote may only be late.
     Remaining,
 }
 
@@ -35,7 +42,8 @@ struct Slot {
 
 #[derive(Default)]
 pub struct Schedule {
-    /// In the order in which they are due.
+    /// Each in the order in which they are due.
+    quick: Vec<Slot>,
     all: Vec<Slot>,
     pub median_delay_us: i32,
     /// When the latest vote arrived, and the first after a silence.
@@ -66,7 +74,7 @@ impl Schedule {
 
     /// Lists the members that were heard from `since_us` on. It must follow any move of the rows.
     pub fn rebuild(&mut self, members: &Members, since_us: u64) {
-        let all = &mut self.all;
+        let Self { quick, all, .. } = self;
         let heard = (0..).zip(&members.rows).filter(|(_, member)| member.sampled_us >= since_us);
         all.clear();
         all.extend(heard.map(|(row, member)| Slot {
@@ -78,16 +86,27 @@ impl Schedule {
         if let Some(middle) = all.len().checked_sub(1).map(|last| last / 2) {
             self.median_delay_us = all.select_nth_unstable_by_key(middle, |slot| slot.delay_us).1.delay_us;
         }
-        let feeder = |slot: &Slot| usize::from(members.rows[slot.row as usize].feeder);
-        let mut counts = vec![0; members.feeders.len()];
-        all.iter().for_each(|slot| counts[feeder(slot)] += 1);
-        all.iter_mut().for_each(|slot| slot.feeder_members = counts[feeder(slot)]);
+        let member = |slot: &Slot| &members.rows[slot.row as usize];
+        all.sort_by_cached_key(|slot| {
+            let slower_us = (slot.delay_us - self.median_delay_us - TIE_US).max(0) as u64;
+            let lot = FxBuildHasher.hash_one((member(slot).seat, member(slot).rank)) as u16;
+            u64::from(member(slot).feeder) << 48 | slower_us << 16 | u64::from(lot)
+        });
+        quick.clear();
+        let mut listed = 0;
+        for slots in all.chunk_by_mut(|a, b| member(a).feeder == member(b).feeder) {
+            let count = slots.len();
+            slots.iter_mut().for_each(|slot| slot.feeder_members = count as u32);
+            listed += count;
+            quick.extend(&slots[..listed / 2 - quick.len()]);
+        }
+        quick.sort_unstable_by_key(|slot| slot.due_us);
         all.sort_unstable_by_key(|slot| slot.due_us);
     }
 
     /// Adds the votes that were due, from the newest back, for at most one window.
     pub fn poll(&self, voters: Voters, suspects: Suspects, members: &Members, poll: &mut Poll) {
-        let slots = &self.all;
+        let slots = if voters == Voters::Remaining { &self.quick } else { &self.all };
         let depth = match (voters, suspects) {
             (Voters::All(depth), Suspects::Dissenters) => depth,
             _ => SHORT_VOTES,
