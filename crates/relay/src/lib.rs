@@ -11,6 +11,7 @@ mod dispatch;
 mod driver;
 mod handover;
 mod hello_limiter;
+mod invitations;
 mod lookups;
 mod pacer;
 mod reception;

@@ -22,6 +22,7 @@ use crate::detours::Detours;
 use crate::digester::Digester;
 use crate::directory::Directory;
 use crate::hello_limiter::HelloLimiter;
+use crate::invitations::Invitations;
 use crate::lookups::Lookups;
 use crate::subscriptions::{Greeting, LIFETIME, Subscriptions};
 
@@ -64,6 +65,7 @@ struct Region {
     /// Those in `Reception::feeders`.
     feeders: Vec<FeederId>,
     panel: Panel,
+    invitations: Invitations,
     listed_at: Mono,
     listed: usize,
     changed: bool,
@@ -210,7 +212,9 @@ impl Reception {
                     Ok(())
                 }
                 Kind::Hello => self.on_hello(now, time, from, frame, &mut reply),
-                Kind::Vote => self.on_vote(ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame),
+                Kind::Vote => {
+                    self.on_vote(now, ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame)
+                }
                 Kind::FeederRegion => FeederRegion::parse(frame).map(|FeederRegion { feeder, region }| {
                     if let (None, Some(roll)) = (region, self.roster.roll(feeder)) {
                         reply(&FeederRegion { feeder, region: Some(roll.region) }.frame());
@@ -386,7 +390,7 @@ impl Reception {
             Some(Place {
                 seat,
                 region: roll.region,
-                rank: region.panel.rank(lot, time),
+                rank: region.invitations.rank(now, seat, region.panel.rank(lot, time)),
                 version: map.version,
                 gateways,
                 relays,
@@ -427,7 +431,7 @@ impl Reception {
         }
     }
 
-    fn on_vote(&mut self, arrived: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
+    fn on_vote(&mut self, now: Mono, arrived: ClusterTime, frame: &[u8]) -> Result<(), Rejected> {
         let seat = Vote::peek(frame)?;
         let roll = self.roster.roll(seat.feeder);
         if roll.is_some_and(|roll| roll.table().is_none()) {
@@ -460,6 +464,7 @@ impl Reception {
         }
         if voted.insert(seat) {
             self.counters.votes += 1;
+            self.regions[usize::from(region)].invitations.on_vote(now, rank);
             self.digester.vote(region, digest::Vote { seat, rank, window, frequency_mhz, arrived }, is_news);
         } else {
             self.counters.replayed += 1;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_core::message::control::{ControlMessage, Listener, Purpose};
+use nordlicht_core::panel::Panel;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{
     ClusterMap, ClusterTime, Message, Mono, NodeInfo, NodeState, Outbox, Placement, Role, Roster, Settings,
@@ -189,17 +190,20 @@ fn passed_on(relay: &mut Reception) -> Vec<(Seat, u8)> {
 }
 
 #[test]
-fn a_genuine_vote_is_passed_on_once_with_the_rank_that_its_meter_was_told() {
+fn a_genuine_vote_is_passed_on_once_with_its_true_rank() {
     let mut relay = Reception::new(Role::Relay.node(0), BOOT, KEY);
     place(&mut relay, 1, [0, 1], 200_000);
-    let mut ranked = Vec::new();
+    let (mut ranked, mut invited) = (Vec::new(), 0);
     for seat in (0..10_001)
         .map(|index| Seat { feeder: 0, index })
         .filter(|it| it.index != 6000)
         .filter(|it| phase_ms(*it) < 100)
     {
         let rank = greet(&mut relay, seat.index, 1, 100, 0).unwrap().place.unwrap().rank;
-        ranked.extend((rank < u8::MAX).then_some((seat, rank)));
+        let true_rank = Panel::of(200_000).rank(KEY.key_and_lot(seat.index).1, TIME);
+        assert!(rank == true_rank || rank == true_rank / Vote::NOMINAL_QUOTA);
+        invited += usize::from(rank < true_rank);
+        ranked.extend((true_rank < u8::MAX).then_some((seat, true_rank)));
         let vote =
             Vote { seat, boot: 1, counter: 1, is_news: true, window: TIME.window(), frequency_mhz: 49_000 };
         for signer in [seat.index + 1, seat.index, seat.index] {
@@ -210,6 +214,7 @@ fn a_genuine_vote_is_passed_on_once_with_the_rank_that_its_meter_was_told() {
         }
     }
     assert_eq!(passed_on(&mut relay), ranked);
+    assert_eq!(invited, 1024, "so few members vote that others are asked to");
     let asked = ranked.iter().filter(|(_, rank)| *rank < Vote::NOMINAL_QUOTA).count();
     assert!((95..155).contains(&asked), "a fortieth of 5,000, not {asked}");
 }
