@@ -61,6 +61,8 @@ def main() -> int:
         epilog="Exits 0 if all hold, 1 if not, 2 for a bad record, and 3 if only timing failed in a void drill.",
     )
     parser.add_argument("dir", type=Path, help="the drill's --out, or the record/ in it")
+    # Gains proof that each check can fail. Off, since it took 13 to 24 s on a record whose check took 5 to 12. Turn
+    # it on after changing a check. See journal/audit.md.
     parser.add_argument("--self-test", action="store_true", help="break each promise in a copy, and catch it")
     cores = min(len(os.sched_getaffinity(0)), 8)
     parser.add_argument("--jobs", type=int, default=cores, help="processes; by default one for each core, up to 8")

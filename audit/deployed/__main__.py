@@ -18,7 +18,11 @@ parser.add_argument("binary", type=Path)
 parser.add_argument("out", type=Path, help="a new folder")
 parser.add_argument("--seed", type=int, default=1, help="orders the faults")
 parser.add_argument("--rounds", type=int, default=1, help="of all faults; 6 outlast the horizon, and so see sealing")
+# Gains a verdict without a run; the saving was not measured. Off, since it needs a record. Turn it on after
+# changing a check. See journal/audit.md.
 parser.add_argument("--check-only", action="store_true", help="check what an earlier run left in OUT")
+# Gains proof that each check can fail; its cost was not measured. Off, since it says nothing of the cluster. Turn
+# it on after changing a check. See journal/audit.md.
 parser.add_argument("--self-test", action="store_true", help="break each promise in that, and catch it")
 arguments = parser.parse_args()
 if arguments.self_test:

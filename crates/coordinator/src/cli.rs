@@ -15,6 +15,9 @@ pub enum Command {
         /// The node's config file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
+        // Gains a first start without a `form-cluster` file; nothing to measure. Off, since coordinators that have
+        // all lost their disks would form a second cluster with none of the orders. Turn it on for a new cluster's
+        // first start only. See journal/disk-guard.md.
         /// Form a new cluster, once all founders answer and none knows of one. Give it only at the first start
         #[arg(long)]
         form: bool,

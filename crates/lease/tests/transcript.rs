@@ -126,6 +126,8 @@ fn a_handover_goes_as_written() {
         writeln!(world.text, "{line}").unwrap();
         line.strip_prefix("> ").into_iter().for_each(|step| world.play(step));
     }
+    // Gains a transcript that needn't be typed; nothing to measure. Off, since the test then can't fail. Set it
+    // after an intended change, and read the diff. No journal entry covers it.
     if std::env::var_os("BLESS").is_some() {
         return std::fs::write(path, world.text).unwrap();
     }

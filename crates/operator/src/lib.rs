@@ -20,6 +20,8 @@ pub enum Command {
     Status {
         #[command(flatten)]
         cluster: Target,
+        // Gains the API's reply as it is; nothing to measure. Off, since people read the summary. Turn it on in
+        // scripts. No journal entry covers it.
         #[arg(long)]
         json: bool,
     },

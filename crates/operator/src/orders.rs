@@ -59,6 +59,8 @@ pub enum Command {
         /// The limit in both directions.
         #[arg(long, required_unless_present = "default")]
         watts: Option<u64>,
+        // An order, not a mode: it gains a limit that follows the number of devices; nothing to measure. Off, so
+        // that a forgotten number lifts no limit. Give it to end a limit of your own. See journal/feeder-limits.md.
         /// Return it to the default limit.
         #[arg(long, conflicts_with = "watts")]
         default: bool,
@@ -78,6 +80,8 @@ pub enum Command {
     Audit {
         #[command(flatten)]
         cluster: Target,
+        // Gains the API's reply as it is; nothing to measure. Off, since people read the table. Turn it on in
+        // scripts. No journal entry covers it.
         #[arg(long)]
         json: bool,
     },
@@ -113,6 +117,9 @@ pub struct Region {
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Force {
+    // Gains orders that are meant but unusual, such as a limit under a tenth of the load; nothing to measure. Off,
+    // since those are mostly slips, such as kW for W. Turn it on after a refusal whose reason you have checked. See
+    // journal/orders.md.
     /// Carry it out even if it looks like a mistake.
     #[arg(long)]
     force: bool,

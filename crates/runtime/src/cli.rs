@@ -19,6 +19,9 @@ pub enum Command {
         cluster_file: PathBuf,
         #[arg(long)]
         dir: PathBuf,
+        // Gains cluster files that are meant but unusual; nothing to measure. Off, since `readings_bytes = 22`,
+        // meant as GB, deletes sealed files within seconds. Turn it on after a refusal whose reason you have
+        // checked. See journal/bug-tiny-size-limit.md.
         /// Take the file even if it looks like a mistake.
         #[arg(long)]
         force: bool,

@@ -12,6 +12,8 @@ pub struct DrillOptions {
     /// Play this host's part of a drill on several machines
     #[arg(long, value_name = "NAME")]
     pub host: Option<String>,
+    // Gains the nodes' disks to look at; nothing to measure. Off, since the judge has read them, and 30 s of the
+    // whole fleet take 3.6 GB. Turn it on to find the cause of a failure. See journal/drills.md.
     /// Keep the nodes' keys and data, in cluster/
     #[arg(long)]
     pub keep_data: bool,

@@ -16,6 +16,8 @@ pub struct Fault {
     pub until: Option<f64>,
     pub every_s: Option<f64>,
     pub for_s: Option<f64>,
+    // Gains faults that no process can make. Off, since they can be timed only to about half a second. Turn it on
+    // in drills across machines, for real power cuts and partitions. See journal/machines.md.
     /// Something else carries it out, such as a real power cut. The drill only records it.
     pub outside: bool,
     pub action: Action,

@@ -16,6 +16,8 @@ use utoipa::openapi::{OpenApi, RefOr};
 use super::Failure;
 
 const BODY_PATIENCE: Duration = Duration::from_secs(10);
+// Gains orders that are meant but unusual; nothing to measure. Off, since those are mostly slips, such as kW for W.
+// Send it after a 409 whose reason you have checked. See journal/orders.md.
 const FORCE: &str = "force";
 
 /// An extension of the orders that have `?force=true`.

@@ -84,6 +84,8 @@ fn transcript(name: &str) {
             play(&mut world, line).lines().for_each(|line| writeln!(got, "    {line}").unwrap());
         }
     }
+    // Gains a transcript that needn't be typed; nothing to measure. Off, since the test then can't fail. Set it
+    // after an intended change, and read the diff. No journal entry covers it.
     match std::env::var_os("REWRITE") {
         Some(_) => std::fs::write(path, got).unwrap(),
         None => assert_eq!(got, expected),

@@ -20,6 +20,9 @@ pub struct ClusterSpec {
     /// DNS names under which clients reach the API, besides the aggregators' addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub api_names: Vec<String>,
+    // Gains faults on order, and the witness lines that the judge reads; its cost was not measured. Off, since
+    // whoever can write that folder can make a node fail. Turn it on for drills only, never in production. See
+    // journal/drills.md.
     /// Gives every node a `[drill]` table.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drill: bool,
@@ -30,6 +33,9 @@ pub struct ClusterSpec {
     pub droop: Droop,
     #[serde(default)]
     pub retention: Retention,
+    // Gains months of readings without gateway disks for them: the full fleet seals 3 TB a day. Its speed across a
+    // network was not measured. Off, since it needs a store and a key. Turn it on to keep more than the gateways
+    // can hold, or to be able to `rebuild`. See journal/archive.md.
     pub archive: Option<ArchiveConfig>,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeSpec>,
@@ -129,6 +135,8 @@ impl Fleet {
     }
 }
 
+// Each limit gains bounded disks: the full fleet seals 3 TB a day. All are off, since what they delete can't be had
+// again. Set them before production, as a full disk stops acks. See journal/retention.md.
 /// What a node may delete. Nothing is deleted for a limit that is not set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

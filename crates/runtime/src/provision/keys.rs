@@ -121,6 +121,9 @@ impl RootKeys {
             self.archive = Some(key.with_context(|| {
                 format!("the archive needs an access key; set both {}", variables.join(" and "))
             })?);
+            // A key of their own keeps a stolen gateway from listing or deleting the archive; nothing to measure.
+            // Off, since only the store's owner can make that key. Set it wherever the store has policies. See
+            // journal/bug-stolen-node-powers.md.
             self.gateways_archive =
                 ArchiveKey::in_environment(ArchiveKey::GATEWAY_VARIABLES)?.or(self.gateways_archive.take());
         }
