@@ -22,15 +22,16 @@ SAVED = [
     ),
     Promise(
         "enrolled",
-        "A reading is acked only if its device was enrolled then, and is exported on its feeder of that time",
-        """select acked as t, device, ms, feeder, acked_on from readings r where acked is not null
-            and (feeder is null or acked_on not in (select o.feeder from roster o where o.device = r.device))
+        "A reading is acked and exported only on the feeder that its device was enrolled on then",
+        """select acked as t, device, ms, feeder, acked_on from readings where acked is not null
+            and acked_on is distinct from feeder
            union all select null, e.device, ms, r.feeder, e.feeder from exported e
                left join roster r on r.device = e.device
            and w >= w0 and w < w1 where e.feeder is distinct from r.feeder or e.region != e.feeder % 4""",
         [
             f"update exported set feeder = feeder + 4 where {one('exported')}",
             f"update readings set feeder = null where {one('readings', 'acked is not null')}",
+            f"update readings set acked_on = acked_on + 4 where {one('readings', 'acked is not null')}",
         ],
     ),
     Promise(
@@ -57,7 +58,7 @@ SAVED = [
     Promise(
         "copies",
         "When `status` shows two copies of a feeder, two running gateways have each acked reading on disk",
-        """with spans as (select feeder, w // 50 as span, list(acked) as acks, min(acked) as t0,
+        """with spans as (select acked_on as feeder, w // 50 as span, list(acked) as acks, min(acked) as t0,
             max(acked) as t1 from counted
                where acked is not null group by all)
            select t, node, feeder, span, coalesce(readings, 0) as stored_twice,

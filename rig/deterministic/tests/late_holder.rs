@@ -35,10 +35,10 @@ fn a_gateway_that_was_away_for_a_sealing_adds_nothing_that_the_files_have() {
     assert!(all.iter().all(|it| !it[0].awaited && !it[0].supplemented && !it[1].supplemented), "{all:?}");
 }
 
-/// The coordinators lose power first, so nobody knows that the log of the first gateway to return has lost its end.
+/// If the coordinators lose power first, nobody knows that the log of the first gateway to return has lost its end.
 #[test]
 fn readings_that_only_a_late_holder_has_join_the_history() {
-    let is_supplemented = |seed: u64| {
+    let is_supplemented = |seed: u64, coordinators_off: u64| {
         let dark = 4_000_000..5_000_000;
         let mut faults = vec![
             (dark.clone(), Fault::Blackout),
@@ -46,16 +46,18 @@ fn readings_that_only_a_late_holder_has_join_the_history() {
             (dark.clone(), Fault::PowerCut(Role::Gateway.node(0), Damage::Torn)),
             (dark.start..11_500_000, Fault::PowerCut(Role::Gateway.node(1), Damage::Intact)),
         ];
-        faults
-            .extend((0..5).map(|it| {
-                (1_800_000..dark.end, Fault::PowerCut(Role::Coordinator.node(it), Damage::Intact))
-            }));
+        faults.extend((0..5).map(|it| {
+            (coordinators_off..dark.end, Fault::PowerCut(Role::Coordinator.node(it), Damage::Intact))
+        }));
         faults.extend((0..6).map(|feeder| (dark.clone(), Fault::DevicesOff(feeder))));
-        let plan = Plan { faults, thresholds: None, lone: None, loses_time: true, ..Plan::draw(seed * 1000) };
-        play(plan, seed)
+        // A twin keeps its backlog through the leap, and is rightly refused it.
+        let drawn = Plan { twins: Vec::new(), ..Plan::draw(seed * 1000) };
+        play(Plan { faults, thresholds: None, lone: None, loses_time: true, ..drawn }, seed)
             .map(|tally| tally.history.supplemented)
             .map_err(|failure| format!("seed {seed}: {failure}"))
     };
-    let all: Vec<_> = (0..12).into_par_iter().map(is_supplemented).collect();
-    assert!(all.iter().all(Result::is_ok) && all.contains(&Ok(true)), "{all:#?}");
+    let play_all = |off| (0..12).into_par_iter().map(|seed| is_supplemented(seed, off)).collect::<Vec<_>>();
+    let (first, with_the_rest) = (play_all(1_800_000), play_all(4_000_000));
+    assert!(first.iter().all(Result::is_ok) && first.contains(&Ok(true)), "{first:#?}");
+    assert!(with_the_rest.iter().all(Result::is_ok), "{with_the_rest:#?}");
 }
