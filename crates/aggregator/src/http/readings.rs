@@ -71,7 +71,8 @@ async fn readings(
     let sizes = seats.iter().filter_map(|(seat, _)| Some(view.roster.roll(seat.feeder)?.seats()));
     let largest = sizes.max().unwrap_or(1);
     let (asked, copies) = (params::windows_of(&range), api.calls.confirm(&view).await);
-    let enrolled_from = seats.iter().map(|(_, term)| term.from).min().unwrap_or(Window::NEVER);
+    let seated = Vec::from_iter(seats.iter().map(|(_, term)| term.from));
+    let enrolled_from = seated.iter().copied().min().unwrap_or(Window::NEVER);
     let (mut sources, mut stale) = (Vec::new(), false);
     for (nordlicht_wire::Seat { feeder, index: seat }, term) in seats {
         // A pair that had no notice of a forced enrolment may have saved more. No other device gets the seat.
@@ -109,6 +110,7 @@ async fn readings(
         still.catalogue().is_some_and(|catalogue| may_have_missed(catalogue, it.feeder, &covered, &read))
     });
     stale |= still.catalogue().is_some_and(|it| has_deleted(it, asked.start.max(enrolled_from)..page.end));
+    stale |= still.may_have_undone(&(asked.start..page.end), &seated);
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };
     super::query(super::accepts_postcard(&headers), || Ok(page)).await
