@@ -17,4 +17,20 @@ time before an aggregator's start, the coordinators must also answer for control
 **Cost:** one more message five times a second from each coordinator to each aggregator. A crash marks up to 0.4 s more. If both owners of a region and most
 coordinators restart, the owners' time away is a gap even if every controller can answer for it.
 
-**Left:** an aggregator that hears no coordinator while a controller is added and takes a region over doesn't await that controller.
+## A controller that was added unnoticed
+
+**Showed:** by a review of the fix. An aggregator that heard no coordinator while a controller was added and took a region over vouched for
+that time without its commands. So did one that had missed the return of a removed controller.
+
+**Cause:** a running aggregator took its own map for the list of all who could sign.
+
+**Fix:** a window is whole only once a majority of coordinators has named no newer map after it (`Promises::map_version`). A controller that is new to
+the aggregator must answer for every window that is still open.
+
+**Tests:** `commands_of_a_controller_that_was_added_unnoticed_are_a_gap_until_it_is_asked`, which failed before, and `a_restart_of_the_coordinators_leaves_no_gap`.
+
+**Cost:** the log has a gap while no majority of coordinators is heard, and keeps it for time that is then over 10 minutes old. The gap of a power cut begins up to 0.3 s earlier.
+
+**Failed:** demanding the coordinators' promises for every window. Each restart of a majority would have left a gap for good, in which nobody could have signed.
+
+**Left:** a controller that is added, signs and is removed during one cut is missed, if a majority of coordinators also restarts before that cut ends. Nothing remembers it then but the region's other owner.

@@ -19,4 +19,13 @@
 
 **Cost.** While a gateway is away, the 10 minutes before it went don't become `final`, in any region, until it returns or is removed. The catalogue doesn't list awaited gateways by feeder.
 
-**Left.** In the 30 s that a final window stays in memory, a gateway's silence can still make it show as not final for a moment. Its figures don't change.
+## `final` was withdrawn
+
+**How it showed.** By a review of the fix: a gateway's silence made a final window in memory show as open or `stale`. If the silence lasted, it was saved so. A feeder's window could also be final while its
+region's was not, and history keeps one grade for both.
+
+**Fix.** A window is made final once, for the whole region, and its row keeps that grade (`Recent::make_final`).
+
+**Test.** `a_window_that_was_final_stays_so_whichever_gateway_falls_silent`, which failed before.
+
+**Left.** A chunk is saved once all its 10 s are final. An aggregator that restarts before then shows them as open until they are counted again.

@@ -18,4 +18,8 @@ An owner whose disk fails, hangs or has dropped a chunk answers 503 in place of 
 
 **Cost.** One small file. An outage from before 0.4 whose readings are deleted stays `unknown`, as does all time before the readings' retention once both owners have lost their disks.
 
-**Left.** `off` is never withdrawn. If a catalogue that is trusted turns out to have lacked files, and no owner has windows of their time, they are not counted again.
+**Files that turn up later.** A review of the fix found that a time which had been taken for `off` was never counted, even once the catalogue listed files of it. A sealed period that gains
+a file now starts a count, and a file whose whole time is `off` is counted at each start. Windows go before absences, so they then show. The test is
+`a_time_that_was_taken_for_off_gets_its_windows_once_the_catalogue_has_its_files`, which failed before. Counting every `off` chunk that has a file at each start was tried, and dropped for its cost.
+
+**Left.** The absence itself stays. Such a time reads as `off` until it has been counted, and again once retention has deleted its windows.

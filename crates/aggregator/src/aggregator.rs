@@ -67,6 +67,8 @@ pub struct Aggregator {
     next_chores: Mono,
     /// The window in which the command log was last held against the leases, unless those have changed since.
     leases_checked: Option<Window>,
+    /// The window in which old ones were last made final.
+    made_final: Window,
     signers: Signers,
     due: Vec<(RegionId, Chunk)>,
     counters: Counters,
@@ -88,6 +90,7 @@ impl Aggregator {
             next_seen: Mono(0),
             next_chores: Mono(0),
             leases_checked: None,
+            made_final: Window(0),
             signers: Signers::default(),
             due: Vec::new(),
             counters: Counters::default(),
@@ -162,6 +165,7 @@ impl Aggregator {
         let (map, window) = (&fleet.map, time.window());
         self.loads.tick(now, map, &fleet.roster, out);
         let checks_leases = self.leases_checked.replace(window) != Some(window);
+        let makes_final = std::mem::replace(&mut self.made_final, window) != window;
         for (&id, region) in &mut self.regions {
             self.cluster
                 .catalogue()
@@ -169,6 +173,9 @@ impl Aggregator {
                 .for_each(|catalogue| region.feeds.follow_catalogue(catalogue, window));
             region.balance((now, time), map, &fleet.roster, out);
             region.advance(now, time, &fleet.roster);
+            if makes_final {
+                region.make_final(now, window, self.headcount.completeness(window));
+            }
             if checks_leases {
                 region.recent.mark_logged(region.recall.tick(id, window, map, &self.signers));
             }

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use nordlicht_api::reply::UNSETTLED_LOG_WINDOWS;
 use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::ranges::merged;
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
 
@@ -25,6 +26,11 @@ struct Unanswered {
 }
 
 impl Unanswered {
+    fn of(parts: [&Self; 3]) -> Self {
+        let windows = merged(parts.iter().flat_map(|it| &it.windows).map(|it| (it.start, it.end)));
+        Self { windows: windows.into_iter().map(|(start, end)| start..end).collect(), ..Self::default() }
+    }
+
     fn add(&mut self, new: Range<Window>) {
         match self.windows.last_mut() {
             _ if new.is_empty() => {}
@@ -49,9 +55,13 @@ impl Unanswered {
 #[derive(Default)]
 pub struct Recall {
     controllers: BTreeMap<NodeId, Unanswered>,
+    /// Those of them that may sign now.
+    possible: BTreeSet<NodeId>,
     /// The windows in which this aggregator followed no map, so that a controller that it has never heard of may have
     /// signed. Only the coordinators can answer for them.
     strangers: Unanswered,
+    /// The other windows, until the coordinators have said that its map lacks no controller.
+    newcomers: Unanswered,
     /// Earlier windows have been entered for every controller.
     entered: Window,
 }
@@ -70,16 +80,20 @@ impl Recall {
         let listed = map.with_role(Role::Controller).map(|(node, _)| node);
         let possible = BTreeSet::from_iter(listed.chain(signers.named(region)));
         self.controllers.retain(|node, it| possible.contains(node) || !it.windows.is_empty());
-        for controller in possible {
-            let unasked = || Unanswered { windows: self.strangers.windows.clone(), ..Unanswered::default() };
-            self.controllers.entry(controller).or_insert_with(unasked).add(new.clone());
+        for &controller in &possible {
+            let it = self.controllers.entry(controller).or_default();
+            if !self.possible.contains(&controller) {
+                *it = Unanswered::of([&*it, &self.strangers, &self.newcomers]);
+            }
+            it.add(new.clone());
         }
-        if self.entered.plus(2) < now {
-            self.strangers.add(new);
-        }
+        self.possible = possible;
+        let unknown = if self.entered.plus(2) < now { &mut self.strangers } else { &mut self.newcomers };
+        unknown.add(new);
         self.entered = self.entered.max(now);
         let known = self.controllers.iter_mut().map(|(node, it)| (Some(node.index), it));
-        let mut cleared = Vec::new();
+        self.newcomers.remove(Window(0)..oldest);
+        let mut cleared = self.newcomers.remove(Window(0)..signers.map_stood_until(map.version));
         for (controller, it) in known.chain([(None, &mut self.strangers)]) {
             it.remove(Window(0)..oldest);
             it.idle_from = Window::NEVER;
@@ -118,7 +132,8 @@ impl Recall {
 
     fn whole(&self, cleared: Vec<Range<Window>>) -> impl Iterator<Item = Window> {
         let each = cleared.into_iter().flat_map(|windows| (windows.start.0..windows.end.0).map(Window));
-        let open = || self.controllers.values().chain([&self.strangers]).flat_map(|it| &it.windows);
+        let unknown = [&self.strangers, &self.newcomers];
+        let open = move || self.controllers.values().chain(unknown).flat_map(|it| &it.windows);
         each.filter(move |window| !open().any(|it| it.contains(window)))
     }
 }

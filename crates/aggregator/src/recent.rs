@@ -29,16 +29,13 @@ const OVERDUE_EVERY: Duration = Duration::from_secs(5);
 /// More than one horizon's worth. What finds no room is counted, and left to the other aggregators.
 const MAX_OVERDUE: usize = 100;
 
-/// The grade, at `now`, of the windows from `first` to `last` in memory, whose gateways have this `completeness`.
-pub fn grade(completeness: Completeness, (first, last): (Window, Window), now: Window) -> Grade {
-    if !completeness.covers(first, last) {
-        Grade::Stale
-    } else if completeness.is_settled(first, last) && last.plus(FINAL_WINDOWS) <= now {
-        Grade::Final
-    } else {
-        Grade::Open
-    }
+/// The grade of the windows from `first` to `last` in memory, until they are made final.
+pub fn grade(completeness: Completeness, (first, last): (Window, Window)) -> Grade {
+    if completeness.covers(first, last) { Grade::Open } else { Grade::Stale }
 }
+
+/// When a chunk that history has had for good is written again.
+const CLOSED: Mono = Mono(u64::MAX);
 
 struct Held {
     stored: HeldChunk,
@@ -177,6 +174,22 @@ impl Recent {
         std::mem::take(&mut self.grown_logs).into_iter().filter_map(bare).collect()
     }
 
+    /// Makes final the windows that nobody can add to. They stay so, whoever falls silent later.
+    pub fn make_final(&mut self, now: Window, completeness: Completeness) {
+        let is_old = |window: &Window| window.plus(FINAL_WINDOWS) <= now;
+        let old = self.held.values_mut().take_while(|held| is_old(&held.stored.chunk.key.windows().start));
+        for held in old.filter(|held| held.rewrite != CLOSED) {
+            for (place, window) in held.stored.chunk.key.row_starts().take_while(is_old).enumerate() {
+                if held.stored.chunk.rows[place].0 != Grade::Final
+                    && completeness.covers(window, window)
+                    && completeness.is_settled(window, window)
+                {
+                    Arc::make_mut(&mut held.stored.chunk).rows[place].0 = Grade::Final;
+                }
+            }
+        }
+    }
+
     pub fn snapshot(&self) -> BTreeMap<u64, HeldChunk> {
         self.held.iter().map(|(number, held)| (*number, held.stored.clone())).collect()
     }
@@ -190,17 +203,16 @@ impl Recent {
         self.held.retain(|_, held| {
             let windows = held.stored.chunk.key.windows();
             let last_chance = windows.end.plus(KEPT_WINDOWS) <= window.plus(WRITE_AFTER_WINDOWS);
-            let is_final = grade(completeness, (windows.end, windows.end), window) == Grade::Final
-                && completeness.is_settled(windows.start, windows.end);
+            let is_final = held.stored.chunk.rows.iter().all(|(grade, _)| *grade == Grade::Final);
             let settled = windows.end.plus(WRITE_AFTER_WINDOWS) <= window;
             // A chunk is kept for a while after its last write, so that no reader finds it in neither place.
             let gone = windows.end.plus(KEPT_WINDOWS) <= window;
-            let closing = (is_final || last_chance) && held.rewrite != Mono(u64::MAX);
+            let closing = (is_final || last_chance) && held.rewrite != CLOSED;
             let refilled = completeness.from <= windows.end || windows.end.plus(FINAL_WINDOWS) <= window;
             if closing || (held.changed && (gone || (settled && refilled && now >= held.rewrite))) {
                 due.push(graded(&held.stored.unpacked(), completeness, window));
                 held.changed = false;
-                held.rewrite = if is_final || last_chance { Mono(u64::MAX) } else { now + REWRITE_EVERY };
+                held.rewrite = if is_final || last_chance { CLOSED } else { now + REWRITE_EVERY };
             }
             if !held.stored.is_packed() && windows.end.plus(PACK_AFTER_WINDOWS) <= window {
                 held.stored.pack();
@@ -222,9 +234,10 @@ impl Recent {
 }
 
 fn graded(chunk: &Chunk, completeness: Completeness, now: Window) -> Chunk {
-    let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (_, row))| {
+    let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (made, row))| {
         let unknown = **row == Row::default() && (window < completeness.from || window > now);
-        (if unknown { Grade::Missing } else { grade(completeness, (window, window), now) }, row.clone())
+        let grade = if unknown { Grade::Missing } else { grade(completeness, (window, window)) };
+        (grade.max(*made), row.clone())
     });
     Chunk { rows: rows.collect(), ..*chunk }
 }

@@ -109,6 +109,11 @@ impl OwnedRegion {
         }
     }
 
+    /// Call it with each new window. All of a window's feeders become final together, as history keeps them.
+    pub fn make_final(&mut self, now: Mono, window: Window, limit: Completeness) {
+        self.recent.make_final(window, self.completeness(now, window).and(limit));
+    }
+
     /// The chunks that history should have now.
     pub fn pass_on(&mut self, now: Mono, window: Window) -> Vec<Chunk> {
         self.feeds.forget(window);

@@ -69,9 +69,9 @@ impl Group {
 #[derive(Clone)]
 pub(crate) struct Found {
     pub row: Arc<Row>,
-    /// The grade of the part from disk.
+    /// The grade of the part that is final or from disk.
     pub stored: Grade,
-    /// The first and last window of the part from memory, whose grade differs from feeder to feeder.
+    /// The first and last window of the rest, whose grade differs from feeder to feeder.
     pub live: Option<(Window, Window)>,
 }
 
@@ -141,8 +141,8 @@ impl RegionView {
         let key = ChunkKey::containing(Step::Window, window);
         let held = self.chunks.get(&key.number).filter(|_| window >= self.known_from)?;
         unpacked.take_if(|chunk| chunk.key != key);
-        let row = unpacked.get_or_insert_with(|| held.unpacked()).rows[key.row_of(window)].1.clone();
-        Some(Found { row, stored: Grade::Final, live: Some((window, window)) })
+        let (grade, row) = unpacked.get_or_insert_with(|| held.unpacked()).rows[key.row_of(window)].clone();
+        Some(Found { row, stored: Grade::Final, live: (grade != Grade::Final).then_some((window, window)) })
     }
 
     /// The first window that is answered from memory.
@@ -213,7 +213,7 @@ impl RegionView {
                 enrolled += self.roster.feeders()[usize::from(feeder)].device_windows(windows.clone());
             }
             let partial = is_partial(devices, enrolled);
-            let live = found.live.map(|live| grade(group.completeness, live, self.time.window()));
+            let live = found.live.map(|live| grade(group.completeness, live));
             let grade = live.into_iter().fold(found.stored, Grade::and);
             // More devices than are enrolled means that the gateway has a newer roster than this node.
             let mut aggregate = Aggregate {

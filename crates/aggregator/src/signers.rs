@@ -25,6 +25,13 @@ impl Signers {
         all.map(|((_, controller), _)| Role::Controller.node(*controller))
     }
 
+    /// A majority has had no newer map than that of `version` before this window.
+    pub fn map_stood_until(&self, version: u64) -> Window {
+        let until = |voter| self.0.get(&voter).filter(|it| it.map_version <= version).map(|it| it.known.end);
+        let newest = self.0.values().map(|it| &it.voters).max_by_key(|voters| voters.version);
+        newest.and_then(|voters| voters.majority(until)).unwrap_or_default()
+    }
+
     /// Windows in which a majority had no promise to `controller`, or with `None`, to any that is not [`Self::named`].
     pub fn idle(&self, region: RegionId, controller: Option<u16>) -> impl Iterator<Item = Range<Window>> {
         self.0.values().filter_map(move |Promises { voters, known, .. }| {

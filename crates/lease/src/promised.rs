@@ -34,7 +34,7 @@ impl Promised {
     }
 
     /// What aggregators are told.
-    pub fn tell(&mut self, now: Mono, time: ClusterTime, voters: &Voters) -> Promises {
+    pub fn tell(&mut self, now: Mono, time: ClusterTime, voters: &Voters, map_version: u64) -> Promises {
         // A majority of these voters need not have had a part in the leases of others.
         if self.voters.replace(voters.version) != Some(voters.version) {
             self.since = self.since.max(now);
@@ -47,6 +47,7 @@ impl Promised {
         };
         Promises {
             voters: voters.clone(),
+            map_version,
             known: after(self.since)..Window::of_ms(time.ms().saturating_sub(SKEW_MS)),
             none_from: self.ends.iter().map(|(to, end)| (*to, after(*end))).collect(),
         }

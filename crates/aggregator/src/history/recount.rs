@@ -116,6 +116,14 @@ fn is_supplemented(old: &Catalogue, new: &Catalogue) -> bool {
             || new.periods.values().any(|period| period.version > old.version && period.is_supplemented()))
 }
 
+/// The first window of the sealed periods that have more files than they had.
+fn found_from(old: &Catalogue, new: &Catalogue) -> Option<Window> {
+    let sealed = (old.version != new.version).then(|| new.periods.range(..old.sealed_until))?;
+    let mut changed = sealed.filter(|(_, period)| period.version > old.version);
+    let had = |from| old.periods.get(from).map_or(0, |period| period.files.len());
+    changed.find(|(from, period)| period.files.len() > had(*from)).map(|(from, _)| *from)
+}
+
 impl Recount {
     /// What could not be settled may be once a gateway returns, or a period is sealed or supplemented.
     pub fn follow(&mut self, feeders: Arc<[FeederId]>, copies: Arc<Copies>) {
@@ -124,14 +132,14 @@ impl Recount {
         if let Some(old) = &self.copies {
             let has_returned = copies.present().any(|gateway| !old.is_present(gateway));
             self.has_seen_young &= !has_returned;
+            let catalogues = old.catalogue().zip(copies.catalogue());
             if let Some(from) = self.missed
-                && (has_returned
-                    || old
-                        .catalogue()
-                        .zip(copies.catalogue())
-                        .is_some_and(|(old, new)| is_supplemented(old, new)))
+                && (has_returned || catalogues.is_some_and(|(old, new)| is_supplemented(old, new)))
             {
                 self.next_from = self.next_from.min(from);
+            }
+            if let Some(from) = catalogues.and_then(|(old, new)| found_from(old, new)) {
+                self.next_from = self.next_from.min(number(from));
             }
             if sealed(old) != sealed(&copies) {
                 self.next_from = self.next_from.min(sealed(old));
@@ -281,13 +289,18 @@ impl Recount {
         let key = key(self.round.end - 1);
         let (windows, summary) = (key.windows(), files.summary(key));
         let is_off = summary.is_none_or(|it| it.grades == 0) && files.absences().is_off(&windows);
+        let in_files = Vec::from_iter(catalogue.files_in(&windows));
+        // All of its time was taken for off before the catalogue had it.
+        let is_overlooked = |file: &&File| {
+            files.absences().is_off(&file.id.windows()) && self.feeders.iter().any(|it| file.has_feeder(*it))
+        };
         self.round.end -= 1;
         match summary {
             // Release 0.3 stored an empty chunk for a time without readings.
             Some(summary) if summary == ChunkSummary::default() => off.push(windows),
             Some(summary) if key.is_final(summary) => {}
             None if had_no_readings(key, &|key| files.summary(key)) => off.push(windows),
-            _ if is_off && catalogue.files_in(&windows).next().is_some() => {}
+            _ if is_off && !in_files.is_empty() && !in_files.iter().any(is_overlooked) => {}
             _ if windows.start >= catalogue.sealed_until => {
                 let mut tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it));
                 let is_begun = tenures.any(|it| it.windows.start < windows.end);
@@ -297,21 +310,20 @@ impl Recount {
                 }
                 self.round.end = number(catalogue.sealed_until);
             }
-            _ if catalogue.files_in(&windows).next().is_none() => {
+            _ if in_files.is_empty() => {
                 let earlier = catalogue.periods.range(..windows.start).next_back();
                 self.round.end = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
                 if catalogue.awaits(&(self::key(self.round.end).windows().start..windows.end)) {
                     self.miss(self.round.end, Grade::Open);
                 }
             }
-            _ if !self.has_archive && catalogue.files_in(&windows).all(|file| file.holders == [ARCHIVE]) => {
-                self.round.end =
-                    catalogue.files_in(&windows).map(|file| number(file.id.from)).min().unwrap_or(0);
+            _ if !self.has_archive && in_files.iter().all(|file| file.holders == [ARCHIVE]) => {
+                self.round.end = in_files.iter().map(|file| number(file.id.from)).min().unwrap_or(0);
             }
             _ => {
                 self.begin(self.plan(key, copies, catalogue));
                 let chunks = |file: &File| (number(file.id.until) - number(file.id.from)).max(1);
-                return catalogue.files_in(&windows).map(|file| file.seal.readings / chunks(file)).sum();
+                return in_files.iter().map(|file| file.seal.readings / chunks(file)).sum();
             }
         }
         0

@@ -111,6 +111,46 @@ fn commands_of_a_controller_that_was_removed_before_a_start_are_a_gap() {
 }
 
 #[test]
+fn commands_of_a_controller_that_was_added_unnoticed_are_a_gap_until_it_is_asked() {
+    for coordinator_remembers in [true, false] {
+        let mut world = commanded_for(4.0);
+        let map = Arc::make_mut(&mut world.map);
+        let info = map.nodes.remove(&Role::Controller.node(1)).unwrap();
+        map.version += 1;
+        world.run_s(6.0);
+
+        world.cut_from_coordinator.push(0);
+        let map = Arc::make_mut(&mut world.map);
+        map.nodes.insert(Role::Controller.node(1), info);
+        map.version += 1;
+        (world.controllers[1].as_mut().unwrap().cuts, world.holder) = (vec![0], Some(1));
+        world.run_s(5.0);
+        assert_eq!((gaps(&world, 0).len(), gaps(&world, 1).len()), (1, 0));
+
+        if !coordinator_remembers {
+            world.promises.known.start = world.window();
+        }
+        world.cut_from_coordinator.clear();
+        world.run_s(2.0);
+        assert_eq!(gaps(&world, 0).len(), 1);
+        world.controllers[1].as_mut().unwrap().cuts.clear();
+        world.run_s(0.5);
+        assert!(gaps(&world, 0).is_empty());
+    }
+}
+
+#[test]
+fn a_restart_of_the_coordinators_leaves_no_gap() {
+    let mut world = commanded_for(10.0);
+    (world.cut_from_coordinator, world.holder) = (vec![0, 1], None);
+    world.run_s(5.0);
+    (world.promises.known.start, world.holder) = (world.window(), Some(0));
+    world.cut_from_coordinator.clear();
+    world.run_s(2.0);
+    assert!(gaps(&world, 0).is_empty() && gaps(&world, 1).is_empty());
+}
+
+#[test]
 fn what_a_controller_has_forgotten_comes_from_the_other_aggregator() {
     let mut world = commanded_for(20.0);
     world.kill(0);

@@ -68,3 +68,26 @@ fn a_cut_off_aggregator_does_not_vouch_for_windows_that_a_backlog_may_have_added
     world.run_s(2.0);
     assert!(!at(&world, 10).stale);
 }
+
+#[test]
+fn a_window_that_was_final_stays_so_whichever_gateway_falls_silent() {
+    let mut world = World::after(644.0);
+    world.kill(1);
+    let is_final = |world: &World| {
+        let read = world.read(0, Step::Window, World::span(1, 40)).unwrap();
+        Vec::from_iter(read.iter().map(|window| window.is_final && !window.stale))
+    };
+    let mut shown = is_final(&world);
+    assert!(shown.contains(&true) && shown.contains(&false));
+    for gateway in [1, 0] {
+        world.cuts.push((gateway, 0));
+        for _ in 0..100 {
+            world.run_s(0.5);
+            let before = std::mem::replace(&mut shown, is_final(&world));
+            assert!(before.iter().zip(&shown).all(|(before, now)| before <= now), "at {:?}", world.now);
+        }
+    }
+    world.cuts.clear();
+    world.run_s(5.0);
+    assert!(!is_final(&world).contains(&false));
+}

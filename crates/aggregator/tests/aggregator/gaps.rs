@@ -205,3 +205,30 @@ fn an_older_revision_just_beyond_the_horizon_is_refused_or_stale_until_it_is_cou
     world.run_s(3.0);
     assert!(world.assert_exact(0, Step::Window, span).iter().all(|window| !window.stale));
 }
+
+#[test]
+fn a_time_that_was_taken_for_off_gets_its_windows_once_the_catalogue_has_its_files() {
+    for restarts in [false, true] {
+        let mut world = World::after(1300.0);
+        (0..2).for_each(|index| world.kill(index));
+        world.disks[0].restore(&Snapshot::default());
+        let periods = std::mem::take(&mut world.catalogue.periods);
+        world.start(0);
+        world.run_s(40.0);
+        assert_eq!(causes(&world, 0, Step::Window, World::span(0, 500)), [Off]);
+
+        if restarts {
+            world.run_s(31.0);
+            world.kill(0);
+        }
+        let until = std::mem::take(&mut world.catalogue.sealed_until);
+        world.catalogue.version += 1;
+        world.catalogue.seal(until, periods.values().flat_map(|period| period.files.clone()).collect());
+        if restarts {
+            world.start(0);
+        }
+        world.run_s(40.0);
+        assert_final(&world, 0, Step::Window, 1, 500);
+        assert_final(&world, 0, Step::Minute, 60, 480);
+    }
+}

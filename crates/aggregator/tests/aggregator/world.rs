@@ -84,6 +84,8 @@ pub struct World {
     pub signed: BTreeMap<u64, u64>,
     /// What the coordinator says of its promises.
     pub promises: Promises,
+    /// The aggregators that don't hear the coordinator.
+    pub cut_from_coordinator: Vec<usize>,
     streams: BTreeMap<(u16, usize), Stream>,
     pub map: Arc<ClusterMap>,
     roster: Roster,
@@ -134,8 +136,9 @@ impl World {
             promises: Promises {
                 voters: Voters { current: vec![0], ..Voters::default() },
                 known: Self::span(0, 0),
-                none_from: BTreeMap::new(),
+                ..Promises::default()
             },
+            cut_from_coordinator: Vec::new(),
             streams: BTreeMap::new(),
             map: Arc::new(map),
             roster: Roster::numbered(&SIZES, 2),
@@ -366,7 +369,7 @@ impl World {
             out.0.retain(|(to, _)| !controller.cuts.contains(&to.index.into()));
         }
         out.0.into_iter().for_each(|(to, message)| self.deliver(holder, to.index.into(), message));
-        self.promises.known.end = time.window();
+        (self.promises.known.end, self.promises.map_version) = (time.window(), self.map.version);
         for index in 0..2 {
             let promises = LeaseMessage::Promises(self.promises.clone());
             self.deliver(Role::Coordinator.node(0), index, Message::Lease(promises));
@@ -418,6 +421,9 @@ impl World {
     }
 
     pub fn deliver(&mut self, from: NodeId, index: usize, message: Message) {
+        if from.role == Role::Coordinator && self.cut_from_coordinator.contains(&index) {
+            return;
+        }
         let (Some(replica), mut out) = (&mut self.replicas[index], Outbox::default()) else { return };
         match message {
             Message::History(message) => replica.writer.on_message(self.now, from, message, &mut out),

@@ -21,6 +21,8 @@ pub enum LeaseMessage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promises {
     pub voters: Voters,
+    /// That of its map, which has every controller that may hold a lease now.
+    pub map_version: u64,
     /// The windows for which it knows every promise of its own.
     pub known: Range<Window>,
     /// By region and controller: the window from which no promise stood. Any other had none.
