@@ -100,7 +100,8 @@ impl Speeds {
 
     /// Takes a report in which nearly all devices hold a command. Returns whether a class has changed its lags.
     ///
-    /// While a limit sets the order, delivery by stale baselines looks slow. So then only quicker lags are believed.
+    /// While a limit sets the order, delivery by stale baselines looks slow. So then no lag is believed that is slower
+    /// than both the present and the usual one. A rise of the demand may have passed for a quick lag, and that must mend.
     pub fn on_power(&mut self, new: &FeederPower, response: Response, is_limited: bool) -> bool {
         if std::mem::replace(&mut self.is_limited, is_limited) && !is_limited {
             self.moves = Default::default();
@@ -121,7 +122,8 @@ impl Speeds {
                 }
             }
             let pairs = (0..4).flat_map(|one| (one..4).map(move |other| [one, other]));
-            let pairs = pairs.filter(|lags| !is_limited || slowness(*lags) <= slowness(self.lags[index]));
+            let slowest = slowness(self.lags[index]).max(slowness(USUAL[index]));
+            let pairs = pairs.filter(|lags| !is_limited || slowness(*lags) <= slowest);
             let best =
                 pairs.min_by(|a, b| moves.error(*a).total_cmp(&moves.error(*b))).unwrap_or(USUAL[index]);
             let (least, error) = (moves.error(best), moves.error(self.lags[index]));
