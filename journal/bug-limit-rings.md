@@ -9,3 +9,6 @@
 **Tests.** `devices_of_any_class_and_speed_settle_whether_or_not_they_report`, `a_steady_demand_gets_a_steady_order_under_any_limit`, `a_feeder_that_can_be_held_is_held_without_oscillating`. The model in `crates/controller/tests/steering` drives the new interface, so its tests were not run against the old code. The cases on real clusters that first showed the bug fail on 0.3.0, and pass now.
 
 **Cost, and what is left.** Relief outlasts its cause: by about a second, and by up to minutes on a feeder that has passed its limit again and again. Batteries with a lag of 20 s swing a few times, under the limit but for 2%, before they settle.
+
+**Later,** the seeded model found a feeder of chargers that rang between 72% and 101%. Its demand had risen just after an order, which passed for a quick lag. Under a limit no
+slower lag was believed, and standbys adopt the holder's lags, so nothing mended it. A class may now return to its usual lag under a limit. Of 2,000 seeds, 10 failed before and 1 fails now.

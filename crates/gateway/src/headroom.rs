@@ -37,8 +37,11 @@ struct Open {
     sent: u32,
     /// By mode and class, of the devices with a report.
     sums: [[Sums; 4]; 4],
-    /// Of those with neither a report nor a fault: their eighths by class, and their power.
-    unreported: ([u32; 4], i64),
+    /// Of those with neither a report nor a fault: their eighths by class, and those without a command.
+    unreported: [u32; 4],
+    idle: [u32; 4],
+    /// The power of the rest of them.
+    unreported_watt_eighths: i64,
 }
 
 #[derive(Default)]
@@ -139,8 +142,10 @@ impl Counter<'_> {
         open.watt_eighths += eighths * i64::from(power_w);
         let Some(&Some(reported)) = self.reported.get(seat as usize) else {
             if state.mode() != Mode::Fault {
-                open.unreported.0[state.class() as usize] += eighths as u32;
-                open.unreported.1 += eighths * i64::from(power_w);
+                let is_idle = state.mode() == Mode::Scheduled;
+                open.unreported[state.class() as usize] += eighths as u32;
+                open.idle[state.class() as usize] += eighths as u32 * u32::from(is_idle);
+                open.unreported_watt_eighths += eighths * i64::from(power_w) * i64::from(!is_idle);
             }
             return;
         };
@@ -169,7 +174,8 @@ impl Open {
             let eighths = |mode: Mode| self.sums[mode as usize][class as usize].eighths as u32;
             ClassPower {
                 known_eighths: sound.into_iter().map(eighths).sum(),
-                unreported_eighths: self.unreported.0[class as usize],
+                unreported_eighths: self.unreported[class as usize],
+                idle_eighths: self.idle[class as usize],
                 offered: headroom(&sound),
                 following: headroom(&[Mode::Following]),
                 delivered_w: (delivered(Mode::Following) + delivered(Mode::Overruling)) / 8,
@@ -181,7 +187,7 @@ impl Open {
             heard_eighths: self.eighths,
             known_eighths: self.sums.as_flattened().iter().map(|sums| sums.eighths as u32).sum(),
             load_w: self.watt_eighths / 8,
-            unreported_w: self.unreported.1 / 8,
+            unreported_w: self.unreported_watt_eighths / 8,
             overruling: Class::ALL.into_iter().map(|class| self.headroom(Mode::Overruling, class)).sum(),
             classes: Class::ALL.map(class),
         }
@@ -237,15 +243,17 @@ mod tests {
             row(NOW, 5, Mode::Fault, 7),
             row(NOW.minus(100), 6, Mode::Following, 7),
             following(9, 7),
+            row(NOW, 10, Mode::Scheduled, 7),
         ];
         let [feeder] = sums(&mut headrooms, &rows, NOW)[..] else { panic!("not one window") };
-        assert_eq!((feeder.heard_eighths, feeder.known_eighths, feeder.load_w), (7 * 8, 6 * 8, -7000));
+        assert_eq!((feeder.heard_eighths, feeder.known_eighths, feeder.load_w), (8 * 8, 6 * 8, -8000));
         let devices = |count: i64| power::Headroom { up_w: 3000 * count, down_w: 2000 * count };
         assert_eq!(
             feeder.classes[0],
             ClassPower {
                 known_eighths: 5 * 8,
-                unreported_eighths: 8,
+                unreported_eighths: 2 * 8,
+                idle_eighths: 8,
                 offered: devices(4),
                 following: devices(2),
                 delivered_w: 4 * 1500

@@ -278,7 +278,8 @@ impl Reception {
             due.min_by_key(|(_, region)| region.listed_at + RELIST * u32::from(!region.changed))?;
         let mut deliveries = Vec::with_capacity(region.listed);
         region.feeders.retain(|id| {
-            let feeder = &self.feeders[id];
+            let feeder = self.feeders.get_mut(id).expect("a region lists only feeders that are held");
+            feeder.subscriptions.forget_outdated(now);
             feeder.subscriptions.deliveries(now, *id, &mut deliveries);
             let stays = self.roster.table(*id).is_some() || now.since(feeder.greeted) < LIFETIME;
             if !stays {

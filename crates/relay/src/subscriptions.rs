@@ -1,6 +1,8 @@
 //! Where each device of a feeder listens, and the order in which a region's listeners get a command.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use nordlicht_core::Mono;
@@ -24,8 +26,8 @@ struct Seat {
     greeted: (u32, u32),
     /// One more than its index in `listeners`, or 0.
     listener: u32,
-    /// Its last hello stated an older version of the protocol.
-    is_outdated: bool,
+    /// The [`period`] of its last hello, if that stated an older version of the protocol.
+    outdated_in: Option<NonZeroU32>,
 }
 
 /// A direct device, or a concentrator.
@@ -46,7 +48,8 @@ pub struct Subscriptions {
     free: Vec<u32>,
     /// Which of the feeder's two relays this is, if either.
     rank: Option<u8>,
-    outdated: u32,
+    /// The seats with old firmware, by their `outdated_in`.
+    outdated: BTreeMap<NonZeroU32, u32>,
 }
 
 /// What a hello did.
@@ -87,15 +90,25 @@ impl Subscriptions {
         (listener.heard, listener.round_trip_ms) = (now, hello.round_trip_ms);
         listener.until =
             listener.until.max(now + if self.rank.is_some() { LIFETIME } else { GUEST_LIFETIME });
-        let is_outdated = hello.version < VERSION;
-        self.outdated = self.outdated + u32::from(is_outdated) - u32::from(seat.is_outdated);
-        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1, is_outdated };
+        let outdated_in = (hello.version < VERSION).then(|| period(now));
+        if let Some(count) = seat.outdated_in.and_then(|period| self.outdated.get_mut(&period)) {
+            *count -= 1;
+        }
+        if let Some(period) = outdated_in {
+            *self.outdated.entry(period).or_default() += 1;
+        }
+        *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1, outdated_in };
         if news { Greeting::Subscribed } else { Greeting::Refreshed }
     }
 
     /// The seats whose firmware can't follow commands. Only a feeder's first relay counts them.
     pub fn outdated(&self) -> u32 {
-        if self.rank == Some(0) { self.outdated } else { 0 }
+        if self.rank == Some(0) { self.outdated.values().sum() } else { 0 }
+    }
+
+    /// Stops counting those that no longer greet: they are off, revoked or moved.
+    pub fn forget_outdated(&mut self, now: Mono) {
+        self.outdated.retain(|then, _| then.get() + 1 >= period(now).get());
     }
 
     /// Appends the live listeners.
@@ -140,6 +153,11 @@ impl Subscriptions {
         self.listeners[slot as usize].seats += 1;
         slot
     }
+}
+
+/// A device that runs greets in each, so one that has missed a whole one has gone.
+fn period(now: Mono) -> NonZeroU32 {
+    NonZeroU32::MIN.saturating_add((now.since(Mono(0)).as_secs() / (LIFETIME.as_secs() / 2)) as u32)
 }
 
 /// Splits listeners in two halves, the same way on both relays.

@@ -220,9 +220,9 @@ fn a_genuine_vote_is_passed_on_once_with_its_true_rank() {
 }
 
 #[test]
-fn old_firmware_is_welcomed_and_counted_until_it_is_replaced() {
+fn old_firmware_is_welcomed_and_counted_until_it_is_replaced_or_has_gone() {
     let (mut relay, key) = (reception(0), KEY.device_key(5));
-    let counted = [(1, 1), (2, 1), (3, VERSION)].map(|(boot, version)| {
+    let counted = [(1, 1), (2, 1), (3, VERSION), (4, 1)].map(|(boot, version)| {
         let hello =
             Hello { device: 5, boot, counter: 2, version, bundled: false, round_trip_ms: 0, key_list: 0 };
         let (mut report, mut welcomes) = (Default::default(), 0);
@@ -231,7 +231,14 @@ fn old_firmware_is_welcomed_and_counted_until_it_is_replaced() {
         relay.add_counters(&mut report);
         (welcomes, report.gauges["devices_with_old_firmware"])
     });
-    assert_eq!(counted, [(1, 1.0), (1, 1.0), (1, 0.0)]);
+    assert_eq!(counted, [(1, 1.0), (1, 1.0), (1, 0.0), (1, 1.0)]);
+    let later = [45_000, 100_000].map(|ms| {
+        let mut report = Default::default();
+        relay.relist(at(ms));
+        relay.add_counters(&mut report);
+        report.gauges["devices_with_old_firmware"]
+    });
+    assert_eq!(later, [1.0, 0.0]);
 }
 
 fn command(region: u16, epoch: u64, seq: u64, issued: Mono) -> Bytes {

@@ -120,7 +120,7 @@ impl Feeder {
             self.seen = offered.order_for(delivered_w).clamp(-FULL, FULL);
         }
         let is_commanded = context.armed_since.is_some_and(|since| at >= since + 2 * AROUND);
-        self.makeup.on_obedience(is_commanded.then_some(power));
+        self.makeup.on_obedience(is_commanded.then_some(power), typical);
         if !is_commanded {
             self.makeup.speeds.interrupt();
             return self.makeup.gauge.interrupt();
@@ -138,9 +138,10 @@ impl Feeder {
             self.bounds.forget_demand();
         }
         let offered = self.makeup.reported(power);
-        let devices = power.classes.iter().map(|class| makeup::devices(class.unreported_eighths)).sum();
-        let sample = Sample { devices, power_w: power.unreported_w as f32, response };
-        let assumed = self.makeup.unreported(power, typical);
+        let devices = makeup::unreported_obeying(power);
+        let sample =
+            Sample { at, devices: devices.iter().sum(), power_w: power.unreported_w as f32, response };
+        let assumed = self.makeup.assumed(devices, typical);
         self.makeup.gauge.on_sample(sample, &assumed, is_limited);
 
         let promised_w = response.watts(&offered);

@@ -26,7 +26,7 @@ const LEARNING: f32 = 0.35;
 /// No report counts as further than this from their word, since its baselines may be stale.
 const MOST_SURPRISE: f32 = 0.6;
 
-pub fn devices(eighths: u32) -> f32 {
+fn devices(eighths: u32) -> f32 {
     eighths as f32 / 8.0
 }
 
@@ -39,6 +39,16 @@ pub fn obeying(power: &FeederPower) -> [f32; 2] {
     let mut classes = power.classes.map(|class| class.following);
     classes[0] += power.overruling;
     Swing::of(classes).total()
+}
+
+/// The devices of each class without a report.
+fn unreported(power: &FeederPower) -> [f32; 4] {
+    power.classes.map(|class| devices(class.unreported_eighths))
+}
+
+/// Those among them that hold a command.
+pub fn unreported_obeying(power: &FeederPower) -> [f32; 4] {
+    power.classes.map(|class| devices(class.unreported_eighths.saturating_sub(class.idle_eighths)))
 }
 
 /// Of one device, if no more is known than the share of batteries.
@@ -65,6 +75,8 @@ pub struct Makeup {
     /// The newest that had nearly all of the most devices heard.
     pub whole: Option<(Mono, FeederPower)>,
     most: f32,
+    /// The devices that have lately left its roll, and until when reports may yet lose them.
+    departed: (f32, Mono),
     pub gauge: Gauge,
     pub speeds: Speeds,
     /// The share by which the devices that report give more than they say.
@@ -77,9 +89,9 @@ pub struct Makeup {
 impl Makeup {
     /// Returns whether it counts. Each aggregator passes on the same one.
     pub fn on_power(&mut self, at: Mono, new: &FeederPower, enrolled: f32) -> bool {
+        let is_fewer = |new, old| devices(new) < WHOLE * (devices(old) - self.departed.0);
         let is_partial = |old: &FeederPower| {
-            devices(new.heard_eighths) < WHOLE * devices(old.heard_eighths)
-                || devices(new.known_eighths) < WHOLE * devices(old.known_eighths)
+            is_fewer(new.heard_eighths, old.heard_eighths) || is_fewer(new.known_eighths, old.known_eighths)
         };
         if self.latest.is_some_and(|(then, old)| at < then || new.window == old.window || is_partial(&old)) {
             return false;
@@ -92,8 +104,14 @@ impl Makeup {
         true
     }
 
+    /// So many devices were revoked or moved away. A report without them is whole.
+    pub fn on_departure(&mut self, now: Mono, devices: u32) {
+        self.departed = (self.departed.0 + devices as f32, now + FAILOVER);
+    }
+
     /// `unheard_vote` says whether most of the region's unheard devices still vote.
     pub fn expire(&mut self, now: Mono, unheard_vote: bool) {
+        self.departed.0 *= f32::from(now < self.departed.1);
         self.latest.take_if(|(at, _)| now.since(*at) > FAILOVER);
         if !unheard_vote && self.whole.is_some_and(|(at, _)| now.since(at) > SUBSCRIPTION) {
             (self.whole, self.most) = (self.latest, self.heard());
@@ -101,13 +119,22 @@ impl Makeup {
     }
 
     /// Notes who obeyed in a report, or `None` if that says nothing of who would.
-    pub fn on_obedience(&mut self, power: Option<&FeederPower>) {
+    pub fn on_obedience(&mut self, power: Option<&FeederPower>, typical: &Swing) {
         let idle = |power: &FeederPower| {
-            let (all_w, obeying_w) = (offered(power).total(), obeying(power));
+            let [all_w, obeying_w] = self.obedience(power, typical);
             [0, 1].map(|side| (all_w[side] - obeying_w[side]) / all_w[side].max(1.0))
         };
+        self.idle[LAPSE - 1] = power.map_or([0.0; 2], idle);
         self.idle.rotate_right(1);
-        self.idle[0] = power.map_or([0.0; 2], idle);
+    }
+
+    /// The headroom up and down of all devices heard, and of those that hold a command.
+    pub fn obedience(&self, power: &FeederPower, typical: &Swing) -> [[f32; 2]; 2] {
+        let both = |reported_w: [f32; 2], unreported: [f32; 4]| {
+            let unreported_w = (typical.times(unreported) * self.gauge.gain.unwrap_or(1.0)).total();
+            [0, 1].map(|side| reported_w[side] * (1.0 + self.surplus) + unreported_w[side])
+        };
+        [both(offered(power).total(), unreported(power)), both(obeying(power), unreported_obeying(power))]
     }
 
     /// The devices that report have given `ratio` times what they promised. `weight` is 1 if that is sure.
@@ -161,11 +188,9 @@ impl Makeup {
         self.speeds.spread(offered(power))
     }
 
-    /// What the devices without a report are taken to give, before the gauge.
-    pub fn unreported(&self, power: &FeederPower, typical: &Swing) -> Swing {
-        self.speeds
-            .spread(typical.times(power.classes.map(|class| devices(class.unreported_eighths))))
-            .hastened()
+    /// What so many devices of each class without a report are taken to give, before the gauge.
+    pub fn assumed(&self, devices: [f32; 4], typical: &Swing) -> Swing {
+        self.speeds.spread(typical.times(devices)).hastened()
     }
 
     /// Of the mean device, by its own word. For a limit, too high a figure only slows the approach, and a low one rings.
@@ -173,7 +198,7 @@ impl Makeup {
         let (_, whole) = self.whole?;
         let gain = self.gauge.gain.map_or(1.0, |gain| gain.max(1.0));
         Some(
-            (self.reported(&whole) + self.unreported(&whole, typical) * gain)
+            (self.reported(&whole) + self.assumed(unreported(&whole), typical) * gain)
                 * (1.0 / devices(whole.heard_eighths.max(1))),
         )
     }
@@ -184,7 +209,7 @@ impl Makeup {
         let of = |report: Option<(Mono, FeederPower)>| {
             report.map_or(Swing::default(), |(_, power)| {
                 self.reported(&power) * (1.0 + self.surplus)
-                    + self.unreported(&power, typical) * self.gauge.gain.unwrap_or(1.0)
+                    + self.assumed(unreported(&power), typical) * self.gauge.gain.unwrap_or(1.0)
             })
         };
         let unheard = (enrolled - self.heard()).max(0.0);

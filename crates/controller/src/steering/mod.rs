@@ -86,6 +86,9 @@ impl Steering {
         {
             while known.next_if(|feeder| feeder.id < id).is_some() {}
             let mut feeder = known.next_if(|feeder| feeder.id == id).unwrap_or_default();
+            if roll.open() < feeder.enrolled {
+                feeder.makeup.on_departure(self.stepped, feeder.enrolled - roll.open());
+            }
             (feeder.id, feeder.enrolled) = (id, roll.open());
             feeder.limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
             self.feeders.push(feeder);
@@ -229,12 +232,7 @@ impl Steering {
         }
         self.typical = makeup::typical(self.feeders.iter().flat_map(|it| &it.makeup.whole).map(|it| &it.1));
 
-        let latest = self.feeders.iter().flat_map(|feeder| &feeder.makeup.latest);
-        let newest = latest.clone().map(|(at, _)| *at).max().unwrap_or_default();
-        let recent = latest.filter(|(at, _)| newest.since(*at) < RECENT).map(|(_, power)| power);
-        let offered_w: f32 = recent.clone().flat_map(|power| makeup::offered(power).total()).sum();
-        self.is_ignored = recent.flat_map(makeup::obeying).sum::<f32>() < LEAST_OBEYING * offered_w;
-        self.is_heard = heard > 0.0;
+        (self.is_ignored, self.is_heard) = (self.hardly_any_obey(), heard > 0.0);
 
         let known = self.feeders.iter().filter_map(|it| Some((it.each(&self.typical)?, it.enrolled as f32)));
         let (sum, devices) =
@@ -254,6 +252,17 @@ impl Steering {
             let surplus = self.feeders.iter().map(|it| it.makeup.surplus * it.enrolled as f32).sum::<f32>();
             self.dispatcher.surplus = surplus / enrolled.max(1.0);
         }
+    }
+
+    fn hardly_any_obey(&self) -> bool {
+        let latest = self.feeders.iter().filter_map(|it| Some((&it.makeup, it.makeup.latest.as_ref()?)));
+        let newest = latest.clone().map(|(_, (at, _))| *at).max().unwrap_or_default();
+        let (mut offered_w, mut obeying_w) = (0.0, 0.0);
+        for (makeup, (_, power)) in latest.filter(|(_, (at, _))| newest.since(*at) < RECENT) {
+            let [all_w, following_w] = makeup.obedience(power, &self.typical).map(|[up, down]| up + down);
+            (offered_w, obeying_w) = (offered_w + all_w, obeying_w + following_w);
+        }
+        obeying_w < LEAST_OBEYING * offered_w
     }
 
     fn binds_at(&self, order: i16) -> bool {

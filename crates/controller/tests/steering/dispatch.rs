@@ -1,5 +1,8 @@
 use std::ops::Range;
 
+use nordlicht_core::message::power::{FeederPower, Headroom};
+use nordlicht_core::settings::{Dispatch, Droop};
+use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::Class;
 
 use crate::model::{BATTERIES, Feeder, Make, Moment, Region, USUAL, alike, make};
@@ -100,6 +103,47 @@ fn devices_that_report_no_headroom_count_as_what_they_give() {
 }
 
 #[test]
+fn they_are_measured_in_a_ramp_too_and_however_strong_they_are() {
+    for (watts, obeys) in [(500.0, true), (11_000.0, true), (30_000.0, true), (3000.0, false)] {
+        let silent = Make { says: None, obeys, ..make(Class::Battery, 500, watts, watts) };
+        let region = Region { limit_w: 4e7, ..region(&[Make { count: 500, ..BATTERIES }, silent]) };
+        assert_holds(&region, 7.0..60.0, 0.05);
+        assert_holds(&Region { ramp_s: 30, ..region }, 33.0..90.0, 0.05);
+    }
+}
+
+#[test]
+fn a_later_change_of_their_demand_does_not_pass_for_their_response() {
+    let mut region = region(&[Make { says: None, ..BATTERIES }]);
+    region.feeders.iter_mut().for_each(|feeder| feeder.demand_w.push((15.0, 400e3)));
+    assert_holds(&region, 6.0..60.0, 0.05);
+}
+
+#[test]
+fn devices_that_move_to_another_feeder_count_once() {
+    let (mut steering, settings) = (region(&[BATTERIES]).steering(), Settings::new(1, Droop::default()));
+    let (from, until) = (ClusterTime(0), ClusterTime(u64::MAX / 2));
+    let dispatch = Dispatch { power_w: 1_200_000, earlier_w: 0, from, until, ramp_s: 0, reserve_w: 1 };
+    for report in 0..60 {
+        let (now, time) = (Mono(10_000_000 + report * 400_000), ClusterTime(90_000_000 + report * 400_000));
+        // An enrolment counts from 2 s after it is ordered.
+        let sizes = |from| if report < from { [1000; 4] } else { [500, 1500, 1000, 1000] };
+        steering.configure(0, &Roster::numbered(&sizes(20), 1), &settings);
+        for (feeder, devices) in (0..).zip(sizes(25)) {
+            let (eighths, watts) = (8 * devices, 3000 * i64::from(devices));
+            let mut power = FeederPower { feeder, window: time.window().minus(1), ..FeederPower::default() };
+            (power.heard_eighths, power.known_eighths) = (eighths, eighths);
+            power.classes[0].known_eighths = eighths;
+            power.classes[0].offered = Headroom { up_w: watts, down_w: watts };
+            steering.on_power(now, time, &power);
+        }
+        steering.follow(now, Some(4000.0));
+        let offset = steering.offset(Some(dispatch), time).0;
+        assert!((99..=102).contains(&offset), "{offset} in report {report}");
+    }
+}
+
+#[test]
 fn the_rest_make_up_for_devices_that_are_off_or_get_no_commands() {
     let mut region = region(&[BATTERIES]);
     let mut deaf = region.clone();
@@ -114,7 +158,9 @@ fn the_first_orders_after_a_stop_or_a_reversion_are_right() {
     let mut deaf = Region { response: vec![(5.0, 1000)], ..dispatching(&region(&[BATTERIES]), -0.2) };
     let stopped = Region { stop: 8.0..14.0, ..deaf.clone() };
     deaf.feeders.iter_mut().for_each(|feeder| feeder.deaf = 8.0..14.0);
-    for region in [stopped, deaf] {
+    let mut silent = Region { limit_w: 2e7, ..deaf.clone() };
+    silent.feeders.iter_mut().for_each(|feeder| feeder.makes[0].says = None);
+    for region in [stopped, deaf, silent] {
         let (low, high) = region.run(20.0).span(14.25..20.0, |moment| moment.orders[0].into());
         assert!(low >= 790.0 && high <= 810.0, "{low} to {high}");
     }

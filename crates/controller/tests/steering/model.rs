@@ -28,10 +28,13 @@ pub struct Make {
     pub lag_s: f64,
     /// What it reports, over the truth. `None` sends no report.
     pub says: Option<f64>,
+    /// Its firmware can apply commands.
+    pub obeys: bool,
 }
 
 pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
-    Make { class, count, up_w, down_w, lag_s: [0.1, 20.0, 2.0, 0.4][class as usize], says: Some(1.0) }
+    let lag_s = [0.1, 20.0, 2.0, 0.4][class as usize];
+    Make { class, count, up_w, down_w, lag_s, says: Some(1.0), obeys: true }
 }
 
 pub const BATTERIES: Make = make(Class::Battery, DEVICES, 3000.0, 3000.0);
@@ -318,7 +321,8 @@ impl Region {
             let order = state.command.1[usize::from(feeder.overrules.contains(&second))]
                 * i16::from(state.is_following);
             for (given_w, make) in state.given_w.iter_mut().zip(&feeder.makes) {
-                let headroom_w = f64::from(make.count) * if order < 0 { make.down_w } else { make.up_w };
+                let count = f64::from(make.count) * f64::from(make.obeys);
+                let headroom_w = count * if order < 0 { make.down_w } else { make.up_w };
                 let closed = if is_on { 1.0 - (-TICK_S / make.lag_s).exp() } else { 1.0 };
                 *given_w += closed * (f64::from(order) / 1000.0 * headroom_w - *given_w);
             }
@@ -395,7 +399,9 @@ fn window_of(feeder: &Feeder, states: &[State], heard: f64, second: f64) -> Feed
         power.load_w += mean(&load_w) as i64;
         let Some(says) = make.says else {
             class.unreported_eighths += eighths;
-            power.unreported_w += mean(&load_w) as i64;
+            let obeying = following / heard * f64::from(make.obeys);
+            class.idle_eighths += (f64::from(eighths) * (1.0 - obeying)).round() as u32;
+            power.unreported_w += (obeying * mean(&load_w)) as i64;
             continue;
         };
         let headroom = |share: f64| Headroom {

@@ -46,7 +46,7 @@ pub struct FeederPower {
     pub known_eighths: u32,
     /// What all devices heard draw.
     pub load_w: i64,
-    /// The part of that from devices whose headroom is not known, unless they report a fault.
+    /// The part of that from devices whose headroom is not known, and which hold a command.
     pub unreported_w: i64,
     /// Of the devices that overrule. They are no reserve, but serve a dispatch.
     pub overruling: Headroom,
@@ -59,6 +59,8 @@ pub struct ClassPower {
     /// The eighths of the devices that report no fault: of those whose headroom is known, and of the others.
     pub known_eighths: u32,
     pub unreported_eighths: u32,
+    /// The part of those others that hold no command.
+    pub idle_eighths: u32,
     /// Of all those devices whose headroom is known. The rest is of these too.
     pub offered: Headroom,
     /// Of those that follow.
