@@ -4,7 +4,7 @@
 
 **Cause:** 0.2 takes later blocks for damage, and saves indexes without them. Those indexes were believed, though the bytes were still there.
 
-**Fix:** indexes have version 3 now. The bytes that an older index skips are searched for blocks. One whose name says that its segment is empty is read at the start, and renamed.
+**Fix:** indexes have a new version. The bytes that an older index skips are searched for blocks. One whose name says that its segment is empty is read at the start, and renamed.
 
 **Test:** `an_index_of_an_earlier_release_hides_no_sound_block` in `store/tests/lineage.rs`, with indexes as 0.2 writes them.
 

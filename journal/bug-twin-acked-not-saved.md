@@ -24,4 +24,4 @@ The device protocol is unchanged.
 back within 2 s under a new address waits that long at its concentrator. A false header can keep a device off its concentrator, where it could only divert replies before.
 
 **In the simulation.** One seed in seven has four twins: live or with backlogs alone, direct or behind the first's concentrator. Before the fourth fix 5 of 200 such seeds failed, and after it one: seed 12, in which a twin first appears while both holders are away.
-Twins are now drawn only where at most one gateway is away, since that case is [left](bug-two-readings-one-slot.md).
+That case can't be prevented, and is [named as a loss](bug-two-readings-one-slot.md).

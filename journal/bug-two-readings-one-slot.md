@@ -11,5 +11,27 @@ every former holder, since one may have a reading that was never acked.
 
 **Cost.** Each gateway asks a coordinator twice a second. After a start, a backlog waits while both holders of its tenure are away.
 
-**Left.** Marks cover identities only, so two logs with rival readings agree, and nothing names that. It still happens if a seat's first rival meets a slot that only an absent gateway has. With twins and both holders away, both readings can be acked.
-Waiting for every absent gateway would end it, but would lose every device's backlog whenever a gateway stays away for 10 minutes. A full fix needs values in the fingerprints, and a log that can keep or replace a rival.
+## Where waiting can't prevent it
+
+**How it showed.** With twins and both holders away, both readings were acked, and sealing dropped one in silence. The simulation avoided drawing that. A review of the fix ran
+5,000 fresh seeds, of which four put two readings into a slot all the same, as did three plans of the tests `lingering` and `catching_up`.
+
+**Causes.**
+
+1. No fix can prevent it. A pair that is cut off looks dead and goes on acking, and a twin's frames look like the first device's. So its successors either take the slot, or save nothing of the feeder until an operator removes the pair.
+2. Marks and offers covered identities only, so two logs with rival readings agreed.
+3. Only the owner that had found a rival told its copy, so two moves forgot it.
+4. The catalogue forgets a former holder that runs, even if a cut keeps it from handing over.
+
+**Fix.** Whatever drops a reading for another now says so, and the catalogue names those windows as a `contested` loss (`core/src/catalogue/contests.rs`).
+Marks have the sums of their values. Offers have the sum of their blocks' checksums, and a span that differs is fetched and compared row by row (`store/src/contest.rs`), as is a supplement. A sealer tells its finds
+in the message that has its seals, so no log is trimmed first. Every owner passes the rival seats on, with their age, and remembers former holders until they have handed over.
+
+**What was weighed.** Values in the fingerprints would change the block format, and marks would never agree again without a log that can replace a reading. Keeping both would count one device twice.
+
+**Tests.** `rig/deterministic/tests/twins.rs`, `store/tests/contests.rs`, and `the_contested_slots_of_one_twin_make_one_loss` in `core/tests/catalogue.rs`. The simulation draws twins and misdated readings with any number of gateways away.
+It allows a slot two readings only with two gateways away, or twins after a blackout. Then a loss must name it, and no other feeder.
+
+**Cost.** An index has 4 more bytes for each block. A span that two gateways cut into other blocks, as in a failover, is fetched once more. The loss is named even if the reading that is dropped was never acked.
+
+**Left.** One of the two readings is still dropped. Between an owner and its copy, rivals with the same power and frequency are found only at sealing.

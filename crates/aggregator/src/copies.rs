@@ -119,6 +119,7 @@ impl Copies {
             feeders: loss.feeders.clone(),
             from: loss.windows.start.start_ms(),
             until: loss.windows.end.min(loss.at.window().plus(1)).start_ms(),
+            contested: loss.contested,
         })
         .collect()
     }
@@ -212,7 +213,8 @@ impl Copies {
         let Some(placement) = self.map.placement(feeder) else { return false };
         let is_apart =
             |holders: &[u16]| matches!(holders, [one] if ![placement.owner, placement.copy].contains(one));
-        catalogue.losses.iter().any(|loss| loss.at.window() >= started && loss.touches(feeder, windows))
+        let mut losses = catalogue.losses.iter().filter(|loss| !loss.contested);
+        losses.any(|loss| loss.at.window() >= started && loss.touches(feeder, windows))
             || catalogue.holders(feeder, windows).any(is_apart)
     }
 }

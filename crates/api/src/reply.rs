@@ -430,6 +430,9 @@ pub struct Loss {
     /// The readings that are lost lie between these two times.
     pub from: u64,
     pub until: u64,
+    /// No disk has lost anything. One id has sent two readings for some slots, both may have been acked, and one is kept.
+    #[serde(default)]
+    pub contested: bool,
 }
 
 /// Where a command's activation comes from.

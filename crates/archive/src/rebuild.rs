@@ -75,6 +75,7 @@ pub fn rebuild(
             windows: from..until,
             sealed: false,
             tenures: Vec::new(),
+            contested: false,
         });
     }
     faults.extend(reasons);

@@ -11,6 +11,10 @@ const SEATS_IN_A_BYTE: usize = 4;
 pub struct Codes(Box<[u8]>);
 
 impl Codes {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn make_room(&mut self, seats: usize) {
         if self.0.len() < seats.div_ceil(SEATS_IN_A_BYTE) {
             let mut grown = vec![0; seats.next_multiple_of(64) / SEATS_IN_A_BYTE];

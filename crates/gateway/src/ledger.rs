@@ -7,7 +7,7 @@ use nordlicht_core::catalogue::settled_before;
 use nordlicht_core::message::copy::Mark;
 use nordlicht_core::{ClusterTime, Totals, Witnesses};
 use nordlicht_runtime::{prefetch, prefetch_all};
-use nordlicht_store::{Block, Reader, Row, Span};
+use nordlicht_store::{Block, Plane, Reader, Row, Span};
 use nordlicht_wire::{FeederId, Interval, ReadingHead, Seat, SeatId, Window};
 
 use crate::intervals::{Codes, Intervals};
@@ -223,9 +223,12 @@ impl Ledger {
     }
 
     pub fn mark(&self, window: Window) -> Mark {
-        let (readings, fingerprint) =
-            self.get(window).map_or((0, 0), |it| (it.sums.readings, it.fingerprint));
-        Mark { window, readings, fingerprint }
+        let Some(Entry { sums, fingerprint, .. }) = self.get(window) else {
+            return Mark { window, ..Mark::default() };
+        };
+        let folded = (sums.watt_eighths as u32)
+            .wrapping_add((sums.frequency_sum_mhz as u32).wrapping_mul(0x9E37_79B9));
+        Mark { window, readings: sums.readings, fingerprint: *fingerprint, sums: folded }
     }
 
     /// The windows from `first` on that hold readings.
@@ -271,6 +274,19 @@ impl Ledger {
                 plane.words().any(|(index, bits)| bits & entry.word(plane.slot, index) != 0)
             })
         })
+    }
+
+    /// The windows in which the block has a seat at another interval than the ledger, so that their slots overlap.
+    pub fn mixed_intervals(&mut self, block: &Block) -> Vec<Window> {
+        let may_mix = |plane: Plane<'_>| {
+            self.get(plane.window)
+                .is_some_and(|it| it.slots() > 0 && (plane.slot > 0 || !it.intervals.is_empty()))
+        };
+        let mut rows = Vec::new();
+        if block.planes().any(may_mix) && block.rows(&mut rows).is_ok() {
+            rows.retain(|row| !self.slot(row.window, row.slot()).1.allow(row.seat, row.interval));
+        }
+        rows.iter().map(|row| row.window).collect()
     }
 
     /// Adds a block from a disk or a peer, each reading once.

@@ -1,6 +1,6 @@
 //! A feeder that this gateway owns: its intake, and the batches that go to its copy.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -42,6 +42,8 @@ pub struct Owned {
     pub elsewhere: Option<Range<Window>>,
     /// Those of which a former holder that is away may have readings that were never acked.
     pub unacked_elsewhere: Range<Window>,
+    /// The former holders that have yet to hand over. The catalogue forgets one that runs, even if it can't reach this gateway.
+    pub unheard: BTreeMap<u16, Range<Window>>,
     /// The newest blocks. A new copy gets them unasked, so that no ack or total waits for its repair.
     recent: VecDeque<Block>,
     copy_is_new: bool,
@@ -64,6 +66,7 @@ impl Owned {
             agreement: Agreement::default(),
             elsewhere: None,
             unacked_elsewhere: Range::default(),
+            unheard: BTreeMap::new(),
             recent: VecDeque::new(),
             copy_is_new: false,
             offered: 0,

@@ -1,48 +1,32 @@
 //! The seats that have lately sent two readings for one slot, as when two devices have one id.
 //!
-//! Two gateways that each hold one of them can't be united. So such a seat gets a free slot only if no other gateway
-//! can have it. The owner tells its copy, which has to know from the moment that it takes over.
+//! Of two gateways that each hold one of them, one loses its own. So such a seat gets a free slot only if no other
+//! gateway can have it. Each owner tells its copy, which has to know from the moment that it takes over.
 
 use std::collections::BTreeMap;
 
 use nordlicht_wire::{FeederId, SeatId, Window};
 
-/// Each seat with the window in which it was last told of.
+/// Each seat with the window in which any owner last found it to have a rival.
 pub type Seats = BTreeMap<SeatId, Window>;
 
 #[derive(Default)]
-pub struct Rivals {
-    /// Found here, and told by owners. Only the first are passed on, or a swap of the two would keep them for ever.
-    found: BTreeMap<FeederId, Seats>,
-    known: BTreeMap<FeederId, Seats>,
-}
-
-fn add(all: &mut BTreeMap<FeederId, Seats>, feeder: FeederId, seats: &[SeatId], now: Window) {
-    if !seats.is_empty() {
-        all.entry(feeder).or_default().extend(seats.iter().map(|seat| (*seat, now)));
-    }
-}
+pub struct Rivals(BTreeMap<FeederId, Seats>);
 
 impl Rivals {
-    /// Returns the seats to tell the copy of.
-    pub fn on_found(&mut self, feeder: FeederId, seats: &[SeatId], now: Window) -> Vec<SeatId> {
-        add(&mut self.found, feeder, seats, now);
-        self.on_told(feeder, seats, now);
-        self.found.get(&feeder).into_iter().flat_map(Seats::keys).copied().collect()
-    }
-
-    pub fn on_told(&mut self, feeder: FeederId, seats: &[SeatId], now: Window) {
-        add(&mut self.known, feeder, seats, now);
+    pub fn note(&mut self, feeder: FeederId, seats: impl IntoIterator<Item = (SeatId, Window)>) {
+        for (seat, found) in seats {
+            let known = self.0.entry(feeder).or_default().entry(seat).or_default();
+            *known = found.max(*known);
+        }
     }
 
     pub fn of(&self, feeder: FeederId) -> Option<&Seats> {
-        self.known.get(&feeder)
+        self.0.get(&feeder)
     }
 
     pub fn forget_before(&mut self, first: Window) {
-        for all in [&mut self.found, &mut self.known] {
-            all.values_mut().for_each(|seats| seats.retain(|_, at| *at >= first));
-            all.retain(|_, seats| !seats.is_empty());
-        }
+        self.0.values_mut().for_each(|seats| seats.retain(|_, at| *at >= first));
+        self.0.retain(|_, seats| !seats.is_empty());
     }
 }

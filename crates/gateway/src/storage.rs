@@ -9,7 +9,7 @@ use nordlicht_core::message::history::HistoryMessage;
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
 use nordlicht_core::{Message, Mono, NodeId, Role};
-use nordlicht_store::{Block, RawPage, Reader, Span, Store};
+use nordlicht_store::{Block, Contested, RawPage, Reader, Span, Store};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::recount::recount;
@@ -59,6 +59,8 @@ pub enum Read {
         to: NodeId,
         purpose: Purpose,
         feeders: Vec<FeederId>,
+        /// Those that both hold, in rising order. Their blocks may never be the same, and commits compare their sums.
+        shared: Vec<FeederId>,
         windows: Range<Window>,
     },
     /// Which spans of an offer are not the same here.
@@ -81,7 +83,7 @@ pub enum Read {
 }
 
 pub enum Done {
-    Written(LogState),
+    Written(LogState, Contested),
     Looked { works: bool },
     Send(NodeId, Message),
     Files(Outcome),
@@ -120,6 +122,7 @@ pub struct Writer {
     store: Store,
     /// Blocks that could not be united yet, because the log could not be read.
     to_unite: Vec<Block>,
+    contested: Contested,
     wanted: Ticket,
     committed: Ticket,
     failed: bool,
@@ -131,6 +134,7 @@ impl Writer {
         Self {
             store,
             to_unite: Vec::new(),
+            contested: Contested::default(),
             wanted: Ticket(0),
             committed: Ticket(0),
             failed: false,
@@ -189,12 +193,12 @@ impl Writer {
             }
             self.unmaintained = outcome.is_err();
         }
-        Done::Written(self.state())
+        Done::Written(self.state(), std::mem::take(&mut self.contested))
     }
 
     fn commit(&mut self) -> io::Result<()> {
         if !self.to_unite.is_empty() {
-            self.store.unite(&self.to_unite)?;
+            self.contested.merge(self.store.unite(&self.to_unite)?);
             self.to_unite.clear();
         }
         self.store.commit()?;
@@ -231,9 +235,14 @@ impl Read {
                     .unwrap_or_default();
                 Ok(Done::Send(to, Message::Sealed(SealedMessage::Piece { file, offset, bytes })))
             }
-            Self::Offer { to, purpose, feeders, windows } => {
-                marks(reader, &feeders, Span::of(windows.start).0..Span::of(windows.end).0)
-                    .map(|spans| Done::Send(to, Message::Copy(CopyMessage::Offer { purpose, spans })))
+            Self::Offer { to, purpose, feeders, shared, windows } => {
+                marks(reader, &feeders, Span::of(windows.start).0..Span::of(windows.end).0).map(
+                    |mut spans| {
+                        let shared = spans.iter_mut().filter(|it| shared.binary_search(&it.feeder).is_ok());
+                        shared.for_each(|mark| mark.checksums = None);
+                        Done::Send(to, Message::Copy(CopyMessage::Offer { purpose, spans }))
+                    },
+                )
             }
             Self::Compare { from, purpose, spans } => {
                 differing(reader, spans).map(|differing| Done::Compared { from, purpose, differing })
@@ -258,6 +267,7 @@ fn marks(reader: &Reader, feeders: &[FeederId], spans: Range<u64>) -> io::Result
         span: it.span.0,
         readings: it.readings,
         fingerprint: it.fingerprint,
+        checksums: Some(it.checksums),
     };
     Ok(summaries.map(mark).collect())
 }
@@ -270,6 +280,8 @@ fn differing(reader: &Reader, mut offered: Vec<SpanMark>) -> io::Result<Vec<Span
     let (Some(first), Some(last)) = (spans().min(), spans().max()) else { return Ok(offered) };
     let mut own = marks(reader, &feeders, first..last.saturating_add(1))?;
     own.sort_unstable();
-    offered.retain(|mark| own.binary_search(mark).is_err());
+    let comparable =
+        |own: &SpanMark, mark: &SpanMark| SpanMark { checksums: mark.checksums.and(own.checksums), ..*own };
+    offered.retain(|mark| own.binary_search_by(|own| comparable(own, mark).cmp(mark)).is_err());
     Ok(offered)
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use itertools::{Either, Itertools};
 use nordlicht_core::ClusterTime;
 use nordlicht_store::{Block, Reader, Row};
-use nordlicht_wire::{FeederId, MAX_AHEAD_MS, SeatId, Window};
+use nordlicht_wire::{FeederId, MAX_AHEAD_MS, Window};
 
 use crate::rivals::Seats;
 use crate::vouching::Vouched;
@@ -86,14 +86,10 @@ pub struct Suspect {
 /// Suspects, each with whether its slot has that very reading, once the slot is found.
 pub struct Findings(Vec<(Suspect, Option<bool>)>);
 
-fn identity(row: &Row) -> (Window, u8, SeatId) {
-    (row.window, row.slot(), row.seat)
-}
-
 impl Findings {
     pub fn new(suspects: Vec<Suspect>) -> Self {
         let mut all = Vec::from_iter(suspects.into_iter().map(|suspect| (suspect, None)));
-        all.sort_unstable_by_key(|(it, _)| identity(&it.row));
+        all.sort_unstable_by_key(|(it, _)| it.row.identity());
         Self(all)
     }
 
@@ -109,7 +105,7 @@ impl Findings {
             return;
         }
         for (suspect, same) in sought {
-            let found = rows.binary_search_by_key(&identity(&suspect.row), identity);
+            let found = rows.binary_search_by_key(&suspect.row.identity(), Row::identity);
             *same = found.ok().map(|index| rows[index] == suspect.row);
         }
     }

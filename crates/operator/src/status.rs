@@ -90,10 +90,8 @@ fn copies(status: &Status) -> Vec<String> {
     }
     lines.extend(status.losses.iter().map(|loss| {
         let [at, from, until] = [loss.at, loss.from, loss.until].map(moment::text);
-        format!(
-            "BOTH COPIES LOST at {at}: readings of feeders {} from {from} to {until}",
-            list(&loss.feeders)
-        )
+        let what = if loss.contested { "ONE OF TWO READINGS FOR A SLOT LOST" } else { "BOTH COPIES LOST" };
+        format!("{what} at {at}: readings of feeders {} from {from} to {until}", list(&loss.feeders))
     }));
     lines
 }

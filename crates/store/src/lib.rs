@@ -4,6 +4,7 @@
 //! gateway's log of blocks, and a [`Reader`] queries it from other threads. Older readings are in [`Sealed`] files.
 
 mod block;
+mod contest;
 mod location;
 mod log;
 pub mod past;
@@ -12,6 +13,7 @@ mod sealed;
 mod union;
 
 pub use block::{Block, Damage, Encoder, Plane};
+pub use contest::Contested;
 pub use log::{Location, Page, Reader, Store, Summary, locate_blocks, locate_blocks_after};
 pub use row::{Row, Span, fingerprint};
 pub use sealed::{

@@ -22,6 +22,12 @@ impl Row {
         self.interval.slot(self.offset_ms)
     }
 
+    /// A block's rows are in this order.
+    #[inline]
+    pub const fn identity(&self) -> (Window, u8, SeatId) {
+        (self.window, self.slot(), self.seat)
+    }
+
     /// The sample time: milliseconds of cluster time since 1970.
     #[inline]
     pub const fn time_ms(&self) -> u64 {

@@ -228,7 +228,7 @@ fn a_repair_is_not_counted_beside_old_damage_after_a_crash() {
     store.unite(&[block(&readings(0, 3))]).unwrap();
     store.commit().unwrap();
     disk.0.power_cut();
-    let summaries = open(&disk.0).reader().summarize(&[], Span(0)..Span(1)).unwrap();
+    let summaries = common::summarized(&open(&disk.0).reader(), Span(0)..Span(1));
     assert_eq!(summaries, common::summaries(&readings(0, 3)));
 }
 

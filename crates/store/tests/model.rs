@@ -99,7 +99,7 @@ impl Trial {
                 open(&self.disk)
             })
             .with_segment_bytes(SEGMENT_BYTES);
-        let summarized = self.store.reader().summarize(&[], Span(0)..Span(9)).unwrap();
+        let summarized = common::summarized(&self.store.reader(), Span(0)..Span(9));
         let found = contents(&self.store);
         assert_eq!(summarized, summaries(&found), "opening left damage to be found");
         assert!(found.is_superset(&self.committed), "a committed reading is lost");
@@ -170,7 +170,7 @@ impl Trial {
         self.heal();
         self.store.unite(&self.history).unwrap();
         assert!(self.commit());
-        assert_eq!(self.store.reader().summarize(&[], Span(0)..Span(9)).unwrap(), summaries(&self.ever));
+        assert_eq!(common::summarized(&self.store.reader(), Span(0)..Span(9)), summaries(&self.ever));
         self.disk.power_cut();
         assert_eq!(contents(&open(&self.disk)), self.ever);
     }

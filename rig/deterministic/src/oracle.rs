@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_api::reply::Aggregate;
+use nordlicht_core::catalogue::Catalogue;
 use nordlicht_core::totals::Counter;
 use nordlicht_core::{NodeId, Totals};
 use nordlicht_device::{DeviceTime, Event, Order};
@@ -32,6 +33,8 @@ pub struct Tally {
     pub epochs: u64,
     /// Readings that were refused because an earlier boot or a twin had their slot.
     pub rivals: u64,
+    /// Slots that got two readings.
+    pub contested: u64,
     /// From a lone fault to the first applied command of the last region to change hands, or 0.
     pub takeover_us: u64,
     /// The longest that a device with an honest meter acted the wrong way.
@@ -46,6 +49,12 @@ struct Sampled {
     acked: bool,
 }
 
+impl Sampled {
+    fn new(row: Row) -> Self {
+        Self { row, copies: Copies::default(), acked: false }
+    }
+}
+
 #[derive(Default)]
 pub struct Oracle {
     pub tally: Tally,
@@ -55,13 +64,17 @@ pub struct Oracle {
     /// See [`Plan::loses_time`] and [`Plan::misdates`].
     pub loses_time: bool,
     pub misdates: bool,
+    /// See [`Plan::may_contest`].
+    pub may_contest: bool,
     /// The homes that have twins, and their readings that those have yet to match.
     pub twinned: BTreeMap<DeviceId, Vec<Reading>>,
     pub heard: Heard,
     pub reigns: BTreeMap<RegionId, Reigns>,
     readings: BTreeMap<Identity, Sampled>,
-    /// The latest reading for a slot that was used before. It gets the slot only while no disk has the other.
-    rivals: BTreeMap<Identity, Row>,
+    /// The other readings for a slot. One of them gets the slot only while no disk has the first.
+    rivals: BTreeMap<Identity, Vec<Sampled>>,
+    /// The slots that a rival has got all the same.
+    contested: BTreeSet<Identity>,
     promises: BTreeMap<(RegionId, u64, NodeId, u64), BTreeSet<u16>>,
     /// Each epoch that a majority has granted, and to whom.
     leases: BTreeMap<(RegionId, u64), (NodeId, u64)>,
@@ -94,20 +107,37 @@ impl Oracle {
     pub fn on_synced(&mut self, now: Micros, gateway: u16, block: &Block) {
         for (identity, row) in rows_of(block) {
             self.on_written(identity, row);
-            let genuine = self.readings.get_mut(&identity).filter(|sampled| sampled.row == row);
+            let genuine = self.entitled(identity, row);
             let genuine = genuine.map(|sampled| sampled.copies.gain(now, gateway)).is_some();
             self.require(genuine, now, || format!("gateway {gateway} invented {row:?}"));
         }
     }
 
     fn on_written(&mut self, identity: Identity, row: Row) {
-        if self.rivals.get(&identity) == Some(&row)
-            && let Some(first) = self.readings.get_mut(&identity).filter(|it| it.row != row)
-            && !first.acked
-            && !first.copies.exist()
-        {
-            *first = Sampled { row, copies: Copies::default(), acked: false };
+        let Some(first) = self.readings.get_mut(&identity).filter(|it| it.row != row) else { return };
+        let Some(rival) = self.rivals.get_mut(&identity).into_iter().flatten().find(|it| it.row == row)
+        else {
+            return;
+        };
+        if !first.acked && !first.copies.exist() {
+            std::mem::swap(first, rival);
+        } else if self.may_contest && self.contested.insert(identity) {
+            self.tally.contested += 1;
         }
+    }
+
+    /// The reading, if it has got its slot.
+    fn entitled(&mut self, identity: Identity, row: Row) -> Option<&mut Sampled> {
+        let rivals = self.rivals.get_mut(&identity).filter(|_| self.contested.contains(&identity));
+        self.readings
+            .get_mut(&identity)
+            .into_iter()
+            .chain(rivals.into_iter().flatten())
+            .find(|it| it.row == row)
+    }
+
+    pub fn is_contested(&self, feeder: FeederId, window: Window) -> bool {
+        self.contested.range((feeder, window, 0, 0)..(feeder, window.plus(1), 0, 0)).next().is_some()
     }
 
     /// The gateway holds these blocks and no others. A power cut may have kept writes that were never fsynced.
@@ -115,13 +145,16 @@ impl Oracle {
         let held: BTreeMap<Identity, Row> = blocks.iter().flat_map(rows_of).collect();
         held.iter().for_each(|(identity, row)| self.on_written(*identity, *row));
         let mut gone = None;
-        for (identity, sampled) in &mut self.readings {
-            if held.contains_key(identity) {
+        let rivals =
+            self.rivals.iter_mut().flat_map(|(identity, all)| all.iter_mut().map(move |it| (identity, it)));
+        for (identity, sampled) in self.readings.iter_mut().chain(rivals) {
+            if held.get(identity) == Some(&sampled.row) {
                 sampled.copies.gain(now, gateway);
             } else {
                 sampled.copies.lose(gateway, unnoticed_until);
             }
-            gone = gone.or((sampled.acked && !sampled.copies.exist()).then_some(*identity));
+            let is_gone = sampled.acked && !sampled.copies.exist() && !self.contested.contains(identity);
+            gone = gone.or(is_gone.then_some(*identity));
         }
         self.require(gone.is_none(), now, || format!("{gone:?} was acked, and is on no disk"));
     }
@@ -140,9 +173,9 @@ impl Oracle {
                 self.twinned.entry(device).and_modify(|unmatched| unmatched.push(reading));
                 let (identity, row) = row_of(&reading);
                 if let Entry::Vacant(slot) = self.readings.entry(identity) {
-                    slot.insert(Sampled { row, copies: Copies::default(), acked: false });
+                    slot.insert(Sampled::new(row));
                 } else {
-                    self.rivals.insert(identity, row);
+                    self.rivals.entry(identity).or_default().push(Sampled::new(row));
                     // No server can know of a reading that its device took with it when it lost power.
                     let unknown = self.loses_time && !self.readings[&identity].copies.exist();
                     self.require(self.misdates || unknown || device >= FIRST_TWIN, now, || {
@@ -153,20 +186,24 @@ impl Oracle {
             Event::Acked(reading) => {
                 self.tally.acked += 1;
                 let (identity, row) = row_of(&reading);
-                let sampled = self.readings.get_mut(&identity).expect("it was sampled");
+                let Some(sampled) = self.entitled(identity, row) else {
+                    let saved = self.readings[&identity].row;
+                    return self.require(false, now, || {
+                        format!("{reading:?} was acked, but its slot has {saved:?}")
+                    });
+                };
                 sampled.acked = true;
-                let (copies, saved) = (sampled.copies, sampled.row);
-                self.require(saved == row, now, || {
-                    format!("{reading:?} was acked, but its slot has {saved:?}")
-                });
-                self.require(copies.doubled && copies.exist(), now, || {
-                    format!("acked with {copies:?}: {reading:?}")
-                });
+                let copies = sampled.copies;
+                self.require(
+                    (copies.doubled || self.contested.contains(&identity)) && copies.exist(),
+                    now,
+                    || format!("acked with {copies:?}: {reading:?}"),
+                );
             }
             Event::Refused(reading, Refusal::Invalid) if self.misdates || has_twin => {
                 self.tally.rivals += 1;
                 let (identity, row) = row_of(&reading);
-                let taken = self.readings[&identity].row != row;
+                let taken = self.readings[&identity].row != row || self.contested.contains(&identity);
                 self.require(taken, now, || format!("{reading:?} was refused its own slot"));
             }
             Event::Refused(_, Refusal::TooOld | Refusal::FutureDated) if self.misdates => {}
@@ -233,7 +270,9 @@ impl Oracle {
     pub fn on_shown(&mut self, now: Micros, shown: &Aggregate) {
         let readings =
             self.readings.range((shown.id, shown.window(), 0, 0)..(shown.id, shown.window().plus(1), 0, 0));
-        let twice = readings.filter(|(_, sampled)| sampled.copies.doubled).count() as u64;
+        let twice = readings
+            .filter(|(id, sampled)| sampled.copies.doubled || self.contested.contains(id))
+            .count() as u64;
         let enrolled = u64::from(FEEDER_SIZES[usize::from(shown.id)]);
         let truthful = shown.revision <= twice
             && shown.enrolled == enrolled
@@ -249,7 +288,7 @@ impl Oracle {
         let mut copies: BTreeMap<Identity, u8> = BTreeMap::new();
         for (gateway, blocks) in logs.iter().enumerate() {
             for (identity, row) in blocks.iter().flat_map(rows_of) {
-                let genuine = self.readings.get(&identity).is_some_and(|sampled| sampled.row == row);
+                let genuine = self.entitled(identity, row).is_some();
                 self.require(genuine, now, || format!("gateway {gateway} invented {row:?}"));
                 let holders = copies.entry(identity).or_default();
                 let once = *holders & 1 << gateway == 0;
@@ -280,6 +319,28 @@ impl Oracle {
             format!("more was published than is stored: {retracted:?}")
         });
         totals
+    }
+
+    /// A loss must name each slot of which readers may be given another reading than was acked, or either of two.
+    pub fn on_losses(&mut self, now: Micros, logs: &[Vec<Block>], catalogue: &Catalogue) {
+        let mut stored = BTreeMap::<Identity, Vec<Row>>::new();
+        for (identity, row) in
+            logs.iter().flatten().flat_map(rows_of).filter(|it| self.contested.contains(&it.0))
+        {
+            stored.entry(identity).or_default().push(row);
+        }
+        let unnamed = stored.into_iter().find(|(identity @ (feeder, window, ..), rows)| {
+            let acked = self.rivals[identity].iter().chain([&self.readings[identity]]).filter(|it| it.acked);
+            acked.map(|it| &it.row).chain(rows).any(|row| *row != rows[0])
+                && !catalogue.names_contest(*feeder, &(*window..window.plus(1)))
+        });
+        self.require(unnamed.is_none(), now, || format!("no loss names the two readings of {unnamed:?}"));
+        let mut named =
+            catalogue.losses.iter().flat_map(|loss| loss.feeders.iter().map(move |it| (*it, loss)));
+        let needless = named.find(|(feeder, loss)| {
+            !self.contested.iter().any(|(of, window, ..)| of == feeder && loss.windows.contains(window))
+        });
+        self.require(needless.is_none(), now, || format!("no slot has two readings in {needless:?}"));
     }
 }
 

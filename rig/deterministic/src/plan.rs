@@ -65,14 +65,24 @@ pub struct Plan {
 impl Plan {
     pub fn draw(seed: u64) -> Self {
         let plan = Self::without_twins(seed);
-        let has_twins = seed % TWINS_ONE_IN == 5 && !plan.loses_time && plan.gateways_away() < 2;
+        let has_twins = seed % TWINS_ONE_IN == 5 && !plan.loses_time;
         if has_twins { plan.with_twins(seed) } else { plan }
     }
 
-    /// While both holders of a feeder are away, their successors can't know that a twin's slot is taken.
+    /// Whether a slot may get two readings, which then has to be named as a loss. While both holders of a feeder are
+    /// away, their successors can't know that it is taken. And after a blackout nobody knows which seats have twins.
+    pub fn may_contest(&self) -> bool {
+        let (has_twins, is_dark) =
+            (!self.twins.is_empty(), self.faults.iter().any(|it| it.1 == Fault::Blackout));
+        (self.misdates || has_twins) && self.gateways_away() >= 2 || has_twins && is_dark
+    }
+
     fn gateways_away(&self) -> usize {
         let away = self.faults.iter().flat_map(|(_, fault)| match *fault {
             Fault::PowerCut(node, _) | Fault::Pause(node) => [Some(Party::Node(node)), None],
+            Fault::DeadDisk(gateway) | Fault::FailingReads(gateway) => {
+                [Some(Party::Node(Role::Gateway.node(gateway))), None]
+            }
             Fault::Cut { from, to, .. } => [from, to],
             _ => [None; 2],
         });
@@ -161,14 +171,6 @@ impl Plan {
         if !uneven {
             self.faults.clear();
         }
-        // A misdated reading can take a used slot if neither gateway that has the slot is there to object.
-        let mut absent = None;
-        self.faults.retain(|(_, fault)| match *fault {
-            Fault::PowerCut(node, _) | Fault::Pause(node) if self.misdates && node.role == Role::Gateway => {
-                *absent.get_or_insert(node) == node
-            }
-            _ => true,
-        });
         self.faults.extend([(from..back, Fault::Blackout), (from + STEP..back, Fault::Leap(leap))]);
         if rng.random_ratio(1, 3) {
             let coordinators = self.nodes.iter().filter(|node| node.role == Role::Coordinator);

@@ -46,6 +46,8 @@ fn a_log_that_is_trimmed_into_the_future_confirms_nothing() {
     let has_a_spare = |seed: &u64| Plan::draw(seed * 1000).nodes.contains(&Role::Gateway.node(2));
     for seed in (0..).filter(has_a_spare).take(3) {
         let faults = vec![(3_000_000..3_100_000, Fault::PowerCut(Role::Gateway.node(0), Damage::Ahead))];
-        play(Plan { faults, thresholds: None, lone: None, ..Plan::draw(seed * 1000) }, seed).unwrap();
+        // The gateway never comes to count again, and a twin's seat would wait for it.
+        let (twins, thresholds, lone) = Default::default();
+        play(Plan { faults, twins, thresholds, lone, ..Plan::draw(seed * 1000) }, seed).unwrap();
     }
 }

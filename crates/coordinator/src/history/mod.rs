@@ -3,6 +3,7 @@
 //! Every coordinator listens to the gateways, and only the leader acts. Each round does a bounded amount of work,
 //! however long the history is, because this runs on the thread that grants leases.
 
+mod contests;
 mod gateways;
 mod gathering;
 mod inventories;
@@ -141,6 +142,7 @@ impl History {
         let mut changes = self.gateways.changes(at, cluster);
         self.inventories.add_to(catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
+        contests::plan(catalogue, &states, &mut changes);
         parting::plan(cluster, &states, &mut changes);
         gathering::plan(at, cluster, &states, &mut changes);
         sealing::adopt_unlisted(catalogue, &states, &mut changes);

@@ -134,6 +134,8 @@ pub enum Change {
         gateway: u16,
         file: FileId,
     },
+    /// Gateways have saved different readings for some slot of each feeder's windows.
+    Contested(Vec<(FeederId, Range<Window>)>),
 }
 
 impl Catalogue {
@@ -261,6 +263,7 @@ impl Catalogue {
                 self.damage.rivals.insert((gateway, file));
                 self.shed(file, gateway);
             }
+            Change::Contested(ref found) => self.contest(at, found),
             Change::Untracked { gateway } => self.untrack(gateway, Window(0), at),
             Change::Damaged { gateway, ref files } => self.note_damaged(gateway, files),
             Change::Salvaged { gateway, damaged, ref remains } => self.salvage(gateway, damaged, remains),
@@ -459,12 +462,14 @@ impl Catalogue {
             all = Some(all.map_or(windows.clone(), |all| hull(&all, &windows)));
         }
         let Some(windows) = all else { return };
-        self.losses.push(Loss { at, feeders: Vec::from_iter(feeders), windows, sealed, tenures: Vec::new() });
+        let feeders = Vec::from_iter(feeders);
+        self.losses.push(Loss { at, feeders, windows, sealed, tenures: Vec::new(), contested: false });
         if self.losses.len() > LOSSES_KEPT {
             let (oldest, next) = (self.losses.remove(0), &mut self.losses[0]);
             next.feeders = Vec::from_iter(BTreeSet::from_iter(next.feeders.drain(..).chain(oldest.feeders)));
             (next.windows, next.sealed) =
                 (hull(&next.windows, &oldest.windows), next.sealed && oldest.sealed);
+            next.contested &= oldest.contested;
             next.tenures.clear();
         }
     }

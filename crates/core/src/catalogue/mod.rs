@@ -3,6 +3,7 @@
 //! Time before `sealed_until` is in sealed [`File`]s. Later time is in the gateways' logs, and each feeder's
 //! [`Tenure`]s say in whose. The coordinators agree on it through Raft, and aggregators keep a [`Replica`].
 
+mod contests;
 mod damage;
 mod edit;
 mod file;
@@ -161,6 +162,9 @@ pub struct Loss {
     /// If they were in logs that may come back: all that is lost, by feeder.
     #[serde(default)]
     pub tenures: Vec<(FeederId, Tenure)>,
+    /// No disk has lost anything. Some slots got two readings, and only one of each is kept.
+    #[serde(default)]
+    pub contested: bool,
 }
 
 fn all_time() -> Range<Window> {

@@ -85,8 +85,8 @@ pub struct Batch {
     pub epoch: u64,
     /// How many seats have an end in the table by which it takes readings.
     pub ended: u32,
-    /// The seats that have lately sent two readings for one slot.
-    pub rivals: Vec<SeatId>,
+    /// The seats that have lately sent two readings for one slot, each with when that was last seen.
+    pub rivals: Vec<(SeatId, Window)>,
     pub blocks: Vec<Bytes>,
     /// What the owner holds of some windows, these blocks included, in the order of windows.
     pub marks: Vec<Mark>,
@@ -111,11 +111,19 @@ pub struct Comparison {
 }
 
 /// Stands for the set of readings that a gateway holds of one feeder's window.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub window: Window,
     pub readings: u32,
     pub fingerprint: u64,
+    /// Of their power and frequency, folded. If only this differs, some slot has two readings, which no fetching changes.
+    pub sums: u32,
+}
+
+impl Mark {
+    pub fn has_same_slots(&self, other: &Self) -> bool {
+        *self == Self { sums: self.sums, ..*other }
+    }
 }
 
 /// The same for a span of windows on disk.
@@ -125,4 +133,6 @@ pub struct SpanMark {
     pub span: u64,
     pub readings: u64,
     pub fingerprint: u64,
+    /// Of its blocks. If they are given and differ, the span is fetched to compare the values.
+    pub checksums: Option<u32>,
 }

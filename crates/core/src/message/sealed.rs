@@ -128,6 +128,8 @@ pub struct Progress {
     pub survey: Option<Survey>,
     /// There is no file, and so no seal, for feeders without readings.
     pub sealed: Vec<(FileId, Option<Seal>)>,
+    /// Where it has met two readings for one slot, until its log is trimmed of that time.
+    pub contested: Vec<(FeederId, Range<Window>)>,
     pub copied: Vec<FileId>,
     /// Copies that it has given up, and files that it could not seal at the last try.
     pub failed: Vec<FileId>,

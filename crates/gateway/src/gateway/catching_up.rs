@@ -53,7 +53,9 @@ impl CatchingUp {
         let (floor, mut claims) = (ledgers.floor(), Vec::new());
         for (feeder, standing) in &mut self.0 {
             let ledger = ledgers.of(*feeder);
-            standing.theirs.retain(|window, theirs| *window >= floor && ledger.mark(*window) != *theirs);
+            standing
+                .theirs
+                .retain(|window, theirs| *window >= floor && !ledger.mark(*window).has_same_slots(theirs));
             standing.saved_by =
                 standing.theirs.is_empty().then(|| standing.saved_by.unwrap_or(log.barrier()));
             if standing.saved_by.is_some_and(|it| it <= log.state.committed)

@@ -35,7 +35,8 @@ impl Gateway {
         });
         for (owned, _, packed) in jobs {
             let Some(((mut batch, pending), blocks, rivals)) = packed else { continue };
-            batch.rivals = self.rivals.on_found(owned.feeder, &rivals, time.window());
+            self.rivals.note(owned.feeder, rivals.into_iter().map(|seat| (seat, time.window())));
+            batch.rivals = Vec::from_iter(self.rivals.of(owned.feeder).cloned().unwrap_or_default());
             if owned.handed_over.is_some() {
                 let windows = blocks.iter().flat_map(Block::planes).map(|plane| plane.window);
                 self.unshared.note(owned.feeder, windows);
@@ -127,9 +128,13 @@ impl Gateway {
                 self.publisher.publish(FeederWindow { feeder, window, totals });
             }
         }
-        let withheld =
-            pending.fresh.iter().filter(|window| differs(**window) && pending.receipts.readings > 0);
-        withheld.for_each(|window| self.withheld.on_acked(now, feeder, *window));
+        // A later commit, with another copy, may have published them already.
+        for (window, totals) in pending.totals.iter().filter(|_| pending.receipts.readings > 0) {
+            let is_published = ledger.get(*window).is_some_and(|it| it.published.readings >= totals.readings);
+            if differs(*window) && pending.fresh.binary_search(window).is_ok() && !is_published {
+                self.withheld.on_acked(now, feeder, *window);
+            }
+        }
         let owned = self.owned.get_mut(usize::from(feeder)).and_then(Option::as_mut);
         if let Some(owned) = owned.filter(|owned| owned.handed_over.is_none() && owned.placement.copy == peer)
         {

@@ -46,6 +46,7 @@ impl Gateway {
                         to: from,
                         purpose: Purpose::Seal { attempt: id },
                         feeders,
+                        shared: Vec::new(),
                         windows,
                     });
                 }
@@ -80,7 +81,7 @@ impl Gateway {
         let (vouched, mut refused) = (self.vouch(now, &batches), Vec::new());
         batches.iter().for_each(|batch| self.catching_up.on_batch(now, boot, batch));
         for Batch { feeder, epoch, blocks, marks, complete_from, rivals, .. } in batches {
-            self.rivals.on_told(feeder, &rivals, self.member.time(now)?.window());
+            self.rivals.note(feeder, rivals);
             let placed = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));
             let ledger = self.ledgers.of(feeder);
             let overlaps =
@@ -97,12 +98,17 @@ impl Gateway {
             let ledger = self.ledgers.of(feeder);
             for theirs in marks.iter().filter(|mark| mark.window >= floor) {
                 let ours = ledger.mark(theirs.window);
-                if ours != *theirs {
+                if !ours.has_same_slots(theirs) {
                     differing.push((feeder, ours));
                     if ours.readings <= theirs.readings {
                         self.fetcher.want_window(owner, feeder, theirs.window);
                     }
-                } else if newest_owner {
+                    continue;
+                }
+                if ours.sums != theirs.sums {
+                    self.files.contested.note(feeder, ours.window..ours.window.plus(1));
+                }
+                if newest_owner {
                     self.unshared.agreed(feeder, ours.window);
                 }
             }
@@ -135,12 +141,15 @@ impl Gateway {
             }
             saved.push((block.feeder(), block.readings()));
             let (feeder, in_ledger) = (block.feeder(), block.span().windows().start >= self.ledgers.floor());
-            let news = if in_ledger { self.ledgers.of(feeder).merge(&block) } else { News::Some };
-            // After damage, the ledger may list readings that the log has lost.
-            if news == News::None && fetched && self.log.state.damaged == 0 {
-                continue;
+            // Whatever another owner has taken reaches the owner of the day.
+            if in_ledger && self.owned_mut(feeder).is_some() {
+                for window in self.ledgers.of(feeder).mixed_intervals(&block) {
+                    self.files.contested.note(feeder, window..window.plus(1));
+                }
             }
-            if in_ledger {
+            let news = if in_ledger { self.ledgers.of(feeder).merge(&block) } else { News::Some };
+            // After damage, the ledger may list readings that the log has lost. Other blocks are united only to be compared.
+            if in_ledger && (news != News::None || !fetched || self.log.state.damaged > 0) {
                 self.pass_on(sender, &block);
             }
             if news == News::All {

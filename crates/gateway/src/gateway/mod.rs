@@ -199,7 +199,7 @@ impl Gateway {
             (_, Message::Sealed(message)) => self.on_sealed_message(now, from, message, out),
             (_, Message::Enrolment(message)) => self.vouching.on_message(from, message),
             (Role::Coordinator, Message::Copy(CopyMessage::Tenures { map_version, former })) => {
-                self.on_tenures(map_version, &former)
+                self.on_tenures(now, map_version, &former)
             }
             (Role::Gateway, Message::Copy(message)) => self.on_copy_message(now, from, message, out),
             (Role::Gateway | Role::Aggregator, Message::Query(message)) => {
@@ -213,7 +213,8 @@ impl Gateway {
     /// Takes the result of a write or read.
     pub fn on_done(&mut self, now: Mono, done: Done, out: &mut Outbox) {
         match done {
-            Done::Written(state) => {
+            Done::Written(state, contested) => {
+                self.files.contested.merge(contested);
                 if state.damaged > self.log.state.damaged {
                     tracing::error!("found damaged blocks in the log; fetching them from their other copies");
                     self.fetcher.forget();

@@ -58,6 +58,9 @@ impl Gateway {
                 .map(|(feeder, _)| feeder)
                 .collect()
         };
+        let is_shared = |feeder: &FeederId| {
+            map.placement(*feeder).is_some_and(|it| partner(self.me.index, it).1 == Scope::Shared)
+        };
         for (peer, offer) in self.offers.tick(now, map.version, &self.log, feeders) {
             self.reads.push(Read::Offer {
                 to: Role::Gateway.node(peer),
@@ -67,6 +70,7 @@ impl Gateway {
                     map_version: offer.map_version,
                 },
                 feeders: offer.feeders.clone(),
+                shared: offer.feeders.iter().copied().filter(is_shared).collect(),
                 windows: self.ledgers.floor()..Window::NEVER,
             });
         }

@@ -3,9 +3,10 @@
 //! Before this gateway saw time run steadily, a rebooted device may date a new reading into the slot of one of those.
 //! A seat with [rivals](crate::rivals) may do so at any time.
 
+use nordlicht_core::catalogue::SPAN_WINDOWS;
 use nordlicht_core::message::copy::{CopyMessage, FormerTenure};
 use nordlicht_core::ranges::hull;
-use nordlicht_core::{Message, Outbox, Role};
+use nordlicht_core::{Message, Mono, Outbox, Role};
 
 use super::{Gateway, TICKS_A_SECOND};
 
@@ -23,32 +24,44 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_tenures(&mut self, map_version: u64, former: &[FormerTenure]) {
-        if self.view.as_ref().is_none_or(|(map, _)| map.version != map_version) {
-            return;
-        }
+    pub(super) fn on_tenures(&mut self, now: Mono, map_version: u64, former: &[FormerTenure]) {
+        let Some((map, _)) = self.view.as_ref().filter(|(map, _)| map.version == map_version) else { return };
+        let (Some(time), floor) = (self.member.time(now), self.ledgers.floor()) else { return };
         for owned in self.owned.iter_mut().flatten().filter(|it| it.handed_over.is_none()) {
             let (feeder, placement) = (owned.feeder, owned.placement);
-            let is_at_hand = |&(gateway, boot): &(u16, u64)| {
-                let mut offers = self.gathered.iter().filter(|it| (it.gateway, it.boot) == (gateway, boot));
-                (gateway, boot) == (self.me.index, self.files.stamp.boot)
-                    || gateway == placement.copy && self.copy_boots.get(&gateway) == Some(&boot)
+            // Without a boot, any will do.
+            let is_at_hand = |gateway: u16, boot: Option<u64>| {
+                let fits = |other: u64| boot.is_none_or(|boot| boot == other);
+                let mut offers = self.gathered.iter().filter(|it| it.gateway == gateway && fits(it.boot));
+                gateway == self.me.index && fits(self.files.stamp.boot)
+                    || gateway == placement.copy && self.copy_boots.get(&gateway).is_some_and(|it| fits(*it))
                     || gateway != placement.copy && offers.any(|it| it.map_version >= placement.epoch)
             };
-            let own = former[former.partition_point(|it| it.feeder < feeder)..]
-                .iter()
-                .take_while(|it| it.feeder == feeder);
-            let recent = own.filter(|it| it.windows.end > self.ledgers.floor());
-            let hull_of = |chosen: &dyn Fn(&&FormerTenure) -> bool| {
-                recent
-                    .clone()
-                    .filter(chosen)
-                    .map(|it| it.windows.clone())
-                    .reduce(|a, b| hull(&a, &b))
-                    .unwrap_or_default()
-            };
-            owned.elsewhere = Some(hull_of(&|it| !it.holders.iter().any(is_at_hand)));
-            owned.unacked_elsewhere = hull_of(&|it| !it.holders.iter().all(is_at_hand));
+            owned.unheard.retain(|gateway, windows| {
+                let is_member = map.nodes.contains_key(&Role::Gateway.node(*gateway));
+                is_member && windows.end > floor && !is_at_hand(*gateway, None)
+            });
+            let own = former[former.partition_point(|it| it.feeder < feeder)..].iter();
+            let recent = own.take_while(|it| it.feeder == feeder).filter(|it| it.windows.end > floor);
+            let (mut acked, mut unacked) = (Vec::new(), Vec::new());
+            for FormerTenure { windows, holders, .. } in recent {
+                let unheard =
+                    Vec::from_iter(holders.iter().filter(|(it, boot)| !is_at_hand(*it, Some(*boot))));
+                acked.extend((unheard.len() == holders.len()).then(|| windows.clone()));
+                unacked.extend((!unheard.is_empty()).then(|| windows.clone()));
+                let so_far = windows.start..windows.end.min(time.window().plus(SPAN_WINDOWS));
+                for (gateway, _) in unheard {
+                    owned
+                        .unheard
+                        .entry(*gateway)
+                        .and_modify(|it| *it = hull(it, &so_far))
+                        .or_insert(so_far.clone());
+                }
+            }
+            unacked.extend(owned.unheard.values().cloned());
+            let [acked, unacked] = [acked, unacked].map(|all| all.into_iter().reduce(|a, b| hull(&a, &b)));
+            (owned.elsewhere, owned.unacked_elsewhere) =
+                (Some(acked.unwrap_or_default()), unacked.unwrap_or_default());
         }
     }
 }

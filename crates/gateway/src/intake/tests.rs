@@ -9,7 +9,7 @@ use itertools::Itertools;
 use nordlicht_core::ClusterTime;
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_core::roster::{Run, SeatSet, SeatTable};
-use nordlicht_store::{Encoder, Store};
+use nordlicht_store::{Encoder, Row, Store};
 use nordlicht_wire::*;
 
 use crate::intake::{self, Context, Intake};
@@ -315,6 +315,19 @@ fn a_seat_has_one_interval_in_a_window_also_after_a_change_of_owner() {
             assert_eq!(bench.intake.rows.len(), usize::from(is_same), "{first:?}, then {second:?}");
             assert_eq!(bench.refusals(), [Verdict::Refused(Refusal::Invalid)][usize::from(is_same)..]);
         }
+    }
+}
+
+#[test]
+fn two_intervals_that_two_owners_have_taken_are_found_when_their_blocks_meet() {
+    let all = [(Interval::Ms200, 0), (Interval::Ms100, 0), (Interval::Ms100, 100), (Interval::Ms25, 50)];
+    let all = all.map(|(interval, offset_ms)| Row { window: NOW, interval, offset_ms, ..Row::default() });
+    for (own, other) in all.iter().cartesian_product(&all).filter(|(a, b)| a == b || a.slot() != b.slot()) {
+        let mut ledger = Ledger::default();
+        ledger.merge(&Encoder::default().encode(0, &[*own]));
+        let mixed =
+            ledger.mixed_intervals(&Encoder::default().encode(0, &[*other, Row { seat: 1, ..*other }]));
+        assert_eq!(mixed, [NOW][usize::from(own.interval == other.interval)..], "{own:?}, then {other:?}");
     }
 }
 

@@ -15,6 +15,7 @@ use copying::Copying;
 use nordlicht_core::catalogue::{DiskStamp, FileId, Remains, settled_before};
 use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
+use nordlicht_store::Contested;
 pub use sealing::Sealing;
 use uploading::Uploading;
 pub use uploading::upload;
@@ -65,6 +66,8 @@ pub struct Files {
     pub bytes: u64,
     /// Blocks of the log and sealed files, since the start.
     pub found_damaged: u64,
+    /// The leader is told until the log is trimmed of that time.
+    pub contested: Contested,
     copying: Copying,
     uploading: Uploading,
     verifying: Verifying,
@@ -168,11 +171,13 @@ impl Files {
             // Only now, since tidying spares every file of the time that has been trimmed.
             log.writes.push(Write::Trim(trimmable));
         }
+        self.contested.0.retain(|_, windows| windows.end > log.state.trimmed);
         let progress = Progress {
             stamp: self.stamp,
             spare_bytes: if is_stuck { 0 } else { self.spare_bytes(log) },
             survey: self.tidied.as_ref().map(|(_, survey)| survey.clone()),
             sealed: self.sealing.seals(),
+            contested: Vec::from_iter(self.contested.0.clone()),
             copied: self.copying.copied.iter().copied().collect(),
             failed: self
                 .copying
@@ -257,7 +262,8 @@ impl Files {
                 }
             }
             Outcome::BadObject(file) => self.bad_object = Some((file, now)),
-            Outcome::Sealed(file, seal, damaged) => {
+            Outcome::Sealed(file, seal, damaged, contested) => {
+                self.contested.merge(contested);
                 // A file that lacks a damaged block must not pass for one with other readings.
                 self.on_damaged(damaged);
                 self.sealing.on_sealed(now, file, seal);

@@ -12,7 +12,7 @@ use nordlicht_core::catalogue::{File, FileId, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
 use nordlicht_core::message::sealed::{ArchiveJob, FileJob, Survey};
 use nordlicht_store::{
-    Archive, Check, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
+    Archive, Check, Contested, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
 };
 use nordlicht_wire::Window;
 
@@ -80,7 +80,7 @@ pub enum Outcome {
     /// The archive's copy of this file is damaged.
     BadObject(FileId),
     Uploaded(ArchiveJob, bool),
-    Sealed(FileId, Option<Option<Seal>>, Damaged),
+    Sealed(FileId, Option<Option<Seal>>, Damaged, Contested),
     Written {
         file: FileId,
         bytes: u64,
@@ -117,6 +117,8 @@ pub struct Worker {
     sealing: Option<(FileJob, Option<Stage>)>,
     verifying: Option<(FileId, Option<Box<Verifier>>)>,
     bad_object: Option<FileId>,
+    /// What sealing has found, until it ends.
+    contested: Contested,
     incoming: BTreeMap<FileId, Incoming>,
 }
 
@@ -131,6 +133,7 @@ impl Worker {
             sealing: None,
             verifying: None,
             bad_object: None,
+            contested: Contested::default(),
             incoming: BTreeMap::new(),
         }
     }
@@ -212,7 +215,10 @@ impl Worker {
                 self.sealing = Some((job, Some(stage)));
                 None
             }
-            done => Some(Outcome::Sealed(job.id, done.and_then(Result::ok), self.damaged())),
+            done => {
+                let contested = std::mem::take(&mut self.contested);
+                Some(Outcome::Sealed(job.id, done.and_then(Result::ok), self.damaged(), contested))
+            }
         }
     }
 
@@ -239,7 +245,7 @@ impl Worker {
     }
 
     /// The seal, or else the stage to go on with.
-    fn advance(&self, job: &FileJob, stage: Option<Stage>) -> io::Result<Result<Option<Seal>, Stage>> {
+    fn advance(&mut self, job: &FileJob, stage: Option<Stage>) -> io::Result<Result<Option<Seal>, Stage>> {
         Ok(match stage {
             None => {
                 let without =
@@ -248,7 +254,10 @@ impl Worker {
                 Err(Stage::Writing(sealer.without(without).into()))
             }
             Some(Stage::Writing(mut sealer)) => match sealer.step()? {
-                true => Err(Stage::Writing(sealer)),
+                true => {
+                    self.contested.merge(std::mem::take(&mut sealer.contested));
+                    Err(Stage::Writing(sealer))
+                }
                 false => match sealer.finish()? {
                     Some(_) if job.decode => {
                         Err(Stage::Checking(Verifier::new(self.sealed.file(job.id)?, Check::Readings).into()))

@@ -141,6 +141,11 @@ impl Block {
         windows.next().map_or_else(Range::default, |first| first..windows.last().unwrap_or(first).plus(1))
     }
 
+    /// Unlike the fingerprint it covers the values, but it depends on how readings are cut into blocks.
+    pub fn checksum(&self) -> u32 {
+        u32::from_le_bytes(self.bytes[CHECKSUM].try_into().expect("four bytes"))
+    }
+
     pub fn fingerprint(&self) -> u64 {
         self.planes().fold(0, |sum, plane| sum.wrapping_add(plane.fingerprint))
     }

@@ -14,7 +14,7 @@ use super::segment::Source;
 use super::{SegmentId, overlap, unless_missing};
 use crate::{Block, Span};
 
-/// 32 MiB: the whole horizon of a gateway that writes 10 MB a second.
+/// 40 MiB: the whole horizon of a gateway that writes 10 MB a second.
 const CACHED_ENTRIES: usize = 1 << 20;
 
 /// What the rebuilding of an index has found.

@@ -9,14 +9,16 @@ use crate::block::varint::{self, Input};
 use crate::{Block, Damage, Span};
 
 const MAGIC: [u8; 3] = [0xD7, b'N', b'I'];
-const VERSION: u8 = 3;
-/// Of 0.2 and 0.3. It may leave out sound blocks that its writer could not read.
+const VERSION: u8 = 4;
+/// Of 0.2 and 0.3. It may leave out sound blocks that its writer could not read, and has no checksums.
 const FIRST_VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub span: Span,
     pub fingerprint: u64,
+    /// 0 from an index of the first version.
+    pub checksum: u32,
     pub offset: u32,
     pub len: u32,
     pub readings: u32,
@@ -31,6 +33,7 @@ impl Entry {
         Self {
             span: block.span(),
             fingerprint: block.fingerprint(),
+            checksum: block.checksum(),
             offset,
             len: block.bytes().len() as u32,
             readings: block.readings(),
@@ -39,8 +42,9 @@ impl Entry {
         }
     }
 
-    pub fn at(self, offset: u32) -> Self {
-        Self { offset, ..self }
+    /// Whether both stand for the same readings, wherever those are.
+    pub fn is_like(self, other: Self) -> bool {
+        self == Self { offset: self.offset, checksum: self.checksum, ..other }
     }
 
     pub fn windows(&self) -> Range<Window> {
@@ -66,6 +70,7 @@ pub fn encode(id: SegmentId, entries: &[Entry]) -> Vec<u8> {
         varint::put(&mut out, entry.readings.into());
         out.extend_from_slice(&entry.windows);
         out.extend_from_slice(&entry.fingerprint.to_le_bytes());
+        out.extend_from_slice(&entry.checksum.to_le_bytes());
         (end, span) = (entry.end(), entry.span.0);
     }
     out.extend_from_slice(&crc32c::crc32c(&out).to_le_bytes());
@@ -91,7 +96,8 @@ pub fn decode(id: SegmentId, bytes: &[u8]) -> Result<(Vec<Entry>, bool), Damage>
         span = span.wrapping_add_signed(input.signed()?);
         let (feeder, readings, windows) = (input.varint()?, input.varint()?, input.array()?);
         let fingerprint = u64::from_le_bytes(input.array()?);
-        let entry = Entry { span: Span(span), fingerprint, offset, len, readings, feeder, windows };
+        let checksum = if version == VERSION { u32::from_le_bytes(input.array()?) } else { 0 };
+        let entry = Entry { span: Span(span), fingerprint, checksum, offset, len, readings, feeder, windows };
         end = entry.end();
         entries.push(entry);
     }

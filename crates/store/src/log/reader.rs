@@ -24,13 +24,15 @@ pub struct Page {
     pub next: Option<u64>,
 }
 
-/// What a log holds of one feeder in one span. Two logs with equal summaries hold the same readings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What a log holds of one feeder in one span. Two logs with equal counts and fingerprints hold the same slots.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Summary {
     pub feeder: FeederId,
     pub span: Span,
     pub readings: u64,
     pub fingerprint: u64,
+    /// The sum of its blocks' checksums. If that is equal too, so are the values. Otherwise they may be.
+    pub checksums: u32,
 }
 
 impl Reader {
@@ -76,19 +78,21 @@ impl Reader {
     /// Sorted by (feeder, span), with none for a span without readings. No `feeders` means all. It reads no block.
     pub fn summarize(&self, feeders: &[FeederId], spans: Range<Span>) -> io::Result<Vec<Summary>> {
         let (feeders, spans) = (Feeders::new(feeders), spans.start.max(Span::of(self.trimmed()))..spans.end);
-        let mut sums = FxHashMap::<_, (u64, u64)>::default();
+        let mut sums = FxHashMap::default();
         let segments = self.0.lock().holding(&spans, 0);
         for id in segments {
             for entry in self.0.entries(id)?.iter() {
                 if feeders.contains(entry.feeder) && spans.contains(&entry.span) {
-                    let sum = sums.entry((entry.feeder, entry.span)).or_default();
-                    *sum = (sum.0 + u64::from(entry.readings), sum.1.wrapping_add(entry.fingerprint));
+                    let Entry { feeder, span, .. } = *entry;
+                    let sum =
+                        sums.entry((feeder, span)).or_insert(Summary { feeder, span, ..Summary::default() });
+                    sum.readings += u64::from(entry.readings);
+                    sum.fingerprint = sum.fingerprint.wrapping_add(entry.fingerprint);
+                    sum.checksums = sum.checksums.wrapping_add(entry.checksum);
                 }
             }
         }
-        let mut summaries: Vec<_> = (sums.into_iter())
-            .map(|((feeder, span), (readings, fingerprint))| Summary { feeder, span, readings, fingerprint })
-            .collect();
+        let mut summaries = Vec::from_iter(sums.into_values());
         summaries.sort_unstable();
         Ok(summaries)
     }
@@ -127,7 +131,7 @@ impl Reader {
         let sought = Entry::new(block, 0);
         for id in segments {
             let entries = self.0.entries(id)?;
-            if let Some(entry) = entries.iter().find(|entry| sought.at(entry.offset) == **entry) {
+            if let Some(entry) = entries.iter().find(|entry| entry.is_like(sought)) {
                 self.0.forget(id, &[entry.offset])?;
             }
         }

@@ -81,7 +81,7 @@ impl Source {
             let mut bytes = self.read(start, run[run.len() - 1].end() - start)?;
             for entry in run {
                 match Block::parse(bytes.split_to(bytes.len().min(entry.len as usize))) {
-                    Ok(block) if Entry::new(&block, entry.offset) == *entry => found(block),
+                    Ok(block) if entry.is_like(Entry::new(&block, 0)) => found(block),
                     _ => damaged.push(entry.offset),
                 }
             }

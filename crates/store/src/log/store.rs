@@ -16,7 +16,7 @@ use super::open::{Recovered, recover};
 use super::segment::{MAX_UNSYNCED, Source};
 use super::trim::Trimmer;
 use super::{Reader, SegmentId, overlap};
-use crate::{Block, Union};
+use crate::{Block, Contested, Union};
 
 const SEGMENT_BYTES: u64 = 128 << 20;
 /// Two minutes. Trimming frees only whole segments.
@@ -107,36 +107,40 @@ impl Store {
     }
 
     /// Buffers those readings of `blocks` that are neither stored intact nor buffered; on an error, none.
-    /// A block that doesn't decode is dropped, and counts as damaged.
-    pub fn unite(&mut self, blocks: &[Block]) -> io::Result<()> {
+    /// A block that doesn't decode is dropped, and counts as damaged. Returns where a reading was left out for another.
+    pub fn unite(&mut self, blocks: &[Block]) -> io::Result<Contested> {
         let mut offered: Vec<_> = blocks.iter().filter(|block| block.readings() > 0).collect();
         offered.sort_by_key(|block| (block.feeder(), block.span()));
-        let mut new = Vec::new();
+        let (mut new, mut contested) = (Vec::new(), Contested::default());
         for group in offered.chunk_by(|a, b| (a.feeder(), a.span()) == (b.feeder(), b.span())) {
             let windows = group.iter().map(|block| block.windows());
             let windows = windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
-            let mut held = self.held(group[0].feeder(), windows)?;
+            let (mut kept, mut union) = (self.held(group[0].feeder(), windows)?, Union::default());
+            let held = kept.len();
+            kept.iter().for_each(|block| union.add(block));
             for block in group {
-                match held.add_new(block) {
-                    Ok(part) => new.extend(part),
+                match union.add_new(block) {
+                    Ok(part) => kept.extend(part),
                     Err(_) => self.shared.lock().damaged += 1,
                 }
             }
+            contested.compare(&kept, group);
+            new.extend(kept.drain(held..));
         }
         new.into_iter().for_each(|block| self.append(block));
-        Ok(())
+        Ok(contested)
     }
 
     /// It reads the blocks themselves, so that a damaged one can't stand in the way of its own repair.
-    fn held(&self, feeder: FeederId, windows: Range<Window>) -> io::Result<Union> {
-        let (mut held, mut cursor) = (Union::default(), Some(0));
+    fn held(&self, feeder: FeederId, windows: Range<Window>) -> io::Result<Vec<Block>> {
+        let (mut held, mut cursor) = (Vec::new(), Some(0));
         while let Some(from) = cursor {
             let page = self.reader().scan(&[feeder], windows.clone(), from, UNITED_PAGE_BYTES)?;
-            page.blocks.iter().for_each(|block| held.add(block));
+            held.extend(page.blocks);
             cursor = page.next;
         }
         let touches = |block: &&Block| block.feeder() == feeder && overlap(&block.windows(), &windows);
-        self.buffer.iter().filter(touches).for_each(|block| held.add(block));
+        held.extend(self.buffer.iter().filter(touches).cloned());
         Ok(held)
     }
 
@@ -255,7 +259,7 @@ impl Store {
         self.reader().trimmed()
     }
 
-    /// The size of all segments. Their indexes add about 18 bytes a block.
+    /// The size of all segments. Their indexes add about 22 bytes a block.
     pub fn bytes(&self) -> u64 {
         self.shared.lock().segments.values().map(|segment| segment.bytes).sum()
     }

@@ -1,5 +1,6 @@
 //! Writing a sealed file, span by span.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use nordlicht_core::catalogue::{FileId, Seal};
@@ -9,7 +10,7 @@ use super::draft::Draft;
 use super::index::{Entry, Index};
 use super::{Sealed, SealedFile};
 use crate::block::packed::Packer;
-use crate::{Block, Reader, Span, Union};
+use crate::{Block, Contested, Reader, Span, Union};
 
 /// About 6 MB of blocks, and 20 ms.
 const READINGS_IN_A_STEP: u64 = 2_000_000;
@@ -82,6 +83,8 @@ pub struct Sealer {
     left: Vec<(FeederId, u64)>,
     folder: Sealed,
     without: Vec<SealedFile>,
+    /// Where a reading was left out for another in those files.
+    pub contested: Contested,
 }
 
 impl Sealer {
@@ -93,6 +96,7 @@ impl Sealer {
             left: Vec::new(),
             folder,
             without: Vec::new(),
+            contested: Contested::default(),
         }
     }
 
@@ -129,14 +133,19 @@ impl Sealer {
     }
 
     /// What `blocks` have beyond the files that are left out. They are of these `feeders`, which are in rising order.
-    fn subtract(&self, feeders: &[FeederId], blocks: Vec<Block>) -> io::Result<Vec<Block>> {
-        let mut sealed = Union::default();
+    fn subtract(&mut self, feeders: &[FeederId], blocks: Vec<Block>) -> io::Result<Vec<Block>> {
+        let (mut sealed, mut kept) = (Union::default(), BTreeMap::<_, Vec<Block>>::new());
         for file in &self.without {
             let is_wanted = |it: &Entry| it.key.0 == self.span && feeders.binary_search(&it.key.1).is_ok();
             let wanted: Vec<_> = file.index.entries.iter().copied().filter(is_wanted).collect();
             for bytes in self.folder.watch(file.id(), file.blocks(&wanted))? {
-                sealed.add(&Block::parse(bytes)?);
+                let block = Block::parse(bytes)?;
+                sealed.add(&block);
+                kept.entry(block.feeder()).or_default().push(block);
             }
+        }
+        for (feeder, kept) in kept {
+            self.contested.compare(&kept, &Vec::from_iter(blocks.iter().filter(|it| it.feeder() == feeder)));
         }
         // A block that doesn't decode is passed on, for the writer to find.
         Ok(blocks.into_iter().filter_map(|block| sealed.add_new(&block).unwrap_or(Some(block))).collect())

@@ -73,17 +73,21 @@ pub fn summaries<'a>(ids: impl IntoIterator<Item = &'a Id>) -> Vec<Summary> {
     let mut all = BTreeMap::new();
     for &Id { feeder, window, slot, seat } in ids {
         let span = Span::of(window);
-        let summary =
-            all.entry((feeder, span)).or_insert(Summary { feeder, span, readings: 0, fingerprint: 0 });
+        let summary = all.entry((feeder, span)).or_insert(Summary { feeder, span, ..Summary::default() });
         summary.readings += 1;
         summary.fingerprint = summary.fingerprint.wrapping_add(fingerprint(window, slot, seat));
     }
     all.into_values().collect()
 }
 
+/// Without the checksums, which depend on how the readings were cut into blocks.
+pub fn summarized(reader: &Reader, spans: std::ops::Range<Span>) -> Vec<Summary> {
+    reader.summarize(&[], spans).unwrap().into_iter().map(|it| Summary { checksums: 0, ..it }).collect()
+}
+
 /// Everything in the log, which its summaries must agree with.
 pub fn contents(store: &Store) -> BTreeSet<Id> {
     let found = ids(&scan(&store.reader(), &[], ALL_WINDOWS, 1 << 20));
-    assert_eq!(store.reader().summarize(&[], Span(0)..Span(u64::MAX)).unwrap(), summaries(&found));
+    assert_eq!(summarized(&store.reader(), Span(0)..Span(u64::MAX)), summaries(&found));
     found
 }

@@ -102,13 +102,15 @@ impl World {
         (0..FEEDER_SIZES.len() as FeederId).filter_map(of).collect()
     }
 
-    /// What each running aggregator says: the feeders short of a copy, and whether any readings are lost.
+    /// What each running aggregator says: the feeders short of a copy, and whether any disk's readings are lost.
     fn claims(&self) -> Vec<(BTreeSet<FeederId>, bool)> {
         let views = self.servers.iter().filter(|server| server.is_running()).filter_map(|server| {
             let Some(Machine::Aggregator(aggregator)) = &server.machine else { return None };
             aggregator.view(server.now(self.network.now))
         });
-        views.map(|view| (view.copies.one_copy(), !view.copies.losses().is_empty())).collect()
+        views
+            .map(|view| (view.copies.one_copy(), view.copies.losses().iter().any(|it| !it.contested)))
+            .collect()
     }
 
     /// Only one gateway is ever damaged, so nothing is lost. Nor may a copy be claimed that doesn't exist.

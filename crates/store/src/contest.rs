@@ -1,0 +1,51 @@
+//! Finds slots for which two gateways have saved different readings. Uniting keeps one, and must not do so in silence.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use nordlicht_core::ranges::{hull, overlap};
+use nordlicht_wire::{FeederId, Window};
+
+use crate::{Block, Row};
+
+/// For each feeder, the windows from its first contested slot to its last.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Contested(pub BTreeMap<FeederId, Range<Window>>);
+
+impl Contested {
+    pub fn note(&mut self, feeder: FeederId, windows: Range<Window>) {
+        self.0.entry(feeder).and_modify(|known| *known = hull(known, &windows)).or_insert(windows);
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(feeder, windows)| self.note(feeder, windows));
+    }
+
+    /// Notes the slots for which one of the `kept` blocks has another reading than any of the `dropped`. All are of one feeder.
+    pub(crate) fn compare(&mut self, kept: &[Block], dropped: &[&Block]) {
+        let dropped = Vec::from_iter(dropped.iter().filter(|block| !kept.contains(block)));
+        let windows = Vec::from_iter(dropped.iter().map(|block| block.windows()));
+        let mut rows = Vec::new();
+        for block in kept.iter().filter(|it| windows.iter().any(|other| overlap(&it.windows(), other))) {
+            let kept_rows = rows_of(block);
+            if rows.is_empty() {
+                rows = Vec::from_iter(dropped.iter().flat_map(|block| rows_of(block)));
+                rows.sort_by_key(Row::identity);
+            }
+            let Range { start, end } = block.windows();
+            let [from, to] = [start, end].map(|at| rows.partition_point(|row| row.window < at));
+            for row in &rows[from..to] {
+                let found = kept_rows.binary_search_by_key(&row.identity(), Row::identity);
+                if found.is_ok_and(|index| kept_rows[index] != *row) {
+                    self.note(block.feeder(), row.window..row.window.plus(1));
+                }
+            }
+        }
+    }
+}
+
+/// None if it doesn't decode, which whoever stores it finds out.
+fn rows_of(block: &Block) -> Vec<Row> {
+    let mut rows = Vec::new();
+    block.rows(&mut rows).map(|()| rows).unwrap_or_default()
+}

@@ -1,0 +1,81 @@
+//! Two gateways that have saved different readings for one slot.
+
+#[allow(dead_code)]
+mod common;
+
+use std::sync::Arc;
+
+use common::open;
+use nordlicht_core::catalogue::FileId;
+use nordlicht_core::disk::MemoryDisk;
+use nordlicht_store::{Block, Contested, Encoder, Row, Sealed, Span, Store};
+use nordlicht_wire::{State, Window};
+
+const FEEDER: u16 = 3;
+
+fn rows() -> Vec<Row> {
+    let seats = |window| (0..4).map(move |seat| Row { window: Window(window), seat, ..Row::default() });
+    (10..20).flat_map(seats).collect()
+}
+
+/// One reading differs, and in nothing that the totals show.
+fn with_a_rival() -> Vec<Row> {
+    let mut rows = rows();
+    rows[4 * 5 + 2].values.state = State(1);
+    rows
+}
+
+fn named() -> Contested {
+    Contested([(FEEDER, Window(15)..Window(16))].into())
+}
+
+fn blocks(rows: &[Row], size: usize) -> Vec<Block> {
+    rows.chunks(size).map(|rows| Encoder::default().encode(FEEDER, rows)).collect()
+}
+
+fn log_of(disk: &MemoryDisk, blocks: Vec<Block>) -> Store {
+    let mut log = open(disk);
+    blocks.into_iter().for_each(|block| log.append(block));
+    log.commit().unwrap();
+    log
+}
+
+#[test]
+fn uniting_names_the_slots_that_have_another_reading_however_the_blocks_are_cut() {
+    for size in [1, 7, 8, 40] {
+        let mut log = log_of(&MemoryDisk::new(), blocks(&rows()[..30], 8));
+        assert_eq!(log.unite(&blocks(&rows(), size)).unwrap(), Contested::default());
+        assert_eq!(log.unite(&blocks(&with_a_rival(), size)).unwrap(), named());
+
+        let both = [blocks(&rows(), 8), blocks(&with_a_rival(), size)].concat();
+        assert_eq!(open(&MemoryDisk::new()).unite(&both).unwrap(), named());
+    }
+}
+
+#[test]
+fn summaries_tell_such_logs_apart_also_from_their_saved_indexes() {
+    let [one, same, other] = [rows(), rows(), with_a_rival()].map(|rows| {
+        let disk = MemoryDisk::new();
+        log_of(&disk, blocks(&rows, 8));
+        open(&disk).maintain(Window(0)).unwrap();
+        assert!(disk.files().iter().any(|(name, _)| name.ends_with(".idx")));
+        open(&disk).reader().summarize(&[], Span(0)..Span(1)).unwrap()
+    });
+    assert!(one == same && one != other);
+}
+
+#[test]
+fn a_supplement_names_the_readings_that_it_leaves_out_for_others() {
+    for (late, expected) in [(rows(), Contested::default()), (with_a_rival(), named())] {
+        let (disk, id) = (MemoryDisk::new(), FileId::new(Span(0).windows(), 1, 0));
+        let (log, sealed) = (log_of(&disk, blocks(&late, 7)), Sealed::new(Arc::new(disk)));
+        let mut first = sealed.create(id, &[FEEDER]).unwrap();
+        first.push(blocks(&rows(), 8)).unwrap();
+        first.finish().unwrap();
+
+        let supplement = sealed.seal(&log.reader(), FileId { tag: 9, ..id }, &[FEEDER]).unwrap();
+        let mut supplement = supplement.without(vec![sealed.file(id).unwrap()]);
+        while supplement.step().unwrap() {}
+        assert_eq!(supplement.contested, expected);
+    }
+}
