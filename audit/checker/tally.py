@@ -6,7 +6,7 @@ from functools import reduce
 from typing import NamedTuple
 
 from . import rows
-from .record import NEVER, Record
+from .record import NEVER, SECOND, Record
 
 M = 2**64
 
@@ -71,9 +71,16 @@ class Cell:
         return f"feeder {self.feeder}, window {self.window}"
 
     def copies_of(self, reading: rows.Reading) -> list[rows.Copy]:
-        """After time has resumed too soon, the slot of an unacked reading can hold another, with other values."""
+        """After time has resumed too soon, the slot of an unacked reading can hold another, from before the outage.
+
+        That one has other values or, if they are the same by chance, was on a disk well before this one was sampled.
+        """
         same_slot = self.copies.get((reading.seat, reading.slot), [])
-        return [copy for copy in same_slot if reading.outcome == "acked" or values(copy) == values(reading)]
+        if reading.outcome == "acked":
+            return same_slot
+        if any(copy.synced_us and copy.synced_us < reading.sampled_us - SECOND for copy in same_slot):
+            return []
+        return [copy for copy in same_slot if values(copy) == values(reading)]
 
     def expected(self) -> tuple[Tally, int]:
         """What storage must hold, and how many unlisted, unacked readings it may hold besides."""
