@@ -15,7 +15,8 @@ time before an aggregator's start, the coordinators must also answer for control
 `lease/tests/promised.rs` and the seed. The first three use the new message, so only the seed and the two cases were seen to fail before.
 
 **Cost:** one more message five times a second from each coordinator to each aggregator. A crash marks up to 0.4 s more. If both owners of a region and most
-coordinators restart, the owners' time away is a gap even if every controller can answer for it.
+coordinators restart, only takeovers in the owners' time away are gaps: nobody else can have signed between two commands of one epoch. Without that rule all of
+that time was one, which `every_aggregator_answers_for_every_region_or_says_that_it_cannot` showed.
 
 ## A controller that was added unnoticed
 
@@ -29,7 +30,7 @@ the aggregator must answer for every window that is still open.
 
 **Tests:** `commands_of_a_controller_that_was_added_unnoticed_are_a_gap_until_it_is_asked`, which failed before, and `a_restart_of_the_coordinators_leaves_no_gap`.
 
-**Cost:** the log has a gap while no majority of coordinators is heard, and keeps it for time that is then over 10 minutes old. The gap of a power cut begins up to 0.3 s earlier.
+**Cost:** the log has a gap while neither a majority of coordinators nor a lease holder is heard, and keeps it for time that is then over 10 minutes old. The gap of a power cut begins up to 0.3 s earlier.
 
 **Failed:** demanding the coordinators' promises for every window. Each restart of a majority would have left a gap for good, in which nobody could have signed.
 

@@ -10,4 +10,7 @@
 
 **Cost:** no audit log without a majority of coordinators.
 
-**Left:** an order that succeeded through another aggregator within those 0.3 s can be missing.
+**The last 0.3 s.** A review of the fix found that an order which had just succeeded through another aggregator could still be missing. The aggregator now asks every coordinator that it hears, needs half
+of all, and takes the newest page (`http/audit.rs`). The test is `the_audit_log_has_every_order_that_has_succeeded_or_is_refused`.
+
+**Left:** an enrolment or a change of nodes is confirmed once one coordinator has applied it. If that one dies in the same instant, the log lacks it until the election is over.

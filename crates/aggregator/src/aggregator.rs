@@ -239,6 +239,7 @@ impl Aggregator {
             time,
             map: fleet.map.clone(),
             roster: fleet.roster.clone(),
+            roster_until: counted.until,
             layout: fleet.layout.clone(),
             regions: self.regions.iter().map(|(id, region)| (*id, Arc::new(view(region)))).collect(),
             started: fleet.started,
@@ -276,7 +277,7 @@ impl Aggregator {
 
     fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
         if let (Some(fleet), Some(theirs)) = (&self.fleet, report.roster()) {
-            self.headcount.on_report(now, fleet.roster.version, theirs);
+            self.headcount.on_report(now, from, fleet.roster.version, theirs);
         }
         if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {
             self.access.on_report(now, time, from, &report, map);

@@ -11,6 +11,7 @@ use nordlicht_wire::{FeederId, Fence, RegionId, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::balance::Balance;
+use crate::places::Places;
 
 /// How far a row can be trusted. Merging two copies keeps the higher grade.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -110,6 +111,8 @@ pub struct Row {
     pub commands: Vec<Logged>,
     /// Like commands, it is known only to aggregators that were running.
     pub balance: Option<Balance>,
+    /// In a row that is [`Grade::Stale`], the feeders that are as good as [`Grade::Open`].
+    pub sound: Places,
 }
 
 impl Row {
@@ -118,7 +121,7 @@ impl Row {
     }
 
     pub fn without_cells(&self) -> Self {
-        Self { cells: Vec::new(), commands: self.commands.clone(), balance: self.balance }
+        Self { commands: self.commands.clone(), balance: self.balance, ..Self::default() }
     }
 
     pub fn widen(&mut self, feeders: usize) {
@@ -151,7 +154,7 @@ impl Row {
             sum += part;
             sum
         });
-        Self { cells: cells.collect(), commands: Vec::new(), balance }
+        Self { cells: cells.collect(), balance, ..Self::default() }
     }
 
     /// Takes whatever another copy of the same window knows better.
@@ -164,6 +167,7 @@ impl Row {
         }
         other.commands.iter().for_each(|command| self.log(command.clone()));
         self.balance = self.balance.max(other.balance);
+        self.sound = self.sound.iter().chain(other.sound.iter()).collect();
     }
 }
 

@@ -23,7 +23,7 @@ impl View {
         (self.now.since(*heard) < FRESH).then_some(report)
     }
 
-    fn overviews(&self) -> impl Iterator<Item = (NodeId, &Overview)> {
+    pub(crate) fn overviews(&self) -> impl Iterator<Item = (NodeId, &Overview)> {
         self.cluster.fresh_overviews(self.now)
     }
 

@@ -17,6 +17,7 @@ use nordlicht_wire::RegionId;
 use tokio::sync::watch;
 
 use crate::Aggregator;
+use crate::archive_gauges::Gauges;
 use crate::chunk::Chunk;
 use crate::history::{HistoryStore, HistoryWriter, Retention, archived};
 use crate::http::{self, Api, Views};
@@ -61,8 +62,8 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let (questions, asked) = mpsc::sync_channel(MAX_JOBS);
     let (answers, counted) = mpsc::sync_channel(MAX_JOBS);
     if let Some(archive) = api.archive.clone() {
-        let views = watched.clone();
-        let count = move || count_archived(&archive, &asked, &views, &answers);
+        let (views, gauges) = (watched.clone(), api.archive_gauges.clone());
+        let count = move || count_archived((&archive, &gauges), &asked, &views, &answers);
         std::thread::Builder::new().name("archive-count".into()).spawn(count)?;
         writer.use_archive();
     }
@@ -161,7 +162,7 @@ fn queue(jobs: &SyncSender<Job>, job: Job, store: &HistoryStore) {
 
 /// Answers the writer's questions to the archive. Those that were repeated meanwhile count once.
 fn count_archived(
-    archive: &Archive,
+    archive: (&Archive, &Gauges),
     asked: &Receiver<Message>,
     views: &Views,
     answers: &SyncSender<Recounted>,

@@ -130,8 +130,9 @@ impl Feed {
 
     /// The first window within the horizon that may be incomplete.
     pub fn lacks_from(&self, now: Mono, window: Window) -> Window {
-        let (completeness, horizon) = (self.completeness(now, window), window.minus(HORIZON_WINDOWS));
-        if completeness.from > horizon { horizon } else { completeness.until }
+        let (completeness, horizon) =
+            (self.completeness_of_owner(now, window), window.minus(HORIZON_WINDOWS));
+        if completeness.from > horizon { horizon } else { completeness.until.max(horizon) }
     }
 
     /// Something that the gateway published is missing. It may have revised any window within the horizon.
@@ -162,7 +163,7 @@ impl Feed {
         Completeness { from: self.whole_from, until, ..Completeness::ALL }
     }
 
-    /// For a gateway that still owns its feeders. While it isn't heard, it may be saving backlogs of any window.
+    /// For the feeders that it owns, or did when it last spoke. While it isn't heard, it may be saving backlogs of any window.
     pub fn completeness_of_owner(&self, now: Mono, window: Window) -> Completeness {
         let mut completeness = self.completeness(now, window);
         if now.since(self.heard) >= BACKLOG_AFTER {

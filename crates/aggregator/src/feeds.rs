@@ -494,6 +494,24 @@ mod tests {
     }
 
     #[test]
+    fn a_move_to_the_copy_lifts_no_doubt_about_the_backlogs_of_an_unheard_owner() {
+        let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];
+        let mut bench =
+            Bench { feeds: Feeds::new(1, [0].into(), map(1, 0), START.window()), now: Mono(0), heads };
+        (0..9).for_each(|_| bench.run_for_a_second(&[0, 1, 2]));
+        (0..2).for_each(|_| bench.run_for_a_second(&[1, 2]));
+        let long_ago = START.window().plus(5);
+        assert!(bench.is_stale(long_ago));
+
+        let mut moved = map(2, 2);
+        Arc::make_mut(&mut moved).placements[0].copy = 1;
+        bench.feeds.follow([0].into(), &moved, bench.window());
+        assert!(bench.is_stale(long_ago));
+        bench.run_for_a_second(&[1, 2]);
+        assert!(!bench.is_stale(long_ago));
+    }
+
+    #[test]
     fn two_unheard_holders_cast_doubt_only_if_they_went_together() {
         for (copy_heard_s, is_doubted) in [(0, true), (1, true), (4, false)] {
             let heads = [Head { boot: 1, seq: 0, refilled: 0 }; 3];

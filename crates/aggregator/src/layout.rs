@@ -55,7 +55,7 @@ impl Layout {
         let part = |row: &Row| Row {
             cells: feeders.iter().map_while(|feeder| row.cells.get(usize::from(*feeder)).copied()).collect(),
             commands: row.commands.iter().filter(|command| command.region == region).cloned().collect(),
-            balance: None,
+            ..Row::default()
         };
         Chunk {
             rows: fleet.rows.iter().map(|(grade, row)| (*grade, Arc::new(part(row)))).collect(),

@@ -9,6 +9,7 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 
 use crate::chunk::{Chunk, ChunkKey, Grade, Row, Series};
 use crate::history::{Causes, FileError, RegionFiles};
+use crate::places::Places;
 use crate::region_view::{Found, Group, RegionView};
 use crate::unknown::Unknown;
 
@@ -79,7 +80,7 @@ impl<'a> Reader<'a> {
                     self.missed |= found.stored != Grade::Final;
                     let first = page.windows.len();
                     page.windows.extend(view.aggregates(groups, start..end, &found));
-                    if found.stored == Grade::Open {
+                    if found.stored != Grade::Final {
                         self.doubt(view, step, &mut page.windows[first..]);
                     }
                 }
@@ -103,10 +104,11 @@ impl<'a> Reader<'a> {
                 view.feeders.iter().copied().filter(|it| view.copies.lacks(*it, &windows)).collect();
             self.lacking = (windows, lacking);
         }
+        let own = first..first.plus(step.windows());
+        let lacking = Vec::from_iter(self.lacking.1.iter().filter(|it| view.copies.lacks(**it, &own)));
         for aggregate in row {
-            let lacking = &self.lacking.1;
             aggregate.stale |=
-                if self.is_region { !lacking.is_empty() } else { lacking.contains(&aggregate.id) };
+                if self.is_region { !lacking.is_empty() } else { lacking.contains(&&aggregate.id) };
         }
     }
 
@@ -267,18 +269,26 @@ impl<'a> Reader<'a> {
             return Ok(None);
         };
         let (mut parts, mut stored, mut live) = (Vec::new(), Grade::Final, None);
+        // Those of all its stale parts.
+        let mut sound: Option<Places> = None;
         for offset in (0..step.windows()).step_by(finer.windows() as usize) {
             let windows = start.plus(offset)..start.plus(offset + finer.windows());
             let Some(part) = self.row(finer, windows.start)? else {
-                stored =
-                    stored.and(if self.absences.is_off(&windows) { Grade::Final } else { Grade::Missing });
+                if !self.absences.is_off(&windows) {
+                    (stored, sound) = (stored.and(Grade::Missing), Some(Places::default()));
+                }
                 continue;
             };
+            if part.stored == Grade::Stale {
+                let so_far = sound.as_ref().unwrap_or(&part.row.sound);
+                sound = Some(so_far.iter().filter(|place| part.row.sound.contains(*place)).collect());
+            }
             stored = stored.and(part.stored);
             parts.push(part.row);
             live = live.or(part.live).map(|(first, last)| (first, part.live.map_or(last, |part| part.1)));
         }
-        Ok((!parts.is_empty()).then(|| Found { row: Arc::new(Row::sum(&parts)), stored, live }))
+        let row = || Arc::new(Row { sound: sound.unwrap_or_default(), ..Row::sum(&parts) });
+        Ok((!parts.is_empty()).then(|| Found { row: row(), stored, live }))
     }
 }
 

@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use nordlicht_api::reply::UNSETTLED_LOG_WINDOWS;
-use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::message::control::{ControlMessage, Issued};
 use nordlicht_core::ranges::merged;
 use nordlicht_core::{ClusterMap, Message, NodeId, Outbox, Role};
-use nordlicht_wire::{HORIZON_WINDOWS, RegionId, Window};
+use nordlicht_wire::{Epoch, HORIZON_WINDOWS, RegionId, Window};
 
 use crate::signers::Signers;
 
 /// Their answers make a window whole sooner than the leases do.
 const FEW: usize = 3;
+/// How far the cluster times of two controllers may be apart.
+const SKEW_MS: u64 = 100;
 
 /// What one controller has yet to answer for.
 #[derive(Default)]
@@ -23,6 +25,8 @@ struct Unanswered {
     answered_until: Window,
     /// It held no lease from this window on.
     idle_from: Window,
+    /// The epoch of its last command, and the first window that lies after that epoch's first.
+    holds: Option<(Epoch, Window)>,
 }
 
 impl Unanswered {
@@ -58,7 +62,7 @@ pub struct Recall {
     /// Those of them that may sign now.
     possible: BTreeSet<NodeId>,
     /// The windows in which this aggregator followed no map, so that a controller that it has never heard of may have
-    /// signed. Only the coordinators can answer for them.
+    /// signed. Only the coordinators, or a lease that was held throughout, can answer for them.
     strangers: Unanswered,
     /// The other windows, until the coordinators have said that its map lacks no controller.
     newcomers: Unanswered,
@@ -122,12 +126,28 @@ impl Recall {
     }
 
     /// A controller has sent all its commands of `windows`. It returns the windows that have become whole.
-    pub fn on_recalled(&mut self, from: NodeId, windows: Range<Window>) -> impl Iterator<Item = Window> {
-        let cleared = self.controllers.get_mut(&from).map(|it| {
-            it.answered_until = it.answered_until.max(windows.end.min(self.entered));
-            it.remove(windows)
-        });
-        self.whole(cleared.unwrap_or_default())
+    pub fn on_recalled(
+        &mut self,
+        from: NodeId,
+        windows: Range<Window>,
+        issued: &[Issued],
+    ) -> impl Iterator<Item = Window> + use<'_> {
+        let Some(it) = self.controllers.get_mut(&from) else { return self.whole(Vec::new()) };
+        it.answered_until = it.answered_until.max(windows.end.min(self.entered));
+        let mut cleared = it.remove(windows);
+        // Nobody else can have signed between two commands of one epoch.
+        for run in issued.chunk_by(|a, b| a.fence.epoch == b.fence.epoch) {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            it.holds.take_if(|(epoch, _)| *epoch != first.fence.epoch);
+            let after_first = Window::of_ms(first.time.ms() + SKEW_MS).plus(1);
+            let (_, start) = *it.holds.get_or_insert((first.fence.epoch, after_first));
+            let held = start..Window::of_ms(last.time.ms().saturating_sub(SKEW_MS));
+            for unknown in [&mut self.strangers, &mut self.newcomers].into_iter().filter(|_| !held.is_empty())
+            {
+                cleared.extend(unknown.remove(held.clone()));
+            }
+        }
+        self.whole(cleared)
     }
 
     fn whole(&self, cleared: Vec<Range<Window>>) -> impl Iterator<Item = Window> {

@@ -76,7 +76,7 @@ impl OwnedRegion {
                 self.recent.log(command);
             }
         }
-        self.recent.mark_logged(self.recall.on_recalled(from, windows));
+        self.recent.mark_logged(self.recall.on_recalled(from, windows, issued));
     }
 
     /// Makes the balances of new windows, and of those that it has missed.
@@ -144,6 +144,7 @@ impl OwnedRegion {
             feeders: self.feeds.feeders().clone(),
             map: self.feeds.map().clone(),
             roster,
+            roster_until: limit.until,
             copies,
             chunks: self.recent.snapshot(),
             completeness_by_feeder: self.feeds.completeness_by_feeder(now, time.window(), limit),

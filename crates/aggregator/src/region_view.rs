@@ -32,6 +32,8 @@ pub struct RegionView {
     pub(crate) feeders: Arc<[FeederId]>,
     pub(crate) map: Arc<ClusterMap>,
     pub(crate) roster: Arc<Roster>,
+    /// From this window on it may have missed an enrolment.
+    pub(crate) roster_until: Window,
     pub(crate) copies: Arc<Copies>,
     pub(crate) chunks: BTreeMap<u64, HeldChunk>,
     pub(crate) completeness_by_feeder: CompletenessByFeeder,
@@ -214,15 +216,18 @@ impl RegionView {
             }
             let partial = is_partial(devices, enrolled);
             let live = found.live.map(|live| grade(group.completeness, live));
-            let grade = live.into_iter().fold(found.stored, Grade::and);
+            let is_sound = || !group.is_region() && found.row.sound.contains(group.places.start);
+            let stored = if found.stored == Grade::Stale && is_sound() { Grade::Open } else { found.stored };
             // More devices than are enrolled means that the gateway has a newer roster than this node.
+            let is_enrolled = devices <= enrolled && windows.end <= self.roster_until;
+            let grade = if is_enrolled { live.into_iter().fold(stored, Grade::and) } else { Grade::Stale };
             let mut aggregate = Aggregate {
                 id: group.id,
                 window_start: windows.start.start_ms(),
                 window_end: windows.end.start_ms(),
                 coverage: share(devices, enrolled),
                 partial,
-                stale: grade <= Grade::Stale || devices > enrolled,
+                stale: grade <= Grade::Stale,
                 is_final: grade == Grade::Final,
                 revision: readings,
                 frequency_hz: (readings > 0).then(|| frequency_sum_mhz as f64 / (readings * 1000) as f64),

@@ -19,6 +19,8 @@ pub struct View {
     pub time: ClusterTime,
     pub map: Arc<ClusterMap>,
     pub(crate) roster: Arc<Roster>,
+    /// From this window on it may have missed an enrolment. [`Window::NEVER`] if it hasn't.
+    pub(crate) roster_until: Window,
     pub(crate) layout: Arc<Layout>,
     /// Those that it owns or is joining.
     pub(crate) regions: BTreeMap<RegionId, Arc<RegionView>>,

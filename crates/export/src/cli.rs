@@ -10,7 +10,6 @@ use nordlicht_api::client::{Client, Scope};
 use nordlicht_api::moment;
 use nordlicht_api::reply::Step;
 use nordlicht_wire::{FeederId, RegionId};
-use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::output::Output;
 use crate::selection::Selection;
@@ -108,7 +107,6 @@ impl Options {
         fill: impl FnOnce(&Client, &Selection, &Output<T>, &ProgressBar) -> Result<Vec<String>>,
     ) -> Result<()> {
         let output = Output::create(&self.out, table)?;
-        remove_on_signal(output.partial().to_owned())?;
         let (client, mut selection) = self.source.select(&self.region, &self.feeder)?;
         selection.align(step);
         selection.settle(&client)?;
@@ -131,16 +129,4 @@ impl Options {
         );
         Ok(())
     }
-}
-
-/// An interrupted export must not leave households' readings behind in a hidden file.
-fn remove_on_signal(partial: PathBuf) -> Result<()> {
-    let mut signals = signal_hook::iterator::Signals::new([SIGINT, SIGTERM])?;
-    std::thread::spawn(move || {
-        for signal in &mut signals {
-            _ = std::fs::remove_file(&partial);
-            _ = signal_hook::low_level::emulate_default_handler(signal);
-        }
-    });
-    Ok(())
 }

@@ -65,7 +65,9 @@ pub fn export(
 fn may_have_had_devices(client: &Client, regions: &[RegionId], gap: Range<u64>) -> Result<bool> {
     let start = Window::of_ms(gap.start);
     let end = Window::of_ms(gap.end).minus(Step::Minute.windows()).max(start.plus(1));
-    let parts = [(Step::Window, start..start.plus(1)), (Step::Minute, start..end)];
+    // Time 0 only stands for the beginning. The API takes a time just after it for one in seconds.
+    let first = if gap.start == 0 { start..start } else { start..start.plus(1) };
+    let parts = [(Step::Window, first), (Step::Minute, start..end)];
     for (step, windows) in parts {
         // Only whole minutes, since the ones on its edges have readings from outside it.
         let [start, end] = [windows.start.0.next_multiple_of(step.windows()), windows.end.0];

@@ -10,6 +10,7 @@ mod history;
 mod omissions;
 mod output;
 mod parquet;
+mod partial;
 mod readings;
 mod report;
 mod retry;

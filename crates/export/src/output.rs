@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::table::Table;
-use crate::{csv, parquet};
+use crate::{csv, parquet, partial};
 
 /// Records that a thread gathers before it writes: one row group.
 const BATCH: usize = 1 << 19;
@@ -41,9 +41,7 @@ impl<T> Output<T> {
             _ => bail!("--out must end in .parquet or .csv, and {} doesn't", path.display()),
         };
         ensure!(!path.is_dir(), "--out must name a file, and {} is a folder", path.display());
-        let partial =
-            tempfile::Builder::new().prefix(".export-").suffix(".partial").tempfile_in(folder(path));
-        let (mut file, partial) = partial
+        let (mut file, partial) = partial::create(path)
             .map(NamedTempFile::into_parts)
             .with_context(|| format!("cannot write {}", path.display()))?;
         let sink = if is_csv {
@@ -56,10 +54,6 @@ impl<T> Output<T> {
             Sink::Parquet(layout, Box::new(Mutex::new(writer)))
         };
         Ok(Self { table, sink, partial, path: path.to_owned(), rows: AtomicU64::new(0) })
-    }
-
-    pub fn partial(&self) -> &Path {
-        &self.partial
     }
 
     pub fn batch(&self) -> Batch<'_, T> {
@@ -92,15 +86,11 @@ impl<T> Output<T> {
             };
             file.sync_all()?;
             partial.persist(&path)?;
-            anyhow::Ok(File::open(folder(&path))?.sync_all()?)
+            anyhow::Ok(File::open(partial::folder(&path))?.sync_all()?)
         };
         finish().with_context(|| format!("cannot write {}", path.display()))?;
         Ok(rows.into_inner())
     }
-}
-
-pub fn folder(path: &Path) -> &Path {
-    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 pub struct Batch<'a, T: 'static> {

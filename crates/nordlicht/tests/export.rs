@@ -5,6 +5,7 @@ mod common;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader};
 use std::ops::Range;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 
@@ -127,6 +128,7 @@ fn an_export_is_whole_or_fails() {
     assert_eq!(regions.iter().map(|row| row["revision"].parse::<usize>().unwrap()).sum::<usize>(), all);
     let commands = cluster.csv(&windows, "commands --region 1");
     assert!(!commands.is_empty() && commands.iter().all(|command| command["region"] == "1"));
+    assert!(cluster.csv(&(Window(0)..windows.end), "commands").len() > commands.len());
 
     for (arguments, cause) in [
         ("readings --out out.txt", "must end in .parquet or .csv"),
@@ -190,6 +192,28 @@ fn a_feeder_that_is_enrolled_meanwhile_is_left_out() {
     let said = Vec::from_iter(said.map(Result::unwrap));
     assert!(export.wait().unwrap().success(), "{said:?}");
     assert_eq!(csv::Reader::from_path(cluster.path("out.csv")).unwrap().records().count(), feeders);
+}
+
+#[test]
+fn a_hang_up_leaves_no_file_behind_and_ends_no_export_under_nohup() {
+    for (wrapper, ended_by) in
+        [("--default-signal", Signal::SIGHUP), ("--ignore-signal=HUP", Signal::SIGTERM)]
+    {
+        // It takes the connection and never answers.
+        let api = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", api.local_addr().unwrap());
+        let (folder, mut export) = (tempfile::tempdir().unwrap(), Command::new("env"));
+        export.args([
+            wrapper, NORDLICHT, "export", "readings", "--api", &url, "--from", "-1m", "--out", "out.csv",
+        ]);
+        let mut export = export.current_dir(&folder).env("NORDLICHT_TOKEN", "any").spawn().unwrap();
+        let _connection = api.accept().unwrap();
+        assert_eq!(names(folder.path()).len(), 1);
+        let pid = Pid::from_raw(export.id() as i32);
+        [Signal::SIGHUP, ended_by].into_iter().for_each(|signal| kill(pid, signal).unwrap());
+        assert_eq!(export.wait().unwrap().signal(), Some(ended_by as i32));
+        assert_eq!(names(folder.path()), [""; 0]);
+    }
 }
 
 #[test]

@@ -11,12 +11,18 @@ use nordlicht_core::message::windows::FeederWindow;
 use nordlicht_store::{Archive, Block, Union};
 use nordlicht_wire::{FeederId, Window};
 
+use crate::archive_gauges::Gauges;
 use crate::chunk::ChunkKey;
 
 const PAGE_BYTES: usize = 8 << 20;
 
 /// It waits for the store. After an error, the answer names no file.
-pub fn count(archive: &Archive, catalogue: &Catalogue, span: u64, feeders: Vec<FeederId>) -> Recounted {
+pub fn count(
+    (archive, gauges): (&Archive, &Gauges),
+    catalogue: &Catalogue,
+    span: u64,
+    feeders: Vec<FeederId>,
+) -> Recounted {
     let windows = ChunkKey::new(Step::Window, span).windows();
     let is_wanted = |file: &&File| file.is_archived() && feeders.iter().any(|it| file.has_feeder(*it));
     let files =
@@ -42,7 +48,10 @@ pub fn count(archive: &Archive, catalogue: &Catalogue, span: u64, feeders: Vec<F
         });
         io::Result::Ok((cells.collect(), files.iter().map(|(id, _)| *id).collect()))
     };
-    let counted = read().inspect_err(|error| tracing::warn!("can't count readings in the archive: {error}"));
+    let counted = read().inspect_err(|error| {
+        tracing::warn!("can't count readings in the archive: {error}");
+        gauges.on_failed_scan(error);
+    });
     let (windows, files) = counted.unwrap_or_default();
     Recounted { span, feeders, windows, damaged: 0, files, log_from: Window::NEVER }
 }
@@ -53,6 +62,7 @@ mod tests {
 
     use nordlicht_core::catalogue::{ARCHIVE, FileId};
     use nordlicht_core::disk::MemoryDisk;
+    use nordlicht_core::lock;
     use nordlicht_store::{Encoder, Row, Sealed};
     use nordlicht_wire::Interval;
 
@@ -87,10 +97,12 @@ mod tests {
         catalogue.seal(window.plus(3000), vec![file(1, &[(1, 0), (2, 0)]), file(2, &[(1, 0), (1, 100)])]);
         let span = ChunkKey::containing(Step::Window, window).number;
 
-        let counted = count(&archive, &catalogue, span, vec![7]);
+        let gauges = Gauges::default();
+        let counted = count((&archive, &gauges), &catalogue, span, vec![7]);
         let [FeederWindow { feeder: 7, totals, .. }] = counted.windows[..] else { panic!("{counted:?}") };
         assert_eq!((totals.readings, totals.devices, counted.files.len()), (3, 2, 2));
         archive.0.delete(&bucket.files()[0].0).unwrap();
-        assert_eq!(count(&archive, &catalogue, span, vec![7]).files, []);
+        assert_eq!(count((&archive, &gauges), &catalogue, span, vec![7]).files, []);
+        assert!(counted.files.contains(&lock(&gauges.0).suspect.unwrap()));
     }
 }

@@ -3,6 +3,7 @@
 //! A fixed header (magic, version, key, summary, the body's CRC-32C, its own CRC-32C), then the rows in
 //! postcard, then the `logged` bits. Each cell is stored as its difference from the row before, which makes
 //! its varints short. Version 1 has all regions in one file, no breakdowns, no balances, and a shorter form of commands.
+//! Version 2 lacks each row's sound feeders.
 
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use crate::balance::Balance;
 use crate::chunk::{Chunk, ChunkKey, Grade, Logged, Row, Series};
 
 const MAGIC: &[u8; 6] = b"NLHIST";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 pub const HEADER: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -172,11 +173,13 @@ fn take_row<'a>(version: u8, before: &Row, bytes: &'a [u8]) -> postcard::Result<
         let ((grade, cells, commands), rest): (RowV1, _) = postcard::take_from_bytes(bytes)?;
         let cells = cells.into_iter().enumerate().map(|(feeder, cell)| restore(before.cell(feeder), cell));
         let commands = commands.into_iter().map(upgrade).collect();
-        return Ok((grade, Row { cells: cells.collect(), commands, balance: None }, rest));
+        return Ok((grade, Row { cells: cells.collect(), commands, ..Row::default() }, rest));
     }
     let ((grade, cells, commands, balance), rest): (StoredRow, _) = postcard::take_from_bytes(bytes)?;
     let cells = cells.into_iter().enumerate().map(|(place, cell)| restore_cell(before.cell(place), cell));
-    Ok((grade, Row { cells: cells.collect(), commands, balance }, rest))
+    let (sound, rest) =
+        if version > 2 { postcard::take_from_bytes(rest)? } else { (Default::default(), rest) };
+    Ok((grade, Row { cells: cells.collect(), commands, balance, sound }, rest))
 }
 
 pub fn encode(chunk: &Chunk) -> Vec<u8> {
@@ -187,7 +190,7 @@ pub fn encode(chunk: &Chunk) -> Vec<u8> {
             (difference(before.cell(feeder), *cell), breakdown_difference(before.cell(feeder), *cell))
         });
         let stored: StoredRow = (*grade, cells.collect(), row.commands.clone(), row.balance);
-        bytes = postcard::to_extend(&stored, bytes).expect("a row always encodes");
+        bytes = postcard::to_extend(&(stored, &row.sound), bytes).expect("a row always encodes");
         before = row;
     }
     bytes.extend(chunk.logged.to_le_bytes());
@@ -258,7 +261,8 @@ mod tests {
             });
         let row = vec(cell, 0..4).prop_map(|cells| {
             let balance = cells.first().map(|_| Balance { windows: 1, eighths: 9, ..Balance::default() });
-            (Grade::Open, Arc::new(Row { cells, commands: Vec::new(), balance }))
+            let sound = (0..cells.len()).map(|place| 5 * place).collect();
+            (Grade::Stale, Arc::new(Row { cells, commands: Vec::new(), balance, sound }))
         });
         (any::<u64>(), vec(row, 50)).prop_map(|(number, rows)| Chunk {
             key: ChunkKey::new(Step::Window, number),

@@ -48,7 +48,10 @@ pub struct Counted {
 /// One chunk on its way from the gateways.
 struct Count {
     chunk: Chunk,
+    /// That of its worst feeder.
     grade: Grade,
+    /// The places of the feeders that are counted in full, as far as their readings are in reach.
+    covered: Vec<usize>,
     /// The feeders that each gateway has yet to count.
     awaited: BTreeMap<u16, Vec<FeederId>>,
     /// What each must have counted, for the grade to hold: these files, and its log if the time is not sealed.
@@ -305,14 +308,20 @@ impl Recount {
                 let mut tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it));
                 let is_begun = tenures.any(|it| it.windows.start < windows.end);
                 if is_begun {
-                    self.begin(self.plan(key, copies, catalogue));
+                    self.begin(key, copies, catalogue);
                     return LIGHT_READINGS;
                 }
                 self.round.end = number(catalogue.sealed_until);
             }
+            Some(summary) if in_files.is_empty() && summary.readings == 0 && summary.grades > 0 => {
+                self.begin(key, copies, catalogue);
+            }
             _ if in_files.is_empty() => {
                 let earlier = catalogue.periods.range(..windows.start).next_back();
-                self.round.end = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
+                let sealed = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
+                let stored =
+                    files.entries().range(self::key(sealed.min(key.number))..key).next_back().map(|it| *it.0);
+                self.round.end = stored.map_or(sealed, |stored| stored.number + 1);
                 if catalogue.awaits(&(self::key(self.round.end).windows().start..windows.end)) {
                     self.miss(self.round.end, Grade::Open);
                 }
@@ -321,7 +330,7 @@ impl Recount {
                 self.round.end = in_files.iter().map(|file| number(file.id.from)).min().unwrap_or(0);
             }
             _ => {
-                self.begin(self.plan(key, copies, catalogue));
+                self.begin(key, copies, catalogue);
                 let chunks = |file: &File| (number(file.id.until) - number(file.id.from)).max(1);
                 return in_files.iter().map(|file| file.seal.readings / chunks(file)).sum();
             }
@@ -329,8 +338,8 @@ impl Recount {
         0
     }
 
-    fn begin(&mut self, mut count: Count) {
-        let number = count.chunk.key.number;
+    fn begin(&mut self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) {
+        let (mut count, number) = (self.plan(key, copies, catalogue), key.number);
         // A young one is looked at again anyway, but a start must wait for its gateways.
         let best = if number >= self.until { Grade::Open } else { Grade::Final };
         count.grade = count.grade.min(best);
@@ -338,6 +347,18 @@ impl Recount {
             self.miss(number, count.grade);
             self.unsettled.push_back((number, count.grade));
             self.unsettled.truncate(MAX_UNSETTLED);
+        }
+        for (window, (grade, row)) in key.row_starts().zip(&mut count.chunk.rows) {
+            *grade = count.grade;
+            if count.grade == Grade::Stale {
+                let is_sound = |place: &usize| !copies.lacks(self.feeders[*place], &(window..window.plus(1)));
+                let sound = Vec::from_iter(count.covered.iter().copied().filter(is_sound));
+                if sound.len() == self.feeders.len() {
+                    *grade = Grade::Open;
+                } else {
+                    Arc::make_mut(row).sound = sound.into_iter().collect();
+                }
+            }
         }
         self.counts.push(count);
     }
@@ -348,7 +369,7 @@ impl Recount {
         if let Some(first) = self.counts.first().filter(|_| readings * 2 >= LIGHT_READINGS) {
             self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
         }
-        for Count { mut chunk, grade, has_failed, .. } in std::mem::take(&mut self.counts) {
+        for Count { chunk, grade, has_failed, .. } in std::mem::take(&mut self.counts) {
             if has_failed {
                 self.miss(chunk.key.number, Grade::Open);
                 self.retry = Some(now + RETRY_AFTER);
@@ -357,7 +378,6 @@ impl Recount {
             let stored = files.summary(chunk.key).unwrap_or_default();
             let is_young = chunk.key.number >= self.until && grade == Grade::Open;
             if chunk.summary().readings + stored.readings + stored.grades > 0 || is_young {
-                chunk.rows.iter_mut().for_each(|row| row.0 = grade);
                 counted.chunks.push(chunk);
             } else if grade == Grade::Final {
                 counted.off.push(chunk.key.windows());
@@ -379,12 +399,15 @@ impl Recount {
         // A gateway that was away when the time was sealed may yet add to it.
         let grade = if catalogue.awaits(&windows) { Grade::Open } else { Grade::Final };
         let (chunk, is_sealed) = (Chunk::empty(key), windows.end <= catalogue.sealed_until);
-        let mut count = Count { chunk, grade, awaited, files, is_sealed, has_failed, asked, patience };
+        let covered = Vec::new();
+        let mut count =
+            Count { chunk, grade, covered, awaited, files, is_sealed, has_failed, asked, patience };
         if !is_sealed && catalogue.seal_due > catalogue.sealed_until {
             // After a boot, the logs may differ in what is older than their ledgers. Sealing will soon unite them.
             count.grade = if windows.start < catalogue.seal_due { Grade::Stale } else { Grade::Open };
         }
-        for &feeder in self.feeders.iter() {
+        let may_be_whole = count.grade > Grade::Stale;
+        for (place, &feeder) in self.feeders.iter().enumerate() {
             let sets = BTreeSet::from_iter(catalogue.holders(feeder, &windows));
             let mut gateways = copies.cover(feeder, sets.iter().copied());
             let mut needs_archive = sets.iter().any(|set| copies.needs_archive(set));
@@ -392,7 +415,9 @@ impl Recount {
                 (gateways, needs_archive) = (vec![ARCHIVE], false);
             }
             // The totals of two gateways can't be added up, since they may share readings.
-            if gateways.len() > 1 || needs_archive || copies.lacks(feeder, &windows) {
+            let is_covered = may_be_whole && gateways.len() <= 1 && !needs_archive;
+            count.covered.extend(is_covered.then_some(place));
+            if !is_covered || copies.lacks(feeder, &windows) {
                 count.grade = Grade::Stale;
             } else if !is_sealed && !sets.iter().copied().flatten().all(|it| copies.is_present(*it)) {
                 count.grade = count.grade.min(Grade::Open);

@@ -66,7 +66,7 @@ impl<const ROLE: usize> FromRequestParts<Arc<Api>> for Caller<ROLE> {
             _ => admission::ORDERS,
         };
         api.admission.admit(token.id, room).await?;
-        let view = api.view()?;
+        let view = if request.method.is_safe() { api.fresh_view().await? } else { api.view()? };
         let key = request.headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
         let seen = request.headers.get(header::IF_MATCH).map(map_version).transpose()?;
         let force = request.extensions.get::<Forced>().is_some();

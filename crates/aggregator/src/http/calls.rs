@@ -6,6 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::thread::Thread;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use nordlicht_core::message::admin::{AdminMessage, Precondition, Refusal, Reply, Request};
 use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::query::QueryMessage;
@@ -177,17 +178,7 @@ impl<const ROLE: usize> Caller<ROLE> {
             if !self.connection.is_open() {
                 return Err(Failure::unavailable("the client has stopped waiting"));
             }
-            let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
-            let (token, precondition) = (
-                self.bearer.clone(),
-                Precondition { seen, until, force: self.force, given: Some(self.given) },
-            );
-            let message =
-                Message::Admin(AdminMessage::Request { id, token, request: request.clone(), precondition });
-            let reply = match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await {
-                Some(Message::Admin(AdminMessage::Reply { reply, .. })) => Some(reply),
-                _ => None,
-            };
+            let reply = self.ask_one(&mut call, coordinator, &request, (&view, seen)).await;
             match reply {
                 Some(Err(Refusal::Superseded { map_version })) if self.seen.is_none() => {
                     heard_of = heard_of.max(map_version);
@@ -212,6 +203,57 @@ impl<const ROLE: usize> Caller<ROLE> {
              appears in the audit log, but never after a later one on its subject",
             patience.as_secs()
         )))
+    }
+
+    /// The answers of all coordinators that are heard and have one. They are enough to have a member of any majority.
+    pub async fn ask_all_coordinators(
+        &self,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Vec<Reply>, Failure> {
+        let deadline = Instant::now() + patience;
+        while Instant::now() < deadline && self.connection.is_open() {
+            let view = self.api.view()?;
+            let ask = async |coordinator: NodeId| {
+                let mut call = self.api.calls.open(rand::random());
+                self.ask_one(&mut call, coordinator, &request, (&view, view.map.version)).await
+            };
+            let heard = Vec::from_iter(view.overviews().map(|(coordinator, _)| coordinator));
+            let (mut replies, mut refusal) = (Vec::new(), None);
+            for reply in join_all(heard.into_iter().map(ask)).await.into_iter().flatten() {
+                match reply {
+                    Ok(reply) => replies.push(reply),
+                    Err(Refusal::Unavailable) => {}
+                    Err(other) => refusal = Some(other),
+                }
+            }
+            if 2 * replies.len() >= view.coordinators().len() {
+                return Ok(replies);
+            } else if let Some(refusal) = refusal {
+                return Err(refusal.into());
+            }
+            sleep(ELECTION_PAUSE).await;
+        }
+        let seconds = patience.as_secs();
+        Err(Failure::unavailable(format!("no majority of coordinators answered within {seconds} s")))
+    }
+
+    /// An order is void if another on its subject has come since the map of version `seen`.
+    async fn ask_one(
+        &self,
+        call: &mut Call<'_>,
+        coordinator: NodeId,
+        request: &Request,
+        (view, seen): (&View, u64),
+    ) -> Option<Result<Reply, Refusal>> {
+        let until = ClusterTime(view.time.0 + ORDER_LIFE.as_micros() as u64);
+        let precondition = Precondition { seen, until, force: self.force, given: Some(self.given) };
+        let (id, token, request) = (call.id, self.bearer.clone(), request.clone());
+        let message = Message::Admin(AdminMessage::Request { id, token, request, precondition });
+        match call.ask(coordinator, &message, COORDINATOR_PATIENCE).await? {
+            Message::Admin(AdminMessage::Reply { reply, .. }) => Some(reply),
+            _ => None,
+        }
     }
 }
 

@@ -66,6 +66,7 @@ struct DeviceRefusal {
 async fn device(caller: Viewer, Path(id): Path<DeviceId>) -> Result<Json<Device>, Failure> {
     let Viewer { api, view, .. } = caller;
     api.admission.enter(QUERIES)?;
+    super::roster::require_current(&view)?;
     let newest = api.seats_of(&view, id).await?.into_iter().max_by_key(|(_, term)| (term.until, term.from));
     let (seat @ Seat { feeder, .. }, term) = newest.expect("it has had a seat");
     let placed = view.map.placements.get(usize::from(feeder)).zip(view.roster.roll(feeder));

@@ -1,6 +1,7 @@
 //! The HTTP API. Handlers answer from the newest [`View`], so none can hold up the state machine.
 
 mod admission;
+mod audit;
 mod auth;
 mod calls;
 mod clients;
@@ -46,6 +47,7 @@ use nordlicht_wire::{RegionId, VerifyingKey};
 use serde::Serialize;
 pub use server::start;
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tower_http::cors::{Any, CorsLayer};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{Info, OpenApi, Paths};
@@ -56,6 +58,8 @@ use crate::history::HistoryStore;
 use crate::sources::Sources;
 
 const MAX_ORDER_BYTES: usize = 64 << 10;
+const FRESH_VIEW: Duration = Duration::from_secs(1);
+const FRESH_VIEW_PATIENCE: Duration = Duration::from_secs(2);
 
 pub type Views = watch::Receiver<Option<Arc<View>>>;
 type Routes = OpenApiRouter<Arc<Api>>;
@@ -104,6 +108,17 @@ impl Api {
         let view = self.views.borrow().clone();
         view.ok_or_else(|| Failure::unavailable("this aggregator has not yet heard from the coordinators"))
     }
+
+    /// After a pause, the last view says nothing of the present.
+    async fn fresh_view(&self) -> Result<Arc<View>, Failure> {
+        let mut views = self.views.clone();
+        let is_fresh = |view: &Arc<View>| self.node.now().since(view.now) < FRESH_VIEW;
+        let fresh = timeout(FRESH_VIEW_PATIENCE, views.wait_for(|view| view.as_ref().is_some_and(is_fresh)));
+        let fresh = fresh.await.ok().and_then(|view| view.ok()?.clone());
+        fresh.ok_or_else(|| {
+            Failure::unavailable("this aggregator is held up, and doesn't know the present state")
+        })
+    }
 }
 
 /// Answers a query on the low-priority threads.
@@ -147,6 +162,7 @@ fn router(api: Arc<Api>) -> Router {
         devices::routes,
         readings::routes,
         orders::routes,
+        audit::routes,
         dispatch::routes,
         enrol::routes,
         metrics::routes,

@@ -3,23 +3,20 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::{Path, Query};
+use axum::extract::Path;
 use bytes::Bytes;
-use nordlicht_api::reply::{AuditEntry, AuditPage, Done, activation};
+use nordlicht_api::reply::Done;
 use nordlicht_api::request::{DefaultLimit, Droop, FeederLimit, NewNode, Setpoint};
-use nordlicht_core::message::admin::{MAX_AUDIT_PAGE, Order, Refusal, Reply, Request};
+use nordlicht_core::message::admin::{Order, Refusal, Reply, Request};
 use nordlicht_core::{NodeId, settings};
 use nordlicht_runtime::NodeSpec;
 use nordlicht_wire::{FULL_ACTIVATION, RegionId};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::admission::AUDITS;
-use super::auth::{Admin, Caller, Operator, Viewer};
+use super::auth::{Admin, Caller, Operator};
 use super::calls::unexpected;
-use super::{Failure, Routes, params, plausible};
+use super::{Failure, Routes, plausible};
 use crate::access::{Spread, TRUST};
 
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -42,7 +39,6 @@ pub fn routes() -> Routes {
         .routes(routes!(add_node))
         .routes(routes!(drain_node))
         .routes(routes!(remove_node))
-        .routes(routes!(audit))
 }
 
 pub async fn give<const ROLE: usize>(caller: Caller<ROLE>, order: Order) -> Outcome {
@@ -193,77 +189,4 @@ async fn drain_node(caller: Admin, Path(id): Path<String>) -> Outcome {
 #[utoipa::path(post, path = "/v1/nodes/{id}/remove", responses((status = OK, body = Done)))]
 async fn remove_node(caller: Admin, Path(id): Path<String>) -> Outcome {
     give(caller, Order::RemoveNode { node: node(&id)? }).await
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-struct AuditQuery {
-    /// The number of the last entry that is not wanted. Numbers start at 1.
-    after: Option<u64>,
-    /// 1,000 by default, and at most.
-    limit: Option<usize>,
-}
-
-/// Every order, with who gave it and when.
-#[utoipa::path(get, path = "/v1/audit", params(AuditQuery), responses((status = OK, body = AuditPage)))]
-async fn audit(caller: Viewer, query: Query<AuditQuery>) -> Result<Json<AuditPage>, Failure> {
-    caller.api.admission.enter(AUDITS)?;
-    let limit = params::limit(query.limit, MAX_AUDIT_PAGE as usize, MAX_AUDIT_PAGE as usize)? as u32;
-    match caller
-        .ask_coordinators(Request::Audit { after: query.after.unwrap_or(0), limit }, PATIENCE)
-        .await??
-    {
-        Reply::Audit { entries, more } => {
-            let next = entries.last().filter(|_| more).map(|last| last.number);
-            let entries = entries.into_iter().map(|entry| AuditEntry {
-                number: entry.number,
-                time: entry.at.ms(),
-                who: entry.who,
-                token: format!("{:016x}", entry.token),
-                order: match &entry.note[..] {
-                    "" => in_words(&entry.order),
-                    note => format!("{} ({note})", in_words(&entry.order)),
-                },
-            });
-            Ok(Json(AuditPage { entries: entries.collect(), next }))
-        }
-        other => Err(unexpected(&other)),
-    }
-}
-
-fn in_words(order: &Order) -> String {
-    let place =
-        |region: &Option<RegionId>| region.map_or("all regions".to_owned(), |id| format!("region {id}"));
-    match order {
-        Order::Arm { region, armed } => {
-            format!("{} {}", if *armed { "arm" } else { "disarm" }, place(region))
-        }
-        Order::EmergencyStop { stop: true } => "emergency stop".to_owned(),
-        Order::EmergencyStop { stop: false } => "resume after the emergency stop".to_owned(),
-        Order::Manual { region, activation: thousandths, for_s } => {
-            format!("setpoint {} for {for_s} s in {}", activation(*thousandths), place(region))
-        }
-        Order::ClearManual { region } => format!("clear the setpoint in {}", place(region)),
-        Order::Dispatch { region, power_w, for_s, ramp_s, .. } => {
-            format!(
-                "dispatch {} MW for {for_s} s, ramped over {ramp_s} s, in region {region}",
-                *power_w as f64 / 1e6
-            )
-        }
-        Order::ClearDispatch { region } => format!("clear the dispatch in {}", place(region)),
-        Order::Droop { region, droop: law } => {
-            format!("droop from {} to {} mHz in {}", law.deadband_mhz, law.full_mhz, place(region))
-        }
-        Order::FeederLimit { feeder, limit_w: Some(watts) } => format!("limit feeder {feeder} to {watts} W"),
-        Order::FeederLimit { feeder, limit_w: None } => {
-            format!("return feeder {feeder} to the default limit")
-        }
-        Order::DefaultLimit { w_per_device } => format!("default limit {w_per_device} W for each device"),
-        Order::RevokeToken { id } => format!("revoke token {id:016x}"),
-        Order::Enrol { upload, .. } => format!("enrolment {upload:016x}"),
-        Order::AddNode { node, info } => format!("add {node} at {} in site {}", info.peer, info.site),
-        Order::DrainNode { node } => format!("drain {node}"),
-        Order::RemoveNode { node } => format!("remove {node}"),
-    }
 }

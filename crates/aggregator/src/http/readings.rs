@@ -101,7 +101,8 @@ async fn readings(
         }
     }
     // A gateway may have found damage, or lost its disk, since the sources were chosen.
-    let still = api.calls.confirm(&view).await;
+    let newest = api.view()?;
+    let still = api.calls.confirm(&newest).await;
     stale |=
         sources.iter().any(|it| copies.report(it.gateway).is_some() && still.report(it.gateway).is_none());
     stale |= sources.iter().any(|it| {
@@ -111,6 +112,7 @@ async fn readings(
     });
     stale |= still.catalogue().is_some_and(|it| has_deleted(it, asked.start.max(enrolled_from)..page.end));
     stale |= still.may_have_undone(&(asked.start..page.end), &seated);
+    stale |= view.roster_until.min(newest.roster_until) < page.end;
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };
     super::query(super::accepts_postcard(&headers), || Ok(page)).await
@@ -164,6 +166,7 @@ struct RosterQuery {
 #[utoipa::path(get, path = "/v1/roster", params(RosterQuery), responses((status = OK, content_type = "application/json")))]
 async fn roster(caller: Viewer, headers: HeaderMap, query: Query<RosterQuery>) -> Result<Response, Failure> {
     caller.api.admission.enter(ROSTERS)?;
+    super::roster::require_current(&caller.view)?;
     let ids = params::select(&caller.view, Scope::Feeders, &params::ids(query.ids.as_deref())?)?;
     let (ids, is_all) = (ids.ids().collect::<BTreeSet<_>>(), query.ids.as_ref().is_none_or(String::is_empty));
     let wanted = |feeder| query.seats != Some(false) && (is_all || ids.contains(&feeder));
@@ -249,7 +252,7 @@ async fn fetch_archived(
     windows: Range<Window>,
     cursor: u64,
 ) -> Result<BlockPage, Failure> {
-    let (view, archive) = (api.view()?, api.archive.clone());
+    let (view, archive, gauges) = (api.view()?, api.archive.clone(), api.archive_gauges.clone());
     lanes::in_archive(move || {
         let archive =
             archive.ok_or_else(|| Failure::unavailable("this aggregator's config has no [archive]"))?;
@@ -260,7 +263,9 @@ async fn fetch_archived(
             |file: &&File| file.is_archived() && feeders.iter().any(|feeder| file.has_feeder(*feeder));
         let rest = Archive::resumes_at(cursor).max(windows.start)..windows.end;
         let files = catalogue.files_in(&rest).filter(is_wanted).map(|file| (file.id, file.seal.bytes));
-        let page = archive.scan(files, &feeders, windows, cursor, ARCHIVE_PAGE_BYTES);
+        let page = archive
+            .scan(files, &feeders, windows, cursor, ARCHIVE_PAGE_BYTES)
+            .inspect_err(|error| gauges.on_failed_scan(error));
         let page = page.map_err(|error| Failure::unavailable(format!("can't read the archive: {error}")))?;
         Ok(BlockPage { blocks: page.blocks, next: page.next })
     })

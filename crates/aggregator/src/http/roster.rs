@@ -6,7 +6,7 @@ use nordlicht_core::message::member::MemberMessage;
 use nordlicht_core::message::roster::{RosterAnswer, RosterQuestion};
 use nordlicht_core::roster::Term;
 use nordlicht_core::{Message, Roster};
-use nordlicht_wire::{DeviceId, FeederId, Seat};
+use nordlicht_wire::{DeviceId, FeederId, Seat, Window};
 use tokio::time::{Instant, sleep};
 
 use super::{Api, Failure};
@@ -26,11 +26,15 @@ impl Api {
         else {
             return Err(unanswered());
         };
+        let is_enrolled = !seats.is_empty();
         seats.retain(|(seat, _)| view.roster.roll(seat.feeder).is_some_and(|it| seat.index < it.seats()));
-        if seats.is_empty() {
-            Err(Failure::not_found(format!("device {device} was never enrolled")))
-        } else {
+        if !seats.is_empty() {
             Ok(seats)
+        } else if is_enrolled {
+            Err(behind())
+        } else {
+            require_current(view)?;
+            Err(Failure::not_found(format!("device {device} was never enrolled")))
         }
     }
 
@@ -87,6 +91,15 @@ impl Api {
         }
         Err(unanswered())
     }
+}
+
+/// For an answer about who is enrolled now.
+pub fn require_current(view: &View) -> Result<(), Failure> {
+    if view.roster_until == Window::NEVER { Ok(()) } else { Err(behind()) }
+}
+
+fn behind() -> Failure {
+    Failure::unavailable("this aggregator may have missed an enrolment")
 }
 
 fn unanswered() -> Failure {

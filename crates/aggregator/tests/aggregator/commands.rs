@@ -106,7 +106,7 @@ fn commands_of_a_controller_that_was_removed_before_a_start_are_a_gap() {
         world.disks[0].restore(&Snapshot::default());
         world.start(0);
         world.run_s(5.0);
-        assert_eq!(gaps(&world, 0), [[5000, if coordinator_remembers { 10_200 } else { 12_000 }]]);
+        assert_eq!(gaps(&world, 0), [[5000, if coordinator_remembers { 10_200 } else { 10_400 }]]);
     }
 }
 
@@ -137,6 +137,19 @@ fn commands_of_a_controller_that_was_added_unnoticed_are_a_gap_until_it_is_asked
         world.run_s(0.5);
         assert!(gaps(&world, 0).is_empty());
     }
+}
+
+#[test]
+fn the_holder_alone_vouches_for_its_time_to_an_aggregator_that_has_nothing() {
+    let mut world = commanded_for(20.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks[0].restore(&Snapshot::default());
+    world.promises.known.start = world.window();
+    world.start(0);
+    world.run_s(3.0);
+    world.cut_from_coordinator.push(0);
+    world.run_s(5.0);
+    assert!(gaps(&world, 0).is_empty());
 }
 
 #[test]

@@ -13,16 +13,17 @@ fn at(world: &World, second: u64) -> Aggregate {
 #[test]
 fn no_window_becomes_final_while_its_owner_has_yet_to_compare() {
     let mut world = World::new(Retention::default());
+    world.reporting[0] = 9;
     world.run_s(640.0);
     world.compared = false;
     world.run_s(35.0);
     assert!(at(&world, 25).is_final, "it was beyond the horizon before the copy went");
     assert!(!at(&world, 42).is_final);
 
-    world.publish(0, World::span(42, 42).start, 11);
+    world.publish(0, World::span(42, 42).start, 10);
     world.compared = true;
     world.run_s(1.0);
-    assert_eq!((at(&world, 42).is_final, at(&world, 42).revision), (true, 11));
+    assert_eq!((at(&world, 42).is_final, at(&world, 42).revision), (true, 10));
 }
 
 #[test]
@@ -90,4 +91,19 @@ fn a_window_that_was_final_stays_so_whichever_gateway_falls_silent() {
     world.cuts.clear();
     world.run_s(5.0);
     assert!(!is_final(&world).contains(&false));
+}
+
+#[test]
+fn no_window_after_an_enrolment_that_was_missed_is_final_or_fresh_even_from_the_disk() {
+    let mut world = World::after(60.0);
+    world.gateways_roster = 2;
+    world.run_s(800.0);
+    for step in Step::ALL {
+        let read = |from, to| world.read(0, step, World::span(from, to)).unwrap();
+        assert!(read(0, 60).iter().all(|window| window.is_final && !window.stale));
+        assert!(read(120, 180).iter().all(|window| !window.is_final && window.stale));
+    }
+    world.gateways_roster = 1;
+    world.run_s(2.0);
+    assert!(at(&world, 120).is_final);
 }

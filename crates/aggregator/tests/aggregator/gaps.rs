@@ -4,11 +4,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use nordlicht_aggregator::Unknown;
+use nordlicht_aggregator::chunk::{Chunk, ChunkKey, Grade};
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::GapCause::{self, Deleted, Off};
 use nordlicht_api::reply::Step;
 use nordlicht_core::NodeState;
+use nordlicht_core::catalogue::Unvouched;
 use nordlicht_core::disk::Snapshot;
 use nordlicht_core::ranges::merged;
 use nordlicht_wire::Window;
@@ -231,4 +233,49 @@ fn a_time_that_was_taken_for_off_gets_its_windows_once_the_catalogue_has_its_fil
         assert_final(&world, 0, Step::Window, 1, 500);
         assert_final(&world, 0, Step::Minute, 60, 480);
     }
+}
+
+#[test]
+fn a_doubt_about_one_feeders_seconds_makes_no_other_feeder_or_second_stale() {
+    let mut world = World::new(Retention::default());
+    world.run_s(128.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks[0].restore(&Snapshot::default());
+    world.now = world.now + Duration::from_secs(7200);
+    let (feeders, windows) = (vec![1], World::span(73, 76));
+    world.catalogue.unvouched.push(Unvouched { gateway: 0, witness: 1, feeders, windows, is_torn: false });
+    world.catalogue.version += 1;
+    world.start(0);
+    let stale = |world: &World, scope, step| {
+        let read = world.read_of(0, (scope, &[]), step, World::span(60, 120)).unwrap();
+        assert_eq!(read.len() as u64 * step.windows(), if scope == Scope::Regions { 600 } else { 1200 });
+        Vec::from_iter(read.iter().filter(|window| window.stale).map(|window| window.id))
+    };
+    // The second time, it has only what it has saved.
+    for _ in 0..2 {
+        world.run_s(60.0);
+        for (step, count) in [(Step::Window, 15), (Step::Second, 3), (Step::Minute, 1)] {
+            assert_eq!(stale(&world, Scope::Feeders, step), vec![1; count]);
+            assert_eq!(stale(&world, Scope::Regions, step), vec![1; count]);
+        }
+        world.has_moved_files = true;
+        world.kill(0);
+        world.start(0);
+    }
+    (world.has_moved_files, world.catalogue.unvouched) = (false, Vec::new());
+    world.catalogue.version += 1;
+    world.run_s(60.0);
+    assert_final(&world, 0, Step::Minute, 60, 120);
+}
+
+#[test]
+fn stale_windows_of_a_time_without_readings_become_final() {
+    let mut world = after_a_day_off();
+    let mut chunk = Chunk::empty(ChunkKey::containing(Step::Window, World::span(3000, 3000).start));
+    chunk.rows.iter_mut().for_each(|(grade, _)| *grade = Grade::Stale);
+    (0..2).for_each(|region| world.replica(0).writer.save(region, chunk.clone()));
+    world.run_s(60.0);
+    assert_final(&world, 0, Step::Window, 3000, 3010);
+    let minute = world.read(0, Step::Minute, World::span(3000, 3060)).unwrap();
+    assert!(minute.len() == 4 && minute.iter().all(|window| window.is_final && !window.stale));
 }

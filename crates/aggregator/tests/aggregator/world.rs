@@ -89,6 +89,8 @@ pub struct World {
     streams: BTreeMap<(u16, usize), Stream>,
     pub map: Arc<ClusterMap>,
     roster: Roster,
+    /// The version that the gateways report.
+    pub gateways_roster: u64,
     boots: u64,
 }
 
@@ -142,6 +144,7 @@ impl World {
             streams: BTreeMap::new(),
             map: Arc::new(map),
             roster: Roster::numbered(&SIZES, 2),
+            gateways_roster: 1,
             boots: 0,
         };
         (0..2).for_each(|index| world.start(index));
@@ -400,7 +403,7 @@ impl World {
             ..Watermark::default()
         };
         let mut report = Report { gateway: Some(GatewayReport::default()), ..Report::default() };
-        report.set_roster(1, self.window());
+        report.set_roster(self.gateways_roster, self.window());
         let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {
             let publish = WindowsMessage::Publish(Publish { boot: 0, seq, regions, watermark });

@@ -16,10 +16,10 @@ use nordlicht_api::reply::Step;
 use nordlicht_wire::{RegionId, WINDOW_MS, Window};
 
 use self::series::Series;
-use crate::history;
-use crate::output::{Output, folder};
+use crate::output::Output;
 use crate::selection::Selection;
 use crate::source::Source;
+use crate::{history, partial};
 
 /// The step is the finest that gives each region no more windows: 30 minutes of 200 ms.
 const USUAL_WINDOWS: u64 = 9000;
@@ -103,7 +103,7 @@ fn fetch(client: &Client, selection: &Selection, step: Step) -> Result<(Vec<Seri
 }
 
 fn write_whole(path: &Path, text: &str) -> Result<()> {
-    let mut file = tempfile::Builder::new().prefix(".report-").tempfile_in(folder(path))?;
+    let mut file = partial::create(path)?;
     file.write_all(text.as_bytes())?;
     Ok(file.persist(path)?.sync_all()?)
 }

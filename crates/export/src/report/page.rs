@@ -3,6 +3,7 @@
 use nordlicht_api::moment;
 use nordlicht_api::reply::{Aggregate, ClassBalance, GapCause, Step};
 use nordlicht_core::ranges::merged;
+use nordlicht_wire::WINDOW_MS;
 use serde_json::{Value, json};
 
 use super::events::{Event, Response, events};
@@ -88,13 +89,22 @@ fn section(Series { region, windows, gaps }: &Series) -> String {
     let doubts: String = doubts.map(|doubt| format!(" <mark>{doubt}.</mark>")).collect();
     let has_seen_all = gaps.is_empty() && count(|it| it.enrolled > 0 && !it.has_whole_megawatts()) == 0;
 
+    // The mean of a longer window may hide power that was asked for both ways.
+    let is_idle =
+        |it: &Aggregate| it.window_end - it.window_start <= WINDOW_MS && it.asked_w.unwrap_or(0.0) == 0.0;
+
     let mut events = events(windows);
     let found = events.len();
     events.sort_by_cached_key(|event| -event.response(windows, None).asked_wh.abs() as i64);
     events.truncate(MAX_EVENTS);
     events.sort_by_key(|event| event.places.start);
     let events = match found {
-        0 if has_seen_all => "<p>No power was asked for.</p>".to_owned(),
+        0 if has_seen_all && windows.iter().all(is_idle) => "<p>No power was asked for.</p>".to_owned(),
+        0 if has_seen_all => {
+            "<p>No event: in no window was the mean of the power asked for over 1% of the reserve. \
+                              A shorter --step may show events that cancel out or are brief.</p>"
+                .to_owned()
+        }
         0 => "<p><mark>No event was seen, but the megawatts of some of this time are unknown.</mark></p>"
             .to_owned(),
         _ => format!(
@@ -175,5 +185,17 @@ mod tests {
             section(&Series { windows: vec![window], ..Series::default() }).contains("No power was asked for")
         };
         assert_eq!([Some(0.9), Some(0.899_999), Some(0.0), None].map(says_so), [true, false, false, false]);
+    }
+
+    #[test]
+    fn it_does_not_say_so_of_a_small_order_or_of_means() {
+        let says_so = |(window_end, asked_w)| {
+            let (asked_w, reserve_up_w) = (Some(asked_w), Some(1e9));
+            let mut window =
+                Aggregate { enrolled: 10, window_end, asked_w, reserve_up_w, ..Aggregate::default() };
+            window.set_headroom_coverage(Some(1.0));
+            section(&Series { windows: vec![window], ..Series::default() }).contains("No power was asked for")
+        };
+        assert_eq!([(200, 0.0), (200, 8e6), (60_000, 0.0)].map(says_so), [true, false, false]);
     }
 }

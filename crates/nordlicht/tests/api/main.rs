@@ -7,6 +7,7 @@ mod cluster;
 mod common;
 mod copies;
 mod crowds;
+mod cut_off;
 mod devices;
 mod large_enrolment;
 mod orders;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -190,35 +191,57 @@ impl Watcher {
         }
     }
 
-    /// After a break in the stream it asks for the windows that it missed.
+    /// After a break in the stream it asks for the windows that it missed, and goes on reading the stream meanwhile.
     fn follow_regions(self) -> Option<()> {
-        let mut reached: Option<Window> = None;
+        let (mut reached, mut missed_from): (Option<Window>, _) = (None, None);
         loop {
             std::thread::sleep(PAUSE);
             self.tell(Heard::Windows(Scope::Regions, Vec::new()))?;
             let Ok(events) = self.client.live(Scope::Regions, Duration::from_secs(3600)) else { continue };
-            let mut missed_from = reached;
+            missed_from = missed_from.or(reached);
             // Events that were made before the answer to that question may be read after it. They end by this window.
             let (mut overtaken_until, mut answered) = (Window(0), BTreeMap::new());
+            let mut question: Option<Question> = None;
             for mut event in events.map_while(Result::ok) {
                 let end = Window::of_ms(event.window_end);
                 event.windows.retain(|it| {
                     end > overtaken_until || answered.get(&(it.window(), it.id)) <= Some(&it.revision)
                 });
+                question.iter_mut().for_each(|it| it.streamed.extend(revisions(&event.windows)));
                 self.tell(Heard::Windows(Scope::Regions, event.windows))?;
                 // A stream skips windows when it falls over 10 s behind, or when a tentative time catches up.
-                let skipped_from = reached.replace(end).filter(|last| last.plus(50) < end);
-                missed_from = missed_from.or(skipped_from);
-                if let Some(Ok(mut missed)) = missed_from
-                    .map(|from| self.client.windows(Scope::Regions, &[], from.minus(10)..Window::NEVER))
+                if let Some(skipped_from) = reached.replace(end).filter(|last| last.plus(50) < end) {
+                    (missed_from, question) = (missed_from.or(Some(skipped_from)), None);
+                }
+                if let Some(Question { answer, streamed }) = question.take_if(|it| it.answer.is_finished())
+                    && let Ok(Some(mut missed)) = answer.join()
                 {
                     overtaken_until = missed.last().map_or(end, Aggregate::window);
-                    missed.retain(|it| it.window() < end);
-                    answered = missed.iter().map(|it| ((it.window(), it.id), it.revision)).collect();
+                    // The answer may also have been made before events that were read first.
+                    missed.retain(|it| {
+                        it.window() < end && streamed.get(&(it.window(), it.id)) <= Some(&it.revision)
+                    });
+                    answered = revisions(&missed).collect();
                     self.tell(Heard::Windows(Scope::Regions, missed))?;
                     missed_from = None;
+                }
+                if let Some(from) = missed_from.filter(|_| question.is_none()) {
+                    let client = self.client.clone();
+                    let ask = move || client.windows(Scope::Regions, &[], from.minus(10)..Window::NEVER).ok();
+                    question = Some(Question { answer: std::thread::spawn(ask), streamed: BTreeMap::new() });
                 }
             }
         }
     }
+}
+
+/// For the windows that a stream has missed.
+struct Question {
+    answer: JoinHandle<Option<Vec<Aggregate>>>,
+    /// What the stream has carried since it was asked.
+    streamed: BTreeMap<(Window, RegionId), u64>,
+}
+
+fn revisions(windows: &[Aggregate]) -> impl Iterator<Item = ((Window, RegionId), u64)> {
+    windows.iter().map(|it| ((it.window(), it.id), it.revision))
 }
