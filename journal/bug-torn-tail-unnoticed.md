@@ -20,4 +20,3 @@ An honest power cut that tears the unfinished commits of both holders is named a
 - If both logs lose under 2 s in a blackout, exactly at the end of a commit, no disk has a trace of it. Ruling that out takes a third fsync before each ack.
 - A loss names all feeders of the two gateways, since no disk tells whose blocks were torn off. The drills' judge demanded the very feeders, and now allows that for two gateways that were damaged together.
 - A backlog that began after the last record, and was torn off, is older than the seconds that are marked.
-- Stored history has one grade for all feeders of a region, so beyond the horizon the region's other feeders are `stale` too, for whole 10 s.
