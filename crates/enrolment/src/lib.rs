@@ -14,6 +14,7 @@ use crate::records::{MAX_RECORD_BYTES, Records, TooLong};
 pub const MAX_NAMED_LINES: usize = 1000;
 /// Titles and notes may stand above the header.
 const MAX_TITLE_ROWS: usize = 50;
+const OPEN_QUOTE: &str = "a quotation mark is left open, and takes in the rows below";
 const COLUMNS: [&str; 4] = ["device", "feeder", "region", "action"];
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -76,8 +77,9 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
     })?;
     let header = header?;
 
-    let mut enrolment = Enrolment::default();
-    let (mut bad, mut named, mut lines) = (0, Vec::new(), Lines { text, counted: 0, line: 1 });
+    let (mut enrolment, mut lines) = (Enrolment::default(), Lines { text, counted: 0, line: 1 });
+    let mut named = header.rows_above(&mut lines);
+    let mut bad = named.len();
     while reader.read(&mut record).map_err(|TooLong { offset }| {
         let line = lines.at(offset);
         format!("line {line} takes over {} KiB; a quotation mark may be left open", MAX_RECORD_BYTES >> 10)
@@ -91,7 +93,7 @@ pub fn parse(bytes: &[u8]) -> Result<Enrolment, BadFile> {
             )
             .into());
         }
-        let line = lines.at(record.position().map_or(0, |position| position.byte() as usize));
+        let line = lines.at(offset(&record));
         match header.row(&record) {
             Ok(row) => {
                 enrolment.rows.push(row);
@@ -151,14 +153,39 @@ impl Header {
         })
     }
 
-    /// Whether a further line of a quoted text has a number where a row has its device.
+    /// Names the rows that would be passed over with the titles, or as part of the header.
+    fn rows_above(&self, lines: &mut Lines) -> Vec<String> {
+        let (mut reader, mut record) = (Records::new(lines.text, self.delimiter), ByteRecord::new());
+        let mut named = Vec::new();
+        while reader.read(&mut record).unwrap_or(false) {
+            let line = lines.at(offset(&record));
+            if self.has_swallowed_a_row(&record) {
+                named.push(format!("line {line}: {OPEN_QUOTE}"));
+            } else if self.row(&record).is_ok() {
+                named.push(format!("line {line}: this row stands above the header"));
+            }
+            if Self::of(&record, self.delimiter).is_some() {
+                break;
+            }
+        }
+        named
+    }
+
+    /// Whether a line of a quoted text would have a device if it were a row. The first line has the fields before it too.
     fn has_swallowed_a_row(&self, record: &ByteRecord) -> bool {
-        let is_row = |line: &[u8]| {
-            let device = line.split(|byte| *byte == self.delimiter).nth(self.places[0].unwrap_or(0));
-            let digits = device.unwrap_or_default().trim_ascii();
-            line.contains(&self.delimiter) && !digits.is_empty() && digits.iter().all(u8::is_ascii_digit)
+        let place = self.places[0].unwrap_or(0);
+        let has_device = |line: &[u8], place: usize| {
+            let device = line.split(|byte| *byte == self.delimiter).nth(place).unwrap_or_default();
+            let device = String::from_utf8_lossy(device);
+            line.contains(&self.delimiter)
+                && matches!(number("", device.trim().trim_matches('"'), u32::MAX), Ok(Some(_)))
         };
-        record.iter().flat_map(|field| field.split(|byte| b"\r\n".contains(byte)).skip(1)).any(is_row)
+        let is_break = |byte: &u8| b"\r\n".contains(byte);
+        record.iter().enumerate().filter(|(_, field)| field.iter().any(is_break)).any(|(column, field)| {
+            let mut lines = field.split(is_break);
+            lines.next().zip(place.checked_sub(column)).is_some_and(|(line, place)| has_device(line, place))
+                || lines.any(|line| has_device(line, place))
+        })
     }
 
     fn row(&self, record: &ByteRecord) -> Result<Row, String> {
@@ -166,7 +193,7 @@ impl Header {
             return Err(format!("it has {} fields, and the header has {}", record.len(), self.width));
         }
         if self.has_swallowed_a_row(record) {
-            return Err("a quotation mark is left open, and takes in the rows below".to_owned());
+            return Err(OPEN_QUOTE.to_owned());
         }
         let is_action = |field: &[u8]| {
             [&b"move"[..], b"revoke", b"reinstate"]
@@ -195,6 +222,10 @@ impl Header {
             Err(format!("the action {:?} is not enrol, move, revoke or reinstate", clipped(&action)))
         }
     }
+}
+
+fn offset(record: &ByteRecord) -> usize {
+    record.position().map_or(0, |position| position.byte() as usize)
 }
 
 fn clipped(text: &str) -> String {
@@ -287,6 +318,21 @@ mod tests {
     fn an_open_quotation_mark_hides_no_rows() {
         let bad = parse(b"device,feeder,note\n1,2,\"north\n3,4,\n5,6,south\"\n7,8,\n").unwrap_err();
         assert_eq!(bad.lines, ["line 2: a quotation mark is left open, and takes in the rows below"]);
+    }
+
+    #[test]
+    fn no_row_is_passed_over_in_silence() {
+        for (file, line) in [
+            ("Bauer,1,0\nname,device,feeder\nMeier,2,0\n", 1),
+            ("name,device,feeder\n\"Bauer,1,0\n\"Meier\",2,0\n", 2),
+            ("device,feeder,note\n1.0,0,\"north\n2.0,0,\n", 2),
+            ("device,feeder,\"note\n1,0,x\"\n2,0,\n", 1),
+            ("device,note,feeder\n1,\"north,0\n2,\"south\",0\n", 2),
+            ("\"Roll-out\n1,0\n\"\ndevice,feeder\n2,0\n", 1),
+        ] {
+            let named = parse(file.as_bytes()).expect_err(file).lines;
+            assert!(named[0].starts_with(&format!("line {line}: ")), "{file}: {named:?}");
+        }
     }
 
     proptest! {
