@@ -23,6 +23,9 @@ const QUEUE_BYTES: usize = 64 << 20;
 const OVERHEAD: usize = 64;
 /// Messages that a stream takes between two flushes, unless one alone is larger.
 const WRITE_BYTES: usize = 64 << 10;
+/// A message of this size is left out if the same is among so many of the last that still wait.
+const LARGE_BYTES: usize = 16 << 10;
+const COMPARED: usize = 256;
 /// How long a message waits for a peer that can't be reached.
 const KEEP_UNSENT: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
@@ -65,6 +68,11 @@ impl Queue {
         let mut waiting = lock(&self.waiting);
         if waiting.bytes >= QUEUE_BYTES {
             return false;
+        }
+        // An asker repeats its question until it has the answer, and the answers would fill a slow link for good.
+        let mut newest = waiting.messages.iter().rev().take(COMPARED);
+        if message.len() >= LARGE_BYTES && newest.any(|(_, other)| *other == message) {
+            return true;
         }
         waiting.bytes += message.len() + OVERHEAD;
         waiting.messages.push_back((Instant::now(), message));
@@ -189,4 +197,18 @@ async fn write(
     }
     stream.write_all(buffer).await?;
     stream.flush().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_message_waits_only_once() {
+        let (queue, [one, other]) = (Queue::default(), [1, 2].map(|byte| vec![byte; LARGE_BYTES]));
+        let small = vec![3; 10];
+        [&one, &small, &other, &one, &small].into_iter().for_each(|it| assert!(queue.push(it.clone())));
+        assert_eq!(queue.take(), [one.clone(), small.clone(), other, small]);
+        assert!(queue.push(one.clone()) && queue.take() == [one]);
+    }
 }
