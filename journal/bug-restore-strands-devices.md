@@ -6,11 +6,11 @@
 
 **Fix:** versions leap to the time, as in `bug-old-map-outlives-restore.md`, also in the entry that founds a rebuilt cluster. The wire has 8 bytes for
 them, and they stay below 2^53 for JavaScript. A restore gives the new version to the roster, the catalogue, the voters and every placement too.
-Firmware is unchanged.
+Firmware is unchanged. A cluster that is formed with `--form`, or while a node shows an earlier map, leaps its versions and epochs likewise.
 
 **Tests:** `every_version_rises_across_a_restore_and_a_controller_that_missed_it_obeys_the_stop`,
 `a_restored_cluster_starts_stopped_and_a_restarted_one_does_not`, `a_rebuilt_cluster_outranks_the_versions_of_the_old_one`.
 
 **Cost:** none beyond the longer numbers.
 
-**Left:** a cluster that is formed anew with the old keys, without `rebuild`, starts at version 1 and epoch 1, so its devices must reboot.
+**Left:** a cluster that is formed anew with the old keys, by an empty `form-cluster` file and before any old node is heard, starts at epoch 1, so its devices must reboot.

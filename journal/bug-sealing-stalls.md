@@ -21,4 +21,3 @@ gateway's old segment after its return, when it is now gone. A copy that looks b
 **Cost:** while the fault lasts, each period is sealed 15 to 30 s later.
 
 **Not done:** a supplement is not sealed without subtracting when the store is down and has the only copy, since readings would then be in two files. That gateway's trimming waits, and no other's.
-Two sealers with equal counts and other fingerprints are still taken for rivals.

@@ -276,8 +276,8 @@ impl Aggregator {
     }
 
     fn on_report(&mut self, now: Mono, from: NodeId, report: Report) {
-        if let (Some(fleet), Some(theirs)) = (&self.fleet, report.roster()) {
-            self.headcount.on_report(now, from, fleet.roster.version, theirs);
+        if let Some(fleet) = &self.fleet {
+            self.headcount.on_report(now, &fleet.map, from, &report);
         }
         if let (Some(map), Some(time)) = (self.member.map(), self.member.time(now)) {
             self.access.on_report(now, time, from, &report, map);

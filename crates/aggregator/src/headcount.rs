@@ -2,11 +2,16 @@
 //!
 //! An enrolment counts from 2 s after it was made, or later. So a roster that other nodes still had at some time
 //! is right for a second more, however long their word took to get here. Coordinators need not be up for that.
+//!
+//! No node has an enrolment whose entry is slow to commit. But it is made only once most coordinators are ready for
+//! it, and they say since when they have been.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use nordlicht_core::{Mono, NodeId};
+use nordlicht_core::message::member::Report;
+use nordlicht_core::message::roster::LEAD_WINDOWS;
+use nordlicht_core::{ClusterMap, Mono, NodeId, Role};
 use nordlicht_wire::Window;
 
 use crate::completeness::Completeness;
@@ -23,11 +28,30 @@ pub struct Headcount {
     by_node: BTreeMap<NodeId, Window>,
     /// A newer version that some node has, and when it last said so.
     newer: Option<(u64, Mono)>,
+    /// Each coordinator's last word: its roster, its time, and since when it was ready for an enrolment.
+    coordinators: BTreeMap<NodeId, (u64, Window, Option<Window>)>,
+    /// An enrolment that is under way may count from here on.
+    open_from: Option<Window>,
 }
 
 impl Headcount {
+    pub fn on_report(&mut self, now: Mono, map: &ClusterMap, from: NodeId, report: &Report) {
+        let (ours, Some((theirs, window))) = (map.roster_version, report.roster()) else { return };
+        self.on_roster(now, from, ours, (theirs, window));
+        if from.role == Role::Coordinator {
+            self.coordinators.insert(from, (theirs, window, report.enrolment_ready()));
+        }
+        self.coordinators.retain(|node, (version, ..)| *version >= ours && map.nodes.contains_key(node));
+        let (words, all) = (self.coordinators.values(), map.with_role(Role::Coordinator).count());
+        let is_open = |since: &Window| {
+            2 * words.clone().filter(|(_, at, ready)| ready.is_none() && at >= since).count() <= all
+        };
+        let earliest = words.clone().filter_map(|(.., ready)| *ready).filter(is_open).min();
+        self.open_from = earliest.map(|since| since.plus(LEAD_WINDOWS - 1));
+    }
+
     /// Another node had roster `theirs` in `window`.
-    pub fn on_report(&mut self, now: Mono, from: NodeId, ours: u64, (theirs, window): (u64, Window)) {
+    fn on_roster(&mut self, now: Mono, from: NodeId, ours: u64, (theirs, window): (u64, Window)) {
         if theirs > ours {
             // Those that have confirmed ours since this node did may have been cut off together with this one.
             let until = self.by_node.get(&from).copied().unwrap_or_default();
@@ -44,7 +68,12 @@ impl Headcount {
     pub fn completeness(&self, now: Window) -> Completeness {
         let until = self.confirmed.map(|window| window.plus(RIGHT_FOR_WINDOWS));
         Completeness {
-            until: until.filter(|until| *until <= now).unwrap_or(Window::NEVER),
+            until: until
+                .into_iter()
+                .chain(self.open_from)
+                .min()
+                .filter(|until| *until <= now)
+                .unwrap_or(Window::NEVER),
             ..Completeness::ALL
         }
     }
@@ -52,7 +81,7 @@ impl Headcount {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_core::Role;
+    use nordlicht_core::{NodeInfo, NodeState, Settings};
 
     use super::*;
 
@@ -62,19 +91,19 @@ mod tests {
     #[test]
     fn reports_that_queued_during_a_pause_vouch_only_for_their_own_time() {
         let (mut headcount, woken) = (Headcount::default(), Mono(9_000_000));
-        headcount.on_report(Mono(0), NEAR, 1, (1, Window(100)));
+        headcount.on_roster(Mono(0), NEAR, 1, (1, Window(100)));
         assert_eq!(headcount.completeness(Window(101)), Completeness::ALL);
 
-        headcount.on_report(woken, NEAR, 1, (1, Window(102)));
-        headcount.on_report(woken, NEAR, 1, (2, Window(103)));
-        headcount.on_report(woken, FAR, 1, (1, Window(144)));
+        headcount.on_roster(woken, NEAR, 1, (1, Window(102)));
+        headcount.on_roster(woken, NEAR, 1, (2, Window(103)));
+        headcount.on_roster(woken, FAR, 1, (1, Window(144)));
         assert_eq!(
             headcount.completeness(Window(145)).until,
             Window(107),
             "a node that lags too proves nothing"
         );
 
-        headcount.on_report(woken, NEAR, 2, (2, Window(145)));
+        headcount.on_roster(woken, NEAR, 2, (2, Window(145)));
         assert_eq!(headcount.completeness(Window(145)), Completeness::ALL);
     }
 
@@ -83,11 +112,34 @@ mod tests {
         for (heard_before, until) in [(true, Window(105)), (false, Window(5))] {
             let mut headcount = Headcount::default();
             if heard_before {
-                headcount.on_report(Mono(0), FAR, 1, (1, Window(100)));
+                headcount.on_roster(Mono(0), FAR, 1, (1, Window(100)));
             }
-            headcount.on_report(Mono(9_000_000), NEAR, 1, (1, Window(145)));
-            headcount.on_report(Mono(9_000_000), FAR, 1, (2, Window(145)));
+            headcount.on_roster(Mono(9_000_000), NEAR, 1, (1, Window(145)));
+            headcount.on_roster(Mono(9_000_000), FAR, 1, (2, Window(145)));
             assert_eq!(headcount.completeness(Window(145)).until, until);
         }
+    }
+
+    #[test]
+    fn an_enrolment_that_is_slow_to_commit_leaves_the_count_open_from_when_it_may_begin() {
+        let peer = ([127, 0, 0, 1], 1).into();
+        let info = NodeInfo { peer, public: None, site: String::new(), state: NodeState::Up };
+        let nodes = (0..3).map(|index| (Role::Coordinator.node(index), info.clone())).collect();
+        let (settings, (placements, owners)) = (Settings::new(1, Default::default()), Default::default());
+        let mut map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
+        let mut headcount = Headcount::default();
+        let mut hear = |map: &ClusterMap, from, window, ready: Option<u64>| {
+            let mut report = Report::default();
+            report.set_roster(map.roster_version, Window(window));
+            ready.into_iter().for_each(|since| report.set_enrolment_ready(Window(since)));
+            headcount.on_report(Mono(0), map, Role::Coordinator.node(from), &report);
+            headcount.completeness(Window(window)).until
+        };
+        assert_eq!(hear(&map, 0, 105, Some(100)), Window::NEVER);
+        assert_eq!(hear(&map, 1, 130, None), Window(109), "it may lag, and the third be ready");
+        assert_eq!(hear(&map, 2, 131, None), Window::NEVER, "it was refused, or can't begin yet");
+        assert_eq!(hear(&map, 2, 150, Some(140)), Window(109));
+        map.roster_version = 2;
+        assert_eq!(hear(&map, 1, 151, None), Window::NEVER);
     }
 }

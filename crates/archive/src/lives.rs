@@ -11,6 +11,8 @@ use nordlicht_wire::Window;
 use crate::record::{Life, Manifest, Objects, Record};
 
 const HOUR_US: u64 = 3_600_000_000;
+/// A rebuilt cluster takes itself for a rehearsal until the older one has written nothing for this long.
+const SILENCE_US: u64 = 7 * 24 * HOUR_US;
 
 /// Each with its newest manifest.
 pub struct Lives(pub BTreeMap<Life, Manifest>);
@@ -77,10 +79,10 @@ impl Lives {
         self.0.keys().any(|other| *other > life && *other != reader)
     }
 
-    /// What an older life keeps, if it still runs beside the one that was founded then.
+    /// What an older life keeps, if it may still run beside the one that was founded then.
     pub fn kept_by_others(&self, founded: ClusterTime, now: ClusterTime) -> Window {
         let older = self.0.range(..Life(Some(founded))).map(|(_, manifest)| manifest);
-        let running = older.filter(|it| it.at > founded && it.at.0 + 24 * HOUR_US > now.0);
+        let running = older.filter(|it| it.at.max(founded).0 + SILENCE_US > now.0);
         running.map(|manifest| manifest.kept_from).min().unwrap_or(Window::NEVER)
     }
 }

@@ -2,13 +2,14 @@
 
 use anyhow::{Context, Result};
 use nordlicht_core::catalogue::{Catalogue, Inheritance, Loss};
+use nordlicht_core::roster::Roll;
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{FeederId, Window};
 
 use crate::contents::{Contents, Search};
 use crate::lives::Lives;
-use crate::record::{Life, Record};
+use crate::record::{Life, Manifest, Record};
 
 pub struct Rebuilt {
     /// The files that the archive should have and lacks are in it, with no holder.
@@ -33,11 +34,25 @@ pub fn rebuild(
     let objects = &archive.0.objects("").context("cannot list the archive")?;
     let lives = Lives::load(archive, objects)?;
     let (life, manifest) = lives.choose(founded_ms)?;
-    let (_, roster) = Roster::newest(archive, life, objects)?
+    let (roster_name, roster) = Roster::newest(archive, life, objects)?
         .context("the archive has no roster of this cluster that can be read, so no reading has a device")?;
     let (is_shared, feeders) = (lives.has_younger(life, Life(None)), roster.feeders().len());
     let search = Search { archive, objects, manifest: Some((life, manifest)), is_shared, feeders };
-    let Contents { files, unreadable, doubts } = search.run(|_| true, each_file)?;
+    let Contents { files, unreadable, mut doubts } = search.run(|_| true, each_file)?;
+    if roster.version < manifest.roster || Roster::is_outdone(life, roster_name, objects) {
+        let since = roster.feeders().iter().map(Roll::last_change).max().unwrap_or_default();
+        let doubt = format!(
+            "the newest roster is damaged or gone, so enrolments and revocations after {roster_name} are undone"
+        );
+        doubts.push((since.max(manifest.kept_from)..Window::NEVER, doubt));
+    }
+    if let Some((name, _)) = Manifest::newest(archive, life, objects)?
+        && Manifest::is_outdone(life, name, objects)
+    {
+        let doubt =
+            format!("the newest manifest is damaged, so orders and revoked tokens after {name} are undone");
+        doubts.push((manifest.complete_until..Window::NEVER, doubt));
+    }
 
     let (held, misshapen) = (Archive::files(objects), Archive::misshapen(objects));
     let (mut files, mut faults) = (Vec::from_iter(files.into_values()), Vec::new());
@@ -67,7 +82,11 @@ pub fn rebuild(
         .collect();
     let (doubted, reasons): (Vec<_>, Vec<_>) = doubts.into_iter().unzip();
     let doubted = nordlicht_core::ranges::merged(doubted.into_iter().map(|it| (it.start, it.end.min(until))));
-    for (from, until) in doubted.into_iter().chain([(complete_until, now.window().max(until))]) {
+    for (from, until) in doubted
+        .into_iter()
+        .filter(|(from, until)| from < until)
+        .chain([(complete_until, now.window().max(until))])
+    {
         let feeders = (0..=FeederId::MAX).take(feeders).collect();
         catalogue.losses.push(Loss {
             at: now,

@@ -1,7 +1,7 @@
 //! What the archive holds beside sealed files, so that a cluster can be rebuilt from it: rosters, manifests and lists.
 //!
 //! Each life of a cluster, from a founding on, has records of its own. Of those of one kind, the last by name that can
-//! be read counts.
+//! be read counts. Each roster and manifest is there twice, since an older one is no copy of it.
 
 use std::io;
 use std::ops::Range;
@@ -20,6 +20,11 @@ const FORMAT: u8 = 3;
 const FORMER_FORMAT: u8 = 2;
 /// Each list has the files that begin in these six hours.
 const LIST_WINDOWS: u64 = 108_000;
+
+/// The names of both copies of the roster or manifest that has this name. They differ in the last digit.
+pub fn copies(name: &str) -> [String; 2] {
+    ['0', '1'].map(|copy| format!("{}{copy}", &name[..name.len() - 1]))
+}
 
 /// Names and sizes.
 pub type Objects = [(String, u64)];
@@ -59,6 +64,9 @@ pub struct Manifest {
     pub complete_until: Window,
     pub losses: Vec<Loss>,
     pub settings: Settings,
+    /// The version of a roster that has every seat of the files.
+    #[serde(default)]
+    pub roster: u64,
     /// The names of the lists of all files that the archive must have. None in format 2.
     #[serde(default)]
     pub lists: Option<Vec<String>>,
@@ -147,6 +155,18 @@ pub trait Record: Sized {
         }
     }
 
+    /// The same by its name.
+    fn find(archive: &Archive, name: &str, objects: &Objects) -> io::Result<Option<Self>> {
+        objects.iter().find(|it| it.0 == name).map_or(Ok(None), |object| Self::load(archive, object))
+    }
+
+    /// Whether a later one than this is there, which then is damaged in each of its copies.
+    fn is_outdone(life: Life, name: &str, objects: &Objects) -> bool {
+        let is_copy =
+            |newest: &str| newest == name || life.0.is_some() && copies(name).iter().any(|it| it == newest);
+        Self::among(life, objects).first().is_some_and(|newest| !is_copy(&newest.0))
+    }
+
     /// The newest of a life that can be read, with its name.
     fn newest<'a>(
         archive: &Archive,
@@ -161,7 +181,7 @@ pub trait Record: Sized {
 /// Named by the versions of the catalogue and the settings, so an aggregator that lags replaces none.
 impl Record for Manifest {
     const KIND: &str = "manifest";
-    const WIDTHS: [&[usize]; 2] = [&[20, 20], &[20]];
+    const WIDTHS: [&[usize]; 2] = [&[20, 20, 1], &[20]];
 
     fn encode(&self) -> Vec<u8> {
         serde_json::to_vec(self).expect("its keys are numbers and text")
@@ -172,11 +192,10 @@ impl Record for Manifest {
     }
 }
 
-/// Named by its seats and its version. Seats are never given up, so a roster from a backup doesn't replace the one
-/// that later files need.
+/// Named by its version, which rises across a restore, and its seats. Format 2 has the seats first.
 impl Record for Roster {
     const KIND: &str = "roster";
-    const WIDTHS: [&[usize]; 2] = [&[12, 20], &[12, 20]];
+    const WIDTHS: [&[usize]; 2] = [&[20, 12, 1], &[12, 20]];
 
     fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a roster always encodes")

@@ -9,15 +9,17 @@ use nordlicht_core::{ClusterTime, Mono, Roster};
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
 
-use crate::record::{Life, List, Manifest, Objects, Record};
+use crate::record::{Life, List, Manifest, Objects, Record, copies};
 use crate::upkeep::Cluster;
 
 /// A large roster is not written anew for each enrolled device. No reading is sealed within 10 minutes, so it still
 /// has every seat of the files.
 const ROSTER_REST_US_PER_SEAT: u64 = 15;
 const LONGEST_ROSTER_REST_US: u64 = 300_000_000;
-/// Of rosters and of manifests, so that one damaged object stops no rebuild.
-const KEPT: usize = 2;
+/// A manifest is written again after this, so that a rehearsal knows that the cluster runs.
+const SIGN_OF_LIFE_US: u64 = 6 * 3_600_000_000;
+/// Of rosters and of manifests: both copies of the last two.
+const KEPT: usize = 4;
 /// A list that no manifest names may be one that another aggregator is about to name.
 const STRAY_LIFE: Duration = Duration::from_secs(600);
 const READ_LISTS_EVERY: Duration = Duration::from_secs(24 * 3600);
@@ -26,9 +28,11 @@ const READ_LISTS_EVERY: Duration = Duration::from_secs(24 * 3600);
 pub struct Recorder {
     /// By their numbers: the highest version and the count of their periods, and their names.
     lists: BTreeMap<u64, ((u64, usize), Option<String>)>,
-    /// What the archive was last seen to have.
+    /// What the archive was last seen to have, but for the manifest's time and roster.
     manifest: Option<Manifest>,
     roster: Option<(u64, ClusterTime)>,
+    was_undecided: bool,
+    archived_roster: u64,
     /// The rosters and lists that have been read whole, and when.
     read: BTreeMap<String, Mono>,
     strays: BTreeMap<String, Mono>,
@@ -64,8 +68,13 @@ impl Recorder {
             complete_until,
             losses: losses.cloned().collect(),
             settings: settings.clone(),
+            roster: 0,
             lists: Some(self.name_lists(life, catalogue)),
         };
+        let is_undecided = is_undecided(cluster);
+        if std::mem::replace(&mut self.was_undecided, is_undecided) != is_undecided {
+            self.roster = None;
+        }
         let rest_us = (seats(roster) * ROSTER_REST_US_PER_SEAT).min(LONGEST_ROSTER_REST_US);
         let is_roster_due =
             self.roster.is_none_or(|(version, saved)| version < roster.version && at.0 >= saved.0 + rest_us);
@@ -76,19 +85,27 @@ impl Recorder {
         let objects = life.records(archive)?;
         self.read.retain(|name, _| objects.iter().any(|object| object.0 == *name));
         if is_roster_due {
-            self.save_roster(archive, cluster, &objects, whole_roster)?;
+            self.archived_roster = self.save_roster(archive, cluster, &objects, whole_roster)?;
             self.roster = Some((roster.version, at));
         }
-        let name = Manifest::name_of(life, [catalogue.version, settings.version]);
-        let newest = Manifest::newest(archive, life, &objects)?;
-        let is_same =
-            newest.as_ref().is_some_and(|(_, it)| Manifest { at: manifest.at, ..it.clone() } == manifest);
-        if !is_same && newest.is_some_and(|(newest, _)| *newest > *name) {
+        let name = Manifest::name_of(life, [catalogue.version, settings.version, 1]);
+        let is_same = |it: &Manifest| {
+            it.roster >= self.archived_roster
+                && Manifest { at: manifest.at, roster: 0, ..it.clone() } == manifest
+        };
+        let ahead = Manifest::newest(archive, life, &objects)?.filter(|(newest, _)| **newest > *name);
+        if ahead.as_ref().is_some_and(|(_, it)| !is_same(it)) {
             return Ok(None);
         }
+        let newest = Manifest::among(life, &objects).first().map_or(&name, |it| &it.0);
+        let mut is_kept = true;
+        for copy in copies(newest) {
+            let found = Manifest::find(archive, &copy, &objects)?;
+            is_kept &= found.is_some_and(|it| is_same(&it) && at.0 <= it.at.0 + SIGN_OF_LIFE_US);
+        }
         self.save_lists(archive, cluster, &objects)?;
-        if !is_same {
-            Manifest { at, ..manifest.clone() }.save(archive, &name)?;
+        for copy in copies(ahead.map_or(&name, |(newest, _)| newest)).iter().filter(|_| !is_kept) {
+            Manifest { at, roster: self.archived_roster, ..manifest.clone() }.save(archive, copy)?;
         }
         let outdated = self.outdated(archive, now, life)?;
         self.manifest = Some(manifest);
@@ -114,8 +131,8 @@ impl Recorder {
             if self.read.contains_key(name) {
                 continue;
             }
-            let (list, object) = (list(number, cluster.catalogue), objects.iter().find(|it| it.0 == *name));
-            if object.map(|it| List::load(archive, it)).transpose()?.flatten().is_none_or(|it| it != list) {
+            let list = list(number, cluster.catalogue);
+            if List::find(archive, name, objects)?.is_none_or(|it| it != list) {
                 list.save(archive, name)?;
             }
             self.read.insert(name.clone(), cluster.now);
@@ -123,26 +140,36 @@ impl Recorder {
         Ok(())
     }
 
+    /// Returns the version of the one that the archive then has twice.
     fn save_roster(
         &mut self,
         archive: &Archive,
         cluster: &Cluster,
         objects: &Objects,
         whole: impl FnOnce() -> io::Result<Roster>,
-    ) -> io::Result<()> {
+    ) -> io::Result<u64> {
         let life = Life(Some(cluster.catalogue.founded));
-        let name_of = |roster: &Roster| Roster::name_of(life, [seats(roster), roster.version]);
-        let least = name_of(cluster.roster);
-        for object in Roster::among(life, objects).into_iter().take_while(|object| object.0 >= least) {
-            if self.read.contains_key(&object.0) || Roster::load(archive, object)?.is_some() {
+        let mut found = None;
+        for object in Roster::among(life, objects) {
+            let Some(&[version, count, _]) = Roster::numbers(life, &object.0).as_deref() else { continue };
+            if version < cluster.roster.version && !(self.was_undecided && count >= seats(cluster.roster)) {
+                break;
+            } else if copies(&object.0).iter().all(|copy| self.read.contains_key(copy)) {
+                return Ok(version);
+            } else if let Some(roster) = Roster::load(archive, object)? {
                 self.read.insert(object.0.clone(), cluster.now);
-                return Ok(());
+                found = Some(roster);
+                break;
             }
         }
-        let roster = whole()?;
-        roster.save(archive, &name_of(&roster))?;
-        self.read.insert(name_of(&roster), cluster.now);
-        Ok(())
+        let roster = found.map_or_else(whole, Ok)?;
+        for copy in copies(&Roster::name_of(life, [roster.version, seats(&roster), 0])) {
+            if !self.read.contains_key(&copy) && Roster::find(archive, &copy, objects)?.is_none() {
+                roster.save(archive, &copy)?;
+            }
+            self.read.insert(copy, cluster.now);
+        }
+        Ok(roster.version)
     }
 
     /// A record goes only once [`KEPT`] later ones have been read.
@@ -174,6 +201,12 @@ impl Recorder {
         outdated.extend(old.map(|(name, _)| name.clone()));
         Ok(outdated)
     }
+}
+
+/// After a restore, until the operator enrols or resumes. The archive's roster may be the better one till then.
+fn is_undecided(&Cluster { catalogue, roster, settings, .. }: &Cluster) -> bool {
+    let is_unchanged = |since: Window| roster.feeders().iter().all(|roll| roll.last_change() < since);
+    settings.restored_to.is_some() && catalogue.undone().last().is_some_and(|it| is_unchanged(it.end))
 }
 
 /// A file that has no holder is listed too, so that a restore or a rebuild names it as lost.

@@ -96,6 +96,8 @@ struct Life {
     catalogue: Catalogue,
     upkeep: Upkeep,
     seats: u32,
+    roster_version: u64,
+    restored_to: Option<ClusterTime>,
     now: Mono,
     at: ClusterTime,
 }
@@ -109,6 +111,8 @@ impl Life {
             catalogue,
             upkeep,
             seats: 7,
+            roster_version: 0,
+            restored_to: None,
             now: Mono(0),
         }
     }
@@ -133,7 +137,9 @@ impl Life {
     fn tend(&mut self, seconds_later: u64) -> Round {
         self.now = self.now + Duration::from_secs(seconds_later);
         self.at.0 += seconds_later * 1_000_000;
-        let (roster, settings) = (&Roster::numbered(&[self.seats], 1), &Settings::new(1, Droop::default()));
+        let version = self.roster_version + u64::from(self.seats);
+        let roster = &Roster::new(version, Roster::numbered(&[self.seats], 1).feeders().to_vec());
+        let settings = &Settings { restored_to: self.restored_to, ..Settings::new(1, Droop::default()) };
         let cluster = Cluster { now: self.now, at: self.at, catalogue: &self.catalogue, roster, settings };
         let round = self.upkeep.tend(&cluster, || Ok(roster.clone()));
         if let Some(stock) = round.stock.clone() {
@@ -233,7 +239,7 @@ fn one_damaged_record_stops_no_rebuild_and_is_written_again() {
             life.upkeep = Upkeep::new(life.store.archive(), None);
             life.settle();
         }
-        assert_eq!(["manifest-", "roster-"].map(|kind| life.store.named(kind).len()), [2, 2]);
+        assert_eq!(["manifest-", "roster-"].map(|kind| life.store.named(kind).len()), [4, 4]);
         life.store.0.flip_bit(life.store.named(kind).last().unwrap(), 77);
         let rebuilt = life.store.rebuild();
         assert!(rebuilt.catalogue.files().eq(life.catalogue.files()) && rebuilt.faults.is_empty(), "{kind}");
@@ -247,6 +253,25 @@ fn one_damaged_record_stops_no_rebuild_and_is_written_again() {
             "{kind}"
         );
         assert_eq!(rebuilt.faults.len(), 1, "{kind}");
+    }
+}
+
+#[test]
+fn a_rebuild_that_has_to_take_an_older_record_says_so() {
+    for (kind, is_deleted) in [("roster-", false), ("roster-", true), ("manifest-", false)] {
+        let mut life = Life::with(&[1]);
+        life.settle();
+        life.seats += 1;
+        life.seal(&[2]);
+        life.settle();
+        for (copy, name) in life.store.named(kind).iter().rev().take(2).enumerate() {
+            let rebuilt = life.store.rebuild();
+            assert_eq!((rebuilt.roster.feeders()[0].seats(), rebuilt.faults), (8, vec![]), "copy {copy}");
+            if is_deleted { life.store.0.remove(name).unwrap() } else { life.store.0.flip_bit(name, 77) }
+        }
+        let Rebuilt { faults, catalogue, .. } = life.store.rebuild();
+        assert!(faults.len() == 1 && faults[0].contains(&kind[..6]), "{faults:?}");
+        assert!(catalogue.has_lost(0, &life.ids()[1].windows()));
     }
 }
 
@@ -306,7 +331,8 @@ fn a_cluster_formed_anew_by_mistake_leaves_all_that_a_rebuild_needs() {
 }
 
 #[test]
-fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_later_roster() {
+fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_later_roster_until_the_resume()
+{
     let mut whole = Life { seats: 9, ..Life::with(&[1, 2]) };
     let mut restored = Life::on(&whole.store, whole.catalogue.clone());
     whole.seal(&[3, 4]);
@@ -315,6 +341,8 @@ fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_l
     whole.catalogue.apply(basis + 1, &Edit { basis, at: NOW, changes });
     whole.settle();
     restored.catalogue.restore(100);
+    restored.catalogue.undo(ClusterTime(1), NOW, Default::default());
+    (restored.roster_version, restored.restored_to) = (100, Some(ClusterTime(1)));
     assert!(!restored.tend(0).is_recorded);
     assert_eq!(
         (restored.ids().len(), restored.catalogue.unaudited.clone()),
@@ -325,6 +353,30 @@ fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_l
     restored.settle();
     assert!(restored.catalogue.files().eq(whole.catalogue.files()) && restored.catalogue.losses.is_empty());
     assert_eq!(whole.store.rebuild().roster.feeders()[0].seats(), 9);
+    // The operator resumes without the enrolment.
+    restored.restored_to = None;
+    restored.settle();
+    assert_eq!(whole.store.rebuild().roster.feeders()[0].seats(), 7);
+    restored.seats = 8;
+    restored.settle();
+    assert_eq!(whole.store.rebuild().roster.feeders()[0].seats(), 8);
+}
+
+#[test]
+fn a_rebuilt_cluster_deletes_what_the_older_one_keeps_only_after_a_week_of_its_silence() {
+    let mut real = Life::with(&[1, 2]);
+    real.settle();
+    let mut trial = Life::rebuilt(&real.store, ClusterTime(real.at.0 + 1_000_000));
+    trial.catalogue.kept_from = Window(9000);
+    trial.settle();
+    for day in 0..16 {
+        assert_eq!(real.store.named(".sealed").len(), 2, "on day {day}");
+        // It has nothing new to record.
+        real.tend(if day < 10 { 24 * 3600 } else { 0 });
+        trial.tend(24 * 3600);
+    }
+    trial.tend(48 * 3600);
+    assert_eq!(real.store.named(".sealed").len(), 0);
 }
 
 #[test]

@@ -37,10 +37,10 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Coordinator { config, form } => {
-                driver::run(&NodeConfig::load_for(Role::Coordinator, &config)?, form)?
+                driver::run(&NodeConfig::load_for(Role::Coordinator, &config)?, form)
+                    .map(|()| ExitCode::SUCCESS)
             }
-            Self::Rebuild { dir, founded } => rebuild::run(&dir, founded)?,
+            Self::Rebuild { dir, founded } => rebuild::run(&dir, founded),
         }
-        Ok(ExitCode::SUCCESS)
     }
 }

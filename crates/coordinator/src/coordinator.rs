@@ -2,7 +2,6 @@
 
 mod lineage;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +9,10 @@ use nordlicht_core::member::HEARTBEAT;
 use nordlicht_core::message::admin::{AdminMessage, Overview};
 use nordlicht_core::message::copy::CopyMessage;
 use nordlicht_core::message::lease::{LeaseMessage, Request, Stamp, Voters};
-use nordlicht_core::message::member::{Echo, MemberMessage};
+use nordlicht_core::message::member::{Echo, MemberMessage, Place};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role, WallTime};
 use nordlicht_lease::{Grant, Grantor, Promised, Terms};
-use nordlicht_wire::{Epoch, RegionId, VerifyingKey};
+use nordlicht_wire::{Epoch, RegionId, VerifyingKey, Window};
 
 use crate::background::{Background, Job, Worker};
 use crate::duties::{ProposalGate, Succession, agreed_changes};
@@ -61,10 +60,12 @@ pub struct Coordinator<B = Worker> {
     pub grants: Vec<Grant>,
     /// The driver sets this before it names a leader.
     pub start: Start,
-    /// Where the others reach it, if it has a socket.
-    pub address: Option<SocketAddr>,
+    /// None unless it has a socket.
+    pub place: Option<Arc<Place>>,
     /// Its disk takes no writes. It still grants leases, and counts as down.
     pub disk_failed: bool,
+    /// If it founds the cluster, an earlier one may have had the same keys.
+    pub may_follow: bool,
     pub background: B,
     me: NodeId,
     boot: u64,
@@ -101,6 +102,8 @@ pub struct Coordinator<B = Worker> {
     history_pace: ProposalGate,
     address_pace: ProposalGate,
     next_gossip: Mono,
+    /// The enrolment that it has told the others it can apply, and since when.
+    drafted: Option<(u64, Window)>,
     overview: (Mono, Overview),
 }
 
@@ -119,8 +122,9 @@ impl<B: Background> Coordinator<B> {
             proposals: Vec::new(),
             grants: Vec::new(),
             start: Start::default(),
-            address: None,
+            place: None,
             disk_failed: false,
+            may_follow: false,
             me,
             boot,
             first_voters: Voters { current, ..Voters::default() },
@@ -153,6 +157,7 @@ impl<B: Background> Coordinator<B> {
             history_pace: ProposalGate::default(),
             address_pace: ProposalGate::default(),
             next_gossip: now,
+            drafted: None,
             overview: (now, Overview::default()),
         }
     }
@@ -285,7 +290,13 @@ impl<B: Background> Coordinator<B> {
 
     /// What to save, every [`crate::timekeeper::MARK_EVERY`], for the next start.
     pub fn mark(&self, now: Mono, wall: WallTime) -> Option<TimeMark> {
-        self.timekeeper.mark(now, wall)
+        // With a mark, the next start would wait for devices, and relays hear none before the founding.
+        self.timekeeper.mark(now, wall).filter(|_| self.state.cluster.is_some() || self.timekeeper.has_run())
+    }
+
+    /// Since when it has been ready to apply the next enrolment. The leader proposes that once most are.
+    pub fn enrolment_ready(&self) -> Option<Window> {
+        self.drafted.map(|(_, since)| since)
     }
 
     pub fn seen(&self) -> Seen {
@@ -365,7 +376,7 @@ impl<B: Background> Coordinator<B> {
         let state = self.state.clone();
         match (message, state.cluster.as_ref().filter(|_| self.serves_maps(now))) {
             (MemberMessage::Heartbeat(beat), _) => {
-                if self.is_in_place(now, from, beat.boot, beat.addresses, out) {
+                if self.is_in_place(now, from, beat.boot, beat.place.as_deref(), out) {
                     self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
                 }
                 if state.unadopted.contains(&from)
@@ -454,9 +465,7 @@ impl<B: Background> Coordinator<B> {
         if self.is_of_another_history(&gossip) {
             return;
         }
-        if self.is_in_place(now, from, gossip.boot, gossip.address.map(|peer| (peer, None)), out)
-            && !gossip.disk_failed
-        {
+        if self.is_in_place(now, from, gossip.boot, gossip.place.as_deref(), out) && !gossip.disk_failed {
             self.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
         }
         self.timekeeper.on_guess(now, from.index, gossip.boot, gossip.guess);
@@ -485,12 +494,14 @@ impl<B: Background> Coordinator<B> {
 
     /// Ten times a second, and at once when there is news.
     fn gossip(&mut self, now: Mono, out: &mut Outbox) {
+        let drafted = self.state.next_enrolment().and_then(|(id, is_drafted)| is_drafted.then_some(id));
+        self.drafted.take_if(|(id, _)| Some(*id) != drafted);
+        self.drafted = self.drafted.or(drafted.zip(self.time(now).map(ClusterTime::window)));
         let applied = self.cluster().map(|cluster| cluster.map.settings.version);
         let settings_in_force = applied.map_or(0, |applied| self.grantor.settings_in_force(now, applied));
         let cluster = self.cluster();
         let opinion =
             cluster.map(|cluster| self.liveness.opinion(now, self.me, &cluster.map)).unwrap_or_default();
-        let drafted = self.state.next_enrolment().and_then(|(id, is_drafted)| is_drafted.then_some(id));
         let unchanged = self.peers.recent(now, self.me.index).is_some_and(|last| {
             (&last.opinion, last.settings_in_force, last.drafted) == (&opinion, settings_in_force, drafted)
         });
@@ -505,7 +516,7 @@ impl<B: Background> Coordinator<B> {
             disk_failed: self.disk_failed,
             founded: self.state.epochs.founded(),
             map_version: self.state.map_version(),
-            address: self.address,
+            place: self.place.clone(),
             ceiling: self.ceiling,
             voters_version: self.state.epochs.voters.version,
             settings_in_force,
@@ -530,11 +541,13 @@ impl<B: Background> Coordinator<B> {
                 boot: self.boot,
                 at,
                 upgraded: true,
+                has_histories: true,
                 restored_to: None,
                 beginning: self.start.begins.then(|| self.beginning(now, at, self.start.restore.clone())),
             },
             Some(founding) if self.leader == Some(self.me.index) => {
-                Command::Found { founding: founding.clone(), at }
+                let follows = self.may_follow || founding.archived.is_some() || self.shown.seen.ever > 0;
+                Command::Found { founding: founding.clone(), at, follows }
             }
             _ => return,
         };

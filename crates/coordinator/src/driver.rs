@@ -85,7 +85,8 @@ impl Driver {
         };
         let threads = Threads::start(&node, setup.thresholds, replica.proposer())?;
         let mut coordinator = Coordinator::with(node.now(), threads, setup);
-        coordinator.address = Some(config.peer);
+        coordinator.place = Some(Arc::new(config.place()));
+        coordinator.may_follow = form;
         node.seek_coordinators(true);
         Ok(Self {
             node,
@@ -101,7 +102,7 @@ impl Driver {
     /// Until the node is stopped, or its log turns out to be a stranger's.
     pub fn run(mut self) -> anyhow::Result<()> {
         let [mut next_tick, mut next_mark, mut next_report, mut next_notices] = [self.node.now(); 4];
-        let mut saved_mark = self.replica.mark();
+        let (mut saved_mark, mut reported_ready) = (self.replica.mark(), None);
         while !self.node.stopping() {
             match self.replica.end() {
                 Some(End::Refused(cause)) => anyhow::bail!("{cause}"),
@@ -132,7 +133,8 @@ impl Driver {
                 next_mark = now + MARK_EVERY;
                 self.replica.save_mark(mark);
             }
-            if now >= next_report {
+            let ready = self.coordinator.enrolment_ready();
+            if std::mem::replace(&mut reported_ready, ready) != ready || now >= next_report {
                 next_report = now + REPORT;
                 self.report();
             }
@@ -240,6 +242,10 @@ impl Driver {
         report.set_revoked_tokens(&cluster.map);
         if let Some(time) = self.coordinator.time(self.node.now()) {
             report.set_roster(cluster.roster.version, time.window());
+            self.coordinator
+                .enrolment_ready()
+                .into_iter()
+                .for_each(|since| report.set_enrolment_ready(since));
         }
         for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
             self.out.send(aggregator, Message::Member(MemberMessage::Report(report.clone())));

@@ -22,6 +22,8 @@ const WAIT_FOR_PAIRS: Duration = Duration::from_secs(5);
 
 struct Given {
     notice: Arc<Notice>,
+    /// An enrolment that was put off may come again under its id.
+    put_off: Option<u64>,
     since: Mono,
     next: Mono,
     /// When each gateway last answered.
@@ -70,13 +72,14 @@ impl Notices {
         (state, cluster): (&State, &Cluster),
         out: &mut Outbox,
     ) -> Option<Vec<u16>> {
-        let basis = cluster.roster.version;
+        let (basis, put_off) = (cluster.roster.version, state.put_off_version());
         self.0.take_if(|given| {
-            (given.notice.id, given.notice.basis) != (id, basis) || now > given.next + ANSWER_LIFE
+            (given.notice.id, given.notice.basis, given.put_off) != (id, basis, put_off)
+                || now > given.next + ANSWER_LIFE
         });
         let given = self.0.get_or_insert_with(|| {
             let notice = Arc::new(Notice { id, basis, ending: state.ending_seats() });
-            Given { notice, since: now, next: now, answers: BTreeMap::new() }
+            Given { notice, put_off, since: now, next: now, answers: BTreeMap::new() }
         });
         if given.notice.ending.is_empty() {
             return Some(Vec::new());

@@ -1,10 +1,10 @@
 //! What coordinators tell each other outside Raft.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::{ClusterTime, Message, Mono};
 use nordlicht_wire::Epoch;
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ pub struct Gossip {
     pub founded: Option<ClusterTime>,
     pub map_version: u64,
     /// That of its config.
-    pub address: Option<SocketAddr>,
+    pub place: Option<Arc<Place>>,
     /// A committed ceiling. It lets a coordinator with a stalled disk grant epochs that it has not yet applied.
     pub ceiling: Epoch,
     pub voters_version: u64,

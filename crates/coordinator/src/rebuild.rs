@@ -4,6 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::process::ExitCode;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -21,7 +22,8 @@ const MAGIC_AND_VERSION: [u8; 4] = [0xD7, b'N', b'F', 2];
 /// So many faults of the archive are named one by one.
 const FAULTS_SHOWN: usize = 100;
 
-pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<()> {
+/// Fails with 1 if the archive lacks files, though the cluster is prepared with all that it has.
+pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
     let cluster = ClusterDir::open(dir)?;
     let config =
         cluster.spec.archive.as_ref().context("the cluster file has no [archive] to rebuild from")?;
@@ -91,7 +93,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<()> {
         );
     }
     println!("Start all nodes. The cluster starts with the emergency stop on.");
-    Ok(())
+    Ok(if faults.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 /// None if the folder has no such file, or an ordinary one.

@@ -41,6 +41,8 @@ pub struct Requests {
 struct Waiting {
     since: Mono,
     order: Option<(Order, Precondition)>,
+    /// The version at which an enrolment had last been put off when it came.
+    put_off: Option<u64>,
     /// The settings that must be in force first, and the reply.
     fate: Option<(u64, Result<Reply, Refusal>)>,
 }
@@ -50,12 +52,16 @@ impl Waiting {
         if self.fate.is_some() {
             return;
         }
+        let put_off = state.put_off.as_ref().filter(|it| it.id == id && Some(it.version) != self.put_off);
         self.fate = match (state.outcome(id), &self.order) {
             (Some(done @ Ok(Reply::Done { map_version })), _) => {
                 Some((state.settings_version().min(*map_version), done.clone()))
             }
             (Some(outcome), _) => Some((0, outcome.clone())),
-            (None, Some((order, precondition))) => state.voids(order, precondition).map(|why| (0, Err(why))),
+            (None, Some((order, precondition))) => {
+                let why = state.voids(order, precondition).or(put_off.map(|it| it.refusal.clone()));
+                why.map(|why| (0, Err(why)))
+            }
             (None, None) => None,
         };
     }
@@ -97,7 +103,8 @@ impl Requests {
             Ok(Step::Answer(reply)) => Ok(reply),
             Err(refusal) => Err(refusal),
             Ok(step) => {
-                let mut waiting = Waiting { since: now, order, fate: None };
+                let put_off = state.and_then(State::put_off_version);
+                let mut waiting = Waiting { since: now, order, put_off, fate: None };
                 state.inspect(|state| waiting.follow(id, state));
                 self.waiting.insert((id, from), waiting);
                 return if let Step::Propose(command) = step { Some(command) } else { None };

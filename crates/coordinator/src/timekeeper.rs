@@ -151,6 +151,11 @@ impl Timekeeper {
         self.clock.time(now)
     }
 
+    /// Whether any coordinator had saved a mark when it started.
+    pub fn has_run(&self) -> bool {
+        self.not_before > ClusterTime(0)
+    }
+
     pub fn sure_time(&self, now: Mono) -> Option<ClusterTime> {
         self.clock.sure_time(now)
     }
@@ -285,7 +290,7 @@ impl Timekeeper {
                 let time = by_walls
                     .map_or_else(|| self.by_few_devices(now, floor.max(clear)), |time| time.max(proven));
                 // A new cluster has no devices to ask.
-                (waited || self.not_before == ClusterTime(0)).then_some(time)?
+                (waited || !self.has_run()).then_some(time)?
             }
         };
         // After a short blackout, waiting for the mark keeps the time true where jumping to it would not.

@@ -135,7 +135,7 @@ impl Member {
             map_version,
             saved_version: 0,
             wants_echo: !settled || now >= self.next_echo,
-            addresses: None,
+            place: None,
         };
         if heartbeat.wants_echo {
             self.next_echo = now + ECHOES;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, anyhow, ensure};
-use nordlicht_core::NodeInfo;
+use nordlicht_core::message::member::Place;
 use nordlicht_wire::DeviceId;
 
 use crate::files::Source;
@@ -126,15 +126,10 @@ fn readdressed(dir: &Path, node: &NodeSpec) -> Option<String> {
     (old != new).then(|| {
         format!(
             "{id} moves from {} to {}. Stop it, run `nordlicht node add {id}`, and start it with its new config",
-            place(&old),
-            place(&new)
+            Place::of(&old),
+            Place::of(&new)
         )
     })
-}
-
-fn place(info: &NodeInfo) -> String {
-    let public = info.public.map(|public| format!(" and {public}")).unwrap_or_default();
-    format!("{}{public} in site {}", info.peer, info.site)
 }
 
 fn check(file: &Path, devices: Option<u64>) -> Result<String> {

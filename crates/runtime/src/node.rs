@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nordlicht_core::disk::Disk;
-use nordlicht_core::message::member::{MemberMessage, Report};
+use nordlicht_core::message::member::{MemberMessage, Place, Report};
 use nordlicht_core::{ClusterMap, Message, Mono, NodeId, Outbox, Role, WallTime};
 use serde::Serialize;
 
@@ -41,8 +41,8 @@ pub struct Handle {
     last_version: Option<LastVersion>,
     drill: Option<Arc<Drill>>,
     clients: Option<SocketAddr>,
-    /// Peer and public, as the map should have them.
-    addresses: (SocketAddr, Option<SocketAddr>),
+    /// As the map should have it.
+    place: Arc<Place>,
 }
 
 impl Node {
@@ -72,10 +72,10 @@ impl Node {
         };
         tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
-        let (space, addresses) = (SpaceGauge::start(&disk)?, (config.peer, config.public));
+        let (space, place) = (SpaceGauge::start(&disk)?, Arc::new(config.place()));
         let keeps_version = matches!(id.role, Role::Controller | Role::Relay);
         let last_version = keeps_version.then(|| LastVersion::start(&disk)).transpose()?;
-        let handle = Handle { id, boot, links, disk, space, last_version, drill, clients, addresses };
+        let handle = Handle { id, boot, links, disk, space, last_version, drill, clients, place };
         Ok(Self { handle, receiver, _thread: thread })
     }
 
@@ -140,7 +140,7 @@ impl Handle {
     pub fn flush(&self, outbox: &mut Outbox) {
         for (_, message) in &mut outbox.0 {
             if let Message::Member(MemberMessage::Heartbeat(beat)) = message {
-                beat.addresses = Some(self.addresses);
+                beat.place = Some(self.place.clone());
                 beat.saved_version = self.last_version.as_ref().map_or(0, |last| last.found);
             }
         }

@@ -63,7 +63,7 @@ impl From<Refusal> for Failure {
             Refusal::Invalid(_) | Refusal::BadRows { .. } => StatusCode::BAD_REQUEST,
             Refusal::Conflict(_) | Refusal::NeedsForce(_) => StatusCode::CONFLICT,
             Refusal::Superseded { .. } | Refusal::Overtaken => StatusCode::PRECONDITION_FAILED,
-            Refusal::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Refusal::Unavailable | Refusal::Unheard(_) => StatusCode::SERVICE_UNAVAILABLE,
         };
         let failure = Self::new(status, &refusal);
         let Refusal::Superseded { map_version } = refusal else { return failure };

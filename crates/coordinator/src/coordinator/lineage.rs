@@ -2,13 +2,13 @@
 
 use std::net::SocketAddr;
 
-use nordlicht_core::message::member::MemberMessage;
+use nordlicht_core::message::member::{MemberMessage, Place};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
 
 use super::Coordinator;
 use crate::background::Background;
 use crate::peers::Gossip;
-use crate::state::{Addresses, Beginning, Command, Restore};
+use crate::state::{Beginning, Command, Restore};
 
 impl<B: Background> Coordinator<B> {
     /// Whether the map's addresses of the coordinators may be out of date.
@@ -83,25 +83,29 @@ impl<B: Background> Coordinator<B> {
             || gossip.founded.zip(self.state.epochs.founded()).is_some_and(|(theirs, own)| theirs != own)
     }
 
-    /// Whether a node that `has` these addresses is where the map says. After a restore, the map follows it.
+    /// Whether a node that `has` this place can be reached where the map says. After a restore, the map follows it.
     pub(super) fn is_in_place(
         &mut self,
         now: Mono,
         node: NodeId,
         boot: u64,
-        has: Option<Addresses>,
+        has: Option<&Place>,
         out: &mut Outbox,
     ) -> bool {
-        let Some(map) = self.cluster().map(|cluster| &cluster.map) else { return true };
-        let listed = map.nodes.get(&node).map(|info| (info.peer, info.public));
-        let Some((has, listed)) = has.zip(listed).filter(|(has, listed)| has != listed) else { return true };
-        let (version, is_restored) = (map.version, map.settings.restored_to.is_some());
-        // One at the old address may have outlived the restore.
-        if !is_restored || self.liveness.is_running(now, node) == Some(true) {
-            self.liveness.on_wrong_address(node, boot, has, listed);
-        } else if self.address_pace.take(now, version) {
-            self.propose(Command::Located(node, has), out);
+        let Some(map) = self.cluster().map(|cluster| cluster.map.clone()) else { return true };
+        let Some((has, listed)) = has.zip(map.nodes.get(&node)) else { return true };
+        let is_reached = has.has_addresses_of(listed);
+        if is_reached && has.site == listed.site {
+            return true;
         }
-        false
+        // One at the old address may have outlived the restore.
+        if map.settings.restored_to.is_none()
+            || !is_reached && self.liveness.is_running(now, node) == Some(true)
+        {
+            self.liveness.on_wrong_place(node, boot, has, listed);
+        } else if self.address_pace.take(now, map.version) {
+            self.propose(Command::Located(node, has.clone()), out);
+        }
+        is_reached
     }
 }

@@ -115,7 +115,7 @@ pub struct State<'a> {
 pub struct States<'a> {
     all: BTreeMap<u16, State<'a>>,
     /// Among the gateways that stay.
-    pub several_sites: bool,
+    several_sites: bool,
     several_machines: bool,
 }
 
@@ -152,6 +152,12 @@ impl<'a> States<'a> {
         let is_elsewhere = |state: &State| away.first().is_some_and(|first| first.site != state.site);
         let is_one_site = self.all.values().any(is_elsewhere) && !away.iter().copied().any(is_elsewhere);
         away.iter().all(|state| state.is_lost) && (away.len() < 2 || is_one_site)
+    }
+
+    /// Whether two of the holders stay, in two sites if there are any.
+    pub fn are_safe(&self, holders: impl Iterator<Item = u16>) -> bool {
+        let mut sites = holders.filter(|it| self.stays(*it)).map(|it| self.site(it));
+        sites.next().is_some_and(|first| sites.any(|other| other != first || !self.several_sites))
     }
 
     pub fn is_lost(&self, gateway: u16) -> bool {

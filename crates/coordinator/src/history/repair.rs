@@ -205,16 +205,8 @@ fn spare_bytes(state: &State) -> u64 {
 
 /// What nearly every file is: with two holders that stay, in two sites if there are any. Or archived.
 fn is_in_order(file: &File, states: &States) -> bool {
-    if file.is_archived() {
-        return true;
-    }
-    let mut holders = file.holders.iter().copied().filter(|holder| !states.is_lost(*holder));
-    let (Some(one), Some(other), None) = (holders.next(), holders.next(), holders.next()) else {
-        return false;
-    };
-    states.stays(one)
-        && states.stays(other)
-        && (states.site(one) != states.site(other) || !states.several_sites)
+    let holders = || file.holders.iter().copied().filter(|holder| !states.is_lost(*holder));
+    file.is_archived() || holders().count() == 2 && states.are_safe(holders())
 }
 
 fn is_recorded(id: FileId, gateway: u16, catalogue: &Catalogue) -> bool {

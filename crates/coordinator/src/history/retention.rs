@@ -113,7 +113,7 @@ impl Retention {
                     if may_leave && file.holders.len() > 1 && self.uploads.is_recorded(file, catalogue) {
                         self.uploads.order(file, ArchiveWork::Check, states);
                     }
-                } else if self.limits.archive_after.is_some() {
+                } else if self.limits.archive_after.is_some() && self.uploads.may_begin(catalogue) {
                     self.uploads.order(file, ArchiveWork::Upload, states);
                 }
             }

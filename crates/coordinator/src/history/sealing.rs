@@ -189,9 +189,10 @@ fn next_step(
     let first = surveys.values().map(|survey| survey.log_from).min()?.min(settled).max(from);
     let first = first.minus(first.0 % SPAN_WINDOWS);
     // Only sealing restores the second copy of what is too old for a move to have taken along.
-    let is_short = |it: &Tenure| it.holders.iter().filter(|holder| states.stays(**holder)).count() < 2;
-    let is_urgent = catalogue.seal_due > from
-        || catalogue.tenures.iter().flatten().any(|it| it.windows.end <= settled && is_short(it));
+    let is_short = |it: &Tenure| !states.are_safe(it.holders.iter().copied());
+    // Time without readings costs nothing to seal, and its former holders' loss would be taken for one of readings.
+    let is_due = |it: &Tenure| it.windows.end <= settled && (first == settled || is_short(it));
+    let is_urgent = catalogue.seal_due > from || catalogue.tenures.iter().flatten().any(is_due);
     let end = if is_urgent { settled } else { period_of(settled) };
     let (step, until) = match period_of(first) > from || first == settled {
         true => {
@@ -347,7 +348,7 @@ impl Attempt {
     }
 }
 
-/// Two gateways in rising order: those that have most of the feeder's `windows`, and else its holders of today.
+/// Two gateways in rising order, in two sites if possible: those that have most of the feeder's `windows`, and else its holders of today.
 fn sealers(
     tenures: &[Tenure],
     is_holder: impl Fn(u16) -> bool,
@@ -370,8 +371,8 @@ fn sealers(
             (
                 !ailing.contains(&gateway),
                 !state.is_draining,
-                held(gateway),
                 elsewhere,
+                held(gateway),
                 is_holder(gateway),
                 gateway,
             )

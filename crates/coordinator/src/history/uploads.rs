@@ -36,6 +36,11 @@ impl Uploads {
         self.recorded.is_some_and(|(version, _)| catalogue.periods[&file.id.from].version <= version)
     }
 
+    /// A rebuilt cluster may be a rehearsal. Without a manifest of its own, its files would pass for the real one's.
+    pub fn may_begin(&self, catalogue: &Catalogue) -> bool {
+        catalogue.inherited.is_none() || self.recorded.is_some()
+    }
+
     pub fn of(&self, gateway: u16) -> Vec<ArchiveJob> {
         self.jobs.values().filter(|(_, worker)| *worker == gateway).map(|(job, _)| *job).collect()
     }

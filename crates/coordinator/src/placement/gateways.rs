@@ -27,9 +27,9 @@ struct Load {
 
 /// The load on each gateway, kept up to date as placements change.
 pub struct Holders<'a> {
-    map: &'a ClusterMap,
     conditions: &'a Conditions,
     several_machines: bool,
+    several_sites: bool,
     /// The machine of each gateway, and a number for its site. A site's loss asks for these a million times.
     places: FxHashMap<u16, (IpAddr, usize)>,
     loads: FxHashMap<u16, Load>,
@@ -38,7 +38,7 @@ pub struct Holders<'a> {
 }
 
 impl<'a> Holders<'a> {
-    pub fn new(map: &'a ClusterMap, conditions: &'a Conditions) -> Self {
+    pub fn new(map: &ClusterMap, conditions: &'a Conditions) -> Self {
         let mut addresses = map.with_role(Role::Gateway).map(|(_, info)| info.peer.ip());
         let several_machines = addresses.next().is_some_and(|first| addresses.any(|other| other != first));
         let sites: Vec<_> = map.with_role(Role::Gateway).map(|(_, info)| &info.site).collect();
@@ -46,9 +46,9 @@ impl<'a> Holders<'a> {
             (node.index, (info.peer.ip(), sites.iter().take_while(|site| ***site != info.site).count()))
         };
         let mut holders = Self {
-            map,
             conditions,
             several_machines,
+            several_sites: has_several_sites(map, Role::Gateway),
             places: map.with_role(Role::Gateway).map(place).collect(),
             loads: FxHashMap::default(),
             heirs: FxHashMap::default(),
@@ -104,6 +104,15 @@ impl<'a> Holders<'a> {
                     !self.condition(other).cannot_own && !self.are_apart(owner, other)
                 })?,
             ]),
+            // Every ack of such a pair is in one site, so it waits for no turn.
+            _ if self.several_sites && self.share_a_site(owner, copy) => Some([
+                owner,
+                self.best_copy(owner, Readiness::Wary, |other| {
+                    !(self.condition(other).is_suspect
+                        || self.share_a_site(owner, other)
+                        || self.are_apart(owner, other))
+                })?,
+            ]),
             _ => None,
         }
     }
@@ -117,7 +126,6 @@ impl<'a> Holders<'a> {
         let mut relief = self.relief_needed(placements);
         let with_room = self.conditions.gateways.keys().filter(|&&gateway| self.has_room(gateway));
         let lightest = with_room.map(|&gateway| self.load(gateway).held).min().unwrap_or(0);
-        let several_sites = has_several_sites(self.map, Role::Gateway);
         let mut hottest_first = ready;
         if !relief.is_empty() {
             hottest_first.sort_by_key(|&feeder| std::cmp::Reverse(feeders[feeder].offered));
@@ -128,7 +136,7 @@ impl<'a> Holders<'a> {
             let misplaced = self.condition(copy).readiness == Readiness::Draining
                 || relief.contains_key(&copy)
                 || worth_moving(self.load(copy).held, lightest, feeders[feeder].weight)
-                || several_sites && self.share_a_site(owner, copy);
+                || self.several_sites && self.share_a_site(owner, copy);
             // Relief has a budget of its own.
             if (swaps > 0 || relief.contains_key(&owner))
                 && self.should_swap(feeder, [owner, copy], &mut relief)
@@ -222,9 +230,13 @@ impl<'a> Holders<'a> {
         let has_enough_heirs = self.load(owner).heirs >= ENOUGH_HEIRS;
         let rank = |(&gateway, condition): (&u16, &GatewayCondition)| {
             let inherits = self.heirs.get(&[owner, gateway]).copied().unwrap_or(0);
+            let has_recovered = condition.readiness == Readiness::Wary && !condition.is_suspect;
             (
-                (self.are_apart(owner, gateway), condition.readiness),
-                self.share_a_site(owner, gateway),
+                (
+                    self.are_apart(owner, gateway),
+                    if has_recovered { Readiness::Fit } else { condition.readiness },
+                ),
+                (self.share_a_site(owner, gateway), condition.readiness),
                 (inherits == 0 && has_enough_heirs, self.load(gateway).held + 2 * inherits),
                 gateway,
             )

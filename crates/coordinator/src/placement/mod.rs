@@ -21,7 +21,7 @@ const FIRST_ROUNDS: usize = 50;
 pub enum Readiness {
     #[default]
     Fit,
-    /// It failed lately, and is given only what nobody else can take.
+    /// It failed lately, and is given only what nobody else can take, in its site or at all.
     Wary,
     /// The same, and it gives up what it has, bit by bit.
     Draining,
@@ -36,6 +36,8 @@ pub struct GatewayCondition {
     pub readiness: Readiness,
     /// It is cut off from devices or aggregators, but may still hold copies.
     pub cannot_own: bool,
+    /// Its last word on its disk is bad or old, or a trouble has come back.
+    pub is_suspect: bool,
     /// The share of time that it works, 0 to 1.
     pub busy: f32,
     /// It has had no time to spare for a while.

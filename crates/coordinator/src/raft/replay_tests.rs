@@ -39,7 +39,7 @@ fn found(coordinators: u16) -> Command {
     };
     let nodes = ids.zip((7000..).map(info)).collect();
     let founding = Founding::new(nodes, Roster::numbered(&[3, 4], 1), Settings::new(1, Default::default()));
-    Command::Found { founding: Arc::new(founding), at: AT }
+    Command::Found { founding: Arc::new(founding), at: AT, follows: false }
 }
 
 fn order(id: u64, order: Order) -> Command {
@@ -48,7 +48,15 @@ fn order(id: u64, order: Order) -> Command {
 }
 
 fn boot(coordinator: u16, boot: u64, beginning: Option<Beginning>) -> Command {
-    Command::Boot { coordinator, boot, at: AT, upgraded: true, restored_to: None, beginning }
+    Command::Boot {
+        coordinator,
+        boot,
+        at: AT,
+        upgraded: true,
+        has_histories: true,
+        restored_to: None,
+        beginning,
+    }
 }
 
 /// A coordinator is removed, too early and then in time, in the middle of an enrolment and a new history.
@@ -193,11 +201,12 @@ fn replicas_whose_snapshots_differ_come_to_one_state() {
 
 #[test]
 fn a_rebuilt_cluster_outranks_the_versions_of_the_old_one() {
-    let Command::Found { founding, at } = found(3) else { unreachable!() };
+    let Command::Found { founding, at, .. } = found(3) else { unreachable!() };
     let founding =
         Arc::new(Founding { archived: Some((Default::default(), at)), ..Founding::clone(&founding) });
     let mut state = State::default();
-    state.apply(2, &Command::Found { founding, at });
+    state.apply(1, &boot(0, 1, None));
+    state.apply(2, &Command::Found { founding, at, follows: true });
     let cluster = state.cluster.unwrap();
     let versions = [cluster.map.version, cluster.map.settings.version, cluster.roster.version];
     assert!(

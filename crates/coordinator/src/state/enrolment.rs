@@ -32,12 +32,19 @@ pub struct Queued {
     signed: Signed,
     /// None if some were missing.
     parts: Option<Vec<Part>>,
-    /// The gateways that had no notice of it, and may go on acking in pairs. Set only while it is applied.
-    #[serde(skip)]
-    unheard: Vec<u16>,
     /// Made only for the first of the queue. Nothing else changes the roster meanwhile.
     #[serde(skip)]
     draft: Arc<OnceLock<Result<Draft, Refusal>>>,
+}
+
+/// An enrolment that has left the queue with no outcome. Its rows stay, so that it can be ordered again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PutOff {
+    pub id: u64,
+    /// That of the entry.
+    pub version: u64,
+    /// For those who waited for it then.
+    pub refusal: Refusal,
 }
 
 impl State {
@@ -54,6 +61,10 @@ impl State {
 
     pub fn enrolments_waiting(&self) -> usize {
         self.enrolments.len()
+    }
+
+    pub fn put_off_version(&self) -> Option<u64> {
+        self.put_off.as_ref().map(|it| it.version)
     }
 
     pub fn is_queued(&self, id: u64) -> bool {
@@ -79,17 +90,25 @@ impl State {
             && !self.supersedes(&signed.order, signed.precondition.seen)
         {
             let parts = self.uploads.parts(upload, parts);
-            self.enrolments.push_back(Queued { signed, parts, unheard: Vec::new(), draft: Arc::default() });
+            self.enrolments.push_back(Queued { signed, parts, draft: Arc::default() });
         }
     }
 
+    /// The `unheard` gateways have no notice of it, and may go on acking in pairs.
     pub(super) fn finish_enrolment(&mut self, index: u64, id: u64, at: ClusterTime, unheard: &[u16]) {
-        if let Some(queued) = self.enrolments.front_mut().filter(|it| it.signed.id == id) {
-            queued.unheard = unheard.to_vec();
-            let signed = queued.signed.clone();
-            self.carry_out(index, at, signed);
-            self.enrolments.pop_front();
+        let Some(queued) = self.enrolments.front().filter(|it| it.signed.id == id) else { return };
+        if unheard.is_empty() || queued.signed.precondition.force {
+            self.carry_out(index, at, queued.signed.clone());
+        } else {
+            let names =
+                Vec::from_iter(unheard.iter().map(|it| Role::Gateway.node(*it).to_string())).join(", ");
+            let refusal = Refusal::Unheard(format!(
+                "{names} don't answer, and may go on saving these devices' readings on their old seats; try again, \
+                 or add --force if they are off for good"
+            ));
+            self.put_off = Some(PutOff { id, version: index, refusal });
         }
+        self.enrolments.pop_front();
     }
 
     fn draft(&self, cluster: &Cluster) -> Result<&Draft, Refusal> {
@@ -113,14 +132,6 @@ pub fn enrol(
         let region = new_regions.start;
         return Err(Refusal::NeedsForce(format!(
             "this would make region {region}, and a region stays for good"
-        )));
-    }
-    if let Some(unheard) =
-        state.enrolments.front().map(|it| &it.unheard).filter(|it| !it.is_empty() && !force)
-    {
-        let names = Vec::from_iter(unheard.iter().map(|it| Role::Gateway.node(*it).to_string())).join(", ");
-        return Err(Refusal::NeedsForce(format!(
-            "{names} don't answer; if they are only cut off, they will go on saving these devices' readings on their old seats"
         )));
     }
 

@@ -20,12 +20,13 @@ pub use epochs::Epochs;
 pub use history::{Beginning, History};
 use nordlicht_core::catalogue::{Catalogue, Edit, Loss};
 use nordlicht_core::message::admin::{AuditEntry, Order, Precondition, Refusal, Reply, Row};
+use nordlicht_core::message::member::Place;
 use nordlicht_core::{
     ClusterMap, ClusterTime, NodeId, NodeInfo, NodeState, Owners, Placement, Role, Roster, Settings,
 };
 use nordlicht_wire::Epoch;
 use nordlicht_wire::{FeederId, RegionId};
-pub use restore::{Addresses, Restore};
+pub use restore::Restore;
 use serde::{Deserialize, Serialize};
 pub use step::Step;
 
@@ -43,6 +44,9 @@ pub enum Command {
     Found {
         founding: Arc<Founding>,
         at: ClusterTime,
+        /// Devices may have seen the versions and epochs of another cluster with these keys.
+        #[serde(default)]
+        follows: bool,
     },
     /// A coordinator that sees its own applied has everything that was committed before it started.
     Boot {
@@ -52,6 +56,9 @@ pub enum Command {
         /// False in entries of format 1.
         #[serde(default)]
         upgraded: bool,
+        /// False in entries of formats 1 and 2.
+        #[serde(default)]
+        has_histories: bool,
         /// Only in entries of format 2: when the backup ends that the coordinators started from.
         #[serde(default)]
         restored_to: Option<ClusterTime>,
@@ -61,8 +68,8 @@ pub enum Command {
     },
     /// Nodes show that entries were lost, or a tentative time has ended.
     Begin(Beginning),
-    /// After a restore, the node runs at other addresses than the backup has.
-    Located(NodeId, Addresses),
+    /// After a restore, the node runs at another place than the backup has.
+    Located(NodeId, Place),
     /// Reserves more epochs, beyond one that is in use.
     Reserve {
         used: Epoch,
@@ -114,7 +121,7 @@ impl Command {
     pub fn base(&self) -> u64 {
         match self {
             Self::Boot { beginning: Some(beginning), .. } | Self::Begin(beginning) => beginning.base(),
-            Self::Found { founding, at } if founding.archived.is_some() => at.0,
+            Self::Found { at, follows: true, .. } => at.0,
             _ => 0,
         }
     }
@@ -178,9 +185,14 @@ pub struct State {
     /// Those that have been ordered and not yet applied.
     #[serde(default)]
     enrolments: VecDeque<enrolment::Queued>,
+    #[serde(default)]
+    pub put_off: Option<enrolment::PutOff>,
     /// False while the entries of format 1 are replayed, which must have the effect that they had then.
     #[serde(default)]
     pub upgraded: bool,
+    /// The same for the entries of format 2.
+    #[serde(default)]
+    pub has_histories: bool,
     /// The nodes whose data folders may still be those of 0.2, which name no owner.
     #[serde(default)]
     pub unadopted: BTreeSet<NodeId>,
@@ -207,25 +219,14 @@ impl State {
     pub fn apply(&mut self, position: u64, command: &Command) {
         let index = self.history.base + position;
         match *command {
-            Command::Found { ref founding, at } if self.cluster.is_none() => {
-                let is_rebuilt = founding.archived.is_some();
-                let version = if is_rebuilt { self.history.leap(position, 0, command.base()) } else { index };
-                let cluster = Cluster::found(version, at, founding);
-                self.epochs.found(
-                    at,
-                    cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect(),
-                );
-                self.cluster = Some(cluster);
-                if let Some((_, complete_until)) = founding.archived {
-                    self.epochs.outrank_all_before(at);
-                    restore::outrank(self, position, None);
-                    restore::stop(self, version, at, complete_until);
-                }
+            Command::Found { ref founding, at, follows } if self.cluster.is_none() => {
+                self.found(position, at, founding, follows)
             }
             Command::Found { .. } => {}
             Command::Boot { coordinator, boot, .. } if self.epochs.floor(coordinator, boot).is_some() => {}
-            Command::Boot { coordinator, boot, at, upgraded, restored_to, ref beginning } => {
+            Command::Boot { coordinator, boot, at, upgraded, has_histories, restored_to, ref beginning } => {
                 self.epochs.boot(coordinator, boot, at);
+                self.has_histories |= has_histories;
                 if upgraded && !std::mem::replace(&mut self.upgraded, true) {
                     upgrade::upgrade(self, index);
                 }
@@ -236,7 +237,7 @@ impl State {
                 beginning.iter().for_each(|beginning| history::begin(self, position, beginning));
             }
             Command::Begin(ref beginning) => history::begin(self, position, beginning),
-            Command::Located(node, addresses) => restore::locate(self, index, node, addresses),
+            Command::Located(node, ref place) => restore::locate(self, index, node, place),
             Command::Adopted(node) => _ = self.unadopted.remove(&node),
             Command::Reserve { used } => self.epochs.reserve(used),
             Command::BeginVoters { after_version, ref next } => self.epochs.begin_voters(after_version, next),
@@ -264,6 +265,29 @@ impl State {
                 }
             }
             Command::Enrol { id, at, ref unheard } => self.finish_enrolment(index, id, at, unheard),
+        }
+        if !self.has_histories {
+            upgrade::as_in_format_2(self, index, command);
+        }
+    }
+
+    fn found(&mut self, position: u64, at: ClusterTime, founding: &Founding, follows: bool) {
+        let version = if follows { self.history.leap(position, 0, at.0) } else { position };
+        let mut cluster = Cluster::found(version, at, founding);
+        if self.has_histories {
+            Arc::make_mut(&mut cluster.catalogue).expect_backlogs();
+        }
+        self.epochs.found(at, cluster.map.with_role(Role::Coordinator).map(|(node, _)| node.index).collect());
+        self.cluster = Some(cluster);
+        // A rebuild of format 2 raised only the epochs.
+        if follows || founding.archived.is_some() {
+            self.epochs.outrank_all_before(at);
+        }
+        if follows {
+            restore::outrank(self, position, None);
+        }
+        if let Some((_, complete_until)) = founding.archived {
+            restore::stop(self, version, at, complete_until);
         }
     }
 

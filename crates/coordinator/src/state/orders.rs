@@ -43,8 +43,11 @@ pub fn obey(
         }
         Order::RemoveNode { node } => {
             let votes = state.epochs.voters.members().chain(state.raft_voters.iter().copied());
-            let is_checked = node.role == Role::Gateway && !force;
-            let keeps_copies = if is_checked { redundancy::check_removal(&cluster, node) } else { Ok(()) };
+            let is_checked = node.role == Role::Gateway && (!force || state.has_histories);
+            let keeps_copies = match is_checked.then(|| redundancy::check_removal(&cluster, node)) {
+                Some(Err(Refusal::NeedsForce(_))) if force => Ok(()),
+                checked => checked.unwrap_or(Ok(())),
+            };
             remove_node(&mut cluster, node, votes.collect()).and(keeps_copies)?;
             if node.role == Role::Gateway {
                 Arc::make_mut(&mut cluster.catalogue).remove(version, at, node.index);
@@ -172,7 +175,7 @@ fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo, upgraded: bool
     if (known.peer, known.public, &known.site) != (info.peer, info.public, &info.site) {
         if known.state != NodeState::Down || !upgraded {
             return Err(Refusal::Conflict(format!(
-                "{node} runs with another address or site; restart it with its new config first"
+                "{node} runs with another address or site; stop it first, and start it with its new config afterwards"
             )));
         }
         *known = NodeInfo { state: NodeState::Down, ..info.clone() };

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use nordlicht_core::message::admin::{AuditEntry, Order};
+use nordlicht_core::message::member::Place;
 use nordlicht_core::{ClusterTime, NodeId, NodeInfo, Role};
 use serde::{Deserialize, Serialize};
 
@@ -12,9 +13,6 @@ use super::{History, State};
 
 /// How many former places of coordinators are remembered.
 const FORMER_KEPT: usize = 16;
-
-/// Peer and public.
-pub type Addresses = (SocketAddr, Option<SocketAddr>);
 
 /// What the coordinators know of the copies that they start from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,16 +47,19 @@ pub fn outrank(state: &mut State, index: u64, coordinators: Option<&BTreeMap<u16
     }
 }
 
-/// Until the operator resumes, a node may turn up on another machine than the backup names.
-pub fn locate(state: &mut State, version: u64, node: NodeId, (peer, public): Addresses) {
+/// Until the operator resumes, a node may turn up on another machine, or in another site, than the backup names.
+pub fn locate(state: &mut State, version: u64, node: NodeId, place: &Place) {
     let Some(cluster) = state.cluster.as_mut().filter(|it| it.map.settings.restored_to.is_some()) else {
         return;
     };
-    if let Some(old) = cluster.map.nodes.get(&node).filter(|it| (it.peer, it.public) != (peer, public)) {
-        note_former(&mut state.history, node, old.peer);
+    if let Some(old) = cluster.map.nodes.get(&node).filter(|it| Place::of(it) != *place) {
+        if old.peer != place.peer {
+            note_former(&mut state.history, node, old.peer);
+        }
+        let Place { peer, public, site } = place.clone();
         let map = Arc::make_mut(&mut cluster.map);
         map.version = version;
-        map.nodes.entry(node).and_modify(|info| (info.peer, info.public) = (peer, public));
+        map.nodes.entry(node).and_modify(|info| (info.peer, info.public, info.site) = (peer, public, site));
     }
 }
 
@@ -76,7 +77,8 @@ pub fn stop(state: &mut State, version: u64, at: ClusterTime, restored_to: Clust
     (map.settings.emergency_stop, map.settings.restored_to) = (true, Some(restored_to));
     let catalogue = Arc::make_mut(&mut cluster.catalogue);
     catalogue.restore(version);
-    catalogue.undo(restored_to, at);
+    let sites = map.with_role(Role::Gateway).map(|(node, info)| (node.index, info.site.clone()));
+    catalogue.undo(restored_to, at, sites.collect());
     let note = format!(
         "restored from a backup that ends {} s earlier; later orders, enrolments and revocations are undone",
         at.ms().saturating_sub(restored_to.ms()) / 1000

@@ -1,4 +1,4 @@
-//! What a state that was built from format 1 still lacks.
+//! What a state that was built from format 1 still lacks, and what entries of format 2 did otherwise.
 //!
 //! Coordinators took their snapshots at different entries, so each has replayed a different part of the old log by
 //! today's rules. They agree again because this runs at the same entry on all: the first boot of this release.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use nordlicht_core::catalogue::{Catalogue, LOSSES_KEPT};
 use nordlicht_core::{ClusterTime, NodeId, Owners, Role};
 
-use super::State;
+use super::{Command, State};
 
 /// Sets each field that format 1 lacked from fields that it had, whatever the replay has left there.
 pub fn upgrade(state: &mut State, version: u64) {
@@ -31,5 +31,18 @@ pub fn upgrade(state: &mut State, version: u64) {
     cluster.catalogue = Arc::new(catalogue);
     for entry in Arc::make_mut(&mut state.audit).iter_mut().map(Arc::make_mut) {
         (entry.version, entry.note) = (0, String::new());
+    }
+}
+
+/// Later entries rest on the versions and the outcomes that an entry had then. A tenure ended with the move, and
+/// one that stayed open could make a removal fail that had been confirmed.
+pub fn as_in_format_2(state: &mut State, version: u64, command: &Command) {
+    let (&Command::Plan(super::Plan { at, .. }) | &Command::Order { at, .. } | &Command::Enrol { at, .. }) =
+        command
+    else {
+        return;
+    };
+    if let Some(cluster) = state.cluster.as_mut().filter(|it| it.catalogue.version == version) {
+        Arc::make_mut(&mut cluster.catalogue).part_all(at);
     }
 }

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use nordlicht_core::message::member::Place;
 use nordlicht_core::{ClusterMap, Mono, NodeId, NodeInfo, NodeState};
 use serde::{Deserialize, Serialize};
-
-use crate::state::Addresses;
 
 /// Five heartbeats.
 const SILENCE: Duration = Duration::from_millis(500);
@@ -32,7 +31,7 @@ struct Heard {
 #[derive(Debug, Default)]
 pub struct Liveness {
     heard: BTreeMap<NodeId, Heard>,
-    /// The boot of each node that was last logged as being at another address than the map's.
+    /// The boot of each node that was last logged as being at another place than the map's.
     misplaced: BTreeMap<NodeId, u64>,
     started: Option<Mono>,
     last_tick: Mono,
@@ -48,14 +47,14 @@ impl Liveness {
             if heard.boot == boot { Heard { last: now, ready: heard.ready || ready, ..*heard } } else { new };
     }
 
-    /// Such a node counts as silent, since others would send to where it is not.
-    pub fn on_wrong_address(&mut self, node: NodeId, boot: u64, has: Addresses, listed: Addresses) {
+    /// At other addresses a node counts as silent, since others would send to where it is not.
+    pub fn on_wrong_place(&mut self, node: NodeId, boot: u64, has: &Place, listed: &NodeInfo) {
         if self.misplaced.insert(node, boot) != Some(boot) {
-            let [has, listed] = [has, listed].map(|(peer, public)| {
-                public.map_or_else(|| peer.to_string(), |public| format!("{peer} and {public}"))
-            });
+            let outcome =
+                if has.has_addresses_of(listed) { "the map's site counts" } else { "it counts as down" };
             tracing::error!(
-                "{node} is at {has}, and the map has {listed}; it counts as down until `nordlicht node add {node}`"
+                "{node} is at {has}, and the map has {}; {outcome} until `nordlicht node add {node}`",
+                Place::of(listed)
             );
         }
     }

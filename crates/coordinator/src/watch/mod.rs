@@ -126,7 +126,7 @@ impl Watch {
             *condition = readiness(Role::Relay.node(index), *condition, RELAY_ABSENCE);
         }
         self.feeders.describe(now, &mut conditions.feeders);
-        self.symptoms.describe(now, &mut conditions);
+        self.symptoms.describe(now, &cluster.map, &mut conditions);
         conditions
     }
 }

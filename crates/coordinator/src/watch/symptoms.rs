@@ -32,6 +32,8 @@ struct Ailment {
     confirmed: bool,
     penalty_until: Mono,
     relapses: u32,
+    /// It last came back during its penalty.
+    is_stubborn: bool,
 }
 
 impl Ailment {
@@ -39,6 +41,9 @@ impl Ailment {
         self.showing_since = showing.then(|| self.showing_since.unwrap_or(now));
         let confirmed =
             self.showing_since.is_some_and(|since| now.since(since) >= Duration::from_millis(must_last_ms));
+        if confirmed && !self.confirmed {
+            self.is_stubborn = self.lingers(now);
+        }
         if confirmed && now >= self.penalty_until {
             let first = self.penalty_until == Mono(0) || now.since(self.penalty_until) > FORGIVEN;
             self.relapses = if first { 0 } else { (self.relapses + 1).min(MAX_DOUBLINGS) };
@@ -51,6 +56,11 @@ impl Ailment {
 
     fn lingers(&self, now: Mono) -> bool {
         now < self.penalty_until
+    }
+
+    /// Whether it has come back since it first passed, and is not forgiven yet.
+    fn recurs(&self, now: Mono) -> bool {
+        (self.is_stubborn || self.relapses > 0) && now.since(self.penalty_until) <= FORGIVEN
     }
 }
 
@@ -163,12 +173,14 @@ impl Symptoms {
         self.0.insert(index, gateway);
     }
 
-    pub fn describe(&self, now: Mono, conditions: &mut Conditions) {
+    pub fn describe(&self, now: Mono, map: &ClusterMap, conditions: &mut Conditions) {
         let well = |index: &u16, readiness| {
             readiness == Readiness::Fit && self.0.get(index).is_some_and(|gateway| !gateway.has_bad_disk())
         };
-        let able =
-            conditions.gateways.iter().filter(|(index, condition)| well(index, condition.readiness)).count();
+        let site = |index: u16| map.nodes.get(&Role::Gateway.node(index)).map(|info| &info.site);
+        let sound = conditions.gateways.iter().filter(|(index, condition)| well(index, condition.readiness));
+        let (able, sites) =
+            (sound.clone().count(), BTreeSet::from_iter(sound.map(|(index, _)| site(*index))));
 
         // Late acks from one gateway are better than an overload of all the others.
         let busy: f32 =
@@ -179,11 +191,17 @@ impl Symptoms {
         let may_pair =
             self.0.values().any(|gateway| gateway.may_pair && now.since(gateway.reported) < REPORT_LIFE);
         for (&index, condition) in &mut conditions.gateways {
+            condition.is_suspect = true;
             let Some(gateway) = self.0.get(&index) else { continue };
             let fresh = now.since(gateway.reported) < REPORT_LIFE;
-            // A slow copy is better than none.
-            let worth_leaving =
-                able >= 2 && (others_have_room || gateway.report.commit_ms >= STALLED_COMMIT_MS);
+            let is_stalled = gateway.report.commit_ms >= STALLED_COMMIT_MS;
+            // A slow copy is better than none, and than a second in one site.
+            let keeps_sites = sites.len() >= 2 || sites.contains(&site(index));
+            let worth_leaving = able >= 2 && (others_have_room && keeps_sites || is_stalled);
+            let cuts = self.0.values().filter_map(|other| other.unreachable.get(&index));
+            let mut troubles = cuts.chain([&gateway.failed_disk, &gateway.slow_disk]);
+            condition.is_suspect =
+                !fresh || gateway.report.disk_failed || is_stalled || troubles.any(|it| it.recurs(now));
             if fresh && (gateway.failed_disk.confirmed || gateway.slow_disk.confirmed && worth_leaving) {
                 condition.readiness = Readiness::Gone;
             } else if !fresh || gateway.failed_disk.lingers(now) || gateway.slow_disk.lingers(now) {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use nordlicht_core::message::admin::Order;
+use nordlicht_core::message::member::Place;
 use nordlicht_core::{ClusterMap, NodeState, Role};
-use nordlicht_runtime::{Cut, Direction, Faults, Party};
+use nordlicht_runtime::{Cut, Direction, Faults, NodeSpec, Party};
 
 use crate::harness::{Cluster, MEMBERS, until};
 use crate::{limit, others};
@@ -232,12 +233,16 @@ fn coordinators_that_have_moved_find_each_other_after_a_restart_and_a_restore() 
     cluster.stop_members();
     (1..4).for_each(|index| cluster.stop_coordinator(index));
     let moved = [1, 2, 3].map(|index| cluster.describe(index));
+    let mut spec = cluster.dir.spec.clone();
+    spec.nodes.iter_mut().filter(|it| it.id == MEMBERS[0]).for_each(|it| it.site = Some("new".into()));
+    cluster.provision(&spec);
     cluster.restore(&backup, &[1, 2, 3]);
     cluster.start_members();
     cluster.restored(version);
-    until("the map has the new addresses", || {
+    until("the map has the new addresses and sites", || {
         let map = cluster.seen().map.clone()?;
-        moved.iter().all(|node| map.nodes[&node.id].peer == node.peer).then_some(())
+        let has_moved = |node: &NodeSpec| Place::of(&map.nodes[&node.id]) == Place::of(&node.info());
+        (moved.iter().all(has_moved) && map.nodes[&MEMBERS[0]].site == "new").then_some(())
     });
     cluster.order(RESUME);
     cluster.stop_coordinator(1);

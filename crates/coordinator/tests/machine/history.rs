@@ -166,3 +166,18 @@ fn disks_replaced_in_turn_are_no_loss_however_short_the_downtime() {
         assert_eq!(catalogue(&world).losses, []);
     }
 }
+
+#[test]
+fn force_removes_no_running_gateway_before_its_files_have_two_other_copies() {
+    let mut world = World::start(founding(3, 2, 12, 3));
+    world.run(31 * 60_000);
+    [0, 1].into_iter().for_each(|index| world.disks.get_mut(&index).unwrap().is_full = true);
+    world.run(1000);
+    world.order(Order::DrainNode { node: gateway(2) }).unwrap();
+    world.run(30_000);
+    let refusal = world.order(Order::RemoveNode { node: gateway(2) }).unwrap_err().to_string();
+    assert!(refusal.contains("one of the two copies"), "{refusal}");
+    [0, 1].into_iter().for_each(|index| world.disks.get_mut(&index).unwrap().is_full = false);
+    world.run(30_000);
+    world.order(Order::RemoveNode { node: gateway(2) }).unwrap();
+}

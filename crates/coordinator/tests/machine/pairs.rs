@@ -9,6 +9,8 @@ use nordlicht_wire::Window;
 
 use crate::world::{WALL_US, World, founding};
 
+const UPLOAD: u64 = 1;
+
 /// With feeder 0's owner and copy.
 fn world() -> (World, [NodeId; 2]) {
     let mut world = World::start(founding(4, 2, 4, 2));
@@ -18,9 +20,9 @@ fn world() -> (World, [NodeId; 2]) {
 }
 
 fn revoke(world: &mut World, device: u32, force: bool) -> Result<Reply, Refusal> {
-    let (upload, at) = (world.now, ClusterTime(WALL_US + world.now));
+    let (upload, at) = (UPLOAD, ClusterTime(WALL_US + world.now));
     world.commit(&Command::Stage {
-        id: upload,
+        id: world.now,
         at,
         upload,
         part: 0,
@@ -39,9 +41,30 @@ fn a_seat_ends_only_once_one_gateway_of_each_pair_has_notice() {
     let (mut world, _) = self::world();
     [owner, copy].into_iter().for_each(|it| world.kill(it));
     world.run(3000);
-    let Err(Refusal::NeedsForce(cause)) = revoke(&mut world, 0, false) else { panic!("it was applied") };
+    let Err(Refusal::Unheard(cause)) = revoke(&mut world, 0, false) else { panic!("it was applied") };
     assert!(cause.contains(&owner.to_string()) && cause.contains(&copy.to_string()), "{cause}");
     assert!(matches!(revoke(&mut world, 0, true), Ok(Reply::Enrolled { revoked: 1, .. })));
+}
+
+#[test]
+fn an_enrolment_that_was_put_off_is_tried_anew_under_its_id() {
+    let (mut world, pair) = world();
+    pair.into_iter().for_each(|it| world.kill(it));
+    assert!(matches!(revoke(&mut world, 0, false), Err(Refusal::Unheard(_))));
+    let id = world.state.put_off.as_ref().unwrap().id;
+    world.boot(pair[0]);
+    let (at, order) = (ClusterTime(WALL_US + world.now), Order::Enrol { upload: UPLOAD, parts: 1 });
+    world.commit(&Command::Order {
+        id,
+        at,
+        token: 1,
+        who: String::new(),
+        order,
+        precondition: Default::default(),
+    });
+    world.run(2000);
+    let outcome = world.state.outcome(id);
+    assert!(matches!(outcome, Some(Ok(Reply::Enrolled { revoked: 1, .. }))), "{outcome:?}");
 }
 
 #[test]

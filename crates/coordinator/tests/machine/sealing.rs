@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_coordinator::state::State;
+use nordlicht_coordinator::state::{Founding, Restore, State};
 use nordlicht_coordinator::{Limits, Thresholds};
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId};
+use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Inheritance};
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::disk::Disk;
 use crate::placement::gateway;
-use crate::world::{Devices, World, founding};
+use crate::world::{Devices, WALL_US, World, founding};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -38,6 +40,9 @@ fn disk(world: &mut World, index: u16) -> &mut Disk {
 fn restore(world: &mut World, backup: Arc<State>) {
     let nodes = Vec::from_iter(world.map().nodes.keys().copied());
     nodes.iter().for_each(|node| world.kill(*node));
+    if backup.cluster.is_none() {
+        world.marks = Default::default();
+    }
     world.state = backup;
     nodes.iter().for_each(|node| world.boot(*node));
 }
@@ -190,11 +195,72 @@ fn new_coordinators_count_on_every_old_log_until_its_time_is_sealed() {
     let before = catalogue(&world).sealed_until..catalogue(&world).sealed_until.plus(3000);
     assert_eq!(catalogue(&world).untracked_logs(&before).count(), 0);
     restore(&mut world, Arc::default());
-    world.devices = Devices::Few;
-    assert!((0..120).any(|_| (world.run(1000), world.state.cluster.is_some()).1), "it is founded again");
     world.run(5000);
     assert_eq!(Vec::from_iter(catalogue(&world).untracked_logs(&before)), [0, 1, 2]);
     assert!(catalogue(&world).awaits(&before));
     world.run(13 * MINUTE_MS);
     assert_eq!(catalogue(&world).untracked, Default::default());
+}
+
+#[test]
+fn time_that_a_pair_in_one_site_has_held_is_sealed_in_two() {
+    let mut world = world(4, Limits::default());
+    world.ailment = Box::new(|index, _, report| report.disk_failed = index % 3 != 0);
+    world.run(12 * MINUTE_MS);
+    world.ailment = Box::new(|_, _, _| {});
+    world.run(2000);
+    let (from, mut files) = (catalogue(&world).sealed_until, 0);
+    for _ in 0..1200 {
+        world.run(100);
+        let periods = catalogue(&world).periods.range(from..);
+        files = periods.flat_map(|(_, it)| &it.files).inspect(|it| assert_ne!(it.holders, [0, 3])).count();
+    }
+    assert!(files > 0);
+}
+
+#[test]
+fn the_first_holders_answer_for_the_backlog_of_devices_that_ran_before_the_founding() {
+    let world = World::start(founding(3, 2, 12, 3));
+    let oldest = catalogue(&world).founded.window().minus(HORIZON_WINDOWS);
+    assert_eq!(catalogue(&world).holders(0, &(oldest..oldest.plus(1))).count(), 1);
+}
+
+#[test]
+fn two_logs_that_are_lost_with_the_coordinators_may_have_had_any_feeder_unless_they_shared_a_site() {
+    for (lost, feeders) in [([0, 1], 12), ([0, 3], 0)] {
+        let mut world = world(4, Limits::default());
+        let (backup, ends) = (world.state.clone(), ClusterTime(WALL_US + world.now));
+        world.run(MINUTE_MS);
+        let disks = lost.map(|index| world.disks.remove(&index).unwrap());
+        restore(&mut world, backup);
+        let found = Restore { ends, last_index: u64::MAX, coordinators: None };
+        world.coordinators.values_mut().for_each(|it| it.start.restore = Some(found.clone()));
+        world.run(20_000);
+        let undone = ends.window()..ends.window().plus(1);
+        let named = |world: &World| (0..12).filter(|it| catalogue(world).has_lost(*it, &undone)).count();
+        assert_eq!(named(&world), feeders);
+
+        let [disk, _] = disks;
+        world.disks.insert(lost[0], disk);
+        world.boot(gateway(lost[0]));
+        world.run(5000);
+        assert_eq!(named(&world), 0);
+    }
+}
+
+#[test]
+fn a_rebuilt_cluster_uploads_nothing_before_it_has_written_a_manifest() {
+    let inherited = Some(Inheritance { of: ClusterTime(1), until: Window(0) });
+    let archived = Some((Catalogue { inherited, ..Catalogue::default() }, ClusterTime(WALL_US)));
+    let founding = Arc::new(Founding { archived, ..Founding::clone(&founding(3, 2, 12, 3)) });
+    let mut world = World::start_with(
+        founding,
+        Thresholds { period_windows: 300, limits: archiving(), ..Default::default() },
+    );
+    world.keeps_records = false;
+    world.run(13 * MINUTE_MS);
+    assert!(catalogue(&world).files().count() > 0 && !catalogue(&world).files().any(File::is_archived));
+    world.keeps_records = true;
+    world.run(5000);
+    assert!(catalogue(&world).files().any(File::is_archived));
 }

@@ -215,3 +215,54 @@ fn a_few_joins_from_feeders_that_have_fallen_silent_move_nothing() {
     world.run(3000);
     assert_eq!(world.moves, 0);
 }
+
+/// Gateways 0 and 3 share a site.
+fn pairs_in_one_site(world: &World) -> usize {
+    world.map().placements.iter().filter(|it| it.owner % 3 == it.copy % 3).count()
+}
+
+#[test]
+fn a_disk_that_works_again_is_better_than_a_copy_in_the_same_site() {
+    let mut world = World::start(founding(4, 2, 120, 3));
+    for full in [1, 2] {
+        world.ailment = Box::new(move |index, _, report| report.disk_failed = index == full);
+        for _ in 0..75 {
+            world.run(20);
+            assert_eq!(pairs_in_one_site(&world), 0);
+        }
+        assert!(!holds_anything(&world, full));
+    }
+}
+
+#[test]
+fn pairs_in_one_site_are_split_at_once_when_another_has_a_gateway_again() {
+    let mut world = World::start(founding(4, 2, 120, 3));
+    world.ailment = Box::new(|index, _, report| report.disk_failed = index % 3 != 0);
+    world.run(2000);
+    assert_eq!(pairs_in_one_site(&world), 120);
+    world.ailment = Box::new(|index, _, report| report.disk_failed = index == 1);
+    world.run(600);
+    assert_eq!(pairs_in_one_site(&world), 0);
+    [1, 2].into_iter().for_each(|index| world.kill(gateway(index)));
+    world.run(2000);
+    world.boot(gateway(2));
+    world.run(1200);
+    assert_eq!(pairs_in_one_site(&world), 0);
+}
+
+#[test]
+fn the_only_other_site_is_left_for_a_disk_that_keeps_failing_but_not_for_a_slow_one() {
+    for is_slow in [true, false] {
+        let mut world = World::start(founding(7, 2, 120, 3));
+        [2, 4, 5].into_iter().for_each(|index| world.kill(gateway(index)));
+        world.run(2000);
+        // It shows only under load.
+        world.ailment = Box::new(move |index, map, report| {
+            if index == 1 && map.placements.iter().any(|it| [it.owner, it.copy].contains(&1)) {
+                (report.disk_failed, report.commit_ms) = (!is_slow, if is_slow { 500 } else { 2 });
+            }
+        });
+        let together = (0..600).filter(|_| (world.run(100), pairs_in_one_site(&world) > 0).1).count();
+        assert!(if is_slow { together == 0 } else { together > 550 }, "{together} of 600");
+    }
+}

@@ -273,3 +273,29 @@ fn orders_that_were_given_at_a_tentative_time_last_as_long_as_they_say() {
     }
     assert!(world.map().version > WALL_US + given, "a history that began at a tentative time leaps again");
 }
+
+#[test]
+fn founders_that_restart_before_the_founding_still_get_the_time() {
+    let mut world = World::start(founding(3, 2, 12, 3));
+    let nodes = Vec::from_iter(world.map().nodes.keys().copied());
+    (world.state, world.marks) = Default::default();
+    for leader in [None, Some(0)] {
+        nodes.iter().for_each(|node| world.kill(*node));
+        nodes.iter().for_each(|node| world.boot(*node));
+        world.elect(leader);
+        world.run(3000);
+    }
+    assert!(world.state.cluster.is_some());
+}
+
+#[test]
+fn a_cluster_that_is_formed_again_outranks_the_versions_and_epochs_of_the_first() {
+    let mut world = World::start(founding(3, 2, 12, 3));
+    assert!(world.map().version < 100);
+    let coordinators = [0, 1, 2].map(|index| Role::Coordinator.node(index));
+    coordinators.into_iter().for_each(|node| world.kill(node));
+    (world.state, world.marks) = Default::default();
+    coordinators.into_iter().for_each(|node| world.boot(node));
+    world.run(3000);
+    assert!(world.map().version > WALL_US && world.state.epochs.voters.floor.0 > WALL_US / 1000);
+}

@@ -1,8 +1,12 @@
-//! Which nodes may adopt a data folder that names no owner.
+//! What the entries of earlier releases do, and which nodes may adopt a data folder that names no owner.
 
-use nordlicht_coordinator::state::{Command, State};
+use std::sync::Arc;
+
+use nordlicht_coordinator::state::{Command, Founding, Plan, State};
+use nordlicht_core::catalogue::{Change, Edit};
+use nordlicht_core::message::admin::{Order, Precondition};
 use nordlicht_core::message::member::MemberMessage;
-use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Role};
+use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox, Placement, Role};
 
 use crate::world::{WALL_US, World, founding};
 
@@ -23,11 +27,71 @@ fn only_a_node_that_has_not_been_heard_since_the_upgrade_may_adopt() {
 
     founding.nodes.keys().for_each(|node| world.kill(*node));
     world.state = State::default().into();
-    world.commit(&Command::Found { founding: founding.clone(), at: ClusterTime(WALL_US) });
+    world.commit(&Command::Found { founding: founding.clone(), at: ClusterTime(WALL_US), follows: false });
     founding.nodes.keys().filter(|node| **node != late).for_each(|node| world.boot(*node));
     world.run(8000);
     assert_eq!([early, late].map(|node| may_adopt(&mut world, node)), [false, true]);
     world.boot(late);
     world.run(1000);
     assert!(!may_adopt(&mut world, late));
+}
+
+/// A log as 0.3.0 wrote it, where each entry's version was its index.
+struct OldLog(State, u64);
+
+impl OldLog {
+    fn found(founding: Arc<Founding>) -> Self {
+        let (mut log, at) = (Self(State::default(), 0), ClusterTime(WALL_US));
+        let (upgraded, has_histories) = (true, false);
+        log.add(Command::Boot {
+            coordinator: 0,
+            boot: 1,
+            at,
+            upgraded,
+            has_histories,
+            restored_to: None,
+            beginning: None,
+        });
+        log.add(Command::Found { founding, at, follows: false });
+        log
+    }
+
+    fn add(&mut self, command: Command) {
+        self.1 += 1;
+        self.0.apply(self.1, &command);
+    }
+
+    #[track_caller]
+    fn confirmed(&mut self, order: Order) {
+        let (id, at) = (self.1, ClusterTime(WALL_US));
+        let precondition = Precondition { seen: self.1, ..Precondition::default() };
+        self.add(Command::Order { id, at, token: 0, who: String::new(), order, precondition });
+        assert!(self.0.outcome(id).is_some_and(Result::is_ok), "{:?}", self.0.outcome(id));
+    }
+}
+
+#[test]
+fn the_orders_after_a_rebuild_of_0_3_stand() {
+    let archived = Some((Default::default(), ClusterTime(WALL_US)));
+    let mut log = OldLog::found(Arc::new(Founding { archived, ..Founding::clone(&founding(3, 2, 3, 2)) }));
+    for stop in [false, true, false] {
+        log.confirmed(Order::EmergencyStop { stop });
+    }
+    assert_eq!(log.0.map_version(), log.1);
+}
+
+#[test]
+fn a_removal_that_0_3_has_confirmed_stands() {
+    let mut log = OldLog::found(founding(4, 2, 1, 1));
+    let old = log.0.cluster.as_ref().unwrap().map.placements[0];
+    let others = Vec::from_iter((0..4).filter(|it| ![old.owner, old.copy].contains(it)));
+    let placements = vec![(0, Placement { owner: others[0], copy: others[1], ..old })];
+    let at = ClusterTime(WALL_US);
+    log.add(Command::Plan(Plan { map_version: log.1, placements, at, ..Plan::default() }));
+    let sealed = Change::Sealed { until: at.window().plus(3000), files: Vec::new(), sources: others };
+    log.add(Command::Catalogue(Edit { basis: log.1, at, changes: vec![sealed] }));
+    let node = Role::Gateway.node(0);
+    assert!([old.owner, old.copy].contains(&node.index));
+    log.confirmed(Order::DrainNode { node });
+    log.confirmed(Order::RemoveNode { node });
 }

@@ -93,7 +93,7 @@ pub struct World {
     leader: Option<u16>,
     index: u64,
     founding: Arc<Founding>,
-    marks: [TimeMark; 3],
+    pub marks: [TimeMark; 3],
     pub disks: BTreeMap<u16, Disk>,
     pub thresholds: Thresholds,
     /// The archive's manifest follows the catalogue.
@@ -202,12 +202,16 @@ impl World {
             order,
             precondition,
         });
+        let fate = |state: &State| {
+            let put_off = state.put_off.as_ref().filter(|it| it.id == id);
+            state.outcome(id).cloned().or(put_off.map(|it| Err(it.refusal.clone())))
+        };
         for _ in 0..300 {
-            if self.state.outcome(id).is_none() {
+            if fate(&self.state).is_none() {
                 self.run(20);
             }
         }
-        self.state.outcome(id).unwrap().clone()
+        fate(&self.state).unwrap()
     }
 
     pub fn commit(&mut self, command: &Command) {

@@ -330,12 +330,21 @@ impl Catalogue {
             all.resize(all.len().max(feeder + 1), Vec::new());
             let tenures = &mut all[feeder];
             let earliest = tenures.iter().map(|it| it.windows.start).min();
-            // After a rebuild, devices bring what they have taken before it.
-            let first = if self.inherited.is_some() { Window(0) } else { at.window().minus(SPAN_WINDOWS) };
-            let earliest = earliest.unwrap_or(first.max(self.sealed_until));
+            let earliest = earliest.unwrap_or(at.window().minus(SPAN_WINDOWS).max(self.sealed_until));
             let from = earliest.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
             add(tenures, Tenure::new(from..Window::NEVER, holders));
         }
+    }
+
+    /// The first devices may have run before the founding, and bring the readings that they took meanwhile.
+    pub fn expect_backlogs(&mut self) {
+        let from = self.founded.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS).max(self.sealed_until);
+        Arc::make_mut(&mut self.tenures).iter_mut().flatten().for_each(|it| it.windows.start = from);
+    }
+
+    /// Ends the tenure of every former pair, with no word from it.
+    pub fn part_all(&mut self, at: ClusterTime) {
+        Arc::make_mut(&mut self.tenures).iter_mut().for_each(|tenures| part(tenures, at, |_| true));
     }
 
     /// The gateway has left the cluster, with its disk.
@@ -427,6 +436,7 @@ impl Catalogue {
     fn lose_log(&mut self, at: ClusterTime, gateway: u16, end: Option<LogMark>) {
         let former = end.filter(|end| end.position > 0).map(|end| FormerLog { gateway, end });
         let mut lost = self.lose_witness(gateway, former);
+        lost.extend(self.lose_untracked(gateway, former));
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {
             part(tenures, at, |holders| holders.contains(&gateway));
             // It stays in office, and has whatever is acked from now on.

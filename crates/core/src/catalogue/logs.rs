@@ -212,6 +212,7 @@ impl Catalogue {
     pub(super) fn regain_log(&mut self, at: ClusterTime, gateway: u16, found: &[LogMark]) {
         let is_back = |it: &FormerLog| it.gateway == gateway && it.end.is_within(found);
         let has_back = |tenure: &Tenure| tenure.formers.iter().any(is_back);
+        self.regain_untracked(is_back);
         let mut regained = Vec::new();
         self.losses.retain_mut(|loss| {
             let before = regained.len();

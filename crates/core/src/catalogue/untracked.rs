@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use nordlicht_wire::{HORIZON_WINDOWS, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, SPAN_WINDOWS};
+use super::{Catalogue, FormerLog, SPAN_WINDOWS, Tenure};
 use crate::ClusterTime;
 use crate::ranges::{hull, overlap};
 
@@ -19,11 +19,16 @@ pub struct Untracked {
     logs: BTreeMap<u16, Range<Window>>,
     /// From the end of each backup to its restore.
     undone: Vec<Range<Window>>,
+    /// The gateways' sites at the last restore, for as long as any log is untracked.
+    sites: BTreeMap<u16, String>,
+    /// The untracked logs that are gone.
+    lost: BTreeMap<u16, (Range<Window>, Option<FormerLog>)>,
 }
 
 impl Catalogue {
-    /// It was restored `at` this time from a backup that `ends` then.
-    pub fn undo(&mut self, ends: ClusterTime, at: ClusterTime) {
+    /// It was restored `at` this time from a backup that `ends` then, and has gateways in these `sites`.
+    pub fn undo(&mut self, ends: ClusterTime, at: ClusterTime, sites: BTreeMap<u16, String>) {
+        self.untracked.sites = sites;
         let from = ends.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS);
         Vec::from_iter(self.disks.keys().copied())
             .into_iter()
@@ -47,7 +52,36 @@ impl Catalogue {
             windows.start = windows.start.max(self.trimmable(*gateway));
             self.disks.contains_key(gateway) && windows.start < windows.end
         });
+        if logs.is_empty() {
+            (self.untracked.sites, self.untracked.lost) = Default::default();
+        }
         self.untracked.logs = logs;
+    }
+
+    /// Returns what has to count as lost with this log. Two untracked ones may have been the pair of any feeder.
+    pub(super) fn lose_untracked(
+        &mut self,
+        gateway: u16,
+        former: Option<FormerLog>,
+    ) -> Vec<(FeederId, Tenure)> {
+        let Untracked { logs, sites, lost, .. } = &mut self.untracked;
+        let Some((own, site)) = logs.get(&gateway).zip(sites.get(&gateway)) else { return Vec::new() };
+        let is_one_site = sites.values().all(|other| other == site);
+        let partners =
+            lost.iter().filter(|(it, _)| **it != gateway && (is_one_site || sites.get(it) != Some(site)));
+        let tenures = Vec::from_iter(partners.map(|(_, (windows, other))| Tenure {
+            windows: own.start.max(windows.start)..own.end.min(windows.end),
+            holders: Vec::new(),
+            formers: former.into_iter().chain(*other).collect(),
+        }));
+        lost.entry(gateway).or_insert((own.clone(), former));
+        let feeders = (0..=FeederId::MAX).take(self.tenures.len());
+        feeders.flat_map(|feeder| tenures.iter().map(move |it| (feeder, it.clone()))).collect()
+    }
+
+    /// The gateway has come back with a log that it had lost.
+    pub(super) fn regain_untracked(&mut self, is_back: impl Fn(&FormerLog) -> bool) {
+        self.untracked.lost.retain(|_, (_, former)| !former.as_ref().is_some_and(&is_back));
     }
 
     /// The gateways that may have readings of `windows` without being named as their holders.

@@ -269,6 +269,9 @@ pub enum Refusal {
     /// It [yields to](Order::yields_to) an order that was carried out after it was given.
     #[error("an order to stop or disarm came after this one was given, and stands; nothing was changed")]
     Overtaken,
+    /// Nodes that the order needs don't answer. It is not remembered, so the same request can be tried again.
+    #[error("{0}")]
+    Unheard(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use super::lease::Stamp;
 use super::roster::{RosterAnswer, RosterQuestion};
 use crate::catalogue::{DiskStamp, LogMark};
 use crate::map_update::{MapId, MapUpdate};
-use crate::{ClusterMap, ClusterTime, Mono, NodeId, Placement, Witnesses};
+use crate::{ClusterMap, ClusterTime, Mono, NodeId, NodeInfo, Placement, Witnesses};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MemberMessage {
@@ -126,7 +127,7 @@ pub struct Waiting {
     pub time: Option<ClusterTime>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub boot: u64,
     pub sent: Mono,
@@ -137,8 +138,33 @@ pub struct Heartbeat {
     pub saved_version: u64,
     /// Otherwise it is answered only if there is a newer map. Each answer costs the sender a wake-up.
     pub wants_echo: bool,
-    /// Its peer and public address. Whoever owns the sockets fills them in.
-    pub addresses: Option<(SocketAddr, Option<SocketAddr>)>,
+    /// Whoever owns the sockets fills it in.
+    pub place: Option<Arc<Place>>,
+}
+
+/// Where a node is, by its config.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub peer: SocketAddr,
+    pub public: Option<SocketAddr>,
+    pub site: String,
+}
+
+impl Place {
+    pub fn of(info: &NodeInfo) -> Self {
+        Self { peer: info.peer, public: info.public, site: info.site.clone() }
+    }
+
+    pub fn has_addresses_of(&self, info: &NodeInfo) -> bool {
+        (self.peer, self.public) == (info.peer, info.public)
+    }
+}
+
+impl std::fmt::Display for Place {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let public = self.public.map(|public| format!(" and {public}")).unwrap_or_default();
+        write!(f, "{}{public} in site {}", self.peer, self.site)
+    }
 }
 
 /// A coordinator's answer to a heartbeat.
@@ -165,6 +191,7 @@ pub struct Report {
 }
 
 impl Report {
+    const ENROLMENT_READY: &str = "enrolment_ready_window";
     const REVOKED_TOKENS: &str = "revoked_tokens";
     const ROSTER: [&str; 2] = ["roster_version", "report_window"];
 
@@ -177,6 +204,16 @@ impl Report {
     pub fn roster(&self) -> Option<(u64, Window)> {
         let [version, window] = Self::ROSTER.map(|name| self.gauges.get(name));
         Some((*version? as u64, Window(*window? as u64)))
+    }
+
+    /// The sending coordinator has been ready since `window` to apply an enrolment, which may count from soon after that
+    /// however late it is committed.
+    pub fn set_enrolment_ready(&mut self, window: Window) {
+        self.gauges.insert(Self::ENROLMENT_READY.to_owned(), window.0 as f64);
+    }
+
+    pub fn enrolment_ready(&self) -> Option<Window> {
+        self.gauges.get(Self::ENROLMENT_READY).map(|window| Window(*window as u64))
     }
 
     /// Tells aggregators how many revocations the sender has heard of, so that they notice one that they lack.

@@ -92,6 +92,15 @@ fn readings_move_to_the_archive_once_it_answers_and_outlive_every_disk() {
     eventually("a manifest", || trial.output().unwrap().status.success().then_some(()));
 
     cluster.kill_all();
+    let (secrets, url) = (cluster.dir.archive_secrets().unwrap(), cluster.dir.spec.archive.as_ref().unwrap());
+    let store = nordlicht_archive::open(url, secrets.archive_key().unwrap(), &secrets.cluster()).unwrap().0;
+    let (name, size) = store.objects("readings-").unwrap().remove(0);
+    let bytes = store.get(&name, 0..size).unwrap();
+    store.delete(&name).unwrap();
+    let lacking = trial.output().unwrap();
+    assert!(lacking.status.code() == Some(1) && String::from_utf8_lossy(&lacking.stdout).contains(&name));
+    store.put(&name, size, &|_| Ok(bytes.clone())).unwrap();
+
     for node in cluster.nodes().into_iter().filter(|node| node.role == Role::Coordinator) {
         fs::write(cluster.dir.data_path(node).join("raft.log"), &backup).unwrap();
     }

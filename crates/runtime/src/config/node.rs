@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use nordlicht_core::message::member::Place;
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{NodeId, NodeInfo, Role, Roster, Settings};
 use serde::{Deserialize, Serialize};
@@ -118,6 +119,10 @@ impl NodeConfig {
 
     pub fn initial(&self) -> Result<&Initial> {
         self.initial.as_ref().with_context(|| format!("the config of {} has no [initial] table", self.id))
+    }
+
+    pub fn place(&self) -> Place {
+        Place::of(&self.spec().info())
     }
 
     pub fn spec(&self) -> NodeSpec {
