@@ -50,7 +50,7 @@ impl World {
     pub fn write_past(&mut self) {
         let (first, sealed_until) = (spans().next().expect("a span"), span_at(LOGGED_SPANS.start));
         let at = ClusterTime(first.start_ms() * 1000);
-        self.log.append(&Command::Found { founding: self.founding.clone(), at });
+        self.log.append(&Command::Found { founding: self.founding.clone(), at, follows: false });
         let placements = self.log.cluster().map.placements.clone();
         let gateways = self.servers.iter().filter(|server| server.id.role == Role::Gateway);
         let disks: BTreeMap<u16, Arc<dyn Disk>> =
