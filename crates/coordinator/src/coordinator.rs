@@ -61,7 +61,7 @@ pub struct Coordinator<B = Worker> {
     /// The driver sets this before it names a leader.
     pub start: Start,
     /// None unless it has a socket.
-    pub place: Option<Arc<Place>>,
+    pub place: Option<Place>,
     /// Its disk takes no writes. It still grants leases, and counts as down.
     pub disk_failed: bool,
     /// If it founds the cluster, an earlier one may have had the same keys.
@@ -376,7 +376,7 @@ impl<B: Background> Coordinator<B> {
         let state = self.state.clone();
         match (message, state.cluster.as_ref().filter(|_| self.serves_maps(now))) {
             (MemberMessage::Heartbeat(beat), _) => {
-                if self.is_in_place(now, from, beat.boot, beat.place.as_deref(), out) {
+                if self.is_in_place(now, from, beat.boot, beat.place.as_ref(), out) {
                     self.liveness.on_heartbeat(now, from, beat.boot, from.role != Role::Gateway);
                 }
                 if state.unadopted.contains(&from)
@@ -465,7 +465,7 @@ impl<B: Background> Coordinator<B> {
         if self.is_of_another_history(&gossip) {
             return;
         }
-        if self.is_in_place(now, from, gossip.boot, gossip.place.as_deref(), out) && !gossip.disk_failed {
+        if self.is_in_place(now, from, gossip.boot, gossip.place.as_ref(), out) && !gossip.disk_failed {
             self.liveness.on_heartbeat(now, from, gossip.boot, gossip.caught_up);
         }
         self.timekeeper.on_guess(now, from.index, gossip.boot, gossip.guess);

@@ -85,7 +85,7 @@ impl Driver {
         };
         let threads = Threads::start(&node, setup.thresholds, replica.proposer())?;
         let mut coordinator = Coordinator::with(node.now(), threads, setup);
-        coordinator.place = Some(Arc::new(config.place()));
+        coordinator.place = Some(config.place());
         coordinator.may_follow = form;
         node.seek_coordinators(true);
         Ok(Self {

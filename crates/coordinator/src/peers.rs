@@ -1,7 +1,6 @@
 //! What coordinators tell each other outside Raft.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_core::message::member::{MemberMessage, Place};
@@ -35,7 +34,7 @@ pub struct Gossip {
     pub founded: Option<ClusterTime>,
     pub map_version: u64,
     /// That of its config.
-    pub place: Option<Arc<Place>>,
+    pub place: Option<Place>,
     /// A committed ceiling. It lets a coordinator with a stalled disk grant epochs that it has not yet applied.
     pub ceiling: Epoch,
     pub voters_version: u64,

@@ -42,7 +42,7 @@ pub struct Handle {
     drill: Option<Arc<Drill>>,
     clients: Option<SocketAddr>,
     /// As the map should have it.
-    place: Arc<Place>,
+    place: Place,
 }
 
 impl Node {
@@ -72,7 +72,7 @@ impl Node {
         };
         tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
-        let (space, place) = (SpaceGauge::start(&disk)?, Arc::new(config.place()));
+        let (space, place) = (SpaceGauge::start(&disk)?, config.place());
         let keeps_version = matches!(id.role, Role::Controller | Role::Relay);
         let last_version = keeps_version.then(|| LastVersion::start(&disk)).transpose()?;
         let handle = Handle { id, boot, links, disk, space, last_version, drill, clients, place };

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -139,7 +138,7 @@ pub struct Heartbeat {
     /// Otherwise it is answered only if there is a newer map. Each answer costs the sender a wake-up.
     pub wants_echo: bool,
     /// Whoever owns the sockets fills it in.
-    pub place: Option<Arc<Place>>,
+    pub place: Option<Place>,
 }
 
 /// Where a node is, by its config.
