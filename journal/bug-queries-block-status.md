@@ -11,3 +11,6 @@ a second.
 **Tests:** two in `http/lanes.rs`, which test the new code alone. The three cases show it on a cluster.
 
 **Cost:** up to 14 threads in place of 4. Only two full pages are built at a time.
+
+**On a crowded machine** the status still waited, since its thread had the queries' low priority. At ten runnable threads a core, two tests of the console saw NOT LIVE or no fresh window for a minute, and this is the likely cause.
+That one thread now has the aggregator's own priority. The console gives the placement 10 s, and its tests take the smaller fleet unless four cores are free.

@@ -134,7 +134,7 @@ async function backfill() {
 
 let placementVersion = 0;
 async function fetchPlacement() {
-  const { map_version, feeders } = await get("placement");
+  const { map_version, feeders } = await get("placement", 10_000);
   if (map_version >= placementVersion) [placementVersion, picture.placements] = [map_version, feeders];
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_api::reply::{Basis, Command, FeederOrder, Step, activation};
-use nordlicht_core::message::control::{self, Issued};
+use nordlicht_core::message::control::Issued;
 use nordlicht_core::message::history::ChunkSummary;
 use nordlicht_core::{NodeId, Totals};
 use nordlicht_wire::{FeederId, Fence, RegionId, Window};
@@ -66,12 +66,7 @@ impl Logged {
             activation: issued.activation,
             boost: issued.boost,
             classes: issued.classes,
-            basis: match issued.basis {
-                control::Basis::Droop => Basis::Droop,
-                control::Basis::Manual => Basis::Manual,
-                control::Basis::Disarmed => Basis::Disarmed,
-                control::Basis::EmergencyStop => Basis::EmergencyStop,
-            },
+            basis: issued.basis,
             frequency_mhz: issued.frequency_mhz,
             feeders: (issued.first_feeder, issued.last_feeder),
             limited_feeders: issued.limits.len() as u32,

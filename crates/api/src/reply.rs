@@ -1,13 +1,16 @@
 //! What the HTTP API answers. Times are milliseconds of cluster time since 1970.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+pub use nordlicht_core::message::control::Basis;
 use nordlicht_core::{NodeId, NodeState, Role};
 use nordlicht_wire::{FULL_ACTIVATION, Window};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use utoipa::ToSchema;
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::{PartialSchema, ToSchema};
 
 use crate::request::Droop;
 
@@ -253,6 +256,7 @@ pub struct Region {
     /// What the newest command asks, from -1 to 1. Positive raises the frequency.
     /// Null if there has been none for two seconds.
     pub activation: Option<f64>,
+    #[schema(value_type = Option<BasisSchema>)]
     pub basis: Option<Basis>,
     /// False if it is disarmed or the emergency stop is set.
     pub armed: bool,
@@ -435,22 +439,6 @@ pub struct Loss {
     pub contested: bool,
 }
 
-/// Where a command's activation comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Basis {
-    Droop,
-    Manual,
-    Disarmed,
-    EmergencyStop,
-}
-
-impl Basis {
-    pub const fn name(self) -> &'static str {
-        ["droop", "manual", "disarmed", "emergency_stop"][self as usize]
-    }
-}
-
 /// One signed command.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Command {
@@ -463,6 +451,7 @@ pub struct Command {
     pub activation: f64,
     /// Added to `activation`, to make up for limited feeders.
     pub boost: f64,
+    #[schema(value_type = BasisSchema)]
     pub basis: Basis,
     /// The frequency that the controller saw.
     pub frequency_hz: f64,
@@ -625,4 +614,21 @@ pub struct Problem {
     /// One entry for each bad line of an uploaded file.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lines: Vec<String>,
+}
+
+/// Describes [`Basis`] to OpenAPI.
+struct BasisSchema;
+
+impl PartialSchema for BasisSchema {
+    fn schema() -> RefOr<Schema> {
+        let names =
+            ObjectBuilder::new().schema_type(Type::String).enum_values(Some(Basis::ALL.map(Basis::name)));
+        names.description(Some("Where a command's activation comes from.")).into()
+    }
+}
+
+impl ToSchema for BasisSchema {
+    fn name() -> Cow<'static, str> {
+        "Basis".into()
+    }
 }

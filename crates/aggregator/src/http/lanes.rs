@@ -1,8 +1,10 @@
-//! The low-priority threads. Each kind of work has its own, so that none waits behind another kind.
+//! The threads for slow work. Each kind has its own, so that none waits behind another kind. All but that of the
+//! status have a low priority.
 
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -24,6 +26,11 @@ pub enum Lane {
 const WIDTHS: [usize; 6] = [1, 2, 2, 4, 4, 1];
 static FREE: LazyLock<[Semaphore; 6]> = LazyLock::new(|| WIDTHS.map(Semaphore::new));
 
+/// On a busy machine, a thread of low priority can wait for seconds. That is when the status is needed.
+static PROMPT: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread().thread_name("http-status").build().expect("it needs no driver")
+});
+
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The windows and commands of all pages in the making. Each takes up to 1.5 kB before its page is encoded.
@@ -40,9 +47,8 @@ impl Lane {
         // Work waits here, where it ends with its client, and not in the pool's own queue.
         let thread = FREE[self as usize].acquire().await;
         let work = move || (work(), drop(thread)).0;
-        tokio::task::spawn_blocking(work)
-            .await
-            .unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic()))
+        let pool = if let Self::Status = self { PROMPT.handle().clone() } else { Handle::current() };
+        pool.spawn_blocking(work).await.unwrap_or_else(|panic| std::panic::resume_unwind(panic.into_panic()))
     }
 }
 
@@ -89,6 +95,13 @@ mod tests {
             }
         });
         stall.wait();
+    }
+
+    #[test]
+    fn the_status_is_made_on_no_thread_of_the_queries() {
+        let runtime = Builder::new_current_thread().thread_name("http-query").build().unwrap();
+        let name = |lane: Lane| runtime.block_on(lane.run(std::thread::current)).name().map(str::to_owned);
+        assert_ne!(name(Lane::Status), name(Lane::Queries));
     }
 
     #[test]

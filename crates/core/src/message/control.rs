@@ -119,11 +119,19 @@ pub struct Issued {
 }
 
 /// Where a command's activation comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Basis {
     Droop,
     Manual,
     Disarmed,
     EmergencyStop,
+}
+
+impl Basis {
+    pub const ALL: [Self; 4] = [Self::Droop, Self::Manual, Self::Disarmed, Self::EmergencyStop];
+
+    pub const fn name(self) -> &'static str {
+        ["droop", "manual", "disarmed", "emergency_stop"][self as usize]
+    }
 }
