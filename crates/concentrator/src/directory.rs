@@ -9,8 +9,11 @@ use rustc_hash::FxHashMap;
 
 use crate::{FanOut, MAX_DEVICES, Regions};
 
-/// A link that has been silent this long gives way to another, when there is no room for both or they claim one seat.
+/// A link gives way to another after this long: without a frame if there is no room for both, and without naming its
+/// seat if both claim that.
 const IDLE: Duration = Duration::from_secs(2);
+/// A seat that passes to another link takes another port, so that no ack on its way can reach the wrong device.
+pub const GATEWAY_PORTS: usize = 2;
 /// Longer than a device without acks waits between two frames that name its seat.
 const BARRED_FOR: Duration = Duration::from_secs(2);
 /// One that has been silent this long gets no more commands. A healthy device greets every 20 s.
@@ -31,6 +34,10 @@ impl Name {
 struct Link {
     address: SocketAddr,
     heard: Mono,
+    /// When it last named its seat. Its address may have gone to another device since.
+    seated: Mono,
+    /// Which of the [`GATEWAY_PORTS`] carries its frames.
+    port: usize,
     /// Its seat, then its device. One of each, which bounds `by_name`.
     names: [Option<Name>; 2],
     /// Until then its hellos are dropped, so that its device goes direct.
@@ -63,8 +70,14 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// Notes a frame from a device.
-    pub fn on_frame(&mut self, now: Mono, from: SocketAddr, kind: Kind, frame: &[u8]) -> Result<(), Barred> {
+    /// Notes a frame from a device. Returns its port, if it is for a gateway.
+    pub fn on_frame(
+        &mut self,
+        now: Mono,
+        from: SocketAddr,
+        kind: Kind,
+        frame: &[u8],
+    ) -> Result<usize, Barred> {
         let index =
             self.by_address.get(&from).copied().or_else(|| self.add(now, from)).ok_or(Barred::Full)?;
         self.links[usize::from(index)].heard = now;
@@ -79,19 +92,22 @@ impl Directory {
         if let Ok(hello) = Hello::peek(frame) {
             self.fan_out.on_hello(index, hello.round_trip_ms);
         }
-        Ok(())
+        Ok(self.links[usize::from(index)].port)
     }
 
     fn claim(&mut self, now: Mono, index: u16, name: Name) -> Result<(), Barred> {
         let is_busy =
-            |holder: &u16| *holder != index && now.since(self.links[usize::from(*holder)].heard) < IDLE;
+            |holder: &u16| *holder != index && now.since(self.links[usize::from(*holder)].seated) < IDLE;
         match name {
             Name::Seat(_) if self.by_name.get(&name).is_some_and(is_busy) => {
                 self.links[usize::from(index)].barred_until = now + BARRED_FOR;
                 Err(Barred::SeatTaken)
             }
             Name::Seat(_) => {
-                self.links[usize::from(index)].barred_until = now;
+                let former = self.by_name.get(&name).filter(|former| **former != index);
+                let next = former.map(|&former| (self.links[usize::from(former)].port + 1) % GATEWAY_PORTS);
+                let link = &mut self.links[usize::from(index)];
+                (link.barred_until, link.seated, link.port) = (now, now, next.unwrap_or(link.port));
                 Ok(())
             }
             Name::Device(_) if now < self.links[usize::from(index)].barred_until => Err(Barred::SeatTaken),
@@ -99,9 +115,10 @@ impl Directory {
         }
     }
 
-    /// Where an ack, route or welcome goes.
-    pub fn route(&self, kind: Kind, frame: &[u8]) -> Option<SocketAddr> {
-        self.by_name.get(&Name::of(kind, frame)?).map(|&index| self.links[usize::from(index)].address)
+    /// Where an ack, route or welcome goes. `port` is the one on which it came, if it is from a gateway.
+    pub fn route(&self, kind: Kind, frame: &[u8], port: Option<usize>) -> Option<SocketAddr> {
+        let link = &self.links[usize::from(*self.by_name.get(&Name::of(kind, frame)?)?)];
+        (kind != Kind::Ack || port == Some(link.port)).then_some(link.address)
     }
 
     /// Where a command goes, the slowest links first: those that it may be for, and the others.
@@ -123,7 +140,7 @@ impl Directory {
     }
 
     fn add(&mut self, now: Mono, address: SocketAddr) -> Option<u16> {
-        let link = Link { address, heard: now, names: [None; 2], barred_until: now };
+        let link = Link { address, heard: now, seated: now, port: 0, names: [None; 2], barred_until: now };
         let index = if self.links.len() < MAX_DEVICES {
             self.links.push(link);
             self.links.len() as u16 - 1
@@ -150,7 +167,7 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use nordlicht_wire::{Join, Key, Servers};
+    use nordlicht_wire::{Ack, Join, Key, Servers, Verdict, Window};
 
     use super::*;
 
@@ -158,7 +175,7 @@ mod tests {
         let frame = Join { seat: Seat { feeder: 0, index }, servers: Servers::Gateways, boot: 1, counter: 1 }
             .seal(&Key([0; 16]));
         let taken = directory.on_frame(Mono(ms * 1000), ([127, 0, 0, 1], port).into(), Kind::Join, &frame);
-        (taken.is_ok(), directory.route(Kind::Join, &frame).map(|address| address.port()))
+        (taken.is_ok(), directory.route(Kind::Join, &frame, None).map(|address| address.port()))
     }
 
     #[test]
@@ -202,7 +219,32 @@ mod tests {
             (true, Some(2)),
             "the first has gone, or has another address"
         );
-        assert_eq!(hello(&mut directory, 6800), Ok(()));
+        assert!(hello(&mut directory, 6800).is_ok());
+    }
+
+    #[test]
+    fn an_ack_for_a_seats_former_link_does_not_reach_the_next() {
+        let (mut directory, key, seat) = (Directory::default(), Key([0; 16]), Seat { feeder: 0, index: 7 });
+        let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }.seal(&key);
+        let ack = Ack { seat, verdict: Verdict::Saved, first: Window(1), slots: 1, credit: 1 }.seal(&key);
+        let mut former = None;
+        for (second, link) in [(0, 1), (3, 2), (6, 1)] {
+            let from = SocketAddr::from(([127, 0, 0, 1], link));
+            let port = directory.on_frame(Mono(second * 1_000_000), from, Kind::Join, &frame).ok();
+            assert_eq!([port, former].map(|port| directory.route(Kind::Ack, &ack, port)), [Some(from), None]);
+            former = port;
+        }
+    }
+
+    #[test]
+    fn devices_that_swap_their_addresses_get_their_seats_back() {
+        let mut directory = Directory::default();
+        assert!(join(&mut directory, 0, 1, 1).0 && join(&mut directory, 0, 2, 2).0);
+        for ms in (1000..3000).step_by(200) {
+            let taken = [join(&mut directory, ms, 1, 2).0, join(&mut directory, ms, 2, 1).0];
+            assert_eq!(taken, [ms >= 2000; 2], "at {ms} ms");
+        }
+        assert_eq!(join(&mut directory, 3000, 1, 2), (true, Some(1)));
     }
 
     #[test]
