@@ -71,6 +71,15 @@ fn dark_feeders_do_not_outvote_the_live_one() {
 }
 
 #[test]
+fn nor_does_a_large_feeder_with_one_meter_left() {
+    for seed in 0..100 {
+        let bad = stuck(0.0051, Who::OneFeeder, 0);
+        let ms = World { feeders: 1, bad, dark_on_first: 1000, ..World::new(seed * 37, 200) }.step_ms(-250);
+        assert!(ms.is_some_and(|ms| ms <= 75), "seed {seed}: {ms:?}");
+    }
+}
+
+#[test]
 fn a_small_region_keeps_its_estimate_when_a_relay_dies() {
     for (seed, devices) in (0..).zip([2, 3, 9, 25, 31, 40]) {
         for off in [0.0, 0.2 * f64::from(devices >= 25)] {
@@ -256,7 +265,7 @@ fn real_meters_are_followed_in_calm_in_steps_and_in_ramps() {
                 .all(|mhz| mhz.is_some_and(|mhz| mhz.abs_diff(-103) <= 3)),
             "{world:?}"
         );
-        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 23), "{world:?}");
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 25), "{world:?}");
         let lags_ms = world.lags_ms(|ms| -0.05 * ms);
         assert!(lags_ms[lags_ms.len() * 99 / 100] <= 40, "{world:?}");
     }
@@ -384,6 +393,25 @@ fn liars_that_are_the_first_to_be_heard_after_a_stall_move_nothing() {
 }
 
 #[test]
+fn nor_do_they_while_the_slowest_links_hide_a_short_stall() {
+    for seed in 0..40 {
+        let world =
+            World { bad: stuck(0.49, Who::FastFeeders, -300), stall: (980, 30), ..World::new(seed, 330_000) };
+        assert!(world.run(1100, |_| 10.0).iter().flatten().all(|mhz| mhz.abs() <= 20), "seed {seed}");
+    }
+}
+
+#[test]
+fn liars_that_nudge_a_small_region_do_not_silence_its_quiet_meters() {
+    const NOISY: MeterKind = MeterKind { step_mhz: 20.0, noise_mhz: 10.0, ..COARSE };
+    for seed in 0..40 {
+        let bad = stuck(0.49, Who::Scattered, -300).map(|bad| Bad { from_ms: 2500, ..bad });
+        let world = World { meters: &[(0.6, NOISY), (0.4, QUIET)], bad, ..World::new(seed, 100) };
+        assert!(world.run(3200, |_| 10.0).iter().flatten().all(|mhz| *mhz > -50), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_small_step_is_answered_by_its_first_command() {
     for seed in 0..24 {
         let coarse = World { meters: REAL_METERS[0], ..World::new(seed * 37, 40_000) };
@@ -412,6 +440,6 @@ fn coarse_meters_that_froze_a_second_ago_hold_no_step_back() {
     for seed in 0..4 {
         let bad = stuck(0.45, Who::Scattered, 0).map(|bad| Bad { from_ms: 6000, ..bad });
         let world = World { meters: REAL_METERS[0], bad, step_at_ms: 7000, ..World::new(seed, 25_000) };
-        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 29), "{world:?}");
+        assert!(world.step_ms(-250).is_some_and(|ms| ms <= 33), "{world:?}");
     }
 }

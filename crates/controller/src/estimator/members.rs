@@ -60,6 +60,8 @@ pub struct Feeder {
     pub relays: [u16; 2],
     /// When its latest vote arrived.
     pub heard_us: u64,
+    /// Its members that run, at the last census.
+    pub running: u32,
     pub record: FeederRecord,
 }
 
@@ -92,6 +94,7 @@ impl Members {
             enrolled,
             relays,
             heard_us: 0,
+            running: 0,
             record: FeederRecord::default(),
         };
         self.feeders = feeders.map(feeder).collect();
@@ -134,7 +137,7 @@ impl Members {
         (row.rank, row.sampled_us) = (vote.rank, sampled_us);
         (row.mhz, row.earlier_mhz) = (mhz, row.mhz);
         row.follow(delay_us);
-        if !row.abstains(feeder, self.estimate_mhz, Suspects::AndFrozen) {
+        if !row.abstains(feeder, self.estimate_mhz, Suspects::AndBehind) {
             for (lead, direction) in self.leads.iter_mut().zip([Direction::Down, Direction::Up]) {
                 let weight = weight(mhz, i32::from(self.estimate_mhz) + direction as i32, direction);
                 *lead = (*lead + weight - 1).clamp(0, 2 * CALM_LEAD);

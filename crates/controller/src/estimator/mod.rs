@@ -34,6 +34,8 @@ const STALL_US: u64 = 42_000;
 const ALIVE_US: u64 = 700_000;
 /// The fewest meters that speak for a region, unless it has fewer than twice as many, or has lost a relay.
 const QUORUM: u32 = 16;
+/// So many members can stand for a feeder of any size.
+const FEEDER_SAMPLE: f32 = 8.0;
 /// Devices take this long to find the relay that replaces a dead one.
 const REPLACEMENT_US: u64 = 30_000_000;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
@@ -175,6 +177,15 @@ impl Estimator {
         self.frequency_mhz(now).map(|_| self.census.running)
     }
 
+    /// The same for one feeder, if it has enough members to tell.
+    pub fn meters_of(&self, now: ClusterTime, feeder: FeederId) -> Option<f32> {
+        let feeder =
+            &self.members.feeders[self.members.feeders.binary_search_by_key(&feeder, |it| it.id).ok()?];
+        let share = self.panel.share(self.quota());
+        let is_sample = share == 1.0 || share * feeder.enrolled as f32 >= FEEDER_SAMPLE;
+        self.frequency_mhz(now).filter(|_| is_sample).map(|_| feeder.running as f32 / share)
+    }
+
     /// Devices whose rank is below it are to vote.
     pub fn quota(&self) -> u8 {
         self.quota.unwrap_or(NOMINAL_QUOTA)
@@ -213,6 +224,7 @@ impl Estimator {
 
     fn take_poll(&mut self, voters: Voters, now_us: u64) {
         for &suspects in self.census.suspects {
+            let may_jump = suspects != Suspects::AndBehind || self.census.heard as usize >= POLL_VOTES;
             self.poll.start(self.census.meters);
             self.schedule.poll(voters, suspects, &self.members, &mut self.poll);
             for direction in [Direction::Down, Direction::Up] {
@@ -220,6 +232,7 @@ impl Estimator {
                     self.opposed_us(direction) + if voters != Voters::Latest { STALL_US } else { 0 };
                 if let Some((mhz, since_us)) =
                     self.poll.verdict(self.members.estimate_mhz, direction, oldest_us)
+                    && (may_jump || mhz.abs_diff(self.members.estimate_mhz) <= NEAR_MHZ)
                 {
                     self.move_to(mhz, direction, since_us, now_us);
                 }
@@ -231,9 +244,9 @@ impl Estimator {
         let (heard_us, alive_us) = (now_us.saturating_sub(HEARD_US), now_us.saturating_sub(ALIVE_US));
         let (suspected, suspects) = self.members.judge(heard_us);
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
-        let mut running = 0;
+        let mut running = vec![0; self.members.feeders.len()];
         for row in self.members.heard(alive_us) {
-            running += self.schedule.stands_for(row, &self.members, heard_us);
+            running[usize::from(row.feeder)] += self.schedule.stands_for(row, &self.members, heard_us);
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
             heard += u32::from(row.sampled_us >= heard_us);
@@ -252,7 +265,8 @@ impl Estimator {
         let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota().min(quota));
         let known_us = is_enough.then_some(newest_us.min(now_us));
         let may_rest = is_enough && heard as usize >= POLL_VOTES && 4 * suspected < heard;
-        let running = running as f32 / self.panel.share(self.quota());
+        self.members.feeders.iter_mut().zip(&running).for_each(|(feeder, count)| feeder.running = *count);
+        let running = running.iter().sum::<u32>() as f32 / self.panel.share(self.quota());
         self.census =
             Census { heard, suspects, abstained, meters, running, known_us, is_doubted: false, may_rest };
         if is_back && polls {

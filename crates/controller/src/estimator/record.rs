@@ -22,6 +22,9 @@ pub enum Suspects {
     Dissenters,
     /// Also those that look frozen. They may be honest, so this poll is only ever taken beside the other.
     AndFrozen,
+    /// Also those that have stayed behind a slight move. In a small region liars can cause such a move, so there this
+    /// poll only follows a ramp.
+    AndBehind,
 }
 
 /// What a member's latest votes have shown.
@@ -32,6 +35,7 @@ pub struct Record {
     pub(super) is_above: bool,
     pub(super) is_dissenter: bool,
     pub(super) looks_frozen: bool,
+    pub(super) is_behind: bool,
     /// The chance that a sound meter would have kept its value for so long.
     pub(super) chance: f32,
     /// The value that it had before, and the estimate when it changed.
@@ -64,7 +68,7 @@ impl Record {
                 self.past = [votes + 1, changes + 1, noises + u8::from(is_noise)];
             }
             (self.former_mhz, self.estimate_mhz) = (last_mhz, estimate_mhz);
-            (self.chance, self.looks_frozen) = (1.0, false);
+            (self.chance, self.looks_frozen, self.is_behind) = (1.0, false, false);
         } else {
             let behind_mhz = off_mhz.saturating_sub(mhz.abs_diff(self.estimate_mhz));
             if behind_mhz > COARSEST_MHZ {
@@ -72,8 +76,9 @@ impl Record {
             } else if self.is_noisy() {
                 self.chance *= 1.0 - f32::from(changes) / f32::from(votes + 1);
             }
-            self.looks_frozen = self.chance < FROZEN_CHANCE || behind_mhz >= NEAR_MHZ / 2;
-            self.past[0] += u8::from(!self.looks_frozen);
+            self.looks_frozen = self.chance < FROZEN_CHANCE;
+            self.is_behind = behind_mhz >= NEAR_MHZ / 2;
+            self.past[0] += u8::from(!(self.looks_frozen || self.is_behind));
         }
         if self.past[0] == PAST_VOTES {
             self.past = self.past.map(|count| count / 2);

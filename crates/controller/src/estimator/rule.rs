@@ -29,6 +29,7 @@ pub struct Poll {
     meters: f32,
     votes: Vec<u16>,
     missing: u32,
+    pending: u32,
     spans: Vec<VoteSpan>,
 }
 
@@ -36,7 +37,7 @@ impl Poll {
     pub fn start(&mut self, meters: f32) {
         self.votes.clear();
         self.spans.clear();
-        (self.meters, self.missing) = (meters.max(1.0), 0);
+        (self.meters, self.missing, self.pending) = (meters.max(1.0), 0, 0);
     }
 
     /// A vote that is missing counts against any move.
@@ -44,6 +45,11 @@ impl Poll {
     pub fn add(&mut self, vote: Option<u16>) {
         self.missing += u32::from(vote.is_none());
         self.votes.extend(vote);
+    }
+
+    /// A vote that is due, and not missing yet. It counts against as far as the missing ones show a stall.
+    pub fn add_pending(&mut self) {
+        self.pending += 1;
     }
 
     /// Whether a fifth are missing. Liars that withhold so many votes have too few left to be most of the quick ones.
@@ -60,10 +66,13 @@ impl Poll {
         // A small region would wait too long for so many votes, and takes worse odds.
         let unanimous = (2.0 * self.meters.log2() + 3.0).min(UNANIMOUS);
         // The more of all meters have voted, the less is left to chance.
-        let margin = (unanimous * fair * (1.0 - fair / self.meters).max(0.0)).sqrt();
+        // A span that lacks members is held against its length, and how many it happens to have is chance too.
+        let chance = fair + 3.0 * (fair - due).max(0.0);
+        let margin = (unanimous * chance * (1.0 - fair / self.meters).max(0.0)).sqrt();
+        let stalled = self.pending as f32 * (4.0 * self.missing as f32 / due.max(1.0)).powi(2).min(1.0);
         self.spans.push(VoteSpan {
             votes: self.votes.len(),
-            bar: margin + self.missing as f32 + (due - fair).abs(),
+            bar: margin + self.missing as f32 + stalled + (due - fair).abs(),
             since_us,
         });
     }

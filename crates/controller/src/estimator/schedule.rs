@@ -144,6 +144,8 @@ impl Schedule {
                 if is_reported && (has_voted || is_awaited()) && !members.abstains(member, suspects) {
                     poll.add(has_voted.then_some(member.mhz));
                 }
+            } else if due_us <= newest_us {
+                poll.add_pending();
             }
             // In a shorter span, too few of the missing votes would show yet.
             let length_us = newest_us.saturating_sub(due_us);

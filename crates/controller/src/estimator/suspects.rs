@@ -2,7 +2,7 @@
 
 use super::members::{Feeder, Member, Members};
 use super::record::Suspects;
-use super::{ALIVE_US, NEAR_MHZ};
+use super::{NEAR_MHZ, POLL_VOTES};
 
 /// Of the members heard, in percent. Fewer frozen ones hold no step back. More are no minority.
 const FROZEN_SHARE: std::ops::RangeInclusive<usize> = 10..=60;
@@ -21,7 +21,8 @@ impl Member {
             own.looks_frozen || (feeder.repeats >= FEEDER_VOTES && self.mhz == feeder.mhz && own.is_noisy())
         };
         (is_far && (own.is_dissenter || feeder.is_dissenter))
-            || (suspects == Suspects::AndFrozen && is_frozen())
+            || (suspects != Suspects::Dissenters && is_frozen())
+            || (suspects == Suspects::AndBehind && own.is_behind)
     }
 }
 
@@ -38,24 +39,28 @@ impl Members {
         let (mut heard, mut suspects, mut sides) = (0, 0, [0; 2]);
         for row @ Member { record, .. } in self.heard(since_us) {
             heard += 1;
-            suspects += usize::from(self.abstains(row, Suspects::AndFrozen));
+            suspects += usize::from(self.abstains(row, Suspects::AndBehind));
             sides[usize::from(record.is_above)] += usize::from(record.far_votes > 0);
         }
         if 2 * sides[0].max(sides[1]) < heard && 5 * (sides[0] + sides[1]) < 3 * heard {
             // One far vote may be of a step that is not proven yet.
             self.rows.iter_mut().for_each(|row| row.record.is_dissenter |= row.record.far_votes >= 2);
         }
-        let has_frozen = FROZEN_SHARE.contains(&(100 * suspects / heard.max(1)));
-        (suspects as u32, &[Suspects::AndFrozen, Suspects::Dissenters][usize::from(!has_frozen)..])
+        let ways: &[_] = match (FROZEN_SHARE.contains(&(100 * suspects / heard.max(1))), heard >= POLL_VOTES)
+        {
+            (false, _) => &[Suspects::Dissenters],
+            (true, true) => &[Suspects::AndBehind, Suspects::Dissenters],
+            (true, false) => &[Suspects::AndBehind, Suspects::AndFrozen, Suspects::Dissenters],
+        };
+        (suspects as u32, ways)
     }
 
-    /// Names the feeders that dissent, if those that agree have most of the meters. A dark one agrees with nobody.
+    /// Names the feeders that dissent, if those that agree have most of the members that run.
     pub fn judge_feeders(&mut self, now_us: u64) {
         let lead = self
             .feeders
             .iter()
-            .filter(|it| now_us < it.heard_us + ALIVE_US)
-            .map(|it| i64::from(it.enrolled) * if it.record.far_votes == 0 { 1 } else { -1 });
+            .map(|it| i64::from(it.running) * if it.record.far_votes == 0 { 1 } else { -1 });
         if lead.sum::<i64>() > 0 {
             for it in self.feeders.iter_mut().map(|feeder| &mut feeder.record) {
                 it.is_dissenter |=

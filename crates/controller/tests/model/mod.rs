@@ -69,6 +69,8 @@ pub struct World {
     pub off: (u64, f64),
     /// Further feeders of the same size, which are enrolled and have no power.
     pub dark_feeders: u16,
+    /// The first feeder is enrolled with this many more devices, which have no power.
+    pub dark_on_first: u32,
     /// The relays ask every meter that has a rank to vote.
     pub invites: bool,
     /// Each feeder has two of them.
@@ -103,6 +105,7 @@ impl World {
             bad_make: None,
             off: (0, 0.0),
             dark_feeders: 0,
+            dark_on_first: 0,
             invites: false,
             relays: 2,
             dead_relays: (0, 0),
@@ -122,6 +125,7 @@ impl World {
         let (mut devices, mut servers) = (self.devices(&mut rng), Servers::new(self));
         let mut sizes = BTreeMap::new();
         devices.iter().flatten().for_each(|device| *sizes.entry(device.seat.feeder).or_default() += 1);
+        sizes.values_mut().take(1).for_each(|size| *size += self.dark_on_first);
         sizes.extend((0..self.dark_feeders).map(|dark| (5000 + dark, self.devices / self.feeders)));
         servers
             .estimator
