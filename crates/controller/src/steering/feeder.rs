@@ -8,9 +8,11 @@ use nordlicht_core::message::power::{ClassPower, FeederPower, Learned};
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 
 use super::gauge::Sample;
-use super::limit::Bounds;
+use super::limit::{Bounds, Measured};
 use super::makeup::{self, Makeup};
-use super::response::{FULL, LAG_S, Past, Swing, side_of, sides};
+use super::response::{FULL, LAG_S, LONGEST_DELAY, Past, Swing, side_of, sides};
+use super::speeds;
+use super::voters::Voters;
 
 /// From a command's signing to its devices, with the step by which [`Past`] runs ahead, and from a sample to its gateway.
 const DOWN: Duration = Duration::from_millis(55);
@@ -45,6 +47,7 @@ pub struct Feeder {
     pub limit_w: f32,
     pub bounds: Bounds,
     pub makeup: Makeup,
+    pub voters: Voters,
     /// What its devices that obey give at full activation, up and down.
     pub headroom_w: [f32; 2],
     past: Past,
@@ -56,7 +59,7 @@ pub struct Feeder {
     has_reported: bool,
     has_adopted: bool,
     limited: Option<Mono>,
-    /// Of the last load: the devices for which it stood, and the shares of batteries and of those that overrule.
+    /// Of the last load: the devices that obeyed, and the shares of batteries and of those that overrule.
     devices: f32,
     batteries: f32,
     overruling: f32,
@@ -85,20 +88,24 @@ impl Feeder {
     }
 
     /// `at` is when the load was measured.
-    pub fn on_load(&mut self, [at, now]: [Mono; 2], load: &Load, typical: &Swing) {
+    pub fn on_load(&mut self, [at, now]: [Mono; 2], load: &Load, typical: &Swing, is_armed: bool) {
         let Some(devices) = self.bounds.admit(at, load, self.enrolled as f32) else { return };
         let share = |count: u32| (count as f32 / load.devices as f32).min(1.0);
-        (self.devices, self.batteries, self.overruling) =
-            (devices, share(load.batteries), share(load.overruling));
-        let load_w = load.power_w as f32 * devices / load.devices as f32;
-        let age = now.since(at) + UP + DOWN;
-        let responses = [age + SLACK, age, age.saturating_sub(SLACK)].map(|age| self.past.window(age));
-        self.bounds.on_load(
-            [at, now],
-            load.devices,
-            [load_w, self.limit_w],
-            (responses, &self.swing(typical)),
+        (self.devices, self.batteries, self.overruling) = (
+            self.voters.obeying(load.devices as f32, devices),
+            share(load.batteries),
+            share(load.overruling),
         );
+        let (age, swing) = (now.since(at) + UP + DOWN, self.swing(typical));
+        let response = self.past.window(age);
+        // Devices that are cut off have the same demand as those heard, and give no relief.
+        let lacking_w = response.watts(&swing) * (devices / self.devices - 1.0);
+        let load_w = load.power_w as f32 * devices / load.devices as f32 + lacking_w;
+        let range_w = |delay| self.past.range_w([age.saturating_sub(SLACK), age + SLACK + delay], &swing);
+        let delay = self.bounds.overloads.delay;
+        let given_w = [delay, delay.max(self.makeup.longest_delay())].map(range_w);
+        let measured = Measured { at, heard: load.devices, load_w, response, given_w, is_armed };
+        self.bounds.on_load(now, &measured, &swing, self.limit_w);
         self.update_bounds(now, typical);
     }
 
@@ -127,41 +134,49 @@ impl Feeder {
         }
         let (age, is_limited) =
             (now.since(at) + DOWN, self.limited.is_some_and(|last| at < last + 6 * AROUND));
-        let response = self.past.window(age);
+        let responses @ [response, ..] = speeds::delays().map(|delay| self.past.window(age + delay));
         // In the midst of a step, a link's delay would pass for a lag.
         let [earlier, later] = [age + SLACK, age.saturating_sub(SLACK)].map(|age| self.past.window(age).0[0]);
         let is_sharp = (0..2).all(|side| (later[side] - earlier[side]).abs() < MOST_BLUR);
         if obeying.iter().sum::<f32>() < 0.9 * offered.total().iter().sum::<f32>() {
             self.makeup.speeds.interrupt();
-        } else if (is_sharp || is_limited) && self.makeup.speeds.on_power(power, response, is_limited) {
+        } else if (is_sharp || is_limited) && self.makeup.speeds.on_power(power, responses, is_limited) {
             self.makeup.doubt_delivery();
             self.bounds.forget_demand();
         }
         let offered = self.makeup.reported(power);
         let devices = makeup::unreported_obeying(power);
-        let sample =
-            Sample { at, devices: devices.iter().sum(), power_w: power.unreported_w as f32, response };
         let assumed = self.makeup.assumed(devices, typical);
-        self.makeup.gauge.on_sample(sample, &assumed, is_limited);
+        let range_w =
+            |swing, delay| self.past.range_w([age.saturating_sub(SLACK), age + SLACK + delay], swing);
+        let ([least_w, most_w], told_w) = (range_w(&assumed, LONGEST_DELAY), response.watts(&assumed));
+        // A limit's orders never rest. It gains only from a higher gain, which is safe to believe too soon.
+        let told = if is_limited { [told_w; 3] } else { [least_w, told_w, most_w] }
+            .map(|it| it / assumed.size().max(1.0));
+        let sample = Sample { at, devices: devices.iter().sum(), power_w: power.unreported_w as f32, told };
+        self.makeup.gauge.on_sample(sample, assumed.size(), is_limited);
 
         let promised_w = response.watts(&offered);
-        let is_near =
-            |age| (self.past.window(age).watts(&offered) - promised_w).abs() < CALM * promised_w.abs();
         let side = side_of(promised_w);
         let (all_w, obeying_w) = (offered.total()[side], obeying[side]);
         let weight = promised_w.powi(2) / (promised_w.powi(2) + (FAINT * all_w).powi(2));
-        if context.is_dispatching
-            && obeying_w > 0.0
-            && self.makeup.is_steady()
-            && is_near(age + AROUND)
-            && is_near(age.saturating_sub(AROUND))
-        {
-            self.makeup.on_delivery(delivered_w / (promised_w * obeying_w / all_w), weight);
+        let [least_w, most_w] = self.past.range_w([age.saturating_sub(AROUND), age + AROUND], &offered);
+        let is_calm = (most_w - promised_w).max(promised_w - least_w) < CALM * promised_w.abs();
+        if context.is_dispatching && obeying_w > 0.0 && self.makeup.is_steady() && is_calm {
+            let sign = promised_w.signum();
+            let delay = self.makeup.speeds.longest_delay();
+            let [one, other] = range_w(&offered, delay).map(|watts| sign * watts * obeying_w / all_w);
+            self.makeup.on_delivery(
+                sign * delivered_w,
+                [one.min(other), promised_w.abs() * obeying_w / all_w, one.max(other)],
+                weight,
+            );
         }
     }
 
     pub fn learned(&self) -> Option<Learned> {
-        self.makeup.learned(self.id, self.past.now().0, self.bounds.acts())
+        let it = self.makeup.learned(self.id, self.past.now().0, self.bounds.acts());
+        (it.surplus != 0.0 || it.gain.is_some() || it.whole.is_some() || it.lags.is_some()).then_some(it)
     }
 
     pub fn adopt(&mut self, now: Mono, learned: &Learned) {
@@ -189,7 +204,7 @@ impl Feeder {
         self.makeup.each(typical).or_else(|| (self.devices > 0.0).then(|| makeup::guess(self.batteries)))
     }
 
-    /// Of the devices for which its load stands.
+    /// Of the devices that obey.
     fn swing(&self, typical: &Swing) -> Swing {
         self.each(typical).unwrap_or_default() * self.devices
     }

@@ -12,17 +12,15 @@ use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::FULL_ACTIVATION;
 
 use super::makeup::SUBSCRIPTION;
+use super::overloads::{FORGIVING, Overloads};
 use super::response::{FULL, OLDEST, Response, Swing};
 
 /// The time constant with which a fall of the demand is believed. It doubles each time that the feeder passes its
 /// limit again within [`FORGIVING`], and halves in each such time.
 const RELEASE: Duration = Duration::from_millis(2500);
 const LONGEST_RELEASE: Duration = Duration::from_secs(80);
-const FORGIVING: Duration = Duration::from_secs(200);
-/// A load that is still over the limit this long after an order answered it shows that devices give less than is
-/// assumed. From then on its excess counts double every [`DOUBLING`], up to the full order.
-const PATIENCE: Duration = Duration::from_millis(500);
-const DOUBLING: Duration = Duration::from_millis(150);
+/// A limit under this share of the swing is passed by the least error, so overshoots say nothing of a dead time.
+const NARROW: f32 = 0.03;
 /// For this long after a step of what is asked, a change of the demand may only be the devices' own way of following.
 /// It is acted on, but not remembered.
 const SETTLING: Duration = Duration::from_millis(1500);
@@ -50,14 +48,26 @@ impl Demand {
     }
 }
 
+/// A load that was admitted.
+pub struct Measured {
+    pub at: Mono,
+    pub heard: u32,
+    /// Of the whole feeder.
+    pub load_w: f32,
+    /// What its devices had been told to give.
+    pub response: Response,
+    /// The least and the most that this makes in watts: with the feeder's own delay, and with the longest.
+    pub given_w: [[f32; 2]; 2],
+    /// Commands that name the classes are in force.
+    pub is_armed: bool,
+}
+
 #[derive(Default)]
 pub struct Bounds {
     /// `None` bounds nothing.
     orders: Option<[i16; 2]>,
     demand: Option<Demand>,
-    /// Since when each limit is known to be passed, and the relief that is asked on top for that.
-    over: [Option<(Mono, f32)>; 2],
-    last_over: Option<Mono>,
+    pub overloads: Overloads,
     /// What it was last asked, and when that last moved its order by a step.
     wanted: i16,
     stepped: Option<Mono>,
@@ -96,34 +106,24 @@ impl Bounds {
         is_enough.then(|| (MOST_SCALE * heard).max(self.usual.0).min(enrolled))
     }
 
-    /// Takes a load that was admitted: `load_w` for the whole feeder, whose devices had been told to give `response`.
-    /// They may be a little behind that, or ahead.
-    pub fn on_load(
-        &mut self,
-        [at, now]: [Mono; 2],
-        heard: u32,
-        [load_w, limit_w]: [f32; 2],
-        ([earlier, response, later], swing): ([Response; 3], &Swing),
-    ) {
+    pub fn on_load(&mut self, now: Mono, measured: &Measured, swing: &Swing, limit_w: f32) {
+        let Measured { at, heard, load_w, response, given_w, is_armed } = *measured;
         let passed = at.since(std::mem::replace(&mut self.known, at));
         let mut new = Demand { load_w: SIGNS.map(|sign| sign * load_w), response };
         let (old_w, new_w) = (self.demand.unwrap_or(new).watts(swing), new.watts(swing));
-        let unsure_w = [earlier, later].map(|it| (it.watts(swing) - response.watts(swing)).abs());
-        let (unsure_w, is_settling) =
-            (unsure_w[0].max(unsure_w[1]), self.stepped.is_some_and(|it| at < it + SETTLING));
+        let is_settling = self.stepped.is_some_and(|it| at < it + SETTLING);
         self.caution = (self.caution - passed.div_duration_f32(FORGIVING)).max(0.0);
+        let is_narrow = limit_w < NARROW * swing.size();
+        self.overloads.forgive(if is_narrow { Duration::MAX } else { passed });
         let release = RELEASE.mul_f32(self.caution.exp2());
         for side in 0..2 {
-            let excess_w = new.load_w[side] - LIMIT_TARGET * limit_w;
-            if new.load_w[side] > limit_w {
-                let is_again = self.last_over.replace(at).is_some_and(|last| at < last + FORGIVING);
-                self.caution += f32::from(is_again && self.over[side].is_none() && release < LONGEST_RELEASE);
-                let since = self.over[side].map_or(now, |(since, _)| since);
-                let doublings = at.since(since + PATIENCE).div_duration_f32(DOUBLING).min(20.0);
-                self.over[side] = Some((since, excess_w * (doublings.exp2() - 1.0)));
-            } else {
-                self.over[side] = None;
-            }
+            let is_again = self.overloads.on_load([at, now], side, [new.load_w[side], limit_w], is_armed);
+            self.caution += f32::from(is_again && release < LONGEST_RELEASE);
+            let beyond_w = |range_w: [f32; 2], end: usize| (range_w[end] - response.watts(swing)).abs();
+            let unsure_w = beyond_w(given_w[0], 0).max(beyond_w(given_w[0], 1));
+            // A limit that has not been passed yet is approached as if the devices had the longest delay.
+            let is_untried = !self.overloads.was_over(side, at) && !is_narrow;
+            let late_w = unsure_w.max(beyond_w(given_w[1], 1 - side) * f32::from(is_untried));
             // A few devices can show an overload at once, but not that it has ended.
             let believed = match 2.0 * heard as f32 >= self.usual.0 {
                 false => passed.div_duration_f32(LONGEST_RELEASE),
@@ -131,15 +131,11 @@ impl Bounds {
                 true => 1.0,
             };
             let fall_w = old_w[side] - new_w[side];
-            let doubt_w =
-                (fall_w * (1.0 - believed.min(1.0))).max(0.0).max(fall_w.clamp(-unsure_w, unsure_w));
+            let doubt_w = (fall_w * (1.0 - believed.min(1.0))).min(LIMIT_TARGET * limit_w + late_w);
             // While the power moves, the demand changes only as far as it must. And what is not believed yet never takes
             // the load past zero.
-            new.load_w[side] += if fall_w < 0.0 {
-                fall_w.max(-unsure_w)
-            } else {
-                doubt_w.min(LIMIT_TARGET * limit_w + unsure_w)
-            };
+            new.load_w[side] +=
+                if fall_w < 0.0 { fall_w.max(-unsure_w) } else { doubt_w.max(fall_w.min(late_w)) };
         }
         self.demand = Some(new);
     }
@@ -147,15 +143,19 @@ impl Bounds {
     pub fn update(&mut self, now: Mono, response: &Response, swing: &Swing, limit_w: f32) {
         let Some(demand_w) = self.demand.map(|demand| demand.watts(swing)) else { return };
         let [low, high] = [0, 1].map(|side| {
-            let over = self.over[side].filter(|_| now.since(self.known) < OLDEST);
-            let needed_w = demand_w[side] + over.map_or(0.0, |(_, more_w)| more_w) - LIMIT_TARGET * limit_w;
+            let more_w = self.overloads.more_w(side) * f32::from(now.since(self.known) < OLDEST);
+            let needed_w = demand_w[side] + more_w - LIMIT_TARGET * limit_w;
             let (sign, watts) = (SIGNS[side], SIGNS[side] * needed_w);
             // Slow classes are hurried into relief, but never into load.
             let orders = [swing.order_for(watts), response.order_for(swing, watts, LEAST_QUICK)];
             sign * (sign * orders[0]).max(sign * orders[1]).clamp(-FULL, FULL).ceil()
         });
-        // Under a narrow limit the two can cross.
-        let middle = ((low + high) / 2.0).round();
+        // The two can cross. Relief that may only be late must not pass the other limit when it comes.
+        let middle = match [0, 1].map(|side| self.overloads.may_be_waiting(side, now)) {
+            [true, false] => high.min(low),
+            [false, true] => low.max(high),
+            _ => ((low + high) / 2.0).round(),
+        };
         self.orders = Some([low.min(middle) as i16, high.max(middle) as i16]);
     }
 
@@ -170,8 +170,7 @@ impl Bounds {
     /// Takes the holder's bounds, if it has no fresh load of its own.
     pub fn inherit(&mut self, now: Mono, [low, high]: [i16; 2]) {
         if self.demand.is_none() || now.since(self.known) > OLDEST {
-            *self =
-                Self { orders: Some([low, high.max(low)]), known: now, usual: self.usual, ..Self::default() };
+            *self = Self { orders: Some([low, high.max(low)]), known: now, ..self.lasting() };
         }
     }
 
@@ -180,13 +179,19 @@ impl Bounds {
         if unheard_vote {
             self.usual.1 = now;
         } else if now.since(self.known) > SUBSCRIPTION {
-            *self = Self { usual: self.usual, ..Self::default() };
+            *self = self.lasting();
         }
+    }
+
+    /// What it knows of the devices, without the bounds.
+    fn lasting(&self) -> Self {
+        Self { usual: self.usual, overloads: self.overloads.lasting(), ..Self::default() }
     }
 
     /// What the devices were taken to give was wrong. The bounds stand until the next load.
     pub fn forget_demand(&mut self) {
-        (self.demand, self.caution, self.last_over) = (None, 0.0, None);
+        (self.demand, self.caution) = (None, 0.0);
+        self.overloads.forget();
     }
 
     pub fn acts(&self) -> bool {

@@ -8,7 +8,7 @@ use nordlicht_core::message::power::{ByClass, FeederPower, Learned};
 use nordlicht_wire::FeederId;
 
 use super::gauge::Gauge;
-use super::response::Swing;
+use super::response::{LONGEST_DELAY, Swing};
 use super::speeds::Speeds;
 
 /// What a device of each class is taken to give while none of its class in the region has said.
@@ -23,6 +23,9 @@ pub const SUBSCRIPTION: Duration = Duration::from_secs(100);
 const LAPSE: usize = 4;
 /// How far one report takes the trust in the devices' word to what it shows.
 const LEARNING: f32 = 0.35;
+/// While a dead time can make a difference of only this factor, as in a ramp, the trust also moves by this share
+/// towards what it would be without one. That is too slow to ring.
+const CREEPING: (f32, f32) = (1.3, 0.12);
 /// No report counts as further than this from their word, since its baselines may be stale.
 const MOST_SURPRISE: f32 = 0.6;
 
@@ -137,10 +140,19 @@ impl Makeup {
         [both(offered(power).total(), unreported(power)), both(obeying(power), unreported_obeying(power))]
     }
 
-    /// The devices that report have given `ratio` times what they promised. `weight` is 1 if that is sure.
-    pub fn on_delivery(&mut self, ratio: f32, weight: f32) {
-        let rate = if std::mem::take(&mut self.is_surplus_doubted) { 1.0 } else { LEARNING };
-        self.surplus += rate * weight * ((ratio - 1.0).clamp(-MOST_SURPRISE, MOST_SURPRISE) - self.surplus);
+    /// The devices that report have given so much. By their word they owed the middle figure, or with a dead time
+    /// anything between the others. `weight` is 1 if the figures are sure.
+    pub fn on_delivery(&mut self, given_w: f32, [least_w, owed_w, most_w]: [f32; 3], weight: f32) {
+        let surplus = |owed_w: f32| (given_w / owed_w.max(1.0) - 1.0).clamp(-MOST_SURPRISE, MOST_SURPRISE);
+        let is_doubted = std::mem::take(&mut self.is_surplus_doubted);
+        // It goes quickly only as far as every dead time demands.
+        let highest = if least_w > 0.0 { surplus(least_w) } else { MOST_SURPRISE };
+        let nearest = (self.surplus * f32::from(!is_doubted)).min(highest).max(surplus(most_w));
+        let rate = if is_doubted { 1.0 } else { LEARNING };
+        self.surplus += rate * weight * (nearest - self.surplus);
+        if most_w < CREEPING.0 * least_w {
+            self.surplus += CREEPING.1 * weight * (surplus(owed_w) - self.surplus);
+        }
     }
 
     /// Whether about as many held a command in the last two reports.
@@ -158,18 +170,11 @@ impl Makeup {
         self.surplus = 0.0;
     }
 
-    pub fn learned(&self, feeder: FeederId, response: ByClass, is_limited: bool) -> Option<Learned> {
+    pub fn learned(&self, feeder: FeederId, response: ByClass, is_limited: bool) -> Learned {
         let whole =
             self.whole.map(|(_, whole)| whole).filter(|_| is_limited || self.heard() < WHOLE * self.most);
         let (gain, surplus, lags) = (self.gauge.gain, self.surplus, self.speeds.learned());
-        (gain.is_some() || surplus != 0.0 || whole.is_some() || lags.is_some()).then_some(Learned {
-            feeder,
-            gain,
-            lags,
-            surplus,
-            response,
-            whole,
-        })
+        Learned { feeder, gain, lags, surplus, response, whole }
     }
 
     pub fn adopt(&mut self, now: Mono, learned: &Learned) {
@@ -177,6 +182,13 @@ impl Makeup {
         if let Some(whole) = learned.whole.filter(|it| WHOLE * devices(it.heard_eighths) > self.most) {
             (self.whole, self.most) = (Some((now, whole)), devices(whole.heard_eighths));
         }
+    }
+
+    /// The longest dead time that its devices may have. Only those that report can show a shorter one.
+    pub fn longest_delay(&self) -> Duration {
+        let is_known =
+            |(_, it): (_, FeederPower)| devices(it.known_eighths) >= WHOLE * devices(it.heard_eighths);
+        if self.whole.is_some_and(is_known) { self.speeds.longest_delay() } else { LONGEST_DELAY }
     }
 
     pub fn heard(&self) -> f32 {

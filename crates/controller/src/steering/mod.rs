@@ -8,9 +8,11 @@ mod feeder;
 mod gauge;
 mod limit;
 mod makeup;
+mod overloads;
 mod peak;
 mod response;
 mod speeds;
+mod voters;
 
 use std::time::Duration;
 
@@ -105,7 +107,8 @@ impl Steering {
     pub fn on_load(&mut self, now: Mono, time: ClusterTime, load: &Load) {
         if let (Ok(index), Some(at)) = (self.ids.binary_search(&load.feeder), date(now, time, load.time)) {
             self.step_to(now);
-            self.feeders[index].on_load([at, now], load, &self.typical);
+            let is_armed = self.is_told(now) && self.armed_since.is_some();
+            self.feeders[index].on_load([at, now], load, &self.typical, is_armed);
         }
     }
 
@@ -115,7 +118,7 @@ impl Steering {
             return;
         };
         self.step_to(now);
-        let is_told = self.told.is_some_and(|last| now < last + HOLD);
+        let is_told = self.is_told(now);
         let armed_since = self.armed_since.filter(|_| is_told && !self.is_ignored);
         let is_dispatching = self.dispatcher.state.offset != 0;
         let context = Context { typical: &self.typical, is_told, armed_since, is_dispatching };
@@ -150,11 +153,13 @@ impl Steering {
         }
     }
 
-    /// Lets time pass. Call it every 20 ms or so, with the number of the region's meters that votes show to be alive.
-    pub fn follow(&mut self, now: Mono, meters: Option<f32>) {
+    /// Lets time pass. Call it every 20 ms or so, with the meters that votes show to be alive: the region's, and
+    /// each feeder's.
+    pub fn follow(&mut self, now: Mono, meters: Option<f32>, meters_of: impl Fn(FeederId) -> Option<f32>) {
         self.step_to(now);
         if now.since(self.counted) >= STOCKTAKING {
             self.counted = now;
+            self.feeders.iter_mut().for_each(|feeder| feeder.voters.on_count(meters_of(feeder.id)));
             self.take_stock(now, meters);
         }
     }
@@ -193,6 +198,11 @@ impl Steering {
         told
     }
 
+    /// Whether an order that it knows is in force.
+    fn is_told(&self, now: Mono) -> bool {
+        self.told.is_some_and(|last| now < last + HOLD)
+    }
+
     fn note_order(&mut self, at: Mono, told: &Told, is_anothers: bool) {
         let has_lapsed = self.told.replace(at).is_none_or(|last| at >= last + HOLD);
         self.armed_since = told.is_armed.then(|| self.armed_since.filter(|_| !has_lapsed).unwrap_or(at));
@@ -211,7 +221,7 @@ impl Steering {
         self.stepped = self.stepped.max(Mono(earliest));
         while self.stepped + STEP <= now {
             self.stepped = self.stepped + STEP;
-            let holds = self.told.is_some_and(|last| self.stepped < last + HOLD);
+            let holds = self.is_told(self.stepped);
             self.feeders.iter_mut().for_each(|feeder| feeder.step(holds));
             self.dispatcher.step(holds);
         }

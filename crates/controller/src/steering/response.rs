@@ -12,8 +12,12 @@ pub const FULL: f32 = FULL_ACTIVATION as f32;
 pub const STEP: Duration = Duration::from_millis(25);
 /// The oldest report that can be held against the orders of its time.
 pub const OLDEST: Duration = Duration::from_secs(4);
+/// Devices may wait this long before they act on an order, or before their readings show it.
+pub const LONGEST_DELAY: Duration = Duration::from_millis(2200);
+const WINDOW: Duration = Duration::from_millis(WINDOW_MS);
 const WINDOW_STEPS: usize = (WINDOW_MS / STEP.as_millis() as u64) as usize;
-const KEPT_STEPS: usize = (OLDEST.as_millis() / STEP.as_millis()) as usize + 3 * WINDOW_STEPS;
+const KEPT_STEPS: usize =
+    ((OLDEST.as_millis() + LONGEST_DELAY.as_millis()) / STEP.as_millis()) as usize + 3 * WINDOW_STEPS;
 /// In the order of [`Class::ALL`]. Devices may be far from these: both loops go by what is measured.
 pub const LAG_S: [f32; 4] = [0.1, 20.0, 2.0, 0.4];
 /// An order aims at the power of this much later, so quick classes stand in for slow ones.
@@ -160,6 +164,13 @@ impl Past {
         let first = (age.div_duration_f32(STEP) as usize).min(KEPT_STEPS - WINDOW_STEPS);
         let add = |sum, it: &Response| combine(sum, it.0, |sum, part| sum + part / WINDOW_STEPS as f32);
         Response(self.0.range(first..first + WINDOW_STEPS).fold(ByClass::default(), add))
+    }
+
+    /// The least and the most that a swing gave in any window that ended within these ages.
+    pub fn range_w(&self, [youngest, oldest]: [Duration; 2], swing: &Swing) -> [f32; 2] {
+        let between = (1..).map(|count| youngest + WINDOW * count).take_while(|age| *age < oldest);
+        let watts = between.chain([youngest, oldest]).map(|age| self.window(age).watts(swing));
+        watts.fold([f32::MAX, f32::MIN], |[least, most], it| [least.min(it), most.max(it)])
     }
 
     /// Takes a class to have given this all along.

@@ -1,13 +1,18 @@
 //! How quickly each class of a feeder's devices follows. Heat pumps may switch at once, and batteries may ramp.
 //!
 //! A class starts with its usual lag. It takes another, or a mix of two, if that explains its delivery far better.
+//! Each lag is tried behind each dead time, so that devices which only wait don't pass for slow ones.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use nordlicht_core::message::power::{FeederPower, Lags};
 
-use super::response::{LAG_S, Response, Swing};
+use super::response::{LAG_S, LONGEST_DELAY, Response, Swing};
 
+const DELAYS: usize = 8;
+/// A dead time is ruled out once it leaves this many times the least squared error, and so much more.
+const RULED_OUT: (f32, f32) = (3.0, 0.00003);
 const USUAL: Lags = [[0, 0], [1, 1], [2, 2], [3, 3]];
 /// Each report is compared with the one before, and for the sake of ramps with the one so many before.
 const SPAN: usize = 12;
@@ -23,6 +28,11 @@ const BETTER: (f32, f32) = (0.4, 0.001);
 /// Lags that leave this share of the squared moves unexplained are near enough.
 const FAIR: f32 = 0.08;
 
+/// The dead times that are tried, from none to the longest.
+pub fn delays() -> [Duration; DELAYS] {
+    std::array::from_fn(|index| LONGEST_DELAY * index as u32 / (DELAYS as u32 - 1))
+}
+
 fn slowness(lags: [u8; 2]) -> f32 {
     lags.map(|lag| LAG_S[usize::from(lag)]).iter().sum()
 }
@@ -37,12 +47,6 @@ struct Moves {
 
 impl Moves {
     fn add(&mut self, expected: [f32; 4], given: f32) {
-        let most = expected.into_iter().fold(0.0_f32, |most, it| most.max(it.abs()));
-        if most < LEAST_MOVE {
-            return;
-        }
-        // Anything beyond is a change of demand.
-        let given = given.clamp(-2.0 * most, 2.0 * most);
         for (lag, own) in expected.into_iter().enumerate() {
             self.lags[lag] =
                 std::array::from_fn(|other| KEPT * self.lags[lag][other] + own * expected[other]);
@@ -62,15 +66,18 @@ impl Moves {
 
 pub struct Speeds {
     lags: Lags,
-    moves: [Moves; 4],
+    /// By class and dead time.
+    moves: [[Moves; DELAYS]; 4],
+    longest_delay: Duration,
     is_limited: bool,
-    /// The newest first, each with what its orders would have given.
-    reports: VecDeque<(FeederPower, Response)>,
+    /// The newest first, each with what its orders would have given behind each dead time.
+    reports: VecDeque<(FeederPower, [Response; DELAYS])>,
 }
 
 impl Default for Speeds {
     fn default() -> Self {
-        Self { lags: USUAL, moves: Default::default(), is_limited: false, reports: VecDeque::new() }
+        let (moves, is_limited, reports) = Default::default();
+        Self { lags: USUAL, moves, longest_delay: LONGEST_DELAY, is_limited, reports }
     }
 }
 
@@ -78,6 +85,11 @@ impl Speeds {
     /// `None` while all are usual.
     pub fn learned(&self) -> Option<Lags> {
         Some(self.lags).filter(|lags| *lags != USUAL)
+    }
+
+    /// The longest dead time that the moves so far leave possible.
+    pub fn longest_delay(&self) -> Duration {
+        self.longest_delay
     }
 
     /// Returns whether that changes any.
@@ -102,13 +114,13 @@ impl Speeds {
     ///
     /// While a limit sets the order, delivery by stale baselines looks slow. So then no lag is believed that is slower
     /// than both the present and the usual one. A rise of the demand may have passed for a quick lag, and that must mend.
-    pub fn on_power(&mut self, new: &FeederPower, response: Response, is_limited: bool) -> bool {
+    pub fn on_power(&mut self, new: &FeederPower, responses: [Response; DELAYS], is_limited: bool) -> bool {
         if std::mem::replace(&mut self.is_limited, is_limited) && !is_limited {
             self.moves = Default::default();
             self.interrupt();
         }
         let earlier = [self.reports.front(), self.reports.get(SPAN - 1)];
-        let mut has_changed = false;
+        let (mut has_changed, mut errors, mut squares_w) = (false, [0.0; DELAYS], 0.0);
         for (index, (class, moves)) in new.classes.iter().zip(&mut self.moves).enumerate() {
             let (up_w, down_w) = (class.offered.up_w as f32, class.offered.down_w as f32);
             let size_w = up_w.max(down_w).max(1.0);
@@ -117,21 +129,43 @@ impl Speeds {
                 if 32 * old.known_eighths.abs_diff(class.known_eighths) < class.known_eighths {
                     let at =
                         |it: &Response, lag: usize| (it.0[lag][0] * up_w - it.0[lag][1] * down_w) / size_w;
-                    let expected = std::array::from_fn(|lag| at(&response, lag) - at(then, lag));
-                    moves.add(expected, (class.delivered_w as f32 - old.delivered_w as f32) / size_w);
+                    let expected: [[f32; 4]; DELAYS] = std::array::from_fn(|delay| {
+                        std::array::from_fn(|lag| at(&responses[delay], lag) - at(&then[delay], lag))
+                    });
+                    let most = expected.as_flattened().iter().fold(0.0_f32, |most, it| most.max(it.abs()));
+                    // Anything beyond is a change of demand.
+                    let given = ((class.delivered_w as f32 - old.delivered_w as f32) / size_w)
+                        .clamp(-2.0 * most, 2.0 * most);
+                    if most >= LEAST_MOVE {
+                        moves
+                            .iter_mut()
+                            .zip(expected)
+                            .for_each(|(moves, expected)| moves.add(expected, given));
+                    }
                 }
             }
+            let error = |lags| moves.iter().map(|it| it.error(lags)).fold(f32::MAX, f32::min);
             let pairs = (0..4).flat_map(|one| (one..4).map(move |other| [one, other]));
             let slowest = slowness(self.lags[index]).max(slowness(USUAL[index]));
             let pairs = pairs.filter(|lags| !is_limited || slowness(*lags) <= slowest);
-            let best =
-                pairs.min_by(|a, b| moves.error(*a).total_cmp(&moves.error(*b))).unwrap_or(USUAL[index]);
-            let (least, error) = (moves.error(best), moves.error(self.lags[index]));
-            if least < BETTER.0 * error && least + BETTER.1 + FAIR * moves.given < error {
-                (self.lags[index], has_changed) = (best, true);
+            let best = pairs.map(|lags| (lags, error(lags))).min_by(|a, b| a.1.total_cmp(&b.1));
+            let present = error(self.lags[index]);
+            if let Some((lags, least)) = best
+                && least < BETTER.0 * present
+                && least + BETTER.1 + FAIR * moves[0].given < present
+            {
+                (self.lags[index], has_changed) = (lags, true);
             }
+            errors
+                .iter_mut()
+                .zip(moves)
+                .for_each(|(sum, it)| *sum += size_w * size_w * it.error(self.lags[index]));
+            squares_w += size_w * size_w;
         }
-        self.reports.push_front((*new, response));
+        let most =
+            RULED_OUT.0 * errors.into_iter().fold(f32::MAX, f32::min).max(0.0) + RULED_OUT.1 * squares_w;
+        self.longest_delay = delays()[errors.iter().rposition(|error| *error <= most).unwrap_or(DELAYS - 1)];
+        self.reports.push_front((*new, responses));
         self.reports.truncate(SPAN);
         has_changed
     }

@@ -47,6 +47,19 @@ fn it_is_met_whatever_lags_the_classes_have() {
 }
 
 #[test]
+fn it_is_met_by_devices_that_act_after_a_dead_time() {
+    for dead_s in [[0.5; 2], [0.7, 1.5], [1.0; 2], [2.0; 2]] {
+        for says in [Some(1.0), Some(1.3), None] {
+            let makes = dead_s.map(|dead_s| Make { dead_s, says, count: 500, ..BATTERIES });
+            let region = Region { limit_w: 2e7, ..region(&makes) };
+            assert_holds(&region, 15.0..60.0, 0.05);
+            let most = dispatching(&region, 0.2).run(15.0).span(0.0..15.0, |it| it.given_w / 2.4e6).1;
+            assert!(most < 1.3, "{most} with {makes:?}");
+        }
+    }
+}
+
+#[test]
 fn a_takeover_while_it_converges_makes_no_step() {
     let makes = USUAL.map(|make| Make { says: Some(1.4), ..make });
     let alone = dispatching(&region(&makes), 0.2);
@@ -61,7 +74,7 @@ fn a_takeover_while_it_converges_makes_no_step() {
                 fall < 0.03 && highest < 1.04,
                 "at {second} s: up to {highest:.3}, and back by {fall:.3}"
             );
-            assert!(!cut.is_empty() || trace.miss(8.0..20.0, alone.dispatch_w) < 0.05, "at {second} s");
+            assert!(!cut.is_empty() || trace.miss(8.6..20.0, alone.dispatch_w) < 0.05, "at {second} s");
         }
     }
 }
@@ -116,7 +129,7 @@ fn they_are_measured_in_a_ramp_too_and_however_strong_they_are() {
 fn a_later_change_of_their_demand_does_not_pass_for_their_response() {
     let mut region = region(&[Make { says: None, ..BATTERIES }]);
     region.feeders.iter_mut().for_each(|feeder| feeder.demand_w.push((15.0, 400e3)));
-    assert_holds(&region, 6.0..60.0, 0.05);
+    assert_holds(&region, 10.0..60.0, 0.05);
 }
 
 #[test]
@@ -137,7 +150,7 @@ fn devices_that_move_to_another_feeder_count_once() {
             power.classes[0].offered = Headroom { up_w: watts, down_w: watts };
             steering.on_power(now, time, &power);
         }
-        steering.follow(now, Some(4000.0));
+        steering.follow(now, Some(4000.0), |_| None);
         let offset = steering.offset(Some(dispatch), time).0;
         assert!((99..=102).contains(&offset), "{offset} in report {report}");
     }

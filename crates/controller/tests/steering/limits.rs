@@ -97,6 +97,37 @@ fn a_feeder_of_quick_heat_pumps_and_chargers_gives_the_frequency_what_its_limit_
 }
 
 #[test]
+fn devices_that_act_after_a_dead_time_overshoot_once_and_settle() {
+    for dead_s in [[0.5; 2], [0.7, 1.5], [1.0; 2], [2.0; 2]] {
+        for (watts, says) in [(12_000.0, Some(1.0)), (3000.0, Some(1.0)), (12_000.0, None)] {
+            let makes = dead_s.map(|dead_s| Make { dead_s, says, ..make(Class::Battery, 500, watts, watts) });
+            let pushed = Region { response: vec![(3.0, -1000)], ..overloaded(&makes, 0.6) };
+            for region in [overloaded(&makes, 1.25), pushed] {
+                let trace = assert_held(&region, 60.0..400.0, 0.9, 1.0);
+                assert!(trace.span(12.0..400.0, |it| it.loads[0].abs()).1 <= 1.01, "{region:?}");
+                // Those that are stronger than the guess overshoot by as much.
+                assert!(says.is_none() || trace.span(0.0..12.0, |it| it.loads[0]).0 > -1.1, "{region:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_overload_during_a_stop_gets_no_more_relief_than_it_needs() {
+    let region = Region { stop: 0.0..8.0, ..overloaded(&[make(Class::Battery, DEVICES, 12e3, 12e3)], 1.25) };
+    assert_held(&region, 8.7..20.0, 0.9, 1.0);
+}
+
+#[test]
+fn the_rest_give_the_relief_of_devices_that_go_offline() {
+    for offline_s in [0.0, 8.0] {
+        let make = make(Class::Battery, 600, 6000.0, 6000.0);
+        let region = overloaded(&[make, Make { count: 400, offline_s, ..make }], 1.75);
+        assert_held(&region, offline_s + 5.0..130.0, 0.9, 1.0);
+    }
+}
+
+#[test]
 fn empty_batteries_get_the_full_order_promptly() {
     for says in [None, Some(3000.0)] {
         let trace =
@@ -187,7 +218,7 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
         let load = Load { feeder, time, devices: DEVICES, batteries: 250, overruling: 0, power_w };
         steering.on_load(now, time, &load);
     }
-    steering.follow(now, Some(4000.0));
+    steering.follow(now, Some(4000.0), |_| None);
     let mut order = |response| {
         let told = steering.order(now, time, Some(Asked { response, offset: 0, is_dispatch: false }));
         (told.boost, told.limits.iter().map(|limit| (limit.feeder, limit.low)).collect::<Vec<_>>())

@@ -26,6 +26,10 @@ pub struct Make {
     pub up_w: f64,
     pub down_w: f64,
     pub lag_s: f64,
+    /// It acts on an order only after this long.
+    pub dead_s: f64,
+    /// From then on it has no link: it is not heard, doesn't vote, and soon reverts.
+    pub offline_s: f64,
     /// What it reports, over the truth. `None` sends no report.
     pub says: Option<f64>,
     /// Its firmware can apply commands.
@@ -34,7 +38,7 @@ pub struct Make {
 
 pub const fn make(class: Class, count: u32, up_w: f64, down_w: f64) -> Make {
     let lag_s = [0.1, 20.0, 2.0, 0.4][class as usize];
-    Make { class, count, up_w, down_w, lag_s, says: Some(1.0), obeys: true }
+    Make { class, count, up_w, down_w, lag_s, dead_s: 0.0, offline_s: f64::MAX, says: Some(1.0), obeys: true }
 }
 
 pub const BATTERIES: Make = make(Class::Battery, DEVICES, 3000.0, 3000.0);
@@ -84,6 +88,12 @@ impl Feeder {
 
     pub fn headroom_w(&self, order: f64) -> f64 {
         self.makes.iter().map(|it| f64::from(it.count) * if order < 0.0 { it.down_w } else { it.up_w }).sum()
+    }
+
+    fn voters(&self, second: f64) -> f32 {
+        let online =
+            self.makes.iter().filter(|make| second - 0.7 < make.offline_s && !self.off.contains(&second));
+        online.map(|make| make.count as f32).sum()
     }
 
     fn demand_at(&self, second: f64) -> f64 {
@@ -179,6 +189,7 @@ struct State {
     /// Until when they hold a command that names their class, and its two orders.
     command: (f64, [i16; 2]),
     is_following: bool,
+    order: i16,
 }
 
 fn at<T: Copy + Default>(steps: &[(f64, T)], second: f64) -> T {
@@ -242,9 +253,9 @@ impl Region {
             let moment = self.advance(tick, &mut pasts);
             self.report(tick, &pasts, &mut rng, &mut mail);
 
-            let running = self.feeders.iter().filter(|feeder| !feeder.off.contains(&second)).count();
+            let running = self.feeders.iter().map(|feeder| feeder.voters(second)).sum();
             let asked = controllers.each_mut().map(|steering| {
-                steering.follow(now, Some(running as f32 * DEVICES as f32));
+                steering.follow(now, Some(running), |id| Some(self.feeders[usize::from(id)].voters(second)));
                 let asked = || {
                     let offset = steering.offset(self.dispatch(second), time).0;
                     Asked { response: at(&self.response, second), offset, is_dispatch: true }
@@ -320,7 +331,11 @@ impl Region {
             state.is_following = is_on && second < state.command.0;
             let order = state.command.1[usize::from(feeder.overrules.contains(&second))]
                 * i16::from(state.is_following);
+            state.order = order;
             for (given_w, make) in state.given_w.iter_mut().zip(&feeder.makes) {
+                let order =
+                    past.get(past.len().saturating_sub(ticks(make.dead_s))).map_or(order, |it| it.order);
+                let order = order * i16::from(second - 2.0 < make.offline_s);
                 let count = f64::from(make.count) * f64::from(make.obeys);
                 let headroom_w = count * if order < 0 { make.down_w } else { make.up_w };
                 let closed = if is_on { 1.0 - (-TICK_S / make.lag_s).exp() } else { 1.0 };
@@ -390,7 +405,7 @@ fn window_of(feeder: &Feeder, states: &[State], heard: f64, second: f64) -> Feed
         |figure: &dyn Fn(&State) -> f64| heard * states.iter().map(figure).sum::<f64>() / states.len() as f64;
     let following = mean(&|state| f64::from(state.is_following));
     let mut power = FeederPower::default();
-    for (index, make) in feeder.makes.iter().enumerate() {
+    for (index, make) in feeder.makes.iter().enumerate().filter(|(_, make)| second < make.offline_s) {
         let (count, class) = (f64::from(make.count), &mut power.classes[make.class as usize]);
         let share = count / f64::from(DEVICES);
         let load_w = |state: &State| share * state.demand_w - state.given_w[index];
