@@ -115,10 +115,10 @@ impl Directory {
         }
     }
 
-    /// Where an ack, route or welcome goes. `port` is the one on which it came, if it is from a gateway.
+    /// Where an ack, route or welcome goes. `port` is the one on which it came, if that is known.
     pub fn route(&self, kind: Kind, frame: &[u8], port: Option<usize>) -> Option<SocketAddr> {
         let link = &self.links[usize::from(*self.by_name.get(&Name::of(kind, frame)?)?)];
-        (kind != Kind::Ack || port == Some(link.port)).then_some(link.address)
+        (kind != Kind::Ack || port.is_none_or(|port| port == link.port)).then_some(link.address)
     }
 
     /// Where a command goes, the slowest links first: those that it may be for, and the others.
@@ -227,7 +227,7 @@ mod tests {
         let (mut directory, key, seat) = (Directory::default(), Key([0; 16]), Seat { feeder: 0, index: 7 });
         let frame = Join { seat, servers: Servers::Gateways, boot: 1, counter: 1 }.seal(&key);
         let ack = Ack { seat, verdict: Verdict::Saved, first: Window(1), slots: 1, credit: 1 }.seal(&key);
-        let mut former = None;
+        let mut former = Some(1);
         for (second, link) in [(0, 1), (3, 2), (6, 1)] {
             let from = SocketAddr::from(([127, 0, 0, 1], link));
             let port = directory.on_frame(Mono(second * 1_000_000), from, Kind::Join, &frame).ok();

@@ -35,7 +35,7 @@ impl Substation {
             Payload::Datagram(bytes) => {
                 for (kind, frame) in frames(bytes).flatten() {
                     if kind != Kind::Command {
-                        self.directory.route(kind, frame).into_iter().for_each(|to| send(to, frame));
+                        self.directory.route(kind, frame, None).into_iter().for_each(|to| send(to, frame));
                     } else {
                         self.commands.on_command(now, &mut self.directory, frame);
                     }
