@@ -185,7 +185,7 @@ impl Bench {
             fence: Fence { epoch: Epoch(1), seq: now_us },
             frequency_mhz: 50_000,
             response: self.activation,
-            classes: Class::Battery.bit(),
+            classes: Class::ALL.map(Class::bit).iter().sum(),
             hold_ms: MAX_HOLD_MS,
             accept_us: 1_000_000,
             ..CommandHead::default()

@@ -89,6 +89,8 @@ fn direct_devices_use_the_addresses_that_there_are_and_come_back_from_new_ones()
 fn cut_links_lose_no_reading() {
     let dir = tempdir().unwrap();
     let mut bench = Bench::start(dir.path(), LOOPBACK, "");
+    // A steady device follows, but its newest reading may be from before its first command.
+    bench.until("seen to follow", |bench| bench.all(ALL, follows));
     bench.begin(0..20, DeviceEffect::Offline { direction: Direction::Both });
     bench.begin(20..40, DeviceEffect::DropAcks);
     bench.begin(40..60, DeviceEffect::Hold);
