@@ -78,7 +78,8 @@ class Cell:
         same_slot = self.copies.get((reading.seat, reading.slot), [])
         if reading.outcome == "acked":
             return same_slot
-        if any(copy.synced_us and copy.synced_us < reading.sampled_us - SECOND for copy in same_slot):
+        # A sealed file doesn't tell its fsyncs, and lists them as before the drill.
+        if any(0 < (copy.synced_us or 0) < reading.sampled_us - SECOND for copy in same_slot):
             return []
         return [copy for copy in same_slot if values(copy) == values(reading)]
 
