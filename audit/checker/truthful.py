@@ -106,18 +106,18 @@ def every_window_published(case: Case) -> Iterator[str]:
     can_answer = not overlaps(excused, record.ended_us, NEVER)
     excused += case.health.untimed
     owners = [(region, feeder) for region in case.regions for feeder in (None, *record.feeders_of(region))]
-    # After an outage that seems to outlast the horizon, the windows that it cut short unsaved are left out.
+    # After an outage that seems to outlast the horizon, a region's windows that it cut short unsaved are left out.
     lost = [(o.start_us - SECOND, o.start_us + WINDOW) for o in outages(case) if o.step_us > HORIZON]
-    saved = {row.window for row in record.stored}
+    region_of = {feeder: region for region, feeder in owners}
+    saved = {(region_of[row.feeder], row.window) for row in record.stored}
     for window, end in window_ends(record):
-        if window not in saved and overlaps(lost, end, end):
-            continue
-        for region in case.regions:
+        owed = [region for region in case.regions if (region, window) in saved or not overlaps(lost, end, end)]
+        for region in owed:
             times = [p.at_us for p in found.get((region, None, window), []) if not p.afterwards]
             due = end + PUBLISHED_WITHIN + case.stall_us * case.void
             if min(times, default=NEVER) > due and not overlaps(excused, end, due):
                 when = f"at {seconds(min(times))}" if times else "not during the run"
                 yield f"region {region}, window {window}: ended at {seconds(end)}, and was published {when}"
         for region, feeder in owners if can_answer else []:
-            if not any(p.afterwards for p in found.get((region, feeder, window), [])):
+            if region in owed and not any(p.afterwards for p in found.get((region, feeder, window), [])):
                 yield f"region {region}, feeder {feeder}, window {window}: not published after the run"

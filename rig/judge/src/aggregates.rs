@@ -156,12 +156,25 @@ impl<'a> Aggregates<'a> {
                         continue;
                     }
                     Some(false) => (Kind::LeftStale, "it was still stale after the run"),
+                    None if self.windows.is_cut_short(window) && !self.region_saved(scope, window) => {
+                        continue;
+                    }
                     None => (Kind::Unpublished, "no aggregator had it, or all of it, after the run"),
                 };
                 findings
                     .add(kind, 1, self.windows.start(window), || format!("{}: {fault}", scope.name(window)));
             }
         }
+    }
+
+    /// Whether the scope's region has any reading of that window, stored or acked.
+    fn region_saved(&self, scope: Scope, window: u64) -> bool {
+        let region = match scope {
+            Scope::Region(region) => region,
+            Scope::Feeder(feeder) => self.record.run.feeders[usize::from(feeder)].region,
+        };
+        let truth = self.truths.get(&(Scope::Region(region), window));
+        truth.is_some_and(|it| it.acked > 0 || it.stored != Tally::default())
     }
 
     fn check_live(&self, health: &Health, findings: &mut Findings) {

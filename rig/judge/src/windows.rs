@@ -71,6 +71,12 @@ impl Windows {
         std::iter::once(window).chain(after_leap.filter(|other| *other > window + HORIZON_WINDOWS))
     }
 
+    /// Whether it is in the last second before cluster time leapt beyond the horizon.
+    pub fn is_cut_short(&self, window: u64) -> bool {
+        self.starts.range(window + 5..).next().is_some_and(|(next, _)| *next > window + HORIZON_WINDOWS)
+            && self.starts.range(window..window + 5).next().is_some()
+    }
+
     pub fn start(&self, window: u64) -> Micros {
         let known = self.starts.range(..=window).next_back().or(self.starts.first_key_value());
         let apart = |known: u64| (window.wrapping_sub(known).cast_signed()).clamp(-1 << 40, 1 << 40);
@@ -116,6 +122,13 @@ mod tests {
         let windows = Windows { accounts: BTreeMap::new(), judged: Vec::new(), starts };
         let names = [9, 12, 20, 22, 18_001].map(|window| windows.names(window).collect::<Vec<_>>());
         assert_eq!(names, [&[9][..], &[12], &[20], &[22, 17_997], &[18_001]]);
+    }
+
+    #[test]
+    fn only_the_last_second_before_a_long_leap_is_cut_short() {
+        let starts = [10, 20, 40, 18_000].map(|window| (window, 0)).into();
+        let windows = Windows { accounts: BTreeMap::new(), judged: Vec::new(), starts };
+        assert!((0..18_010).filter(|window| windows.is_cut_short(*window)).eq(36..=40));
     }
 
     #[test]
