@@ -4,12 +4,14 @@
 
 use std::time::Duration;
 
-use nordlicht_core::{ClusterMap, Mono, Roster};
-use nordlicht_wire::{DeviceId, Place, Seat};
+use nordlicht_core::{ClusterMap, Mono};
+use nordlicht_wire::{DeviceId, Place, RegionId, Seat};
 use rustc_hash::FxHashMap;
 
 /// Longer than the time between two routine hellos.
 const LIFE: Duration = Duration::from_secs(25);
+/// Regions are counted in 16 bits, so no command is for this one.
+const NO_REGION: RegionId = RegionId::MAX;
 const MOST: usize = 1 << 20;
 
 #[derive(Default)]
@@ -31,18 +33,12 @@ impl Detours {
     }
 
     /// Changes only where the device sends its readings. One that is revoked gets no commands and no vote by this.
-    pub fn apply(
-        &self,
-        now: Mono,
-        device: DeviceId,
-        own: Option<Place>,
-        (map, roster): (&ClusterMap, &Roster),
-    ) -> Option<Place> {
+    pub fn apply(&self, now: Mono, device: DeviceId, own: Option<Place>, map: &ClusterMap) -> Option<Place> {
         let detour = || {
             let (seat, _) = *self.seats.get(&device).filter(|(_, until)| now < *until)?;
             let (gateways, relays) = (map.gateway_addresses(seat.feeder)?, map.relay_addresses(seat.feeder)?);
-            let region = roster.roll(seat.feeder)?.region;
-            let bare = Place { seat, region, rank: u8::MAX, version: map.version, gateways, relays };
+            let bare =
+                Place { seat, region: NO_REGION, rank: u8::MAX, version: map.version, gateways, relays };
             Some(Place { seat, gateways, ..own.unwrap_or(bare) })
         };
         detour().or(own)
@@ -74,20 +70,17 @@ mod tests {
         }));
         let (owners, settings) = (Vec::new(), Settings::new(2, Droop::default()));
         let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
-        let (roster, [former, newest]) =
-            (Roster::numbered(&[1, 1], 2), [0, 1].map(|feeder| Seat { feeder, index: 0 }));
+        let [former, newest] = [0, 1].map(|feeder| Seat { feeder, index: 0 });
         let (gateways, relays) = (map.gateway_addresses(1).unwrap(), map.relay_addresses(1).unwrap());
         let own = Place { seat: newest, region: 1, rank: 3, version: 1, gateways, relays };
         let told = |detours: &Detours, now, own| {
-            detours
-                .apply(now, 7, own, (&map, &roster))
-                .map(|it| (it.seat, it.gateways[0].port(), it.region, it.rank))
+            detours.apply(now, 7, own, &map).map(|it| (it.seat, it.gateways[0].port(), it.region, it.rank))
         };
 
         let mut detours = Detours::default();
         detours.set(Mono(0), 7, Some(former));
         assert_eq!(told(&detours, Mono(1), Some(own)), Some((former, 0, 1, 3)));
-        assert_eq!(told(&detours, Mono(1), None), Some((former, 0, 0, u8::MAX)));
+        assert_eq!(told(&detours, Mono(1), None), Some((former, 0, NO_REGION, u8::MAX)));
         assert_eq!(told(&detours, Mono(0) + LIFE, None), None);
         detours.set(Mono(2), 7, None);
         assert_eq!(told(&detours, Mono(3), Some(own)), Some((newest, 1, 1, 3)));

@@ -414,10 +414,7 @@ impl Reception {
             relay_boot: self.boot,
             relay_clock: now,
             cluster_time: time,
-            place: self
-                .map
-                .as_ref()
-                .and_then(|map| self.detours.apply(now, device, place, (map, &self.roster))),
+            place: self.map.as_ref().and_then(|map| self.detours.apply(now, device, place, map)),
         };
         self.unique += 1;
         self.hello_limiter.on_welcome(now);
