@@ -9,7 +9,7 @@ devices left it 22% over. In the seed, a small feeder far from its limit was hel
 Gateways counted devices without a report as obeying, whatever their readings said. And under a limit only higher gains are believed, so noise ratcheted the gain up.
 
 **Fix:** the gauge looks back up to two minutes, and asks of a slow move a size that grows with the root of its time. It keeps a move until the gain has caught up,
-and then drops it, so that later changes of demand don't count. A surprise must stand out of the feeder's measured noise. Gateways count the devices that have
+and then drops it, so that later changes of demand don't count. A report that lacks a device no longer ends a measurement. A surprise must stand out of the feeder's measured noise. Gateways count the devices that have
 neither a report nor a command.
 
 **Tests:** `they_are_measured_in_a_ramp_too_and_however_strong_they_are`, `a_later_change_of_their_demand_does_not_pass_for_their_response`,

@@ -12,7 +12,7 @@ use nordlicht_wire::{FeederId, RegionId};
 use crate::Controller;
 
 /// A controller is informed for this long after the time of a load that an aggregator sent it.
-const FRESH: Duration = Duration::from_millis(400);
+const FRESH: Duration = Duration::from_millis(700);
 
 impl Controller {
     pub(crate) fn on_loads(&mut self, now: Mono, from: Role, loads: &[Load], out: &mut Outbox) {

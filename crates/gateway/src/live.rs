@@ -1,44 +1,44 @@
 //! A gateway's view of the last few milliseconds: its feeders' loads.
 
+mod halves;
 mod power_log;
 
 use std::ops::Range;
 use std::time::Duration;
 
+use halves::{HALF_MS, Halves, Sums};
 use nordlicht_core::loads::{Receivers, of_regions, send_loads};
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, NodeId, Outbox, Role, Roster};
-use nordlicht_wire::{Class, FeederId, Mode, ReadingHead, RegionId, Values, WINDOW_MS, Window};
+use nordlicht_wire::{Class, FeederId, Mode, ReadingHead, RegionId, Values, Window};
 use power_log::PowerLog;
 
-/// Half a window. Each load covers two of these, and so every device once.
-const LOAD_INTERVAL: Duration = Duration::from_millis(WINDOW_MS / 2);
+/// Loads go out this long after each half window, when its readings have passed a slow link and a concentrator.
+const WAIT_MS: u64 = 70;
 
-/// Sums of readings, each weighted by the eighths of a window that it covers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-struct Sums {
-    watt_eighths: i64,
-    eighths: u32,
-    battery_eighths: u32,
-    overruling_eighths: u32,
-}
-
-/// The load that some live readings of one feeder show.
+/// The load that some live readings of one feeder and half window show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LoadSums {
     feeder: FeederId,
+    half: u64,
     sums: Sums,
 }
 
 impl LoadSums {
     pub fn new(feeder: FeederId) -> Self {
-        Self { feeder, sums: Sums::default() }
+        Self { feeder, half: 0, sums: Sums::default() }
     }
 
-    /// Takes a reading that is new, authenticated, valid and under 400 ms old.
+    /// Takes a reading that is new, authenticated, valid and under 400 ms old. One of another half moves the sums so
+    /// far to `done`.
     #[inline]
-    pub fn add(&mut self, head: &ReadingHead, values: &Values) {
+    pub fn add(&mut self, head: &ReadingHead, values: &Values, done: &mut Vec<Self>) {
+        let half = head.time_ms / HALF_MS;
+        if half != self.half {
+            let earlier = std::mem::replace(self, Self { half, ..Self::new(self.feeder) });
+            done.extend((earlier.sums.eighths > 0).then_some(earlier));
+        }
         let eighths = u32::from(head.interval.eighths());
         self.sums.watt_eighths += i64::from(values.power_w) * i64::from(eighths);
         self.sums.eighths += eighths;
@@ -48,9 +48,7 @@ impl LoadSums {
 }
 
 pub struct LiveView {
-    feeders: Vec<Sums>,
-    /// Each feeder's sums of the half window before this one.
-    earlier: Vec<Sums>,
+    feeders: Vec<Halves>,
     regions: Vec<RegionId>,
     aggregators: Receivers,
     loads_due: Mono,
@@ -61,7 +59,6 @@ impl LiveView {
     pub fn new(_me: NodeId) -> Self {
         Self {
             feeders: Vec::new(),
-            earlier: Vec::new(),
             regions: Vec::new(),
             aggregators: Receivers::new(),
             loads_due: Mono(0),
@@ -74,17 +71,16 @@ impl LiveView {
         self.aggregators =
             map.with_role(Role::Aggregator).map(|(id, _)| (id, map.regions_of(id.index).collect())).collect();
         self.regions.extend(roster.feeders().iter().skip(self.regions.len()).map(|roll| roll.region));
-        self.feeders.resize(roster.feeders().len(), Sums::default());
-        self.earlier.resize(roster.feeders().len(), Sums::default());
+        self.feeders.resize(roster.feeders().len(), Halves::default());
     }
 
     #[inline]
     pub fn add(&mut self, tally: &LoadSums) {
-        let Some(sums) = self.feeders.get_mut(usize::from(tally.feeder)) else { return };
-        sums.watt_eighths += tally.sums.watt_eighths;
-        sums.eighths += tally.sums.eighths;
-        sums.battery_eighths += tally.sums.battery_eighths;
-        sums.overruling_eighths += tally.sums.overruling_eighths;
+        if let Some(halves) =
+            self.feeders.get_mut(usize::from(tally.feeder)).filter(|_| tally.sums.eighths > 0)
+        {
+            halves.add(tally.half, tally.sums);
+        }
     }
 
     /// Passes windows on to their regions' aggregators.
@@ -110,22 +106,18 @@ impl LiveView {
         if now < self.loads_due {
             return;
         }
-        self.loads_due = now + LOAD_INTERVAL;
+        let waited_ms = time.ms().saturating_sub(WAIT_MS);
+        self.loads_due = now + Duration::from_millis(HALF_MS - waited_ms % HALF_MS);
         let mut loads = Vec::new();
-        for (feeder, (sums, earlier)) in
-            (0..=FeederId::MAX).zip(self.feeders.iter_mut().zip(&mut self.earlier))
-        {
-            let latest = std::mem::take(sums);
-            let earlier = std::mem::replace(earlier, latest);
-            let devices = (latest.eighths + earlier.eighths + 4) / 8;
+        for (feeder, halves) in (0..=FeederId::MAX).zip(&self.feeders) {
+            let Some((end, sums)) = halves.latest(waited_ms / HALF_MS) else { continue };
+            let [devices, batteries, overruling] =
+                [sums.eighths, sums.battery_eighths, sums.overruling_eighths]
+                    .map(|eighths| (eighths + 4) / 8);
+            let (time, power_w) = (ClusterTime(end * HALF_MS * 1000), sums.watt_eighths / 8);
             if devices > 0 {
-                let batteries = (latest.battery_eighths + earlier.battery_eighths + 4) / 8;
-                let overruling = (latest.overruling_eighths + earlier.overruling_eighths + 4) / 8;
-                let power_w = (latest.watt_eighths + earlier.watt_eighths) / 8;
-                loads.push((
-                    self.regions[usize::from(feeder)],
-                    Load { feeder, time, devices, batteries, overruling, power_w },
-                ));
+                let load = Load { feeder, time, devices, batteries, overruling, power_w };
+                loads.push((self.regions[usize::from(feeder)], load));
             }
         }
         send_loads(&loads, &self.aggregators, out);

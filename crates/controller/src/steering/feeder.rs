@@ -14,9 +14,8 @@ use super::response::{FULL, LAG_S, LONGEST_DELAY, Past, Swing, side_of, sides};
 use super::speeds;
 use super::voters::Voters;
 
-/// From a command's signing to its devices, with the step by which [`Past`] runs ahead, and from a sample to its gateway.
+/// From a command's signing to its devices, with the step by which [`Past`] runs ahead.
 const DOWN: Duration = Duration::from_millis(55);
-const UP: Duration = Duration::from_millis(25);
 /// Devices may be this much earlier or later than that.
 const SLACK: Duration = Duration::from_millis(100);
 /// The share of their headroom by which that may change what batteries give, in a report that is to show lags.
@@ -96,7 +95,7 @@ impl Feeder {
             share(load.batteries),
             share(load.overruling),
         );
-        let (age, swing) = (now.since(at) + UP + DOWN, self.swing(typical));
+        let (age, swing) = (now.since(at) + DOWN, self.swing(typical));
         let response = self.past.window(age);
         // Devices that are cut off have the same demand as those heard, and give no relief.
         let lacking_w = response.watts(&swing) * (devices / self.devices - 1.0);

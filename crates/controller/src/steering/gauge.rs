@@ -94,10 +94,13 @@ impl Gauge {
     /// While a limit sets their order, that answers their demand, and a held load looks like no response at all. So
     /// then only a higher gain is believed, and only from a quick move.
     pub fn on_sample(&mut self, new: Sample, size_w: f32, is_limited: bool) {
-        self.samples.retain(|old| (old.devices - new.devices).abs() < 0.03 * new.devices);
+        if new.devices == 0.0 {
+            return self.interrupt();
+        }
         self.samples.truncate(if is_limited { SPAN.0 } else { LONGEST_SPAN });
         let gain = self.gain.unwrap_or(1.0);
-        let moves = self.samples.iter().map(|old| Move::between(old, &new, size_w));
+        let alike = self.samples.iter().filter(|old| (old.devices - new.devices).abs() < 0.03 * new.devices);
+        let moves = alike.map(|old| Move::between(old, &new, size_w));
         let (last, noise) = (moves.clone().next(), (NOISE.1 * self.noise()).min(MOST_NOISE));
         let is_telling = |it: &Move| {
             let is_news = it.surprise(gain) > noise && !(is_limited && it.given < gain * it.size(gain));
@@ -147,6 +150,23 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn a_report_that_lacks_a_device_does_not_end_the_measuring_of_a_step() {
+        let mut gauge = Gauge::default();
+        for report in 0..20 {
+            let (order, devices) =
+                (if report < 5 { 0.0 } else { 0.1 }, if report == 6 { 19.0 } else { 20.0 });
+            let sample = Sample {
+                at: Mono(report * 400_000),
+                devices,
+                power_w: -order * devices * 12_000.0,
+                told: [order; 3],
+            };
+            gauge.on_sample(sample, devices * 3000.0, false);
+        }
+        assert!(gauge.gain.is_some_and(|gain| (gain - 4.0).abs() < 0.01), "{:?}", gauge.gain);
+    }
 
     #[test]
     fn the_noise_of_a_small_limited_feeder_does_not_ratchet_the_gain_up() {

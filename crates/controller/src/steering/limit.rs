@@ -77,6 +77,8 @@ pub struct Bounds {
     acts: [bool; 2],
     /// When the newest load that counted was measured, or bounds were taken from the holder.
     known: Mono,
+    /// The first of those, whatever has been forgotten since.
+    newest: Mono,
     /// The most devices heard, and when nearly as many last were.
     usual: (f32, Mono),
 }
@@ -95,7 +97,7 @@ impl Bounds {
     /// For how many devices a load stands, unless it is old or of too few.
     pub fn admit(&mut self, at: Mono, load: &Load, enrolled: f32) -> Option<f32> {
         let heard = load.devices as f32;
-        if self.demand.is_some() && at <= self.known {
+        if at <= self.newest || (self.demand.is_some() && at <= self.known) {
             return None;
         }
         if heard >= 0.9 * self.usual.0 || at.since(self.usual.1) > SUBSCRIPTION {
@@ -109,6 +111,7 @@ impl Bounds {
     pub fn on_load(&mut self, now: Mono, measured: &Measured, swing: &Swing, limit_w: f32) {
         let Measured { at, heard, load_w, response, given_w, is_armed } = *measured;
         let passed = at.since(std::mem::replace(&mut self.known, at));
+        self.newest = at;
         let mut new = Demand { load_w: SIGNS.map(|sign| sign * load_w), response };
         let (old_w, new_w) = (self.demand.unwrap_or(new).watts(swing), new.watts(swing));
         let is_settling = self.stepped.is_some_and(|it| at < it + SETTLING);
@@ -185,7 +188,12 @@ impl Bounds {
 
     /// What it knows of the devices, without the bounds.
     fn lasting(&self) -> Self {
-        Self { usual: self.usual, overloads: self.overloads.lasting(), ..Self::default() }
+        Self {
+            usual: self.usual,
+            newest: self.newest,
+            overloads: self.overloads.lasting(),
+            ..Self::default()
+        }
     }
 
     /// What the devices were taken to give was wrong. The bounds stand until the next load.

@@ -12,7 +12,7 @@ use super::response::LONGEST_DELAY;
 pub const FORGIVING: Duration = Duration::from_secs(200);
 /// A load that is still over the limit this long after an order answered it, and after any dead time, shows that
 /// devices give less than is assumed. From then on its excess counts double every [`DOUBLING`], up to the full order.
-const PATIENCE: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_millis(400);
 const DOUBLING: Duration = Duration::from_millis(150);
 /// An overload stands still while it changes by less than this share.
 const STILL: f32 = 0.15;

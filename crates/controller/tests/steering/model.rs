@@ -373,7 +373,7 @@ impl Region {
                 continue;
             }
             let noise_w = feeder.noise_w * rng.random_range(-1.7..1.7) * heard.sqrt();
-            let arrived = window_of(feeder, &past[tick - 22..tick - 2], heard, second);
+            let arrived = window_of(feeder, &past[tick - 20..tick], heard, second);
             let batteries = arrived.classes[0].known_eighths + arrived.classes[0].unreported_eighths;
             let load = Load {
                 feeder: id,
@@ -389,7 +389,7 @@ impl Region {
             power.classes[0].delivered_w -= noise_w as i64;
             for late in self.late_s.map(ticks) {
                 if !rng.random_bool(self.loss) {
-                    mail.entry(tick + late + rng.random_range(1..7)).or_default().push(Mail::Load(load));
+                    mail.entry(tick + late + 7 + rng.random_range(1..3)).or_default().push(Mail::Load(load));
                     if tick.is_multiple_of(40) {
                         mail.entry(tick + late + 55).or_default().push(Mail::Power(power));
                     }

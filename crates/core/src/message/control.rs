@@ -81,7 +81,7 @@ pub struct Listener {
     pub urgency: u8,
 }
 
-/// A feeder's load over the last 200 ms, from readings that need not be saved yet.
+/// A feeder's load over 200 ms of sample time, from readings that need not be saved yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub feeder: FeederId,

@@ -190,7 +190,7 @@ impl Intake {
                 seat_state.quota.old = seat_state.quota.old.saturating_add(interval.eighths().into());
                 worker.credit_spent += 1;
             } else {
-                tally.add(&head, &values);
+                tally.add(&head, &values, &mut worker.tallies);
             }
         }
         (frames.len(), None)

@@ -1,0 +1,102 @@
+//! One feeder's load, by the half window in which its readings were sampled.
+//!
+//! Two halves in a row have every device once, whatever the links do. By arrival, a large device could count twice.
+
+use std::ops::{Add, AddAssign};
+
+use nordlicht_wire::WINDOW_MS;
+
+pub const HALF_MS: u64 = WINDOW_MS / 2;
+/// A live reading is under 400 ms old, and at most 500 ms ahead.
+const KEPT: u64 = 12;
+/// A load may end in one of so many of the latest halves.
+const CHOICES: u64 = 4;
+
+/// Sums of readings, each weighted by the eighths of a window that it covers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sums {
+    pub watt_eighths: i64,
+    pub eighths: u32,
+    pub battery_eighths: u32,
+    pub overruling_eighths: u32,
+}
+
+impl AddAssign for Sums {
+    #[inline]
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Add for Sums {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self {
+            watt_eighths: self.watt_eighths + other.watt_eighths,
+            eighths: self.eighths + other.eighths,
+            battery_eighths: self.battery_eighths + other.battery_eighths,
+            overruling_eighths: self.overruling_eighths + other.overruling_eighths,
+        }
+    }
+}
+
+/// Each with its number, counted from 1970.
+#[derive(Clone, Copy, Default)]
+pub struct Halves([(u64, Sums); KEPT as usize]);
+
+impl Halves {
+    #[inline]
+    pub fn add(&mut self, half: u64, sums: Sums) {
+        let (held, all) = &mut self.0[(half % KEPT) as usize];
+        if std::mem::replace(held, half) != half {
+            *all = Sums::default();
+        }
+        *all += sums;
+    }
+
+    /// The latest two halves before `end` whose readings have nearly all come, and where they end.
+    pub fn latest(&self, end: u64) -> Option<(u64, Sums)> {
+        let half =
+            |half: u64| Some(self.0[(half % KEPT) as usize]).filter(|it| it.0 == half).unwrap_or_default().1;
+        let ends = (end.saturating_sub(CHOICES - 1).max(2)..=end).rev();
+        let mut pairs = ends.map(|end| (end, half(end - 2) + half(end - 1)));
+        let most = pairs.clone().map(|(_, sums)| sums.eighths).max().filter(|most| *most > 0)?;
+        pairs.find(|(_, sums)| sums.eighths >= most - most / 100)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 25 devices, of which the first draws 11 kW and the others 500 W. Gives the age in ms and the watts of each load.
+    fn loads(delay_ms: impl Fn(u64, u64) -> u64) -> Vec<(u64, i64)> {
+        let (mut halves, mut loads) = (Halves::default(), Vec::new());
+        for now_ms in 1000..6000 {
+            for (window, device) in (0..30).flat_map(|window| (0..25).map(move |device| (window, device))) {
+                let sampled_ms = window * WINDOW_MS + 65 + device * 8;
+                if sampled_ms + delay_ms(window, device) == now_ms {
+                    let watt_eighths = 8 * if device == 0 { 11_000 } else { 500 };
+                    halves.add(sampled_ms / HALF_MS, Sums { watt_eighths, eighths: 8, ..Sums::default() });
+                }
+            }
+            if now_ms > 2000 && now_ms % HALF_MS == 70 {
+                let (end, sums) = halves.latest(now_ms / HALF_MS).unwrap();
+                loads.push((now_ms - end * HALF_MS, sums.watt_eighths / 8));
+            }
+        }
+        loads
+    }
+
+    #[test]
+    fn every_device_counts_once_however_its_link_jitters() {
+        assert!(loads(|window, device| (window * 7 + device) % 40).iter().all(|load| *load == (70, 23_000)));
+    }
+
+    #[test]
+    fn slow_links_make_a_load_older_and_no_smaller() {
+        assert!(loads(|_, device| 300 * (device % 2)).iter().all(|load| *load == (370, 23_000)));
+    }
+}
