@@ -12,5 +12,5 @@ a second.
 
 **Cost:** up to 14 threads in place of 4. Only two full pages are built at a time.
 
-**On a crowded machine** the status still waited, since its thread had the queries' low priority. At ten runnable threads a core, two tests of the console saw NOT LIVE or no fresh window for a minute, and this is the likely cause.
-That one thread now has the aggregator's own priority. The console gives the placement 10 s, and its tests take the smaller fleet unless four cores are free.
+**On a crowded machine** the status would still wait, since its thread had the queries' low priority. That one thread now has the aggregator's own, and the console gives the placement 10 s.
+This was found by reading, in the search for the cause of [viewer-console-frozen](bug-viewer-console-frozen.md), and its effect was not measured.

@@ -18,9 +18,9 @@ use crate::places::Places;
 pub enum Grade {
     /// Nothing is known of it.
     Missing,
-    /// The aggregator was out of touch with a gateway.
+    /// The aggregator was out of touch with a gateway, or saved it while backlogs could still come.
     Stale,
-    /// Right when it was written, but late readings could still come.
+    /// It has every acked reading, but a gateway may add others. Release 0.3 also saved young rows so.
     Open,
     Final,
 }

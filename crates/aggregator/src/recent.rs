@@ -236,7 +236,9 @@ impl Recent {
 fn graded(chunk: &Chunk, completeness: Completeness, now: Window) -> Chunk {
     let rows = chunk.key.row_starts().zip(&chunk.rows).map(|(window, (made, row))| {
         let unknown = **row == Row::default() && (window < completeness.from || window > now);
-        let grade = if unknown { Grade::Missing } else { grade(completeness, (window, window)) };
+        // A backlog may yet add to a young one, and history keeps the higher grade whatever this aggregator misses.
+        let best = if window.plus(FINAL_WINDOWS) <= now { Grade::Open } else { Grade::Stale };
+        let grade = if unknown { Grade::Missing } else { grade(completeness, (window, window)).min(best) };
         (grade.max(*made), row.clone())
     });
     Chunk { rows: rows.collect(), ..*chunk }

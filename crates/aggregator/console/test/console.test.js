@@ -35,6 +35,8 @@ test("a viewer is told that its figures are rounded, and sees no feeder", async 
   const page = await openAs("viewer");
   await page.getByText("(viewer: rounded to 0.1 MW, no feeders)").waitFor();
   for (const id of ["#feeders", "#worst-feeders"]) assert.equal(await page.locator(id).isVisible(), false);
+  // For its first 2.5 s, a page is live whatever it has heard.
+  await page.waitForFunction(() => performance.now() > 4000 && !document.querySelector("main.frozen"));
   await finish(page, "viewer");
 });
 

@@ -1,5 +1,7 @@
 //! Age alone makes no window final.
 
+use std::time::Duration;
+
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::reply::{Aggregate, Step};
 
@@ -106,4 +108,31 @@ fn no_window_after_an_enrolment_that_was_missed_is_final_or_fresh_even_from_the_
     world.gateways_roster = 1;
     world.run_s(2.0);
     assert!(at(&world, 120).is_final);
+}
+
+#[test]
+fn a_window_that_was_saved_young_is_stale_until_it_is_counted_again() {
+    for has_power in [true, false] {
+        let mut world = World::new(Retention::default());
+        world.reporting[0] = 4;
+        world.run_s(60.0);
+        world.kill(1);
+        world.cuts = vec![(0, 0), (1, 0)];
+        world.publish(0, World::span(10, 10).start, 5);
+        if has_power {
+            world.run_s(720.0);
+        } else {
+            world.kill(0);
+            world.now = world.now + Duration::from_secs(720);
+            world.start(0);
+            world.run_s(40.0);
+        }
+        // The gateways are back, and their count is slow to come.
+        (world.cuts, world.withholds_counts) = (Vec::new(), true);
+        world.run_s(5.0);
+        assert!(at(&world, 10).stale && at(&world, 10).revision == 4);
+        world.withholds_counts = false;
+        world.run_s(20.0);
+        assert!(!at(&world, 10).stale && at(&world, 10).revision == 5);
+    }
 }

@@ -5,6 +5,7 @@ mod disks;
 mod finality;
 mod gaps;
 mod history;
+mod known;
 mod owners;
 mod power;
 mod tokens;

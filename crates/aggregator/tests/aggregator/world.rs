@@ -75,6 +75,8 @@ pub struct World {
     pub recounts: usize,
     /// The gateways no longer have the files that the aggregators' catalogue says.
     pub has_moved_files: bool,
+    /// They answer no request to count again.
+    pub withholds_counts: bool,
     /// The windows of power that gateway 1 would repeat.
     pub powers: Vec<FeederPower>,
     pub controllers: [Option<Controller>; 2],
@@ -131,6 +133,7 @@ impl World {
             catalogue,
             recounts: 0,
             has_moved_files: false,
+            withholds_counts: false,
             powers: Vec::new(),
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
@@ -472,7 +475,7 @@ impl World {
                     continue;
                 }
                 Message::Query(QueryMessage::Recount { span, feeders })
-                    if !self.cuts.contains(&(to.index, index)) =>
+                    if !self.withholds_counts && !self.cuts.contains(&(to.index, index)) =>
                 {
                     let answer = HistoryMessage::Recounted(self.recount(span, feeders));
                     self.deliver(to, index, Message::History(answer));
