@@ -10,4 +10,7 @@
 
 **Cost:** earlier releases rebuild the new indexes, if they are started on the folder.
 
-**Left:** 0.2 still starts on such a folder, and its own retention may delete segments. That shows as deleted on purpose.
+**Going back to 0.3,** tried in a review of the fix. Its coordinators refuse a `raft.log` of this release, and change nothing. With their backup it runs on the gateways' folders, and going forward again lost
+none of 2,390 acked readings. But it named a false loss, since 0.3 had recorded places without their run. Such a place is now held against the log's end: `a_place_without_a_run_is_held_against_the_end_of_a_log_that_has_come_from_then`.
+
+**Left:** 0.2 still starts on such a folder, and deletes the segments that its own retention asks for. A gateway whose log began with this release is taken to have lost it after such a round trip.

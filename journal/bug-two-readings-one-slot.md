@@ -30,7 +30,7 @@ in the message that has its seals, so no log is trimmed first. Every owner passe
 **What was weighed.** Values in the fingerprints would change the block format, and marks would never agree again without a log that can replace a reading. Keeping both would count one device twice.
 
 **Tests.** `rig/deterministic/tests/twins.rs`, `store/tests/contests.rs`, and `the_contested_slots_of_one_twin_make_one_loss` in `core/tests/catalogue.rs`. The simulation draws twins and misdated readings with any number of gateways away.
-It allows a slot two readings only with two gateways away, or twins after a blackout. Then a loss must name it, and no other feeder.
+It allows a slot two readings only with two gateways away, for a twin that has not been refused since the last blackout, or if a misdated reading meets one that was never acked and is on one disk. Then a loss must name it, and no other feeder.
 
 **Cost.** An index has 4 more bytes for each block. A span that two gateways cut into other blocks, as in a failover, is fetched once more. The loss is named even if the reading that is dropped was never acked.
 

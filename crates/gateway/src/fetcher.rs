@@ -94,12 +94,12 @@ impl Fetcher {
         self.absorbed.retain(|it| it.0 != source);
     }
 
-    /// The feeders of which something from `first` on is still to come.
-    pub fn feeders(&self, first: Window) -> BTreeSet<FeederId> {
-        let wanted =
-            self.wants.iter().filter(|(_, want)| want.windows.end > first).map(|(key, _)| &key.feeder);
+    /// The feeders of which something from `first` on is still to come, each with its source.
+    pub fn feeders(&self, first: Window) -> BTreeSet<(FeederId, u16)> {
+        let wanted = self.wants.iter().filter(|(_, want)| want.windows.end > first);
         let coming = self.fetches.values().filter(|fetch| fetch.windows.end > first);
-        wanted.chain(coming.flat_map(|fetch| &fetch.feeders)).copied().collect()
+        let coming = coming.flat_map(|fetch| fetch.feeders.iter().map(|feeder| (*feeder, fetch.source)));
+        wanted.map(|(key, _)| (key.feeder, key.source)).chain(coming).collect()
     }
 
     /// Asks for as much as may be in flight. A source that doesn't answer loses its wants.

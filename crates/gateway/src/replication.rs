@@ -13,7 +13,7 @@ use crate::storage::Ticket;
 
 /// A commit is given up after this if a later one has been answered. Its devices send again, and its windows are
 /// compared again.
-const OVERDUE: Duration = Duration::from_secs(4);
+pub const OVERDUE: Duration = Duration::from_secs(4);
 /// Otherwise a disk may only be slow, and giving up would never ack anything. So the oldest commits get this long,
 /// as many as carry this number of acks.
 const LONGEST_COMMIT: Duration = Duration::from_secs(30);

@@ -14,7 +14,7 @@ use nordlicht_wire::{
     CommandHead, DeviceId, Epoch, FeederId, Fence, MAX_HOLD_MS, Reading, Refusal, RegionId, SeatId, Window,
 };
 
-use crate::constants::{FEEDER_SIZES, REGIONS};
+use crate::constants::{FEEDER_SIZES, REGIONS, WALL_AT_START_US};
 use crate::copies::Copies;
 use crate::heard::{ALLOWED, Heard};
 use crate::plan::Plan;
@@ -35,6 +35,9 @@ pub struct Tally {
     pub rivals: u64,
     /// Slots that got two readings.
     pub contested: u64,
+    /// Totals that were published when their windows were old enough to be final, and those that no word had foretold.
+    pub late_totals: u64,
+    pub unforetold_totals: u64,
     /// From a lone fault to the first applied command of the last region to change hands, or 0.
     pub takeover_us: u64,
     /// The longest that a device with an honest meter acted the wrong way.
@@ -43,6 +46,7 @@ pub struct Tally {
     pub misled_commands: u64,
 }
 
+#[derive(Clone, Copy, Debug)]
 struct Sampled {
     row: Row,
     copies: Copies,
@@ -68,6 +72,8 @@ pub struct Oracle {
     pub may_contest: bool,
     /// The homes that have twins, and their readings that those have yet to match.
     pub twinned: BTreeMap<DeviceId, Vec<Reading>>,
+    /// When each seat was first refused a slot, since the last blackout. Until then gateways can't know of its twin.
+    pub found_out: BTreeMap<(FeederId, SeatId), Micros>,
     pub heard: Heard,
     pub reigns: BTreeMap<RegionId, Reigns>,
     readings: BTreeMap<Identity, Sampled>,
@@ -109,19 +115,29 @@ impl Oracle {
             self.on_written(identity, row);
             let genuine = self.entitled(identity, row);
             let genuine = genuine.map(|sampled| sampled.copies.gain(now, gateway)).is_some();
-            self.require(genuine, now, || format!("gateway {gateway} invented {row:?}"));
+            let first = self.readings.get(&identity).copied();
+            self.require(genuine, now, || {
+                format!("gateway {gateway} has saved {row:?} in the slot of {first:?}")
+            });
         }
     }
 
-    fn on_written(&mut self, identity: Identity, row: Row) {
+    fn on_written(&mut self, identity @ (feeder, _, seat, _): Identity, row: Row) {
+        let is_unknown_twin = !self.twinned.is_empty()
+            && self
+                .found_out
+                .get(&(feeder, seat))
+                .is_none_or(|at| row.time_ms() <= (WALL_AT_START_US + at) / MS);
         let Some(first) = self.readings.get_mut(&identity).filter(|it| it.row != row) else { return };
         let Some(rival) = self.rivals.get_mut(&identity).into_iter().flatten().find(|it| it.row == row)
         else {
             return;
         };
+        // Nobody can know of a reading that is only with a gateway that is away.
+        let is_unseen = self.misdates && !first.acked && !first.copies.doubled;
         if !first.acked && !first.copies.exist() {
             std::mem::swap(first, rival);
-        } else if self.may_contest && self.contested.insert(identity) {
+        } else if (self.may_contest || is_unknown_twin || is_unseen) && self.contested.insert(identity) {
             self.tally.contested += 1;
         }
     }
@@ -203,6 +219,7 @@ impl Oracle {
             Event::Refused(reading, Refusal::Invalid) if self.misdates || has_twin => {
                 self.tally.rivals += 1;
                 let (identity, row) = row_of(&reading);
+                self.found_out.entry((feeder, row.seat)).or_insert(now);
                 let taken = self.readings[&identity].row != row || self.contested.contains(&identity);
                 self.require(taken, now, || format!("{reading:?} was refused its own slot"));
             }

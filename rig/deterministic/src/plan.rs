@@ -69,12 +69,10 @@ impl Plan {
         if has_twins { plan.with_twins(seed) } else { plan }
     }
 
-    /// Whether a slot may get two readings, which then has to be named as a loss. While both holders of a feeder are
-    /// away, their successors can't know that it is taken. And after a blackout nobody knows which seats have twins.
+    /// Whether any slot may get two readings, which then has to be named as a loss. While both holders of a feeder are
+    /// away, their successors can't know that it is taken.
     pub fn may_contest(&self) -> bool {
-        let (has_twins, is_dark) =
-            (!self.twins.is_empty(), self.faults.iter().any(|it| it.1 == Fault::Blackout));
-        (self.misdates || has_twins) && self.gateways_away() >= 2 || has_twins && is_dark
+        (self.misdates || !self.twins.is_empty()) && self.gateways_away() >= 2
     }
 
     fn gateways_away(&self) -> usize {

@@ -51,3 +51,13 @@ fn a_log_that_is_trimmed_into_the_future_confirms_nothing() {
         play(Plan { faults, twins, thresholds, lone, ..Plan::draw(seed * 1000) }, seed).unwrap();
     }
 }
+
+#[test]
+fn the_feeders_of_a_disk_that_stays_dead_get_two_copies_again() {
+    let has_a_spare = |seed: &u64| Plan::draw(*seed).nodes.contains(&Role::Gateway.node(2));
+    for seed in (0..).step_by(1000).filter(has_a_spare).take(3) {
+        let faults = vec![(4_000_000..60_000_000, Fault::DeadDisk(0))];
+        let (twins, thresholds, lone) = Default::default();
+        play(Plan { faults, twins, thresholds, lone, ..Plan::draw(seed) }, seed).unwrap();
+    }
+}

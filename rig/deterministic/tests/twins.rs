@@ -1,10 +1,10 @@
-//! Twins first send while both holders of their slots are away, so their successors take the slots again.
+//! Two readings for one slot: from two devices with one id, or from one whose time has resumed too soon.
 
 use nordlicht_core::Role;
-use nordlicht_deterministic::{Damage, Fault, Plan, TwinPlan, play};
+use nordlicht_deterministic::{Damage, Fault, Plan, TwinPlan, play, run};
 use rayon::prelude::*;
 
-/// How many slots got two readings. `meanwhile` strikes while the first two gateways are away.
+/// How many slots get two readings if twins first send while two gateways are away, and `meanwhile` strikes.
 fn contested(seed: u64, meanwhile: &[Fault]) -> u64 {
     let away = |index| (4_500_000..9_000_000, Fault::PowerCut(Role::Gateway.node(index), Damage::Intact));
     let faults = (0..2).map(away).chain(meanwhile.iter().map(|fault| (8_800_000..9_000_000, *fault)));
@@ -20,5 +20,26 @@ fn a_slot_with_two_acked_readings_is_named_as_a_loss() {
     // After a restart, the successors know nothing of having taken those slots unseen.
     for meanwhile in [&[][..], &[Fault::Blackout]] {
         assert!(seeds.par_iter().map(|seed| contested(*seed, meanwhile)).sum::<u64>() > 0);
+    }
+}
+
+#[test]
+fn an_owner_that_was_paused_gives_no_slot_a_second_reading() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let pause = |from| (from..from + 3_000_000, Fault::Pause(Role::Gateway.node(0)));
+        let faults = vec![pause(4_000_000 + seed * 17_000), pause(9_500_000)];
+        let twins = (0..120).step_by(3).map(|home| TwinPlan { home, lag: 0, bundled: false }).collect();
+        let plan = Plan { faults, twins, lone: None, bundled: Vec::new(), ..Plan::draw(seed * 1000) };
+        let tally = play(plan, seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        assert_eq!(tally.contested, 0, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_misdated_reading_gets_no_slot_of_an_acked_one() {
+    // In this one, the slot's first reading was never acked.
+    run(1044121).unwrap();
+    for seed in [1065273, 1076505] {
+        assert_eq!(run(seed).map(|tally| tally.contested), Ok(0), "seed {seed}");
     }
 }

@@ -192,7 +192,13 @@ fn next_step(
     let is_short = |it: &Tenure| !states.are_safe(it.holders.iter().copied());
     // Time without readings costs nothing to seal, and its former holders' loss would be taken for one of readings.
     let is_due = |it: &Tenure| it.windows.end <= settled && (first == settled || is_short(it));
-    let is_urgent = catalogue.seal_due > from || catalogue.tenures.iter().flatten().any(is_due);
+    // Only sealing ends a doubt of such old time, once the gateway that can end it is back.
+    let mut doubts =
+        catalogue.unvouched.iter().map(|it| (&it.witness, &it.windows)).chain(&catalogue.awaited);
+    let is_urgent = catalogue.seal_due > from
+        || catalogue.tenures.iter().flatten().any(is_due)
+        || doubts
+            .any(|(gateway, windows)| surveys.contains_key(gateway) && overlap(windows, &(from..settled)));
     let end = if is_urgent { settled } else { period_of(settled) };
     let (step, until) = match period_of(first) > from || first == settled {
         true => {

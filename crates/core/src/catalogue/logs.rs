@@ -36,6 +36,10 @@ impl LogMark {
 
     /// Whether a log whose last runs ended at `ends`, oldest first, has come through this place.
     pub fn is_within(self, ends: &[Self]) -> bool {
+        // After going back to 0.3, which knows no runs, and forward again, a place of any run may be without one.
+        if self.run == 0 && ends.first().is_some_and(|first| first.run == 0 && first.position > 0) {
+            return ends.last().is_some_and(|last| self.position <= last.position);
+        }
         let is_forgotten = |oldest: &&Self| {
             ends.len() > RUNS_KEPT && (self.run == 0 || Self::are_of_one_log(self.run, oldest.run))
         };
@@ -173,11 +177,7 @@ impl Catalogue {
             let vouched = doubt.feeders.extract_if(.., |it| feeders.contains(it)).collect();
             older.push(Unvouched { feeders: vouched, windows: doubt.windows.start..from, ..doubt.clone() });
         }
-        for older in older.into_iter().filter(|it| !it.windows.is_empty() && !it.feeders.is_empty()) {
-            // Nobody compares what is older than the ledgers, until it is sealed.
-            self.seal_due = self.seal_due.max(from);
-            self.add_unvouched(older);
-        }
+        older.into_iter().for_each(|older| self.add_unvouched(older));
     }
 
     /// Ends the doubts of the time of which all that their witnesses had is in listed files.
@@ -252,5 +252,19 @@ impl Catalogue {
                 tenure.holders.sort_unstable();
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_place_without_a_run_is_held_against_the_end_of_a_log_that_has_come_from_then() {
+        let mark = |run, position| LogMark { run, position };
+        let is_within = |position, ends: &[LogMark]| mark(0, position).is_within(ends);
+        let upgraded = [mark(0, 10), mark(7, 30)];
+        assert!(is_within(20, &upgraded) && !is_within(31, &upgraded));
+        assert!(!is_within(20, &[mark(0, 0), mark(7, 30)]), "another log, or one that has lost blocks");
     }
 }

@@ -51,6 +51,13 @@ impl Gateway {
         }
     }
 
+    /// Out of turn. A reading in the intake has its bit in the ledger, but no mark, offer or search of the log shows it.
+    pub(super) fn commit_intake(&mut self, feeder: FeederId, time: ClusterTime) {
+        if matches!(self.owned.get(usize::from(feeder)), Some(Some(owned)) if !owned.intake.rows.is_empty()) {
+            self.commit(&[feeder], time);
+        }
+    }
+
     pub(super) fn on_vetted(&mut self, feeder: FeederId, findings: Vec<(Suspect, bool)>) {
         if let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) {
             for (suspect, same) in findings {
@@ -73,7 +80,7 @@ impl Gateway {
             let (boot, compared_from, mut differing) =
                 (answer.boot, answer.from, std::mem::take(&mut answer.differing));
             if self.copy_boots.insert(sent.peer, boot).is_some_and(|known| known != boot) {
-                self.compare_again(sent.peer);
+                self.compare_again(|copy| copy == sent.peer);
             }
             // After a long pause, a commit may have come too late to be sealed.
             let settled = self.member.time(now).map_or(Window::NEVER, |time| settled_before(time.window()));

@@ -58,7 +58,7 @@ impl Gateway {
             CopyMessage::Doubt { id, damaged } => {
                 if self.doubt.on_doubt(from.index, id) {
                     self.fetcher.forget_source(from.index);
-                    self.compare_again(from.index);
+                    self.compare_again(|copy| copy == from.index);
                     self.offers.plan(from.index, if damaged { Scope::Shared } else { Scope::Former });
                 }
                 // The answer tells a damaged owner that it has all its readings back.
@@ -82,6 +82,7 @@ impl Gateway {
         batches.iter().for_each(|batch| self.catching_up.on_batch(now, boot, batch));
         for Batch { feeder, epoch, blocks, marks, complete_from, rivals, .. } in batches {
             self.rivals.note(feeder, rivals);
+            self.on_other_owner(feeder, epoch, self.member.time(now)?);
             let placed = self.view.as_ref().and_then(|(map, _)| map.placement(feeder));
             let ledger = self.ledgers.of(feeder);
             let overlaps =
@@ -156,11 +157,7 @@ impl Gateway {
                 self.log.append(block);
                 continue;
             }
-            // A reading in the intake has its bit in the ledger, and must be in the log before that is searched.
-            if matches!(self.owned.get(usize::from(feeder)), Some(Some(owned)) if !owned.intake.rows.is_empty())
-            {
-                self.commit(&[feeder], time);
-            }
+            self.commit_intake(feeder, time);
             self.log.unite(block);
         }
         Some(saved)

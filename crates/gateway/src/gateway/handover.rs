@@ -22,6 +22,15 @@ impl Owned {
 }
 
 impl Gateway {
+    /// Another gateway commits the feeder as its owner by `epoch`, which this one's map may not have yet. That one takes
+    /// this one's marks for all that it has, so seats with rivals get no further slot here.
+    pub(super) fn on_other_owner(&mut self, feeder: FeederId, epoch: u64, time: ClusterTime) {
+        if let Some(owned) = self.owned_mut(feeder).filter(|owned| owned.placement.epoch < epoch) {
+            owned.elsewhere = None;
+            self.commit_intake(feeder, time);
+        }
+    }
+
     pub(super) fn end_handovers(&mut self, time: ClusterTime) {
         let over =
             |owned: &Owned| owned.handed_over.is_some_and(|since| self.ticks >= since + HANDOVER_TICKS);

@@ -42,7 +42,7 @@ use crate::owned::Owned;
 use crate::pool::{MOST_WORKERS, Worker};
 use crate::publisher::Publisher;
 use crate::receipts::{AckQueue, Replies};
-use crate::replication::Replication;
+use crate::replication::{OVERDUE, Replication};
 use crate::rivals::Rivals;
 use crate::sealed::{Files, Task};
 use crate::storage::{Done, FoundLog, Read, Write};
@@ -314,6 +314,10 @@ impl Gateway {
         let elapsed = now.since(self.ticked);
         self.ticked = if elapsed < 2 * TICK { self.ticked + TICK } else { now };
         self.ticks += 1;
+        // Readings may have waited in an intake until their windows are due to be final. No word may pass over them.
+        if elapsed > OVERDUE {
+            self.compare_again(|_| true);
+        }
         // Commits that an overloaded gateway has not got round to must not hold back those that it has.
         if self.batches_due {
             self.send_batches(now, out);

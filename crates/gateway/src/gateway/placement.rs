@@ -111,7 +111,10 @@ impl Gateway {
         self.offer_to_owner(feeder);
         match (&mut self.owned[usize::from(feeder)], placement.owner == self.me.index) {
             (Some(owned), true) => owned.place(*placement),
-            (Some(owned), false) => owned.hand_over(self.ticks),
+            (Some(owned), false) => {
+                owned.hand_over(self.ticks);
+                self.commit_intake(feeder, time);
+            }
             (vacant @ None, true) => {
                 *vacant = Some(Box::new(Owned::new(feeder, *placement, time.window(), self.ticks)));
                 // An intake gets work only if its ledger exists, and this creates it.
@@ -142,9 +145,9 @@ impl Gateway {
         }
     }
 
-    /// The peer may have lost anything, so all that is shared with it is compared again.
-    pub(super) fn compare_again(&mut self, peer: u16) {
+    /// All that is shared with the `chosen` copies is compared again, and counts as uncompared until then.
+    pub(super) fn compare_again(&mut self, chosen: impl Fn(u16) -> bool) {
         let owned = self.owned.iter_mut().flatten().filter(|owned| owned.handed_over.is_none());
-        owned.filter(|owned| owned.placement.copy == peer).for_each(|owned| owned.agreement.compare_all());
+        owned.filter(|owned| chosen(owned.placement.copy)).for_each(|owned| owned.agreement.compare_all());
     }
 }

@@ -42,7 +42,8 @@ impl Gateway {
         let owned =
             self.owned.iter_mut().flatten().filter(|owned| owned.handed_over.is_none()).map(|owned| {
                 let (feeder, copy) = (owned.feeder, owned.placement.copy);
-                let agreed = owned.is_agreed() && !mending.contains(&feeder);
+                // A third gateway may offer for ever what its disk can't give.
+                let agreed = owned.is_agreed() && !mending.contains(&(feeder, copy));
                 FeederReport {
                     feeder,
                     epoch: owned.placement.epoch,

@@ -245,7 +245,7 @@ impl World {
             if self.plan.hides_uptime && matches!(message, Message::Member(MemberMessage::Rebooted { .. })) {
                 continue;
             }
-            self.told.on_sent(&message);
+            self.told.on_sent([server.id, to], &message, &mut self.oracle.tally);
             self.network.send(End::Node(server.id), End::Node(to), Payload::Message(Box::new(message)));
         }
     }

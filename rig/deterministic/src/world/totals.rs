@@ -5,15 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use nordlicht_aggregator::{Reader, View};
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Aggregate;
+use nordlicht_core::catalogue::SPAN_WINDOWS;
 use nordlicht_core::message::control::ControlMessage;
-use nordlicht_core::message::windows::{Publish, WindowsMessage};
+use nordlicht_core::message::windows::{Publish, Watermark, WindowsMessage};
 use nordlicht_core::{Message, NodeId};
-use nordlicht_wire::{FeederId, RegionId, Window};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
 
 use super::World;
 use crate::constants::REGIONS;
 use crate::server::Machine;
-use crate::{MS, Micros};
+use crate::{MS, Micros, Tally};
 
 const LOOK_EVERY: Micros = 40 * MS;
 const LOOK_BACK_WINDOWS: u64 = 12;
@@ -26,12 +27,16 @@ pub struct Told {
     published: BTreeMap<(FeederId, Window), u32>,
     /// The highest revision that each aggregator has given, in any of its lives.
     given: BTreeMap<(NodeId, FeederId, Window), u64>,
+    /// The same at any time.
+    most: BTreeMap<(FeederId, Window), u32>,
+    /// Each gateway's last word to each aggregator.
+    words: BTreeMap<[NodeId; 2], Watermark>,
     /// Every command's region, time, epoch and sequence.
     issued: BTreeSet<(RegionId, u64, u64, u64)>,
 }
 
 impl Told {
-    pub fn on_sent(&mut self, message: &Message) {
+    pub fn on_sent(&mut self, between: [NodeId; 2], message: &Message, tally: &mut Tally) {
         if let Message::Control(ControlMessage::Issued(it)) = message {
             self.issued.insert((it.region, it.time.ms(), it.fence.epoch.0, it.fence.seq));
         }
@@ -45,6 +50,17 @@ impl Told {
             .filter(|new| sent.time.ms() <= new.window.end_ms() + ON_TIME_MS)
         {
             let most = self.published.entry((new.feeder, new.window)).or_default();
+            *most = new.totals.readings.max(*most);
+        }
+        let Some(word) = self.words.insert(between, sent.clone()) else { return };
+        for new in regions.iter().flat_map(|it| &it.windows) {
+            let most = self.most.entry((new.feeder, new.window)).or_default();
+            if new.totals.readings > *most
+                && new.window.plus(HORIZON_WINDOWS + SPAN_WINDOWS) < word.time.window()
+            {
+                tally.late_totals += 1;
+                tally.unforetold_totals += u64::from(!word.uncompared.contains(&new.feeder));
+            }
             *most = new.totals.readings.max(*most);
         }
     }
