@@ -40,8 +40,9 @@ export class Heat {
     const rows = regions.reduce((rows, [, row]) => rows + Math.ceil(row.length / columns), 0);
 
     this.#canvas.width = this.#canvas.clientWidth * devicePixelRatio;
-    // A canvas without height can't be drawn on.
-    this.#canvas.height = Math.max(1, rows * height * devicePixelRatio);
+    this.#canvas.height = rows * height * devicePixelRatio;
+    // Without feeders, or while it is hidden, it has no area, and drawing would throw.
+    if (!this.#canvas.width || !this.#canvas.height) return;
     const pen = /** @type {CanvasRenderingContext2D} */ (this.#canvas.getContext("2d"));
     const patterns = { partial: hatching(pen, "partial"), stale: hatching(pen, "stale") };
     for (const pattern of Object.values(patterns))
