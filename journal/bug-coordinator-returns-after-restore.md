@@ -5,7 +5,7 @@ its old state.
 
 **Cause:** the restored log went on with terms that the old history had used and passed.
 
-**Fix:** a history begins with a term from the wall clocks' milliseconds, and above any version that a node shows (`raft/guard.rs`). Raising a term is
+**Fix:** a history begins with a term from the median wall clock's milliseconds, or as far ahead of that as its log was, and above any version that a node shows (`raft/guard.rs`). Raising a term is
 always safe in Raft, and its own rules then do the rest: the old log loses every election, and each new entry outranks the old one at its index, which
 the check for rival entries needs. A separate incarnation in every call was considered and dropped, since a follower can't tell whether its log
 belongs to an incarnation that it has not yet applied. Old coordinators that still have a majority among themselves, after a restore on other
@@ -20,5 +20,5 @@ compares ids exactly, and such entries are dropped before a snapshot is installe
 **Cost:** ten datagrams a second to each of up to 16 former addresses, for good.
 
 **Left:** while such an old majority is cut off, it commands the devices that it reaches, and for up to 0.1 s and a lease after the cut ends. After
-`rebuild` its addresses are unknown. If a coordinator's wall clock was far ahead when the old history began, its term can be the higher. Its log then
+`rebuild` its addresses are unknown. If most wall clocks were far ahead at a start since the backup, the old history's term is the higher. A returning log then
 wins, and the nodes' versions stop the fleet.

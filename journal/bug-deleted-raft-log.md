@@ -4,11 +4,9 @@
 
 **Cause:** the writer kept its handle until the next compaction.
 
-**Fix:** after each sync it opens the name again and compares the size. If that fails, it writes the whole file anew before it confirms. The drills'
+**Fix:** after each sync it opens the name again and compares the size and the last bytes. If that fails, it writes the whole file anew before it confirms. The drills'
 disk hid deletions of open files, and no longer does.
 
-**Tests:** `a_deleted_log_is_written_again_before_anything_more_is_confirmed`.
+**Tests:** `a_deleted_log_is_written_again_before_anything_more_is_confirmed`, `a_file_that_was_replaced_by_one_of_the_very_size_to_come_is_written_again`.
 
-**Cost:** one `open` for each write.
-
-**Left:** a replacement of exactly the same size is noticed one write later.
+**Cost:** one `open` and one short read for each write.

@@ -199,9 +199,7 @@ impl Guard {
         let any = |phase| poll.all().any(|log_status| log_status.phase == phase);
         let runs = any(Phase::Trusted) || any(Phase::Joining) && !any(Phase::Beginning);
         let begins = restore.is_some() || poll.is_founded() && !runs;
-        // An earlier history may have used any term that the logs don't show, but none beyond the time.
-        let time_ms = poll.all().map(|it| it.time.0.max(seen.ever) / 1000).max().unwrap_or(0);
-        let leap = (begins && !any(Phase::Beginning)).then(|| Vote::new(time_ms - time_ms % TERM_STEP_MS, 0));
+        let leap = (begins && !any(Phase::Beginning)).then(|| Vote::new(poll.first_term(newest), 0));
         let votes = poll.all().filter_map(|log_status| log_status.vote).chain(leap);
         let is_blank = seen.in_use == 0 && newest.last_log.is_none_or(|last| last.index == 0);
         Ok(Bar {
@@ -286,6 +284,19 @@ impl Poll<'_> {
         !self.is_sound(voters)
             && (answered == voters.len() && copies > 0
                 || self.has_waited && is_majority(answered, voters) && is_meant)
+    }
+
+    /// An earlier history may have used any term that the logs don't show, but none beyond the time.
+    fn first_term(&self, newest: &LogStatus) -> u64 {
+        // One wall clock that is far ahead must not give this history terms that its restore can't pass.
+        let mut times = Vec::from_iter(self.all().map(|it| it.time.ms()));
+        times.sort_unstable();
+        let marked = self.all().map(|it| it.in_majority.ms()).max().unwrap_or(0);
+        let now = times[times.len() / 2].max(marked).max(self.seen.ever / 1000);
+        // If most were ahead, the terms keep that lead.
+        let last = newest.last_log.map_or(0, |id| id.leader_id.term);
+        let term = if last > now { last + (now - marked) } else { now };
+        term - term % TERM_STEP_MS
     }
 
     fn restore(&self, coordinators: Option<BTreeMap<u16, NodeInfo>>) -> Option<Restore> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::message::admin::{Order, Precondition, Row};
 use nordlicht_core::{ClusterTime, NodeInfo, NodeState, Role, Roster, Settings};
@@ -16,6 +17,7 @@ use super::agreement::{Digest, Standing, standing};
 use super::file::Contents;
 use super::machine::Machine;
 use super::record::NAME;
+use super::rpc::{Call, Packet};
 use super::store::SET_ASIDE;
 use super::{Entry, Index, LogId, Options, Provenance, Replica, SnapshotMeta, Store, Types, Vote};
 use crate::state::{Beginning, Command, Founding, State};
@@ -145,50 +147,109 @@ fn a_replica_gives_way_only_if_enough_others_run_for_it_to_catch_up() {
     assert_eq!(standings(&[1, 2]), [Differs, Differs]);
 }
 
-/// Starts three replicas from snapshots of one entry with these limits, and returns the one on which they settle.
-fn settle(limits: [u32; 3]) -> (u32, usize) {
-    let (post, packets) = mpsc::channel();
-    let disks = limits.map(|limit| {
-        let last_membership = StoredMembershipOf::<Types>::new(Some(log_id(0)), voters(3));
-        let meta = SnapshotMeta { last_log_id: Some(log_id(3)), last_membership };
-        let snapshot = Some((meta, postcard::to_stdvec(&state(limit)).unwrap().into()));
-        let contents = Contents { snapshot, whole: true, vote: Some(Vote::new(1, 0)), ..Contents::default() };
-        let disk = Arc::new(MemoryDisk::new());
-        disk.create(NAME).unwrap().write_all_at(&contents.encode(), 0).unwrap();
-        disk
-    });
-    let start = |(me, disk): (u16, &Arc<MemoryDisk>)| {
-        let (sender, disk) = (post.clone(), disk.clone());
-        let (post, wake) = (Box::new(move |to, bytes| _ = sender.send((me, to, bytes))), Box::new(|| ()));
-        let coordinators = (0..3).map(|index| (index, ([127, 0, 0, 1], 0).into())).collect();
-        let provenance = Provenance::default();
-        Replica::start(Options { me, boot: 7, coordinators, form: false, disk, provenance, post, wake })
-            .unwrap()
-    };
-    let mut replicas: Vec<_> = (0..).zip(&disks).map(start).collect();
-    let (mut states, deadline) = ([(); 3].map(|()| Arc::default()), Instant::now() + Duration::from_secs(60));
-    let mut proposed = Instant::now();
-    loop {
-        assert!(Instant::now() < deadline, "they still differ");
-        if let Ok((from, to, bytes)) = packets.recv_timeout(Duration::from_millis(10)) {
-            replicas[usize::from(to)].on_packet(from, bytes);
+/// Three replicas, whose packets the test carries.
+struct Trio {
+    replicas: Vec<Replica>,
+    disks: [Arc<MemoryDisk>; 3],
+    states: [Arc<State>; 3],
+    packets: mpsc::Receiver<(u16, u16, Bytes)>,
+    started: Instant,
+    proposed: Instant,
+}
+
+impl Trio {
+    /// From snapshots of one entry, or an empty disk.
+    fn start(states: [Option<State>; 3]) -> Self {
+        let (post, packets) = mpsc::channel();
+        let disks = states.map(|state| {
+            let disk = Arc::new(MemoryDisk::new());
+            let Some(state) = state else { return disk };
+            let last_membership = StoredMembershipOf::<Types>::new(Some(log_id(0)), voters(3));
+            let meta = SnapshotMeta { last_log_id: Some(log_id(3)), last_membership };
+            let snapshot = Some((meta, postcard::to_stdvec(&state).unwrap().into()));
+            let contents =
+                Contents { snapshot, whole: true, vote: Some(Vote::new(1, 0)), ..Contents::default() };
+            disk.create(NAME).unwrap().write_all_at(&contents.encode(), 0).unwrap();
+            disk
+        });
+        let start = |(me, disk): (u16, &Arc<MemoryDisk>)| {
+            let (sender, disk) = (post.clone(), disk.clone());
+            let (post, wake) = (Box::new(move |to, bytes| _ = sender.send((me, to, bytes))), Box::new(|| ()));
+            let coordinators = (0..3).map(|index| (index, ([127, 0, 0, 1], 0).into())).collect();
+            let provenance = Provenance::default();
+            Replica::start(Options { me, boot: 7, coordinators, form: false, disk, provenance, post, wake })
+                .unwrap()
+        };
+        let (replicas, now) = ((0..).zip(&disks).map(start).collect(), Instant::now());
+        Self { replicas, disks, states: Default::default(), packets, started: now, proposed: now }
+    }
+
+    /// Carries one packet if it `passes`. Returns whether all have caught up.
+    fn step(&mut self, passes: impl FnOnce(&Bytes) -> bool) -> bool {
+        assert!(self.started.elapsed() < Duration::from_secs(120), "it doesn't end");
+        if let Ok((from, to, bytes)) = self.packets.recv_timeout(Duration::from_millis(10))
+            && passes(&bytes)
+        {
+            self.replicas[usize::from(to)].on_packet(from, bytes);
         }
-        for (replica, state) in replicas.iter_mut().zip(&mut states) {
+        for (replica, state) in self.replicas.iter_mut().zip(&mut self.states) {
             replica.new_state().into_iter().for_each(|new| *state = new);
         }
-        let has_booted = |index: &u16| states[usize::from(*index)].epochs.floor(*index, 7).is_some();
-        let late = (0..3).find(|index| !has_booted(index));
-        if let Some(late) = late.filter(|_| proposed.elapsed() > Duration::from_millis(200)) {
-            replicas.iter_mut().for_each(|replica| replica.propose(boot(late, 7, None)));
-            proposed = Instant::now();
+        let late = (0..3).find(|index| self.states[usize::from(*index)].epochs.floor(*index, 7).is_none());
+        if let Some(late) = late.filter(|_| self.proposed.elapsed() > Duration::from_millis(200)) {
+            self.propose(&boot(late, 7, None));
+            self.proposed = Instant::now();
         }
-        let limit = |state: &Arc<State>| Some(state.cluster.as_ref()?.map.settings.limit_w_per_device);
-        let agree = states.iter().all(|state| limit(state) == limit(&states[0]));
-        if late.is_none() && agree && replicas.iter().all(|replica| !replica.differs()) {
-            return (
-                limit(&states[0]).unwrap(),
-                disks.iter().filter(|disk| disk.open(SET_ASIDE).is_ok()).count(),
-            );
+        late.is_none()
+    }
+
+    fn propose(&mut self, command: &Command) {
+        self.replicas.iter_mut().for_each(|replica| replica.propose(command.clone()));
+    }
+}
+
+/// Starts replicas with these limits. Returns the one on which they settle, and how many logs were set aside.
+fn settle(limits: [u32; 3]) -> (u32, usize) {
+    let mut trio = Trio::start(limits.map(|limit| Some(state(limit))));
+    let limit = |state: &Arc<State>| Some(state.cluster.as_ref()?.map.settings.limit_w_per_device);
+    loop {
+        if trio.step(|_| true)
+            && trio.states.iter().all(|state| limit(state) == limit(&trio.states[0]))
+            && trio.replicas.iter().all(|replica| !replica.differs())
+        {
+            let set_aside = trio.disks.iter().filter(|disk| disk.open(SET_ASIDE).is_ok());
+            return (limit(&trio.states[0]).unwrap(), set_aside.count());
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_that_is_slower_than_the_log_is_sent_only_once() {
+    let mut large = state(1);
+    let (who, precondition) = ("x".repeat(100_000), Precondition::default());
+    let order = Order::ClearManual { region: None };
+    large.apply(3, &Command::Order { id: 9, at: AT, token: 0, who, order, precondition });
+    let mut trio = Trio::start([Some(large.clone()), Some(large), None]);
+    let (mut parcels, mut proposed) = (Vec::new(), None::<Instant>);
+    loop {
+        // The rest of it waits until the log has grown by more than lies between two snapshots.
+        let is_held = !parcels.is_empty() && trio.states[0].audit.len() < 1200;
+        if is_held && proposed.is_none_or(|at| at.elapsed() > Duration::from_millis(200)) {
+            proposed = Some(Instant::now());
+            (0..200).for_each(|_| {
+                trio.propose(&self::order(rand::random(), Order::ClearManual { region: None }))
+            });
+        }
+        let passes = |bytes: &Bytes| {
+            let Ok(Packet::Call(_, _, Call::Piece { parcel, .. })) = postcard::from_bytes(bytes) else {
+                return true;
+            };
+            parcels.extend(Some(parcel).filter(|it| !parcels.contains(it)));
+            assert_eq!(parcels.len(), 1, "it starts over");
+            !is_held
+        };
+        if trio.step(passes) && trio.states[2].audit.len() >= 1200 {
+            return;
         }
     }
 }

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nordlicht_core::Lane;
+use nordlicht_core::{Lane, lock};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::v2::RaftNetworkV2;
 use openraft::network::{RPCOption, RaftNetworkFactory};
@@ -79,12 +79,20 @@ pub struct Exchange {
     store: Store,
     next_id: AtomicU64,
     pending: Mutex<BTreeMap<(Index, u64), oneshot::Sender<Answer>>>,
+    /// When a piece of a snapshot last arrived.
+    last_piece: Mutex<Option<Instant>>,
 }
 
 impl Exchange {
     /// Ids count up from `boot`, which is random, so no answer to an earlier boot is taken for a new one.
     pub fn new(post: Post, store: Store, boot: u64) -> Self {
-        Self { post, store, next_id: AtomicU64::new(boot), pending: Mutex::default() }
+        Self {
+            post,
+            store,
+            next_id: AtomicU64::new(boot),
+            pending: Mutex::default(),
+            last_piece: Mutex::default(),
+        }
     }
 
     pub async fn call(&self, to: Index, call: Call, limit: Duration) -> Option<Answer> {
@@ -118,16 +126,21 @@ impl Exchange {
         }
     }
 
+    /// Whether a snapshot is being sent, or has just been and the entries after it are still to follow.
+    pub fn is_transferring(&self) -> bool {
+        lock(&self.last_piece).is_some_and(|at| at.elapsed() < INSTALL_TIMEOUT)
+    }
+
     fn new_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
     }
 
     fn pending(&self) -> MutexGuard<'_, BTreeMap<(Index, u64), oneshot::Sender<Answer>>> {
-        self.pending.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.pending)
     }
 }
 
-fn encode(packet: &impl Serialize) -> Bytes {
+pub fn encode(packet: &impl Serialize) -> Bytes {
     postcard::to_stdvec(packet).expect("plain data always encodes").into()
 }
 
@@ -169,14 +182,7 @@ impl RaftNetworkV2<Types> for Client {
         option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let limit = if request.entries.is_empty() { 4 * option.hard_ttl() } else { WRITE_TIMEOUT };
-        let mut call = Call::Append(request);
-        let bytes = encode(&call);
-        if !self.pace.fits(&bytes) {
-            call = Call::Unpack(
-                self.pace.send(&self.exchange, self.to, bytes).await.ok_or_else(|| self.silent())?,
-            );
-        }
-        match self.exchange.call(self.to, call, limit).await {
+        match self.pace.call(&self.exchange, self.to, Call::Append(request), limit).await {
             Some(Answer::Append(result)) => Ok(result.map_err(Into::into)),
             _ => Err(self.silent().into()),
         }
@@ -207,7 +213,8 @@ impl RaftNetworkV2<Types> for Client {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let Self { exchange, to, pace } = self;
         let send = async {
-            let snapshot = pace.send(exchange, *to, snapshot).await?;
+            let on_piece = || *lock(&exchange.last_piece) = Some(Instant::now());
+            let snapshot = pace.send(exchange, *to, snapshot, on_piece).await?;
             exchange.call(*to, Call::Install { snapshot, vote, meta }, INSTALL_TIMEOUT).await
         };
         tokio::select! {

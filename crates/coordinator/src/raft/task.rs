@@ -23,14 +23,14 @@ use super::record::{NAME, Origin, Record};
 use super::rpc::{Answer, Call, Exchange, Network, Packet};
 use super::store::SET_ASIDE;
 use super::store::Store;
-use super::transfer::Arriving;
+use super::transfer::{Arriving, wants_snapshot};
 use super::{
     End, Entry, Findings, Index, Input, Leadership, LogId, Options, Raft, SnapshotMeta, Vote, members,
 };
 use crate::Start;
 use crate::state::State;
 
-/// The pace of chores until the coordinator has caught up, and after.
+/// The pace of chores until the coordinator has caught up, and after. Its questions must not crowd out a snapshot.
 const STARTING: Duration = Duration::from_millis(25);
 const RUNNING: Duration = Duration::from_millis(100);
 const LOG_STATUS_TIMEOUT: Duration = Duration::from_millis(400);
@@ -59,7 +59,8 @@ fn config() -> Config {
         backoff: Some("20ms 20ms 20ms".into()),
         install_snapshot_timeout: 120_000,
         max_payload_entries: 32,
-        snapshot_policy: SnapshotPolicy::LogsSinceLast(500),
+        // See `wants_snapshot`.
+        snapshot_policy: SnapshotPolicy::Never,
         max_in_snapshot_log_to_keep: 16,
         ..Config::default()
     }
@@ -86,6 +87,7 @@ pub struct Task {
     arriving: Arriving,
     /// The staged rows and the coordinators at the last chores.
     landmarks: Option<(usize, Vec<NodeId>)>,
+    is_snapshot_due: bool,
     complained: Instant,
     /// A leader's entry that contradicts one applied here, and the coordinators that are known to have it or more.
     rival: Option<(LogId, BTreeSet<Index>)>,
@@ -130,6 +132,7 @@ impl Task {
             member_change: JoinSet::new(),
             arriving: Arriving::default(),
             landmarks: None,
+            is_snapshot_due: false,
             complained: Instant::now(),
             ballot: (None, Instant::now()),
             digest: watch::channel(None).1,
@@ -154,7 +157,7 @@ impl Task {
                 _ = states.changed() => (self.wake)(),
                 () = sleep_until(next_chores) => {
                     self.chores().await;
-                    next_chores = Instant::now() + if self.guard.is_some() { STARTING } else { RUNNING };
+                    next_chores = Instant::now() + if self.guard.is_some() && self.arriving.is_idle() { STARTING } else { RUNNING };
                 }
             }
             self.publish_leadership();
@@ -256,7 +259,16 @@ impl Task {
         let rows = state.staged_rows();
         let coordinators: Vec<_> = cluster.map.with_role(Role::Coordinator).map(|(node, _)| node).collect();
         let before = self.landmarks.replace((rows, coordinators.clone()));
-        if before.is_some_and(|old| old.0 >= rows + MAX_ROWS_PER_PART || old.1 != coordinators) {
+        self.is_snapshot_due |=
+            before.is_some_and(|old| old.0 >= rows + MAX_ROWS_PER_PART || old.1 != coordinators);
+        let [applied, covered] =
+            [metrics.last_applied, metrics.snapshot].map(|id| id.map_or(0, |id| id.index));
+        if wants_snapshot(
+            applied.saturating_sub(covered),
+            self.is_snapshot_due,
+            self.exchange.is_transferring(),
+        ) {
+            self.is_snapshot_due = false;
             self.spawn(async move { raft.trigger().snapshot().await.ok() });
         }
     }

@@ -78,6 +78,24 @@ async fn what_was_reported_flushed_survives_a_power_cut_even_after_failed_writes
 }
 
 #[tokio::test]
+async fn a_file_that_was_replaced_by_one_of_the_very_size_to_come_is_written_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, other) = (folder.path().join(NAME), folder.path().join("other"));
+    let disk = Arc::new(nordlicht_runtime::RealDisk::open(folder.path()).unwrap());
+    let mut store = Store::open(disk.clone(), true, &Provenance::default()).unwrap();
+    let mut sizes = Vec::new();
+    for index in 0..4 {
+        store.blocking_append([entry(1, index)]).await.unwrap();
+        sizes.push(path.metadata().unwrap().len() as usize);
+    }
+    std::fs::write(&other, vec![0; 2 * sizes[3] - sizes[2]]).unwrap();
+    std::fs::rename(other, path).unwrap();
+    store.blocking_append([entry(1, 4)]).await.unwrap();
+    store.close();
+    assert_eq!(Contents::load(&*disk).unwrap().0.entries.len(), 5);
+}
+
+#[tokio::test]
 async fn entries_that_come_while_a_snapshot_is_written_are_in_the_shorter_file() {
     let disk = Arc::new(MemoryDisk::new());
     let mut store = Store::open(disk.clone(), true, &Provenance::default()).unwrap();

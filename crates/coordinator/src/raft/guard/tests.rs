@@ -111,6 +111,18 @@ fn a_start_without_a_running_coordinator_takes_a_term_beyond_any_earlier_one() {
 }
 
 #[test]
+fn a_wall_clock_that_is_far_ahead_leaves_no_term_that_a_restore_would_repeat() {
+    const DAY_MS: u64 = 86_400_000;
+    let term = |logs: &[LogStatus]| bar(logs, Seen::default()).unwrap().vote.unwrap().leader_id.term;
+    let after = |ms: u64, log: LogStatus| LogStatus { time: ClusterTime(NOW_US + 1000 * ms), ..log };
+    assert_eq!(term(&[original(), after(DAY_MS, original()), original()]), NOW_US / 1000);
+
+    let vote = Vote::new(NOW_US / 1000 + DAY_MS, 1);
+    let backup = LogStatus { vote: Some(vote), last_log: Some(LogId::new(vote.leader_id, 9)), ..copy(true) };
+    assert_eq!(term(&vec![after(60_000, backup); 3]), vote.leader_id.term + 60_000);
+}
+
+#[test]
 fn a_backup_whose_voters_were_replaced_gets_those_of_the_config() {
     let voters = |of_backup: &[Index], answering: usize| {
         let backup = LogStatus { voters: vec![of_backup.iter().copied().collect()], ..copy(true) };

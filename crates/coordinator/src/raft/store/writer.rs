@@ -24,6 +24,9 @@ const GARBAGE_BYTES: u64 = 1 << 20;
 /// An entry's fsync may have to wait for this much of a compaction.
 const SYNC_EVERY_BYTES: usize = 8 << 20;
 
+/// So much of each write is read back by the file's name.
+const END_BYTES: usize = 32;
+
 struct Compaction {
     /// It ends with the new file and its size.
     thread: JoinHandle<io::Result<(Box<dyn DiskFile>, u64)>>,
@@ -118,7 +121,12 @@ impl Writer {
             file.write_all_at(&bytes, self.size)?;
             file.sync()?;
             self.size += bytes.len() as u64;
-            if self.disk.open(NAME)?.size()? != self.size {
+            // They end with the time of this write, which no other file has.
+            let (named, ours) = (self.disk.open(NAME)?, &bytes[bytes.len().saturating_sub(END_BYTES)..]);
+            let mut found = vec![0; ours.len()];
+            if named.size()? != self.size
+                || named.read_exact_at(&mut found, self.size - ours.len() as u64).is_ok() && found != ours
+            {
                 return Err(io::Error::other("somebody has replaced or changed it"));
             }
         }

@@ -32,7 +32,7 @@ async fn carried(len: usize, bytes_per_s: f64, outage: std::ops::Range<u64>) -> 
     let send = async {
         let mut pace = Pace::default();
         for _ in 0..10 {
-            if let Some(parcel) = pace.send(&exchange, 1, bytes.clone()).await {
+            if let Some(parcel) = pace.send(&exchange, 1, bytes.clone(), || ()).await {
                 return parcel;
             }
         }
@@ -55,4 +55,34 @@ async fn a_link_of_any_speed_carries_little_twice() {
 #[tokio::test(start_paused = true)]
 async fn a_transfer_that_broke_off_goes_on_where_it_was() {
     assert!(carried(8 << 20, 125e3, 50..70).await < 9 << 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_call_gets_through_a_link_that_has_become_slow() {
+    let store = Store::open(Arc::new(MemoryDisk::new()), true, &Provenance::default()).unwrap();
+    let (post, mut link) = mpsc::unbounded_channel();
+    let exchange = Exchange::new(Box::new(move |_, bytes| _ = post.send(bytes)), store.clone(), 0);
+    let carry = async {
+        let mut arriving = Arriving::default();
+        while let Some(packet) = link.recv().await {
+            sleep(Duration::from_secs_f64(packet.len() as f64 / 60e3)).await;
+            let Ok(Packet::Call(id, _, call)) = postcard::from_bytes(&packet) else { unreachable!() };
+            let received = match call {
+                Call::Piece { parcel, offset, data } => arriving.add(parcel, offset, &data),
+                _ => 0,
+            };
+            exchange.on_answer(1, id, Answer::Piece { received });
+        }
+    };
+    let send = async {
+        let mut pace = Pace { piece: LARGEST };
+        for _ in 0..20 {
+            let large = Call::Piece { parcel: Parcel::default(), offset: 0, data: vec![0; 400_000].into() };
+            if pace.call(&exchange, 1, large, Duration::from_secs(3)).await.is_some() {
+                return;
+            }
+        }
+        panic!("it starts over for ever")
+    };
+    tokio::select! { () = send => store.close(), () = carry => unreachable!() }
 }
