@@ -176,7 +176,7 @@ impl Copies {
                 || self.lacks_untracked(catalogue, windows)
                 || catalogue.has_unlisted()
                 || windows.end > catalogue.sealed_until && self.is_behind(catalogue)
-                || overlap(&catalogue.unaudited, &(windows.start..windows.end.min(catalogue.sealed_until)))
+                || catalogue.may_lack_files(windows)
                 || catalogue.holders(feeder, windows).any(|holders| self.count(holders) == 0)
         })
     }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FILES_IN_AN_ENTRY, File, FileId};
+use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FILES_IN_AN_ENTRY, File, FileId, Loss};
 use nordlicht_core::ranges::hull;
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
 
-use crate::contents::{Contents, Search};
+use crate::contents::{Contents, Search, loss_of_all};
 use crate::lives::Lives;
 use crate::record::{Life, Objects};
 
@@ -60,6 +61,11 @@ pub struct Legacy {
     files: Vec<File>,
     unreadable: BTreeSet<FileId>,
     kept_from: Window,
+    losses: Vec<Loss>,
+    /// The files of clusters that were rebuilt after the backup. One may be a rehearsal, so they are not taken over, and
+    /// those that no gateway has are lost to this one.
+    successors: Vec<File>,
+    written: ClusterTime,
 }
 
 impl Legacy {
@@ -82,14 +88,34 @@ impl Legacy {
         };
         let wanted =
             |id: FileId| is_own(id) && catalogue.kept_from < id.until && catalogue.file(id).is_none();
-        let Contents { files, unreadable, .. } =
+        let Contents { files, unreadable, doubts } =
             Search { archive, objects, manifest, is_shared, feeders }.run(wanted, |_| ())?;
-        let kept_from = manifest.map_or(Window(0), |(_, manifest)| manifest.kept_from);
+        let (kept_from, mut written) = manifest.map(|(_, it)| (it.kept_from, it.at)).unwrap_or_default();
+        let (mut losses, mut successors) = (Vec::new(), Vec::new());
+        // Otherwise the rebuild has named them.
+        if let Some((life, manifest)) = manifest.filter(|_| inherited.is_none()) {
+            let doubted =
+                doubts.into_iter().map(|(it, _)| it.start.max(kept_from)..it.end.min(written.window()));
+            losses.extend(doubted.filter(|it| !it.is_empty()).map(|it| loss_of_all(written, feeders, it)));
+            losses.extend(manifest.final_losses());
+            for (life, later) in lives.successors(life) {
+                let search =
+                    Search { archive, objects, manifest: Some((life, later)), is_shared: true, feeders };
+                let is_new = |id: FileId| id.attempt() >= life.0.unwrap_or_default().ms();
+                successors.extend(search.run(is_new, |_| ())?.files.into_values());
+                // Among them is what its rebuild could not bring back.
+                losses.extend(later.final_losses().filter(|_| !successors.is_empty()));
+                written = written.max(later.at);
+            }
+        }
         Ok(Self {
             listing: Listing::new(objects),
             files: files.into_values().collect(),
             unreadable,
             kept_from,
+            losses,
+            successors,
+            written,
         })
     }
 
@@ -98,10 +124,21 @@ impl Legacy {
         self.files.retain(|file| file.id.until > catalogue.sealed_until || catalogue.can_adopt(file.id));
         let ahead = self.files.partition_point(|file| file.id.until <= catalogue.sealed_until);
         let first = ahead.saturating_sub(FILES_IN_AN_ENTRY);
-        let left = self.files[..first].iter().chain(&self.files[ahead..]).map(|file| file.id.windows());
+        // Gateways' files are taken over before their time counts as sealed.
+        self.successors
+            .retain(|file| catalogue.file(file.id).is_none() && file.id.until > catalogue.kept_from);
+        let is_waiting = self.successors.iter().any(|file| file.id.until > catalogue.sealed_until);
+        let waiting = self.successors.iter().filter(|_| is_waiting);
+        let left = self.files[..first].iter().chain(&self.files[ahead..]).chain(waiting);
+        let lacking = self.successors.iter().filter(|_| !is_waiting);
+        let lost = lacking.clone().map(|file| file.id.windows()).reduce(|a, b| hull(&a, &b)).map(|windows| {
+            let feeders = BTreeSet::from_iter(lacking.flat_map(|file| file.feeders.iter().copied()));
+            Loss { feeders: Vec::from_iter(feeders), ..loss_of_all(self.written, 0, windows) }
+        });
         let mut stock = ArchiveStock {
             unlisted: self.files[first..ahead].to_vec(),
-            unaudited: left.reduce(|a, b| hull(&a, &b)).unwrap_or_default(),
+            losses: self.losses.iter().cloned().chain(lost).filter(|it| !catalogue.has_named(it)).collect(),
+            unaudited: left.map(|file| file.id.windows()).reduce(|a, b| hull(&a, &b)).unwrap_or_default(),
             kept_from: self.kept_from,
             ..ArchiveStock::default()
         };

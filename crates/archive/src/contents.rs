@@ -5,7 +5,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::{ARCHIVE, File, FileId, Seal};
+use nordlicht_core::ClusterTime;
+use nordlicht_core::catalogue::{ARCHIVE, File, FileId, Loss, Seal};
 use nordlicht_store::{Archive, is_damage};
 use nordlicht_wire::{FeederId, Window};
 use rayon::prelude::*;
@@ -109,6 +110,12 @@ impl Search<'_> {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUESTS).build().map_err(io::Error::other)?;
         pool.install(|| held.par_iter().map(read).collect())
     }
+}
+
+/// For time of which nobody knows whose readings are missing.
+pub fn loss_of_all(at: ClusterTime, feeders: usize, windows: Range<Window>) -> Loss {
+    let feeders = (0..=FeederId::MAX).take(feeders).collect();
+    Loss { at, feeders, windows, sealed: false, tenures: Vec::new(), contested: false }
 }
 
 impl Contents {

@@ -79,6 +79,13 @@ impl Lives {
         self.0.keys().any(|other| *other > life && *other != reader)
     }
 
+    /// The lives that were rebuilt after this one last wrote. Its backup knows nothing of them.
+    pub fn successors(&self, life: Life) -> impl Iterator<Item = (Life, &Manifest)> {
+        let last = self.0.get(&life).map(|manifest| manifest.at);
+        let later = self.0.iter().filter(move |(it, _)| **it > life && last.is_some() && it.0 >= last);
+        later.filter(|(_, manifest)| manifest.was_rebuilt).map(|(life, manifest)| (*life, manifest))
+    }
+
     /// What an older life keeps, if it may still run beside the one that was founded then.
     pub fn kept_by_others(&self, founded: ClusterTime, now: ClusterTime) -> Window {
         let older = self.0.range(..Life(Some(founded))).map(|(_, manifest)| manifest);

@@ -1,13 +1,13 @@
 //! Reading from the archive what a cluster needs to start again.
 
 use anyhow::{Context, Result};
-use nordlicht_core::catalogue::{Catalogue, Inheritance, Loss};
+use nordlicht_core::catalogue::{Catalogue, Inheritance};
 use nordlicht_core::roster::Roll;
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_store::Archive;
-use nordlicht_wire::{FeederId, Window};
+use nordlicht_wire::Window;
 
-use crate::contents::{Contents, Search};
+use crate::contents::{Contents, Search, loss_of_all};
 use crate::lives::Lives;
 use crate::record::{Life, Manifest, Record};
 
@@ -74,12 +74,7 @@ pub fn rebuild(
     let until = catalogue.sealed_until.max(complete_until).max(kept_from);
     catalogue.sealed_until = until;
     catalogue.inherited = Some(Inheritance { of: life.0.unwrap_or_default(), until });
-    // The catalogue no longer has the files whose return would withdraw them.
-    catalogue.losses = manifest
-        .losses
-        .iter()
-        .map(|loss| Loss { sealed: false, tenures: Vec::new(), ..loss.clone() })
-        .collect();
+    catalogue.losses = manifest.final_losses().collect();
     let (doubted, reasons): (Vec<_>, Vec<_>) = doubts.into_iter().unzip();
     let doubted = nordlicht_core::ranges::merged(doubted.into_iter().map(|it| (it.start, it.end.min(until))));
     for (from, until) in doubted
@@ -87,15 +82,7 @@ pub fn rebuild(
         .filter(|(from, until)| from < until)
         .chain([(complete_until, now.window().max(until))])
     {
-        let feeders = (0..=FeederId::MAX).take(feeders).collect();
-        catalogue.losses.push(Loss {
-            at: now,
-            feeders,
-            windows: from..until,
-            sealed: false,
-            tenures: Vec::new(),
-            contested: false,
-        });
+        catalogue.losses.push(loss_of_all(now, feeders, from..until));
     }
     faults.extend(reasons);
     let (settings, is_listed) = (manifest.settings.clone(), manifest.lists.is_some());

@@ -44,6 +44,12 @@ impl Life {
         Self(name.split_once("--").and_then(|(_, rest)| rest.get(..20)?.parse().ok()).map(ClusterTime))
     }
 
+    /// Of those that have a manifest.
+    pub fn youngest(archive: &Archive) -> io::Result<Self> {
+        let manifests = archive.0.objects(Manifest::KIND)?;
+        Ok(manifests.iter().map(|object| Self::of_name(&object.0)).max().unwrap_or(Self(None)))
+    }
+
     /// Lists its records alone.
     pub fn records(self, archive: &Archive) -> io::Result<Vec<(String, u64)>> {
         let listed =
@@ -70,6 +76,13 @@ pub struct Manifest {
     /// The names of the lists of all files that the archive must have. None in format 2.
     #[serde(default)]
     pub lists: Option<Vec<String>>,
+}
+
+impl Manifest {
+    /// Its losses for another catalogue, which has neither the files nor the logs whose return would withdraw them.
+    pub fn final_losses(&self) -> impl Iterator<Item = Loss> {
+        self.losses.iter().map(|loss| Loss { sealed: false, tenures: Vec::new(), ..loss.clone() })
+    }
 }
 
 /// The files of six hours.

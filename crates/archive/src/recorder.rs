@@ -22,6 +22,8 @@ const SIGN_OF_LIFE_US: u64 = 6 * 3_600_000_000;
 const KEPT: usize = 4;
 /// A list that no manifest names may be one that another aggregator is about to name.
 const STRAY_LIFE: Duration = Duration::from_secs(600);
+/// For the manifest of a younger cluster.
+const LOOK_EVERY: Duration = Duration::from_secs(10);
 const READ_LISTS_EVERY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Default)]
@@ -33,6 +35,9 @@ pub struct Recorder {
     roster: Option<(u64, ClusterTime)>,
     was_undecided: bool,
     archived_roster: u64,
+    /// The founding of a younger cluster. Only a later manifest shows that it is a rehearsal.
+    rival: Option<ClusterTime>,
+    next_look: Mono,
     /// The rosters and lists that have been read whole, and when.
     read: BTreeMap<String, Mono>,
     strays: BTreeMap<String, Mono>,
@@ -78,6 +83,14 @@ impl Recorder {
         let rest_us = (seats(roster) * ROSTER_REST_US_PER_SEAT).min(LONGEST_ROSTER_REST_US);
         let is_roster_due =
             self.roster.is_none_or(|(version, saved)| version < roster.version && at.0 >= saved.0 + rest_us);
+        if now >= self.next_look {
+            let youngest =
+                Life::youngest(archive)?.0.filter(|it| (catalogue.founded.0 + 1..at.0).contains(&it.0));
+            self.next_look = now + LOOK_EVERY;
+            if std::mem::replace(&mut self.rival, youngest) != youngest {
+                self.manifest = None;
+            }
+        }
         if !is_roster_due && self.manifest.as_ref() == Some(&manifest) {
             return Ok(Some(Vec::new()));
         }
@@ -101,7 +114,9 @@ impl Recorder {
         let mut is_kept = true;
         for copy in copies(newest) {
             let found = Manifest::find(archive, &copy, &objects)?;
-            is_kept &= found.is_some_and(|it| is_same(&it) && at.0 <= it.at.0 + SIGN_OF_LIFE_US);
+            is_kept &= found.is_some_and(|it| {
+                is_same(&it) && Some(it.at) > self.rival && at.0 <= it.at.0 + SIGN_OF_LIFE_US
+            });
         }
         self.save_lists(archive, cluster, &objects)?;
         for copy in copies(ahead.map_or(&name, |(newest, _)| newest)).iter().filter(|_| !is_kept) {

@@ -108,6 +108,12 @@ impl Upkeep {
         let &Cluster { now, at, catalogue, .. } = cluster;
         let (mut round, is_audited) = (Round::default(), catalogue.unaudited.is_empty());
         self.legacy.take_if(|_| is_audited);
+        // A manifest of this catalogue would hide the files that it has yet to take over.
+        if catalogue.unasked.is_some() {
+            self.next_listing = now;
+            round.troubles.push("the config of the coordinators' leader has no [archive]".to_owned());
+            return round;
+        }
         // The archive may have what was just lost, or what the catalogue has just passed over.
         let known = (catalogue.losses.last().map(|loss| loss.at), is_audited);
         let has_news = std::mem::replace(&mut self.known, known) != known && self.legacy.is_none();
@@ -143,6 +149,7 @@ impl Upkeep {
         }
         self.scrub.report(catalogue, round.stock.get_or_insert_default());
         round.stock.take_if(|stock| *stock == ArchiveStock::default());
+        round.stock.iter_mut().for_each(|stock| stock.is_routine = true);
         round
     }
 

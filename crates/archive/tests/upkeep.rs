@@ -142,12 +142,21 @@ impl Life {
         let settings = &Settings { restored_to: self.restored_to, ..Settings::new(1, Droop::default()) };
         let cluster = Cluster { now: self.now, at: self.at, catalogue: &self.catalogue, roster, settings };
         let round = self.upkeep.tend(&cluster, || Ok(roster.clone()));
-        if let Some(stock) = round.stock.clone() {
-            let basis = self.catalogue.version;
-            self.catalogue
-                .apply(basis + 1, &Edit { basis, at: self.at, changes: vec![Change::Audited(stock)] });
-        }
+        round.stock.iter().for_each(|stock| self.change(Change::Audited(stock.clone())));
         round
+    }
+
+    fn change(&mut self, change: Change) {
+        let basis = self.catalogue.version;
+        self.catalogue.apply(basis + 1, &Edit { basis, at: self.at, changes: vec![change] });
+    }
+
+    /// With the gateways' logs trimmed up to `sealed_until`.
+    fn restored(store: &Store, backup: Catalogue, sealed_until: Window) -> Self {
+        let mut life = Self::on(store, backup);
+        life.catalogue.restore(100);
+        life.catalogue.seal(sealed_until, Vec::new());
+        life
     }
 
     /// Returns how many rounds it took.
@@ -170,7 +179,10 @@ fn expired_files_go_and_a_missing_one_is_reported() {
     let (ids, names) = (life.ids(), life.store.named(".sealed"));
     life.catalogue.kept_from = Window(6000);
     life.store.0.remove(&names[1]).unwrap();
-    assert_eq!(life.tend(0).stock, Some(ArchiveStock { missing: vec![ids[1]], ..Default::default() }));
+    assert_eq!(
+        life.tend(0).stock,
+        Some(ArchiveStock { missing: vec![ids[1]], is_routine: true, ..Default::default() })
+    );
     assert_eq!(life.store.named(".sealed"), names[2..]);
 }
 
@@ -380,6 +392,56 @@ fn a_rebuilt_cluster_deletes_what_the_older_one_keeps_only_after_a_week_of_its_s
 }
 
 #[test]
+fn a_restore_without_the_archive_takes_over_its_files_once_it_is_back() {
+    let mut whole = Life::with(&[1]);
+    let mut restored = Life::on(&whole.store, whole.catalogue.clone());
+    whole.seal(&[2]);
+    whole.settle();
+    restored.catalogue.restore(100);
+    restored.change(Change::AuditPutOff);
+    restored.catalogue.seal(whole.catalogue.sealed_until, Vec::new());
+    let doubted = whole.ids().into_iter().map(|id| restored.catalogue.may_lack_files(&id.windows()));
+    assert_eq!(Vec::from_iter(doubted), [false, true]);
+    assert!(!restored.tend(10).is_recorded);
+    restored.change(Change::AuditResumed);
+    restored.change(Change::Audited(ArchiveStock { is_routine: true, ..Default::default() }));
+    restored.settle();
+    assert_eq!(restored.ids(), whole.ids());
+}
+
+#[test]
+fn a_restore_names_the_losses_since_its_backup_and_an_object_that_is_gone_with_its_list() {
+    let mut whole = Life::with(&[1]);
+    let backup = whole.catalogue.clone();
+    whole.seal(&[2, 3]);
+    whole.change(Change::Contested(vec![(0, Window(200_000)..Window(200_050))]));
+    whole.settle();
+    for name in [&whole.store.named("list-")[0], &whole.store.named(".sealed")[1]] {
+        whole.store.0.remove(name).unwrap();
+    }
+    let mut restored = Life::restored(&whole.store, backup, whole.catalogue.sealed_until);
+    restored.settle();
+    assert!(restored.catalogue.has_lost(0, &whole.ids()[1].windows()));
+    assert!(restored.catalogue.losses.contains(&whole.catalogue.losses[0]));
+    assert_eq!(restored.catalogue.losses.len(), 2);
+}
+
+#[test]
+fn a_backup_from_before_a_rebuild_names_what_was_archived_since_as_lost() {
+    let mut old = Life::with(&[1, 2]);
+    old.settle();
+    let mut new = Life::rebuilt(&old.store, ClusterTime(old.at.0 + 1_000_000));
+    new.seal(&[20, 21]);
+    new.settle();
+    let mut restored = Life::restored(&old.store, old.catalogue.clone(), Window(63_000));
+    // A gateway still has the last.
+    restored.catalogue.seal(Window(66_000), new.catalogue.files().skip(3).cloned().collect());
+    restored.settle();
+    let lost = new.ids().into_iter().map(|id| restored.catalogue.has_lost(0, &id.windows()));
+    assert_eq!(Vec::from_iter(lost), [false, false, true, false]);
+}
+
+#[test]
 fn a_rehearsal_and_the_real_cluster_leave_each_other_alone() {
     let mut real = Life::with(&[1, 2]);
     real.settle();
@@ -396,16 +458,26 @@ fn a_rehearsal_and_the_real_cluster_leave_each_other_alone() {
     real.tend(3600);
     assert_eq!((real.ids().len(), store.named(".sealed").len(), real.catalogue.losses.len()), (3, 4, 0));
 
-    let mut restored = Life::on(&store, backup);
-    restored.catalogue.restore(100);
-    restored.catalogue.seal(real.catalogue.sealed_until, Vec::new());
+    let mut restored = Life::restored(&store, backup, real.catalogue.sealed_until);
     restored.settle();
-    assert_eq!(restored.ids(), real.ids());
+    assert_eq!((restored.ids(), restored.catalogue.losses), (real.ids(), vec![]));
 
     let refusal = rebuild(&store.archive(), NOW, None, |_| ()).err().unwrap().to_string();
     assert!(refusal.contains("--founded 0"), "{refusal}");
     let rebuilt = rebuild(&store.archive(), NOW, Some(0), |_| ()).unwrap();
     assert!(rebuilt.catalogue.files().eq(real.catalogue.files()) && rebuilt.roster.feeders()[0].seats() == 7);
+}
+
+#[test]
+fn a_cluster_that_has_nothing_new_to_record_still_shows_that_it_outlives_a_rehearsal() {
+    let mut real = Life::with(&[1, 2]);
+    real.settle();
+    Life::rebuilt(&real.store, ClusterTime(real.at.0 + 1_000_000)).settle();
+    real.tend(10);
+    assert!(
+        rebuild(&real.store.archive(), NOW, None, |_| ())
+            .is_err_and(|it| it.to_string().contains("--founded"))
+    );
 }
 
 #[test]

@@ -224,7 +224,7 @@ impl<B: Background> Coordinator<B> {
                 let context = self.time(now).filter(|_| self.floor.is_some()).map(|time| Context {
                     state: &self.state,
                     time,
-                    token_time: self.timekeeper.time_for_tokens(now).unwrap_or(time),
+                    token_time: self.timekeeper.likely_time(now).unwrap_or(time),
                     has_leader: self.leader.is_some(),
                     is_current,
                     lease_holders: self.grantor.leases(now).map(|lease| lease.holder).collect(),

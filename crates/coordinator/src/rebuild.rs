@@ -54,7 +54,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         ([], false) => format!("and ends {ago} s ago."),
         _ => format!(
             "and ends {ago} s ago. It is NOT COMPLETE, and lacks at least {} readings:\n  {}\n\
-             These {} faults will be reported as losses. An object that is put back counts again.",
+             These {} faults will be reported as losses. An object that is named here counts again if it is put back.",
             readings(&lacking),
             faults[..faults.len().min(FAULTS_SHOWN)].join("\n  "),
             faults.len()
@@ -92,7 +92,9 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
             cluster.path.join(FORM_CLUSTER).display()
         );
     }
-    println!("Start all nodes. The cluster starts with the emergency stop on.");
+    println!(
+        "Start all nodes. The cluster starts with the emergency stop on. Then back up its raft.log: older backups don't fit it."
+    );
     Ok(if faults.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

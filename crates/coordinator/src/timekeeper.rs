@@ -160,8 +160,8 @@ impl Timekeeper {
         self.clock.sure_time(now)
     }
 
-    /// The time by which tokens expire. A tentative one is behind by the whole blackout.
-    pub fn time_for_tokens(&self, now: Mono) -> Option<ClusterTime> {
+    /// The wall clock's in place of a tentative time, which is behind by the whole blackout. Tokens expire by it.
+    pub fn likely_time(&self, now: Mono) -> Option<ClusterTime> {
         self.sure_time(now).or_else(|| Some(self.time(now)?.max(self.own.at(now))))
     }
 

@@ -24,7 +24,8 @@ impl<B: Background> Coordinator<B> {
         }
         // On a coordinator that lags, the highest may be explained yet.
         let shown = self.shown.lost().or(self.shown.unexplained()).unwrap_or(0);
-        Beginning { at, is_tentative: self.is_tentative(now), step: self.step, shown, restore }
+        let behind_us = self.timekeeper.likely_time(now).map_or(0, |likely| likely.0.saturating_sub(at.0));
+        Beginning { at, is_tentative: self.is_tentative(now), behind_us, step: self.step, shown, restore }
     }
 
     /// Begins a new history if nodes have seen more than the log has, or once the time is sure.

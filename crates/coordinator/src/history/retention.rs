@@ -77,11 +77,18 @@ impl Retention {
             states.all_present().filter_map(|(_, state, _)| state.progress).flat_map(|it| &it.bad_objects);
         let bad = bad.copied().find(|id| catalogue.file(*id).is_some_and(File::is_archived));
         if let Some(id) = bad {
-            let (missing, damaged, unaudited) = (vec![id], vec![id], catalogue.unaudited.clone());
-            self.stock.get_or_insert(ArchiveStock { missing, damaged, unaudited, ..ArchiveStock::default() });
+            let (missing, damaged) = (vec![id], vec![id]);
+            self.stock.get_or_insert(ArchiveStock {
+                missing,
+                damaged,
+                is_routine: true,
+                ..Default::default()
+            });
         }
-        if self.limits.archive_after.is_none() && !catalogue.unaudited.is_empty() {
-            self.stock.get_or_insert_default();
+        match self.limits.archive_after {
+            None if !catalogue.unaudited.is_empty() => changes.push(Change::AuditPutOff),
+            Some(_) if catalogue.unasked.is_some() => changes.push(Change::AuditResumed),
+            _ => {}
         }
         // The aggregator says it again if this is lost.
         if let Some(stock) = self.stock.take() {

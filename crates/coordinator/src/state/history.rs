@@ -31,6 +31,8 @@ pub struct History {
     pub(super) restored_index: u64,
     /// The version since which the time has been tentative. Until that ends, it may not outrank every other history.
     pub tentative_since: Option<u64>,
+    /// How far behind the wall clocks that time began.
+    behind_us: u64,
     /// How the last tentative time ended.
     pub(super) step: Step,
     /// Where coordinators were that a restore has put elsewhere. They may still run there.
@@ -43,6 +45,8 @@ pub struct History {
 pub struct Beginning {
     pub at: ClusterTime,
     pub is_tentative: bool,
+    /// How far a tentative time is behind the wall clock.
+    pub behind_us: u64,
     /// Set if the time was tentative until just now.
     pub step: Option<Step>,
     /// A version that nodes had shown before this was proposed, or 0.
@@ -53,7 +57,7 @@ pub struct Beginning {
 
 impl Beginning {
     pub fn at(at: ClusterTime) -> Self {
-        Self { at, is_tentative: false, step: None, shown: 0, restore: None }
+        Self { at, is_tentative: false, behind_us: 0, step: None, shown: 0, restore: None }
     }
 
     /// The least [`History::base`] from its entry on.
@@ -91,7 +95,7 @@ impl State {
 
 pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
     let State { cluster: Some(cluster), history, .. } = state else { return };
-    let &Beginning { at, is_tentative, step, shown, ref restore } = beginning;
+    let &Beginning { at, is_tentative, behind_us, step, shown, ref restore } = beginning;
     let map = Arc::make_mut(&mut cluster.map);
     let has_lost = shown > map.version || history.has_lost(shown);
     // Each coordinator that has found copies says so.
@@ -100,9 +104,12 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
     };
     let restore = restore.as_ref().filter(|restore| !is_entered(restore));
     let version = history.leap(index, map.version, beginning.base());
-    if is_tentative {
-        history.tentative_since.get_or_insert(version);
-    } else if let (Some(since), Some(step)) = (history.tentative_since.take(), step) {
+    if is_tentative && history.tentative_since.is_none() {
+        (history.tentative_since, history.behind_us) = (Some(version), behind_us);
+    } else if let Some(since) = history.tentative_since.take_if(|_| !is_tentative) {
+        // A coordinator that has started since has not seen the time step.
+        let by_us = history.behind_us;
+        let step = step.unwrap_or(Step { from: ClusterTime(at.0.saturating_sub(by_us)), by_us });
         history.step = step;
         step.redate(&mut map.settings, state.audit.iter().rev().take_while(|entry| entry.version > since));
     }

@@ -299,3 +299,24 @@ fn a_cluster_that_is_formed_again_outranks_the_versions_and_epochs_of_the_first(
     world.run(3000);
     assert!(world.map().version > WALL_US && world.state.epochs.voters.floor.0 > WALL_US / 1000);
 }
+
+#[test]
+fn an_order_of_a_tentative_time_outlasts_a_second_power_cut() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    world.devices = Devices::Silent;
+    blackout(&mut world, 60_000, [0; 3], |_| true);
+    let (given, at) = (world.now, world.coordinators[&0].time(Mono(world.now)).unwrap());
+    let order = Order::Manual { region: None, activation: -500, for_s: 25 };
+    world.commit(&Command::Order {
+        id: 1001,
+        at,
+        token: 1,
+        who: String::new(),
+        order,
+        precondition: Default::default(),
+    });
+    world.devices = Devices::Running;
+    blackout(&mut world, 2000, [0; 3], |_| true);
+    let until = world.map().settings.regions[0].manual.unwrap().until;
+    assert!(until.0.abs_diff(WALL_US + given + 25_000_000) <= 20_000);
+}

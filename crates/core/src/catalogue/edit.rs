@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, LogMark,
-    Loss, Period, Remains, SPAN_WINDOWS, SavedLog, Tenure, settled_before,
+    Loss, Period, Remains, SPAN_WINDOWS, SavedLog, Tenure, all_time, settled_before,
 };
 use crate::ranges::{hull, overlap};
 use crate::{ClusterTime, Placement};
@@ -136,6 +136,10 @@ pub enum Change {
     },
     /// Gateways have saved different readings for some slot of each feeder's windows.
     Contested(Vec<(FeederId, Range<Window>)>),
+    /// The leader knows of no archive to audit.
+    AuditPutOff,
+    /// It does now.
+    AuditResumed,
 }
 
 impl Catalogue {
@@ -271,11 +275,27 @@ impl Catalogue {
                 self.disks.entry(gateway).or_default().surplus.retain(|id| !files.contains(id));
             }
             Change::Audited(ref stock) => {
-                let ArchiveStock { missing, damaged, found, unlisted, unaudited, kept_from } = stock;
+                let ArchiveStock {
+                    missing,
+                    damaged,
+                    found,
+                    unlisted,
+                    unaudited,
+                    kept_from,
+                    losses,
+                    is_routine,
+                } = stock;
                 self.expire(*kept_from);
                 self.damage.copies.entry(ARCHIVE).or_default().extend(damaged);
-                self.unaudited =
-                    self.unaudited.start.max(unaudited.start)..self.unaudited.end.min(unaudited.end);
+                if !is_routine {
+                    self.unaudited =
+                        self.unaudited.start.max(unaudited.start)..self.unaudited.end.min(unaudited.end);
+                }
+                for loss in losses {
+                    if !self.has_named(loss) {
+                        self.add_loss(loss.clone());
+                    }
+                }
                 unlisted.iter().for_each(|file| self.adopt(file));
                 let is_in = |files: &[FileId], file: &File| files.binary_search(&file.id).is_ok();
                 self.take_stock(at, ARCHIVE, |it| {
@@ -283,6 +303,13 @@ impl Catalogue {
                 });
             }
             Change::Expire { before } => self.expire(before),
+            Change::AuditPutOff => {
+                let from = self.unasked.as_ref().map_or(self.sealed_until, |it| it.start);
+                let has_had_one = self.files().any(File::is_archived);
+                self.unasked = Some(from..if has_had_one { at.window() } else { from });
+                self.unaudited = Range::default();
+            }
+            Change::AuditResumed => (self.unasked, self.unaudited) = (None, all_time()),
         }
     }
 
@@ -473,7 +500,20 @@ impl Catalogue {
         }
         let Some(windows) = all else { return };
         let feeders = Vec::from_iter(feeders);
-        self.losses.push(Loss { at, feeders, windows, sealed, tenures: Vec::new(), contested: false });
+        self.add_loss(Loss { at, feeders, windows, sealed, tenures: Vec::new(), contested: false });
+    }
+
+    /// Whether a loss that no file can withdraw covers all of this one.
+    pub fn has_named(&self, loss: &Loss) -> bool {
+        self.losses.iter().any(|it| {
+            !it.sealed
+                && hull(&it.windows, &loss.windows) == it.windows
+                && loss.feeders.iter().all(|feeder| it.feeders.binary_search(feeder).is_ok())
+        })
+    }
+
+    fn add_loss(&mut self, loss: Loss) {
+        self.losses.push(loss);
         if self.losses.len() > LOSSES_KEPT {
             let (oldest, next) = (self.losses.remove(0), &mut self.losses[0]);
             next.feeders = Vec::from_iter(BTreeSet::from_iter(next.feeders.drain(..).chain(oldest.feeders)));

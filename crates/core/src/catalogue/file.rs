@@ -7,6 +7,7 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::Loss;
 use crate::ClusterTime;
 
 /// The archive, as a holder. No gateway has this number. It stands for two copies, and outlives any site.
@@ -33,6 +34,12 @@ pub struct ArchiveStock {
     /// After a restore: how far retention had gone, by the archive's manifest.
     #[serde(default)]
     pub kept_from: Window,
+    /// After a restore: what was lost since the backup, and time of which the archive can't give all files.
+    #[serde(default)]
+    pub losses: Vec<Loss>,
+    /// It comes of no audit, so `unaudited` says nothing.
+    #[serde(default)]
+    pub is_routine: bool,
 }
 
 /// What a rebuilt cluster has from the one whose archive it took over.

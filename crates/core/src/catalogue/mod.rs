@@ -77,6 +77,10 @@ pub struct Catalogue {
     pub unvouched: Vec<Unvouched>,
     /// After a restore from a backup: windows of which the archive may have files that are not listed here.
     pub unaudited: Range<Window>,
+    /// Set while that audit is put off, since the coordinators' configs name no archive. It has the windows that are in
+    /// doubt meanwhile: none, unless the backup shows that there was one.
+    #[serde(default)]
+    pub unasked: Option<Range<Window>>,
     /// Oldest first.
     pub losses: Vec<Loss>,
 }
@@ -236,6 +240,12 @@ impl Catalogue {
     /// It has come from a backup, and may lack any file.
     pub fn restore(&mut self, version: u64) {
         (self.version, self.unaudited) = (version, all_time());
+    }
+
+    /// Whether the archive may have files of `windows` that are not listed.
+    pub fn may_lack_files(&self, windows: &Range<Window>) -> bool {
+        let sealed = windows.start..windows.end.min(self.sealed_until);
+        self.unasked.iter().chain([&self.unaudited]).any(|it| overlap(it, &sealed))
     }
 
     /// Leaves all but the newest files of a rebuilt catalogue for the aggregators to bring back, a part at a time: a
