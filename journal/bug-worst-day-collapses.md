@@ -1,23 +1,27 @@
 # worst-day-collapses
 
-**Open.** One attempt failed.
+**Found by** drills on an idle machine. **One load that feeds itself is mended. Whether the full drill now passes is not known.**
 
-**Showed:** `drills/worst-day.toml` passed at 45c95cc. At 516b27e, on the same machine, it ends void with 2.6 million reversions, and the relays' load
-still rises 20 s after the last fault.
+**Showed:** `drills/worst-day.toml` passed at 45c95cc. At 516b27e, on the same machine, it ended void with 2.6 million reversions, and the relays' load
+still rose 20 s after the last fault.
 
-**Guess:** a device that lacks acks sends some hellos past its concentrator. Each that is answered makes it a listener of its own, so a relay must send
-every command a thousand times as often, which keeps the overload up.
+**Cause, as far as shown:** devices that lack acks greet more, until their relays shed hellos. A device whose hello was shed tries the direct way. A welcome there makes it a listener of its own,
+which costs the relay as much as its whole concentrator, and the device greets both relays four times as often. After a second one it sends its readings direct too. So shedding made more load, and more shedding.
 
-**Tried:** a relay took only 10,000 such hellos at once, and 500 a second after that, while a concentrator of the feeder was heard. Three alternating runs
-each on 32 idle cores, of `worst-day` with 2.4 million devices and a pause of all relays and gateways for 4 s:
+`crates/relay/tests/overload.rs` counts that in virtual time, with real devices and relays. Each of its 20,000 devices stands for a hundred. After 20 s without gateways:
 
-| | Simulator's lag, p99 | Unacked, millions | Needless reversions, thousands |
-|---|---|---|---|
-| Without | 1,152 to 1,229 ms | 235 to 254 | 169 to 629 |
-| With | 1,120 to 1,242 ms | 235 to 273 | 63 to 1,945 |
+| | A relay's listeners, 40 in calm | Devices that send readings direct |
+|---|---|---|
+| Before | 3,617, and rising | 1,240, and rising |
+| After | At most 310 | At most 51 |
 
-Neither recovered, so the change was not kept. In all six runs devices reverted before the pause began. With the full fleet, neither build became steady on that machine: the simulator
-got 15 to 19 cores, and was 23 ms late before any fault.
+There the load ended with its cause even before the fix, but that model's gateways and links take any load. Real ones pay a datagram for each direct reading, and a drill's simulator pays for each direct copy of a command.
 
-**Not known:** whether the product or the simulator keeps the overload up. The simulator is over a second late throughout, and a device ignores a welcome that
-takes that long, so these runs can't tell. The next step is a fleet small enough for the simulator to stay on time, with the relays confined to one core.
+**Fix:** for 4 s after it has shed a hello, a relay sheds direct hellos from feeders whose concentrator it has heard in the last 2.5 s. Devices that already listen directly are still answered. It works with existing firmware.
+
+**Tests:** `an_outage_of_the_gateways_does_not_drive_devices_past_their_concentrators`, and two beside it for a stall of all servers and for a dead concentrator.
+
+**Cost:** while a relay sheds, a new direct device on a feeder with a concentrator waits, and a dead concentrator's devices wait 2.5 s longer.
+
+**Failed:** a budget of 10,000 such hellos at once, and 500 a second. It was judged by `worst-day` with 2.4 million devices and a pause of all relays and gateways, in which the simulator was over a second late with and without it.
+A device ignores a welcome that takes so long, so those runs could tell nothing.

@@ -14,11 +14,14 @@ const BACKLOG: Duration = Duration::from_millis(40);
 const GAP: Duration = Duration::from_nanos(2500);
 /// Welcomes that may leave at once. Bundled, they fit an interface's default queue.
 const BURST: u32 = 7000;
+/// A device tries again within 3.2 s.
+const PRESSED: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct HelloLimiter {
     behind_since: Option<Mono>,
     welcomes: Pacer,
+    pressed_until: Mono,
 }
 
 impl HelloLimiter {
@@ -26,9 +29,18 @@ impl HelloLimiter {
         self.behind_since = more_waiting.then(|| self.behind_since.unwrap_or(now));
     }
 
-    pub fn admits(&self, now: Mono) -> bool {
-        self.behind_since.is_none_or(|since| now.since(since) < BACKLOG)
-            && self.welcomes.wait(now, GAP * (BURST - 1)).is_zero()
+    pub fn admits(&mut self, now: Mono) -> bool {
+        let admits = self.behind_since.is_none_or(|since| now.since(since) < BACKLOG)
+            && self.welcomes.wait(now, GAP * (BURST - 1)).is_zero();
+        if !admits {
+            self.pressed_until = now + PRESSED;
+        }
+        admits
+    }
+
+    /// Whether a device may have tried its concentrator in vain only because this relay shed the hello.
+    pub fn is_pressed(&self, now: Mono) -> bool {
+        now < self.pressed_until
     }
 
     /// Only answers count, so forged and replayed hellos take nothing from the others.

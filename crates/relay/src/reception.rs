@@ -339,9 +339,21 @@ impl Reception {
         frame: &[u8],
         reply: &mut impl FnMut(&[u8]),
     ) -> Result<(), Rejected> {
-        let (key, lot) = self.key.key_and_lot(Hello::peek(frame)?.device);
+        let Hello { device, bundled, .. } = Hello::peek(frame)?;
+        let seat = self.directory.seat(device, &self.roster);
+        // A welcome would make it a listener of its own, which costs as much as all of its neighbours.
+        let deserts = |seat: Seat| {
+            self.feeders
+                .get(&seat.feeder)
+                .is_some_and(|it| it.subscriptions.would_desert(now, seat.index, from))
+        };
+        if !bundled && self.hello_limiter.is_pressed(now) && seat.is_some_and(deserts) {
+            self.counters.shed_hellos += 1;
+            return Ok(());
+        }
+        let (key, lot) = self.key.key_and_lot(device);
         let hello = Hello::open(frame, &key)?;
-        match self.directory.seat(hello.device, &self.roster) {
+        match seat {
             Some(seat) => self.welcome(now, time, (hello, from), (key, lot), Some(seat), reply),
             None if self.lookups.add(now, hello.device, (hello, from)) => self.counters.lookups += 1,
             None => self.counters.shed_hellos += 1,

@@ -14,6 +14,8 @@ use rustc_hash::FxHashMap;
 pub const LIFETIME: Duration = Duration::from_secs(100);
 /// For a feeder that is not this relay's. The device moves on, unless it has a newer map than the relay.
 const GUEST_LIFETIME: Duration = Duration::from_secs(3);
+/// A concentrator's devices greet at least every 2 s, and far more often while a relay sheds their hellos.
+const CONCENTRATOR_HEARD: Duration = Duration::from_millis(2500);
 /// A link of unknown speed, or a concentrator, which has links of every speed behind it.
 const SLOWEST: u8 = 100;
 /// Of a feeder's two relays, one sends to a listener as if its round trip were this much shorter. So they
@@ -48,6 +50,8 @@ pub struct Subscriptions {
     free: Vec<u32>,
     /// Which of the feeder's two relays this is, if either.
     rank: Option<u8>,
+    /// Until when a concentrator of the feeder counts as working.
+    concentrator_until: Mono,
     /// The seats with old firmware, by their `outdated_in`.
     outdated: BTreeMap<NonZeroU32, u32>,
 }
@@ -76,6 +80,9 @@ impl Subscriptions {
         if (hello.boot, hello.counter) <= seat.greeted {
             return Greeting::Replayed;
         }
+        if hello.bundled {
+            self.concentrator_until = now + CONCENTRATOR_HEARD;
+        }
         let before = seat.listener.checked_sub(1);
         let mut news = false;
         let slot =
@@ -99,6 +106,13 @@ impl Subscriptions {
         }
         *self.seat(index) = Seat { greeted: (hello.boot, hello.counter), listener: slot + 1, outdated_in };
         if news { Greeting::Subscribed } else { Greeting::Refreshed }
+    }
+
+    /// Whether this direct hello would take its seat away from a concentrator that works.
+    pub fn would_desert(&self, now: Mono, index: SeatId, from: SocketAddr) -> bool {
+        let listener = self.seats.get(index as usize).and_then(|seat| seat.listener.checked_sub(1));
+        now < self.concentrator_until
+            && listener.is_none_or(|slot| self.listeners[slot as usize].address != from)
     }
 
     /// The seats whose firmware can't follow commands. Only a feeder's first relay counts them.
