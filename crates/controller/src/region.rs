@@ -6,7 +6,7 @@ use bytes::Bytes;
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued, Purpose};
 use nordlicht_core::message::power::PowerMessage;
 use nordlicht_core::{ClusterMap, ClusterTime, Message, Mono, Outbox, RELAY_PARTING, Role, Roster, Settings};
-use nordlicht_lease::Lease;
+use nordlicht_lease::{Contact, Lease};
 use nordlicht_wire::{
     Class, Command, CommandHead, FeederId, Fence, Limit, MAX_DATAGRAM, MAX_HOLD_MS, MAX_LIMITS, RegionId,
     SigningKey, drift,
@@ -175,7 +175,12 @@ impl Region {
             let signed =
                 Bytes::copy_from_slice(Command::sign(&head, &anchors, limits, context.key, &mut buffer));
             for relay in self.relays(now) {
-                let command = ControlMessage::Command { signed: signed.clone(), purpose };
+                let is_silent = |other| context.relays.contact(now, other) == Contact::None;
+                let is_alone = self
+                    .pairs
+                    .keys()
+                    .any(|pair| pair.contains(&relay) && pair.iter().copied().any(is_silent));
+                let command = ControlMessage::Command { signed: signed.clone(), purpose, is_alone };
                 out.send(Role::Relay.node(relay), Message::Control(command));
             }
             let issued = Issued {

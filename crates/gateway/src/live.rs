@@ -44,6 +44,7 @@ impl LoadSums {
         self.sums.eighths += eighths;
         self.sums.battery_eighths += eighths * u32::from(values.state.class() == Class::Battery);
         self.sums.overruling_eighths += eighths * u32::from(values.state.mode() == Mode::Overruling);
+        self.sums.obeys |= matches!(values.state.mode(), Mode::Following | Mode::Overruling);
     }
 }
 
@@ -116,7 +117,7 @@ impl LiveView {
                     .map(|eighths| (eighths + 4) / 8);
             let (time, power_w) = (ClusterTime(end * HALF_MS * 1000), sums.watt_eighths / 8);
             if devices > 0 {
-                let load = Load { feeder, time, devices, batteries, overruling, power_w };
+                let load = Load { feeder, time, devices, batteries, overruling, obeys: sums.obeys, power_w };
                 loads.push((self.regions[usize::from(feeder)], load));
             }
         }

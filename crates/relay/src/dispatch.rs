@@ -139,6 +139,11 @@ impl Dispatch {
         self.set_pace();
     }
 
+    /// Takes a controller's word on whether some of its listeners have no other relay.
+    pub fn on_partners(&mut self, now: Mono, is_alone: bool) {
+        self.throttle.on_partners(now, is_alone);
+    }
+
     /// Takes a controller's command. It replaces older ones for the same feeders.
     pub fn push(&mut self, now: Mono, signed: Bytes, purpose: Purpose) {
         let Some(mut job) = self.admit(now, signed, purpose) else {

@@ -97,8 +97,10 @@ impl Relay {
                 };
                 out.send(from, Message::Control(clock));
             }
-            (Role::Controller, Message::Control(ControlMessage::Command { signed, purpose })) => {
-                dispatch().push(now, signed, purpose);
+            (Role::Controller, Message::Control(ControlMessage::Command { signed, purpose, is_alone })) => {
+                let mut dispatch = dispatch();
+                dispatch.on_partners(now, is_alone);
+                dispatch.push(now, signed, purpose);
                 return true;
             }
             (Role::Relay, Message::Control(ControlMessage::AskListeners(feeders))) => {

@@ -370,11 +370,12 @@ fn commands_that_come_faster_than_they_can_be_sent_still_reach_everyone() {
 
 /// Sends a change to so many listeners as fast as the dispatch allows. Returns when half and all had left, in
 /// ms, and the longest queue at an interface that passes a copy each `interface_ns`.
-fn fan_out(listeners: u16, interface_ns: u64) -> (u64, u64, u64) {
+fn fan_out(listeners: u16, interface_ns: u64, is_alone: bool) -> (u64, u64, u64) {
     let mut dispatch = Dispatch::new(BOOT);
     let delivery = |port| Listener { address: address(port), feeder: 0, urgency: 1 };
     dispatch.set_deliveries(0, (0..listeners).map(delivery).collect());
     assert_eq!(dispatch.senders(), usize::from(listeners).div_ceil(12_000));
+    dispatch.on_partners(at(0), is_alone);
     dispatch.push(at(0), command(0, 1, 1, at(0)), Purpose::Change);
     let (mut now, mut left_us, mut drained_ns, mut longest) = (at(0), Vec::new(), 0, 0);
     while let Some(wait) = dispatch.wait(now, 256) {
@@ -392,12 +393,18 @@ fn fan_out(listeners: u16, interface_ns: u64) -> (u64, u64, u64) {
 
 #[test]
 fn a_change_is_spread_over_its_deadline_and_overruns_no_interface_that_could_meet_it() {
-    assert_eq!(fan_out(700, 4000), (0, 0, 700));
+    assert_eq!(fan_out(700, 4000, false), (0, 0, 700));
     for (listeners, interface_ns) in [(5000, 4000), (20_000, 2400), (60_000, 800)] {
-        let (half_ms, all_ms, longest_queue) = fan_out(listeners, interface_ns);
+        let (half_ms, all_ms, longest_queue) = fan_out(listeners, interface_ns, false);
         assert!(half_ms <= 24 && all_ms <= 48, "{listeners}: {half_ms}, {all_ms}");
         assert!(longest_queue < 1000, "{listeners}: {longest_queue}");
     }
+}
+
+#[test]
+fn a_relay_without_its_partner_sends_all_copies_in_the_time_of_the_first_ones() {
+    let (_, all_ms, longest_queue) = fan_out(12_000, 2000, true);
+    assert!(all_ms <= 24 && longest_queue < 1000, "{all_ms}, {longest_queue}");
 }
 
 proptest! {

@@ -87,7 +87,7 @@ impl Feeder {
     }
 
     /// `at` is when the load was measured.
-    pub fn on_load(&mut self, [at, now]: [Mono; 2], load: &Load, typical: &Swing, is_armed: bool) {
+    pub fn on_load(&mut self, [at, now]: [Mono; 2], load: &Load, typical: &Swing, armed_since: Option<Mono>) {
         let Some(devices) = self.bounds.admit(at, load, self.enrolled as f32) else { return };
         let share = |count: u32| (count as f32 / load.devices as f32).min(1.0);
         (self.devices, self.batteries, self.overruling) = (
@@ -96,7 +96,12 @@ impl Feeder {
             share(load.overruling),
         );
         let (age, swing) = (now.since(at) + DOWN, self.swing(typical));
-        let response = self.past.window(age);
+        // Commands that reach nobody give no relief, however long they are given.
+        let is_deaf = !load.obeys && armed_since.is_some_and(|since| at >= since + 2 * AROUND);
+        if is_deaf {
+            self.past.undo(age);
+        }
+        let (response, is_armed) = (self.past.window(age), armed_since.is_some() && !is_deaf);
         // Devices that are cut off have the same demand as those heard, and give no relief.
         let lacking_w = response.watts(&swing) * (devices / self.devices - 1.0);
         let load_w = load.power_w as f32 * devices / load.devices as f32 + lacking_w;

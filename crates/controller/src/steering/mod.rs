@@ -107,8 +107,8 @@ impl Steering {
     pub fn on_load(&mut self, now: Mono, time: ClusterTime, load: &Load) {
         if let (Ok(index), Some(at)) = (self.ids.binary_search(&load.feeder), date(now, time, load.time)) {
             self.step_to(now);
-            let is_armed = self.is_told(now) && self.armed_since.is_some();
-            self.feeders[index].on_load([at, now], load, &self.typical, is_armed);
+            let armed_since = self.armed_since.filter(|_| self.is_told(now));
+            self.feeders[index].on_load([at, now], load, &self.typical, armed_since);
         }
     }
 

@@ -173,6 +173,12 @@ impl Past {
         watts.fold([f32::MAX, f32::MIN], |[least, most], it| [least.min(it), most.max(it)])
     }
 
+    /// Takes nothing to have been given since the start of a window that ended so long ago.
+    pub fn undo(&mut self, age: Duration) {
+        let steps = age.div_duration_f32(STEP) as usize + WINDOW_STEPS;
+        self.0.iter_mut().take(steps).for_each(|response| *response = Response::default());
+    }
+
     /// Takes a class to have given this all along.
     pub fn assume(&mut self, class: usize, given: [f32; 2]) {
         self.0.iter_mut().for_each(|response| response.0[class] = given);

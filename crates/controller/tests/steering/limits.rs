@@ -215,7 +215,8 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
     let (now, time) = (Mono(1_000_000), ClusterTime(1_000_000));
     for (feeder, share) in (0..).zip([1.5, 0.1, 0.1, 0.1]) {
         let power_w = (share * LIMIT_W) as i64;
-        let load = Load { feeder, time, devices: DEVICES, batteries: 250, overruling: 0, power_w };
+        let load =
+            Load { feeder, time, devices: DEVICES, batteries: 250, overruling: 0, obeys: true, power_w };
         steering.on_load(now, time, &load);
     }
     steering.follow(now, Some(4000.0), |_| None);
@@ -227,4 +228,12 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
     assert_eq!(order(-300), (-100, vec![(0, 1000)]));
     assert_eq!(order(600), (200, vec![(0, 1000)]));
     assert_eq!(order(-900), (-100, vec![(0, 1000)]));
+}
+
+#[test]
+fn lost_commands_do_not_wind_up_the_boost() {
+    let feeder = Feeder { demand_w: vec![(0.0, 3e6)], deaf: 8.0..14.0, ..Feeder::of(&[BATTERIES]) };
+    let region = Region { response: vec![(5.0, 600)], ..Region::of(vec![feeder; 4]) };
+    let most = region.run(20.0).span(14.0..20.0, |moment| moment.orders[0].into()).1;
+    assert!(most <= 610.0, "devices are told {most} for 600");
 }

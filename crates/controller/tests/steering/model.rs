@@ -381,6 +381,7 @@ impl Region {
                 devices: arrived.heard_eighths / 8,
                 batteries: batteries / 8,
                 overruling: arrived.heard_eighths / 8 * u32::from(feeder.overrules.contains(&(second - 0.1))),
+                obeys: past[tick - 20..tick].iter().any(|state| state.is_following),
                 power_w: arrived.load_w + noise_w as i64,
             };
             let mut power = window_of(feeder, &past[tick - 20..tick], heard, second);

@@ -70,21 +70,32 @@ fn a_feeder_that_can_be_held_is_held_without_oscillating() {
     });
 }
 
+fn dispatch(seed: u64, rng: &mut SmallRng) -> Result<(), String> {
+    let (mut region, share) =
+        (region(seed, rng), rng.random_range(0.05..0.5) * [1.0, -1.0][seed as usize % 2]);
+    region.dispatch_w = share * region.headroom_w(share);
+    let stop_s = rng.random_range(0.0..20.0);
+    region.stop = stop_s..stop_s + rng.random_range(0.0..5.0);
+    region.feeders[1].unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..1.0));
+    // One feeder has room for half of its part.
+    let part_w = share * region.feeders[2].headroom_w(share);
+    region.feeders[2].demand_w = vec![(0.0, part_w / 2.0 - 0.97 * LIMIT_W.copysign(share))];
+    let trace = region.run(END_S);
+    let miss = trace.miss(region.stop.end + 20.0..END_S, region.dispatch_w);
+    let most = trace.span(0.0..END_S, |moment| moment.given_w / region.dispatch_w).1;
+    (miss < 0.05 && most < 1.4).then_some(()).ok_or(format!("missed by {miss:.3}, and at most {most:.2}"))
+}
+
 #[test]
 fn a_dispatch_settles_within_five_percent() {
-    for_seeds(|seed, rng| {
-        let (mut region, share) =
-            (region(seed, rng), rng.random_range(0.05..0.5) * [1.0, -1.0][seed as usize % 2]);
-        region.dispatch_w = share * region.headroom_w(share);
-        let stop_s = rng.random_range(0.0..20.0);
-        region.stop = stop_s..stop_s + rng.random_range(0.0..5.0);
-        region.feeders[1].unheard = (rng.random_range(5.0..END_S)..END_S, rng.random_range(0.0..1.0));
-        // One feeder has room for half of its part.
-        let part_w = share * region.feeders[2].headroom_w(share);
-        region.feeders[2].demand_w = vec![(0.0, part_w / 2.0 - 0.97 * LIMIT_W.copysign(share))];
-        let trace = region.run(END_S);
-        let miss = trace.miss(region.stop.end + 20.0..END_S, region.dispatch_w);
-        let most = trace.span(0.0..END_S, |moment| moment.given_w / region.dispatch_w).1;
-        (miss < 0.05 && most < 1.4).then_some(()).ok_or(format!("missed by {miss:.3}, and at most {most:.2}"))
-    });
+    for_seeds(dispatch);
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_loops_miss_rarely() {
+    for seed in 200..1000 {
+        dispatch(seed, &mut SmallRng::seed_from_u64(seed))
+            .unwrap_or_else(|why| panic!("known issue: seed {seed}: {why}"));
+    }
 }

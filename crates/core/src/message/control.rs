@@ -23,8 +23,8 @@ pub enum ControlMessage {
     Probe { boot: u64, sent: Mono },
     /// Relay to controller. It echoes the probe, which shows that the link works in both directions.
     Clock { probe_boot: u64, probe_sent: Mono, relay_boot: u64, clock: Mono },
-    /// Controller to relay.
-    Command { signed: Bytes, purpose: Purpose },
+    /// Controller to relay. It `is_alone` if some feeder's other relay doesn't answer.
+    Command { signed: Bytes, purpose: Purpose, is_alone: bool },
     /// Controller to the others in its regions' lines.
     Reach(Reach),
     /// Controller to the region's aggregators.
@@ -92,6 +92,8 @@ pub struct Load {
     /// The batteries among them, and the devices that overrule.
     pub batteries: u32,
     pub overruling: u32,
+    /// Whether any of them holds a command.
+    pub obeys: bool,
     /// What they draw together.
     pub power_w: i64,
 }

@@ -19,6 +19,7 @@ pub struct Sums {
     pub eighths: u32,
     pub battery_eighths: u32,
     pub overruling_eighths: u32,
+    pub obeys: bool,
 }
 
 impl AddAssign for Sums {
@@ -38,6 +39,7 @@ impl Add for Sums {
             eighths: self.eighths + other.eighths,
             battery_eighths: self.battery_eighths + other.battery_eighths,
             overruling_eighths: self.overruling_eighths + other.overruling_eighths,
+            obeys: self.obeys | other.obeys,
         }
     }
 }
