@@ -9,6 +9,20 @@ New tests and drills are left out.
 |---|---|---|
 | `enrolled` and `copies` of `audit/outsider` | An ack could name any feeder that its device ever had. That suited a fix of [moved-device-refused](bug-moved-device-refused.md) which was then dropped | An ack must name the feeder of the reading's time again, and a doctored record shows that the check sees it |
 | `readings_that_only_a_late_holder_has_join_the_history` | Its coordinators lost power 2.2 s before the rest, so the plain blackout was no longer played | It plays both. It draws no twins, as in 0.3.0: a twin keeps its backlog through the leap of an hour, and is rightly refused it |
+| The simulation's `may_contest` | Any slot could get two readings in a seed with twins and a blackout. The three seeds of [two-readings-one-slot](bug-two-readings-one-slot.md) were in no test | The allowance is cut down to those below, and `tests/twins.rs` keeps the seeds |
+
+## Looser, for a fault that stays
+
+The simulation failed whenever a slot got two readings. It now allows that in three cases, all of [two-readings-one-slot](bug-two-readings-one-slot.md).
+A `contested` loss must then name the slot, just those windows must be `stale`, and no other feeder may be named.
+
+| Case | Before |
+|---|---|
+| Twins or misdated readings, with two gateways away | Mostly not drawn |
+| A twin that has not been refused since the last blackout | A failure, in about 1 of 1,000 seeds with twins. The oracle doesn't ask for the failover that this needs |
+| A misdated reading meets one that is on one disk and was never acked | A failure. Seed 1044121 passes only by this allowance |
+
+`a_log_that_is_trimmed_into_the_future_confirms_nothing` draws no twins. Its gateway never counts again, and a twin's seat waits for that holder.
 
 ## Looser, for a reason
 
@@ -22,13 +36,13 @@ New tests and drills are left out.
 | `lease/tests/handover.txt` | The second standby takes over 20 ms later | Standbys are 40 ms apart: [handover-slips](bug-handover-slips.md) | The transcript is still exact |
 | `relay/tests/relay.rs` | A loan of listeners ends after 43 s instead of 23 | [concentrator-strands-devices](bug-concentrator-strands-devices.md) | The end is still checked |
 | The same | A meter may be told a lower rank than its own | A region with few members invites more | The number invited is exact, and each vote must be passed on with its true rank |
+| `controller/tests/estimator.rs` | Six bounds on the time to see a step rose by 9 to 13 ms, to at most 39 | The price of [minority-moves-region](bug-minority-moves-region.md) | No bound on liars changed, nor any of 55 ms or more |
+| `controller/tests/steering/dispatch.rs` | A dispatch is met from 8.6 s instead of 8 after a takeover, and from 10 s instead of 6 in another test | A controller that has not seen the step can't rule out a dead time | Both tests are new since 0.3.0. The bounds on steps and overshoot are unchanged |
+| `Unpublished` of both judges | A window of the last second before a power cut of over 10 minutes may be missing in a region that saved none of it | It was excused only if no region had saved any, so a cut just after a span's start failed a sound drill | Its author is also its only reader |
+| The audit's `copies_of` | A stored reading that was fsynced a second before a refused one was sampled is not that one | A rebooted device can sample the same values into a used slot | The count of stored readings is still exact. Its author is also its only reader |
+| The drill's watcher | It asks for missed windows on another thread, and drops rows of the answer that are below events read meanwhile | Its own wait made windows late | Only rows whose order against an event is unknown are dropped |
 
-## Faults that the simulation avoids
-
-| Avoided | Why |
-|---|---|
-| Twins, in seeds with two gateways away or with lost time | With both holders away, two readings of one slot can be acked: [two-readings-one-slot](bug-two-readings-one-slot.md) |
-| The archive's upkeep | It is not simulated, so its records count as written. `crates/archive/tests/upkeep.rs` and the plan `archive` cover it |
+The simulation leaves out the archive's upkeep, so its records count as written. `crates/archive/tests/upkeep.rs` and the plan `archive` cover it.
 
 ## As strict, or stricter
 
@@ -39,3 +53,7 @@ New tests and drills are left out.
 | The judge's `limits.rs` | An overload of over 2 s fails a drill |
 | `backlog_drains` of `audit/deployed`, the simulation's `totals.rs` and `past.rs`, the backup's test | Their excuses are out: [checks-loosened](bug-checks-loosened.md) |
 | The simulation's plans | They add twins, failing reads, dead disks and missing segments from random streams of their own, so a kept seed keeps its faults |
+| `coordinator/tests/machine/testdata/repair.txt` | It follows the earlier sealing of a returning gateway's time. The same feeders are named as lost |
+| `coordinator/tests/machine/{sealing,pairs}.rs`, `coordinator/tests/cluster/harness.rs`, `archive/tests/upkeep.rs` | Their set-up, a refusal's kind and the number of objects follow the product |
+| `aggregator/tests/aggregator/{finality,commands}.rs` | One no longer revises a feeder beyond its enrolled devices. The other demands a shorter gap |
+| `cut_links_lose_no_reading` | It awaits the state that it used to assume |
