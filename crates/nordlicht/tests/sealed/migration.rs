@@ -41,7 +41,11 @@ fn retention_deletes_sealed_files_beyond_the_size_limit() {
     cluster.start_all();
     await_sealing(&cluster);
     eventually("the sealed files to go", || gateway_files(&cluster, ".sealed").is_empty().then_some(()));
-    assert!(cluster.refused("export readings --from 0 --out all.csv").contains("Retention"));
+    // Before the release's first window, nothing shows whether there were readings.
+    assert!(cluster.refused("export readings --from 0 --out all.csv").contains("may have been readings"));
+    let refusal = cluster
+        .refused("export readings --from 2027-01-05T11:22:00Z --to 2027-01-05T11:22:35Z --out all.csv");
+    assert!(refusal.contains("Retention"), "{refusal}");
     assert!(cluster.client().status().unwrap().losses.is_empty());
 }
 
