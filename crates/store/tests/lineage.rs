@@ -222,3 +222,14 @@ fn a_bad_sector_costs_its_own_blocks_in_the_end_and_is_not_overwritten() {
     assert!(took >= BAD_SECTOR_AFTER);
     assert_eq!((contents(&store).len(), disk.snapshot()), (spared * 40, whole));
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_segment_missing() {
+    let disk = MemoryDisk::new();
+    run(&disk, 1, [1 << 30].into_iter().chain(0..200));
+    let mut store = open(&disk);
+    (0..30).for_each(|_| store.trim(Window(500)).unwrap());
+    [index(&disk, 1), segment(1)].iter().for_each(|it| disk.remove(it).unwrap());
+    assert!(open(&disk).reader().lost() > 0, "known issue: a segment below the trim mark is gone unnoticed");
+}

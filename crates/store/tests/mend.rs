@@ -122,3 +122,13 @@ fn a_damaged_object_mends_a_damaged_file_and_else_gives_its_sound_blocks() {
     archive.fetch(&empty, FILE, seal).unwrap();
     assert_eq!(empty.salvage(FILE, FileId { tag: 8, ..FILE }).unwrap().unwrap().seal.readings, 5);
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_one_bit_in_each_copy() {
+    let last = [Copy::new().seal.bytes - 1];
+    let own = Copy::flipped(&last);
+    let is_mended = own.fetch(&Copy::flipped(&last)).is_ok();
+    let salvaged = || own.sealed.salvage(FILE, FileId { tag: 8, ..FILE }).is_ok_and(|it| it.is_some());
+    assert!(is_mended || salvaged(), "known issue: one bit in the index costs all six sound blocks");
+}

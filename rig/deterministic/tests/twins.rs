@@ -13,13 +13,16 @@ fn contested(seed: u64, meanwhile: &[Fault]) -> u64 {
     play(plan, seed).unwrap_or_else(|failure| panic!("seed {seed}: {failure}")).contested
 }
 
+fn seeds() -> Vec<u64> {
+    let has_two_pairs = |seed: &u64| Plan::draw(*seed).nodes.contains(&Role::Gateway.node(3));
+    Vec::from_iter((0..).step_by(1000).filter(has_two_pairs).take(6))
+}
+
 #[test]
 fn a_slot_with_two_acked_readings_is_named_as_a_loss() {
-    let has_two_pairs = |seed: &u64| Plan::draw(*seed).nodes.contains(&Role::Gateway.node(3));
-    let seeds = Vec::from_iter((0..).step_by(1000).filter(has_two_pairs).take(6));
     // After a restart, the successors know nothing of having taken those slots unseen.
     for meanwhile in [&[][..], &[Fault::Blackout]] {
-        assert!(seeds.par_iter().map(|seed| contested(*seed, meanwhile)).sum::<u64>() > 0);
+        assert!(seeds().par_iter().map(|seed| contested(*seed, meanwhile)).sum::<u64>() > 0);
     }
 }
 
@@ -41,5 +44,29 @@ fn a_misdated_reading_gets_no_slot_of_an_acked_one() {
     run(1044121).unwrap();
     for seed in [1065273, 1076505] {
         assert_eq!(run(seed).map(|tally| tally.contested), Ok(0), "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_two_readings_one_slot() {
+    let slots = seeds().par_iter().map(|seed| contested(*seed, &[])).sum::<u64>();
+    assert!(slots == 0, "known issue: {slots} slots got two readings, of which sealing keeps one");
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_twin_waits_for_absent_holder() {
+    let fails = |seed: &u64, twins| {
+        let faults = vec![(3_000_000..3_100_000, Fault::PowerCut(Role::Gateway.node(0), Damage::Ahead))];
+        let (thresholds, lone) = Default::default();
+        play(Plan { faults, twins, thresholds, lone, ..Plan::draw(*seed) }, *seed).err()
+    };
+    for seed in seeds() {
+        let twins = (0..120).step_by(3).map(|home| TwinPlan { home, lag: 0, bundled: false }).collect();
+        if let Some(failure) = fails(&seed, twins) {
+            assert_eq!(fails(&seed, Vec::new()), None);
+            panic!("known issue: only with twins, seed {seed}: {failure}");
+        }
     }
 }

@@ -1,0 +1,1 @@
+"""A test for each known issue, which is expected to fail."""

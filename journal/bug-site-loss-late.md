@@ -1,0 +1,14 @@
+# site-loss-late
+
+**Open.** No fix was tried.
+
+**Found by** drills on an idle machine, and on separate machines.
+
+**Showed:** with a million devices on one machine, the edge 0.9 s after a site was cut off took 105.8, 126.9 and 53.7 ms in three runs of 0.3.0. On separate machines, one edge
+in 36 of `site-storm` took 123 ms: see [sites-on-machines.md](sites-on-machines.md).
+
+**Cause:** not known. Most regions were late together, just after the gateways' feeders had moved and while the devices were resending.
+
+**Since 0.3.0:** three runs on one machine took at most 63 ms. No change aimed at it, and the runs on separate machines were not repeated.
+
+**Test:** `audit/known/drills/site-split-quarter.toml`. It is a race, and passes in most runs.
