@@ -85,8 +85,10 @@ mod tests {
         runtime.block_on(async {
             for lane in [Lane::Queries, Lane::Archive] {
                 for _ in 0..WIDTHS[lane as usize] {
-                    let stall = stall.clone();
-                    assert!(lane.run(move || stall.wait()).now_or_never().is_none());
+                    // Other tests use the lanes too, so a thread may have to be waited for.
+                    let (stall, (started, start)) = (stall.clone(), tokio::sync::oneshot::channel());
+                    tokio::spawn(lane.run(move || (started.send(()), stall.wait())));
+                    start.await.unwrap();
                 }
                 assert_eq!(FREE[lane as usize].available_permits(), 0);
             }
