@@ -310,3 +310,15 @@ fn the_devices_of_a_dead_concentrator_go_direct_though_relays_have_just_shed_hel
     let trace = run(&Faults { gateways: 1..5, relays: 1..5, concentrator: 9..99 }, 45);
     assert!(trace[44].direct == ON_A_FEEDER as usize && trace[44].reverted == 0, "{trace:?}");
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_concentrator_dies_in_a_storm() {
+    let in_default = |faults| run(&faults, 45)[8..].iter().filter(|it| it.reverted > 0).count();
+    let calm = in_default(Faults { concentrator: 8..60, ..Faults::default() });
+    let storm = in_default(Faults { gateways: 1..21, relays: 5..6, concentrator: 8..60 });
+    assert!(
+        storm <= calm + 3,
+        "known issue: devices are in their defaults for {storm} s, and in calm {calm} s"
+    );
+}
