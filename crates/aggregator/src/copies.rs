@@ -191,15 +191,18 @@ impl Copies {
         away.any(|(_, other)| other.site != first.site || gateways().all(|(_, any)| any.site == first.site))
     }
 
-    /// Whether a device with seats from these windows on may have had another in `windows`, or a gateway that the map
-    /// lacks, by an order that a restore has undone. The operator repeats such orders before resuming.
-    pub fn may_have_undone(&self, windows: &Range<Window>, seated: &[Window]) -> bool {
-        self.catalogue().into_iter().flat_map(Catalogue::undone).filter(|it| overlap(it, windows)).any(
-            |undone| {
-                let is_open = self.map.settings.restored_to.is_some_and(|ends| ends.window() <= undone.start);
-                is_open || seated.iter().any(|from| *from >= undone.end)
-            },
-        )
+    /// Whether a restore may have undone an enrolment that counted in `windows`, or the addition of a gateway. The
+    /// operator repeats such orders before resuming, and `is_repeated` tells whether one was, after an undone time.
+    pub fn may_have_undone(
+        &self,
+        windows: &Range<Window>,
+        is_repeated: impl Fn(&Range<Window>) -> bool,
+    ) -> bool {
+        let mut undone =
+            self.catalogue().into_iter().flat_map(Catalogue::undone).filter(|it| overlap(it, windows));
+        undone.any(|it| {
+            self.map.settings.restored_to.is_some_and(|ends| ends.window() <= it.start) || is_repeated(it)
+        })
     }
 
     /// Whether owner and copy may lack some of the feeder's `windows` that were published before `started`.

@@ -20,6 +20,9 @@ use crate::packed::HeldChunk;
 use crate::recent::grade;
 use crate::unknown::Unknown;
 
+/// An enrolment within a day after a restore is taken for one that it had undone.
+const REPEATED_WITHIN_WINDOWS: u64 = 86_400_000 / WINDOW_MS;
+
 pub fn is_partial(devices: u64, enrolled: u64) -> bool {
     enrolled == 0 || devices * 10 < enrolled * 9
 }
@@ -194,6 +197,20 @@ impl RegionView {
         news
     }
 
+    /// Whether a restore may have undone an enrolment that counted in `windows`.
+    fn may_be_undone(&self, group: &Group, windows: &Range<Window>, row: &Row) -> bool {
+        let mut strangers = row.cells.iter().skip(self.feeders.len()).filter(|_| group.is_region());
+        let is_repeated = |undone: &Range<Window>| {
+            let after = undone.end..undone.end.plus(REPEATED_WITHIN_WINDOWS);
+            self.feeders[group.places.clone()].iter().any(|feeder| {
+                let roll = &self.roster.feeders()[usize::from(*feeder)];
+                roll.device_windows(after.clone())
+                    != u64::from(roll.enrolled(after.start)) * REPEATED_WITHIN_WINDOWS
+            })
+        };
+        strangers.any(|cell| cell.readings > 0) || self.copies.may_have_undone(windows, is_repeated)
+    }
+
     pub(crate) fn aggregates<'a>(
         &'a self,
         groups: &'a [Group],
@@ -219,7 +236,9 @@ impl RegionView {
             let is_sound = || !group.is_region() && found.row.sound.contains(group.places.start);
             let stored = if found.stored == Grade::Stale && is_sound() { Grade::Open } else { found.stored };
             // More devices than are enrolled means that the gateway has a newer roster than this node.
-            let is_enrolled = devices <= enrolled && windows.end <= self.roster_until;
+            let is_enrolled = devices <= enrolled
+                && windows.end <= self.roster_until
+                && !self.may_be_undone(group, &windows, &found.row);
             let grade = if is_enrolled { live.into_iter().fold(stored, Grade::and) } else { Grade::Stale };
             let mut aggregate = Aggregate {
                 id: group.id,

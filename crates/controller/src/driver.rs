@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use nordlicht_core::Outbox;
+use nordlicht_core::message::control::ControlMessage;
+use nordlicht_core::{Message, Outbox};
+use nordlicht_lease::PROMISE;
 use nordlicht_runtime::{Node, NodeConfig};
 
 use crate::Controller;
@@ -11,6 +13,8 @@ use crate::Controller;
 const IDLE: Duration = Duration::from_millis(4);
 /// Messages in one round, so that no backlog holds up a tick.
 const ROUND_MESSAGES: usize = 1024;
+/// Coordinators round the end of a promise up by as much as 300 ms, and aggregators ask five times a second.
+const LAST_RECALLS: Duration = Duration::from_millis(700);
 
 pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     let key = config.secrets.signing_key()?;
@@ -41,5 +45,21 @@ pub fn run(config: &NodeConfig) -> anyhow::Result<()> {
     }
     controller.member().leave(&mut out);
     node.flush(&mut out);
+    answer_last_recalls(&mut node, &mut controller);
     Ok(())
+}
+
+/// It signs nothing more. Unless it says so for the rest of its promises, the command log has a gap there.
+fn answer_last_recalls(node: &mut Node, controller: &mut Controller) {
+    let (until, mut out) = (node.now() + PROMISE + LAST_RECALLS, Outbox::default());
+    while node.now() < until {
+        match node.try_recv() {
+            Some((from, recall @ Message::Control(ControlMessage::Recall { .. }))) => {
+                controller.on_message(node.now(), from, recall, &mut out);
+                node.flush(&mut out);
+            }
+            Some(_) => {}
+            None => node.wait(IDLE, &[]),
+        }
+    }
 }

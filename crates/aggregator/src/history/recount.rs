@@ -112,6 +112,18 @@ fn had_no_readings(key: ChunkKey, stored: &impl Fn(ChunkKey) -> Option<ChunkSumm
     parent.is_final(whole) && parts.map(|part| part.readings).sum::<u64>() == whole.readings
 }
 
+/// For a chunk that retention has removed. `None` if a coarser one that isn't final stands for it, so that it must be
+/// counted. Otherwise a window from which on, up to this chunk, that holds for none.
+fn summed_from(key: ChunkKey, files: &RegionFiles) -> Option<Window> {
+    let coarser = [Step::Second, Step::Minute].map(|step| ChunkKey::containing(step, key.windows().start));
+    if let Some((sum, summary)) = coarser.iter().find_map(|it| Some((it, files.summary(*it)?))) {
+        return sum.is_final(summary).then_some(sum.windows().start);
+    }
+    let entries = files.entries();
+    let earlier = coarser.iter().filter_map(|it| entries.range(ChunkKey::new(it.step, 0)..*it).next_back());
+    Some(earlier.map(|(it, _)| it.windows().end).max().unwrap_or_default())
+}
+
 /// Whether a gateway that was awaited has had its say, a loss is withdrawn, or a supplement has moved.
 fn is_supplemented(old: &Catalogue, new: &Catalogue) -> bool {
     old.version != new.version
@@ -199,11 +211,11 @@ impl Recount {
         count.awaited.remove(&from.index);
     }
 
-    /// Retention has removed all before `kept_from`.
+    /// Retention has removed the seconds before `kept_from`, and the 200 ms windows before `finest_from`.
     pub fn tick(
         &mut self,
         now: Mono,
-        (kept_from, window): (Window, Window),
+        ([finest_from, kept_from], window): ([Window; 2], Window),
         files: &RegionFiles,
         out: &mut Outbox,
     ) -> Counted {
@@ -224,6 +236,13 @@ impl Recount {
                 if self.round.is_empty() || readings >= LIGHT_READINGS || self.counts.len() == CHUNKS_AT_ONCE
                 {
                     break;
+                }
+                let key = key(self.round.end - 1);
+                if key.windows().end <= finest_from
+                    && let Some(from) = summed_from(key, files)
+                {
+                    self.round.end = number(from);
+                    continue;
                 }
                 readings += self.look(copies, catalogue, files, &mut counted.off);
             }

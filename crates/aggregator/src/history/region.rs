@@ -267,7 +267,7 @@ impl RegionHistory {
 
     /// Returns whether more work is waiting.
     fn recount(&mut self, now: Mono, out: &mut Outbox) -> bool {
-        let kept = (self.removed_until[Step::Window as usize], self.window);
+        let kept = ([Step::Window, Step::Second].map(|step| self.removed_until[step as usize]), self.window);
         let Counted { chunks, off } = self.recount.tick(now, kept, &self.files, out);
         let worked = !chunks.is_empty() || self.recount.is_busy(now);
         self.learn_off(off);

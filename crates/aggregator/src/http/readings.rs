@@ -111,7 +111,8 @@ async fn readings(
         still.catalogue().is_some_and(|catalogue| may_have_missed(catalogue, it.feeder, &covered, &read))
     });
     stale |= still.catalogue().is_some_and(|it| has_deleted(it, asked.start.max(enrolled_from)..page.end));
-    stale |= still.may_have_undone(&(asked.start..page.end), &seated);
+    stale |= still
+        .may_have_undone(&(asked.start..page.end), |undone| seated.iter().any(|from| *from >= undone.end));
     stale |= view.roster_until.min(newest.roster_until) < page.end;
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };

@@ -1,9 +1,12 @@
 //! Age alone makes no window final.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::reply::{Aggregate, Step};
+use nordlicht_core::roster::Roll;
+use nordlicht_core::{ClusterTime, Roster};
 
 use crate::world::World;
 
@@ -135,4 +138,31 @@ fn a_window_that_was_saved_young_is_stale_until_it_is_counted_again() {
         world.run_s(20.0);
         assert!(!at(&world, 10).stale && at(&world, 10).revision == 5);
     }
+}
+
+#[test]
+fn windows_that_a_restore_has_undone_are_stale_until_the_resume_and_for_good_where_an_enrolment_is_repeated()
+{
+    let mut world = World::after(700.0);
+    let [ends, restored] =
+        [20, 700].map(|second| ClusterTime(World::span(second, second).start.start_ms() * 1000));
+    world.catalogue.undo(ends, restored, Default::default());
+    world.catalogue.version += 1;
+    let stale = |world: &mut World, restored_to| {
+        let map = Arc::make_mut(&mut world.map);
+        (map.version, map.settings.restored_to) = (map.version + 1, restored_to);
+        world.run_s(2.0);
+        assert!(at(world, 19).is_final && !at(world, 19).stale);
+        let read = world.read(0, Step::Second, World::span(30, 31)).unwrap();
+        assert!(read.iter().all(|window| window.stale != window.is_final));
+        Vec::from_iter(read.iter().filter(|window| window.stale).map(|window| window.id))
+    };
+    assert_eq!(stale(&mut world, Some(ends)), [0, 1, 2, 3]);
+
+    let mut rolls = world.roster.feeders().to_vec();
+    let table = rolls[1].table().unwrap();
+    rolls[1] = Roll::new(1, table.changed(table.ids_with(&[9000]), &[], world.window().plus(50)));
+    (world.roster, world.gateways_roster) = (Roster::new(2, rolls), 2);
+    Arc::make_mut(&mut world.map).roster_version = 2;
+    assert_eq!(stale(&mut world, None), [1]);
 }

@@ -279,3 +279,25 @@ fn stale_windows_of_a_time_without_readings_become_final() {
     let minute = world.read(0, Step::Minute, World::span(3000, 3060)).unwrap();
     assert!(minute.len() == 4 && minute.iter().all(|window| window.is_final && !window.stale));
 }
+
+#[test]
+fn seconds_whose_windows_retention_takes_before_they_are_counted_again_become_final_all_the_same() {
+    let age = [Some(Duration::from_secs(600)), None, None, None];
+    for retention in [Retention { age, bytes: None }, Retention { age: [None; 4], bytes: Some(20_000) }] {
+        let mut world = World::new(retention);
+        world.reporting[0] = 4;
+        world.run_s(123.0);
+        (0..2).for_each(|index| world.kill(index));
+        world.publish(0, World::span(70, 70).start, 5);
+        world.now = world.now + Duration::from_secs(1500);
+        world.withholds_counts = true;
+        world.start(0);
+        world.run_s(if retention.bytes.is_some() { 40.0 } else { 900.0 });
+        assert_eq!(causes(&world, 0, Step::Window, World::span(60, 70)), [Deleted]);
+        world.withholds_counts = false;
+        world.run_s(60.0);
+        assert_final(&world, 0, Step::Second, 1, 120);
+        assert_final(&world, 0, Step::Minute, 60, 120);
+        assert_eq!(causes(&world, 0, Step::Window, World::span(60, 70)), [Deleted]);
+    }
+}

@@ -90,7 +90,7 @@ pub struct World {
     pub cut_from_coordinator: Vec<usize>,
     streams: BTreeMap<(u16, usize), Stream>,
     pub map: Arc<ClusterMap>,
-    roster: Roster,
+    pub roster: Roster,
     /// The version that the gateways report.
     pub gateways_roster: u64,
     boots: u64,

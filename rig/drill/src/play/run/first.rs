@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
+use nordlicht_api::reply::Done;
 use nordlicht_record::{Micros, SECOND};
 use nordlicht_scenario::MAX_DRAIN_S;
 use nordlicht_wire::{WINDOW_MS, Window};
@@ -129,6 +130,12 @@ impl Drill<'_> {
         let (client, [(_, first), _]) =
             (watch.client.clone(), watch.windows_seen.context("no window was published")?);
         watch.set_eager(true);
+        // What a restore has undone is stale until the operator resumes. The devices have stopped by now.
+        if client.status().is_ok_and(|status| status.restored_to.is_some())
+            && let Err(error) = client.post::<Done>("/v1/resume", "application/json", b"")
+        {
+            self.ledger.say(&format!("cannot resume after the restore: {error:#}"));
+        }
         let since = now();
         self.claims.iter().for_each(|claims| claims.set_alert(false));
         self.wait(since + SETTLE + self.repair_time(), |drill| drill.view.two_copies_at > Some(since))?;
