@@ -99,6 +99,8 @@ class Cluster:
         except subprocess.TimeoutExpired:
             self.fact("alive", False, f"`nordlicht {' '.join(args)}` hung for 200 s")
             raise Stuck(f"`nordlicht {' '.join(args)}` hung") from None
+        if args[0] == "rebuild" and done.returncode == 1 and "NOT COMPLETE" in done.stdout:
+            raise Stuck(f"`nordlicht rebuild` exited 1: {done.stdout.strip()}")
         if done.returncode not in (0, 2):
             self.fact("alive", False, f"`nordlicht {' '.join(args)}` exited {done.returncode}: {done.stderr.strip()}")
         if done.returncode:

@@ -110,10 +110,11 @@ create view compared as
     from sized left join sums using (kind, id, window_start, window_end) where id % 4 != 3;
 
 -- Control, as the devices saw it.
+-- A device that runs late reads its welcomes late, which sets its clock back. So `ms` goes by the foremost clocks.
 create view signed as
     select region, epoch, seq, min(t) as t, max(deadline) as deadline, count(distinct crc) as versions,
         bool_or(applied) as applied,
-        max(signed_after) as signed_after, (min(t) + median(ms * 1000 - t)::bigint) // 1000 as ms,
+        max(signed_after) as signed_after, (min(t) + quantile_disc(ms * 1000 - t, 0.9)) // 1000 as ms,
         min(greatest(-1000, least(1000, response + extra))) as activation,
         min(response) as response, min(classes) as classes
     from commands group by all;

@@ -48,7 +48,7 @@ def rebuild_without_object(o: Operator) -> None:
         store.ask("DELETE", path)
         succeeded, said = rebuild(o, "rebuilt-short")
         store.ask("PUT", path, kept)
-        named = not succeeded or Path(path).name in said
+        named = not succeeded and Path(path).name in said
         o.c.fact("archive", named, f"without {path}, `rebuild` said: {said}")
 
 
