@@ -10,9 +10,7 @@ of the last needed next. Nodes repeat a question for seat tables every 150 ms, a
 
 **Fix:** snapshots and large entries go in pieces that fit the link's speed, and a transfer goes on where it broke off (`raft/transfer.rs`). The size also
 shrinks when a call that was sent whole is slow. The leader takes no snapshot while it sends one, for up to 50,000 entries. A link's queue holds a large message
-only once. An upload's patience doubles after each try that runs out.
+only once, and a node waits longer for tables after each repeat. An upload's patience doubles after each try that runs out.
 
 **Tests:** three in `raft/transfer/tests.rs`, `a_snapshot_that_is_slower_than_the_log_is_sent_only_once`, `a_large_message_waits_only_once` and
 `an_upload_that_is_too_slow_gets_longer_at_each_try`.
-
-**Left:** on a slow link, a seat table still comes up to twice from each coordinator.

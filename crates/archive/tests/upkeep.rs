@@ -536,3 +536,34 @@ fn of_an_archive_of_0_3_a_rebuild_names_what_is_damaged_or_overlaps() {
     assert_eq!(faults[..2], [format!("{} has the wrong size", names[0]), format!("{} is damaged", names[1])]);
     assert!(faults[2].contains("overlaps") && catalogue.has_lost(0, &id.windows()));
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_restore_from_before_rebuild() {
+    let mut old = Life::with(&[1, 2]);
+    old.settle();
+    let mut new = Life::rebuilt(&old.store, ClusterTime(old.at.0 + 1_000_000));
+    new.seal(&[20]);
+    new.settle();
+    let mut restored = Life::restored(&old.store, old.catalogue.clone(), new.catalogue.sealed_until);
+    restored.settle();
+    assert!(restored.ids() == new.ids(), "known issue: the rebuilt cluster's files are not served");
+}
+
+#[test]
+#[ignore = "known issue"]
+fn known_restore_drops_doubt_of_list() {
+    let mut whole = Life::with(&[1]);
+    let backup = whole.catalogue.clone();
+    whole.seal(&[2]);
+    whole.settle();
+    let (store, all) = (&whole.store, whole.store.0.snapshot());
+    [&store.named("list-")[0], &store.named(".sealed")[1]]
+        .into_iter()
+        .for_each(|it| store.0.remove(it).unwrap());
+    let mut restored = Life::restored(store, backup, whole.catalogue.sealed_until);
+    restored.settle();
+    store.0.restore(&all);
+    restored.tend(3600);
+    assert!(restored.ids() == whole.ids(), "known issue: an object that is put back doesn't count");
+}

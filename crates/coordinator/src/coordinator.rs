@@ -69,6 +69,7 @@ pub struct Coordinator<B = Worker> {
     pub background: B,
     me: NodeId,
     boot: u64,
+    started: Mono,
     first_voters: Voters,
     founding: Option<Arc<Founding>>,
     state: Arc<State>,
@@ -127,6 +128,7 @@ impl<B: Background> Coordinator<B> {
             may_follow: false,
             me,
             boot,
+            started: now,
             first_voters: Voters { current, ..Voters::default() },
             founding: setup.founding,
             state: Arc::default(),
@@ -479,7 +481,8 @@ impl<B: Background> Coordinator<B> {
     /// Catching up needs the time. After a blackout, relays need the roster first, to get that from the devices.
     fn serves_maps(&self, now: Mono) -> bool {
         let is_ready = self.floor.is_some() && !self.shown.has_missed_a_history();
-        (is_ready || self.leader.is_some() && self.time(now).is_none()) && self.shown.lost().is_none()
+        let needs_time = self.leader.is_some() && self.time(now).is_none() && self.names_the_voters();
+        (is_ready || needs_time) && self.shown.lost().is_none()
     }
 
     fn echo(&self, now: Mono, to: NodeId, boot: u64, sent: Mono, out: &mut Outbox) {

@@ -25,7 +25,16 @@ impl<B: Background> Coordinator<B> {
         // On a coordinator that lags, the highest may be explained yet.
         let shown = self.shown.lost().or(self.shown.unexplained()).unwrap_or(0);
         let behind_us = self.timekeeper.likely_time(now).map_or(0, |likely| likely.0.saturating_sub(at.0));
-        Beginning { at, is_tentative: self.is_tentative(now), behind_us, step: self.step, shown, restore }
+        let started = ClusterTime(at.0.saturating_sub(now.since(self.started).as_micros() as u64));
+        Beginning {
+            at,
+            started,
+            is_tentative: self.is_tentative(now),
+            behind_us,
+            step: self.step,
+            shown,
+            restore,
+        }
     }
 
     /// Begins a new history if nodes have seen more than the log has, or once the time is sure.
@@ -76,6 +85,13 @@ impl<B: Background> Coordinator<B> {
     pub(super) fn knows_voters(&self) -> bool {
         let replaces = self.start.restore.as_ref().is_some_and(|restore| restore.coordinators.is_some());
         self.state.cluster.is_some() && (self.floor.is_some() || !replaces)
+    }
+
+    /// Whether a node that took the map could still find the coordinators. A backup's may name none that is left.
+    pub(super) fn names_the_voters(&self) -> bool {
+        let Some(cluster) = self.state.cluster.as_ref().filter(|_| self.knows_voters()) else { return false };
+        let voters = self.state.raft_voters.iter().map(|index| Role::Coordinator.node(*index));
+        voters.chain([self.me]).all(|node| cluster.map.nodes.contains_key(&node))
     }
 
     /// It has missed a restore or a rebuild, and is no member until it has set its log aside.

@@ -31,8 +31,8 @@ pub struct History {
     pub(super) restored_index: u64,
     /// The version since which the time has been tentative. Until that ends, it may not outrank every other history.
     pub tentative_since: Option<u64>,
-    /// How far behind the wall clocks that time began.
-    behind_us: u64,
+    /// The version of each beginning since then, and how far the time was behind the wall clock.
+    behind_us: Vec<(u64, u64)>,
     /// How the last tentative time ended.
     pub(super) step: Step,
     /// Where coordinators were that a restore has put elsewhere. They may still run there.
@@ -44,6 +44,8 @@ pub struct History {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Beginning {
     pub at: ClusterTime,
+    /// When the coordinator that proposed it started.
+    pub started: ClusterTime,
     pub is_tentative: bool,
     /// How far a tentative time is behind the wall clock.
     pub behind_us: u64,
@@ -57,7 +59,7 @@ pub struct Beginning {
 
 impl Beginning {
     pub fn at(at: ClusterTime) -> Self {
-        Self { at, is_tentative: false, behind_us: 0, step: None, shown: 0, restore: None }
+        Self { at, started: at, is_tentative: false, behind_us: 0, step: None, shown: 0, restore: None }
     }
 
     /// The least [`History::base`] from its entry on.
@@ -95,23 +97,30 @@ impl State {
 
 pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
     let State { cluster: Some(cluster), history, .. } = state else { return };
-    let &Beginning { at, is_tentative, behind_us, step, shown, ref restore } = beginning;
+    let &Beginning { at, started, is_tentative, behind_us, step, shown, ref restore } = beginning;
     let map = Arc::make_mut(&mut cluster.map);
     let has_lost = shown > map.version || history.has_lost(shown);
-    // Each coordinator that has found copies says so.
+    // Each coordinator that has found copies says so, and the operator may have resumed in between.
     let is_entered = |restore: &&Restore| {
-        map.settings.restored_to.is_some() && history.restored_index > restore.last_index
+        (map.settings.restored_to.is_some() || history.restored >= started.0)
+            && history.restored_index > restore.last_index
     };
     let restore = restore.as_ref().filter(|restore| !is_entered(restore));
     let version = history.leap(index, map.version, beginning.base());
-    if is_tentative && history.tentative_since.is_none() {
-        (history.tentative_since, history.behind_us) = (Some(version), behind_us);
-    } else if let Some(since) = history.tentative_since.take_if(|_| !is_tentative) {
+    if is_tentative {
+        history.tentative_since.get_or_insert(version);
+        history.behind_us.push((version, behind_us));
+        history.behind_us.drain(..history.behind_us.len().saturating_sub(KEPT));
+    } else if let Some(since) = history.tentative_since.take() {
+        let behind = std::mem::take(&mut history.behind_us);
+        let behind_at = |version| behind.iter().rfind(|it| it.0 < version).map_or(0, |it| it.1);
         // A coordinator that has started since has not seen the time step.
-        let by_us = history.behind_us;
+        let by_us = behind_at(version);
         let step = step.unwrap_or(Step { from: ClusterTime(at.0.saturating_sub(by_us)), by_us });
         history.step = step;
-        step.redate(&mut map.settings, state.audit.iter().rev().take_while(|entry| entry.version > since));
+        let orders = state.audit.iter().rev().take_while(|entry| entry.version > since);
+        // Each further power cut has set the time back by more.
+        step.redate(&mut map.settings, orders.map(|it| (&**it, by_us.saturating_sub(behind_at(it.version)))));
     }
     // No lease counts for a controller that has the settings of another history.
     (map.version, map.settings.version) = (version, version);

@@ -1,7 +1,5 @@
 //! Orders that were given while the time was tentative last as long as they would have otherwise.
 
-use std::sync::Arc;
-
 use nordlicht_core::message::admin::{AuditEntry, Order};
 use nordlicht_core::settings::{Dispatch, Manual};
 use nordlicht_core::{ClusterTime, Settings};
@@ -24,13 +22,15 @@ impl Step {
         ClusterTime(at.0 + if is_tentative { self.by_us } else { 0 })
     }
 
-    /// Moves the setpoints and dispatches that `orders` have made.
-    pub fn redate<'a>(self, settings: &mut Settings, orders: impl Iterator<Item = &'a Arc<AuditEntry>>) {
+    /// Moves the setpoints and dispatches that `orders` have made. Each comes with the part of the step that has
+    /// arisen after it.
+    pub fn redate<'a>(self, settings: &mut Settings, orders: impl Iterator<Item = (&'a AuditEntry, u64)>) {
         let given = settings.regions.clone();
-        for entry in orders {
+        for (entry, later_us) in orders {
             let (Order::Manual { for_s, .. } | Order::Dispatch { for_s, .. }) = entry.order else { continue };
             let end = |start: ClusterTime| ClusterTime(start.0 + u64::from(for_s) * 1_000_000);
-            let (was, is) = (entry.at, self.correct(entry.at));
+            let (was, is) =
+                (entry.at, ClusterTime(self.correct(entry.at).0.saturating_sub(later_us)).max(entry.at));
             for (region, given) in settings.regions.iter_mut().zip(&given) {
                 if let Some(manual) = given.manual.filter(|it| it.until == end(was)) {
                     region.manual = Some(Manual { until: end(is), ..manual });

@@ -1,14 +1,16 @@
-//! Orders, enrolments, changes of members, restores and returning nodes in a random order. The audit log, the roster
-//! and the controllers' settings are held against what the client was told.
+//! Orders, enrolments, changes of members, restores and returning nodes in a random order. The audit log, the map,
+//! the roster and the controllers' settings are held against what the client was told.
 //!
 //! `SEEDS=100..120 cargo test -p nordlicht-coordinator --test cluster seeded` plays others. A seed fixes the steps,
 //! and not their timing.
 
+use std::collections::BTreeSet;
 use std::fs;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use nordlicht_core::message::admin::{Order, Reply, Request, Row};
-use nordlicht_core::{NodeState, Role, Settings};
+use nordlicht_core::{NodeId, NodeInfo, NodeState, Role, Settings};
+use nordlicht_runtime::{Cut, Direction, Faults, Party, free_port};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -24,6 +26,9 @@ struct Told {
     is_stopped: bool,
     limit: u32,
     seats: u32,
+    revoked_tokens: BTreeSet<u64>,
+    /// Controllers that were added, and never start.
+    spares: BTreeSet<NodeId>,
 }
 
 struct Run {
@@ -44,6 +49,9 @@ struct Run {
 #[derive(Clone, Copy, Debug)]
 enum Step {
     Order,
+    /// The leader is cut off while it is under way.
+    OrderInCut,
+    Spare,
     Enrol,
     BackUp,
     Replace,
@@ -59,6 +67,8 @@ impl Run {
             is_stopped: false,
             limit: Settings::DEFAULT_LIMIT_W_PER_DEVICE,
             seats: 400,
+            revoked_tokens: BTreeSet::new(),
+            spares: BTreeSet::new(),
         };
         let cluster = Cluster::start();
         Self {
@@ -81,9 +91,41 @@ impl Run {
         self.next_number += 1;
         match step {
             Step::Order => {
-                let order = [STOP, RESUME, RESUME, limit(self.next_number)].choose(&mut self.rng).cloned();
-                self.order(order.unwrap());
+                let order = self.any_order();
+                self.order(order);
             }
+            Step::OrderInCut => {
+                let leader = Role::Coordinator.node(self.cluster.leader());
+                let control = self.cluster.dir.drill_control(leader);
+                let cut = Cut { with: vec![Party::All], direction: Direction::Both, delay_ms: None };
+                let (order, delay) =
+                    (self.any_order(), Duration::from_micros(self.rng.random_range(0..20_000)));
+                // Its disk holds the entry up until then.
+                control.set(&Faults { fsync_delay_ms: 10, ..Faults::default() }).unwrap();
+                std::thread::scope(|scope| {
+                    scope.spawn(|| {
+                        std::thread::sleep(delay);
+                        control.set(&Faults { cuts: vec![cut], ..Faults::default() }).unwrap();
+                    });
+                    self.order(order);
+                });
+                self.cluster.wait_until(leader.index, NodeState::Down);
+                self.cluster.isolate(leader, false);
+            }
+            Step::Spare => match self.told.spares.first().copied().filter(|_| self.rng.random()) {
+                Some(node) => {
+                    self.cluster.order(Order::DrainNode { node });
+                    self.cluster.order(Order::RemoveNode { node });
+                    self.told.spares.remove(&node);
+                }
+                None => {
+                    let (node, peer) = (Role::Controller.node(self.next_number as u16), free_port().unwrap());
+                    let (peer, site) = (([127, 0, 0, 1], peer).into(), "spare".to_owned());
+                    let info = NodeInfo { peer, public: None, site, state: NodeState::Down };
+                    self.cluster.order(Order::AddNode { node, info });
+                    self.told.spares.insert(node);
+                }
+            },
             Step::Enrol => {
                 let (device, upload) = (self.next_number, self.next_number.into());
                 let rows = vec![Row::Enrol { device, feeder: 1, region: None }];
@@ -117,6 +159,11 @@ impl Run {
             }
             Step::Restore => self.restore(),
         }
+    }
+
+    fn any_order(&mut self) -> Order {
+        let revocation = Order::RevokeToken { id: self.next_number.into() };
+        [STOP, RESUME, RESUME, limit(self.next_number), revocation].choose(&mut self.rng).unwrap().clone()
     }
 
     fn stop_some_members(&mut self) {
@@ -159,6 +206,7 @@ impl Run {
         match order {
             Order::EmergencyStop { stop } => self.told.is_stopped = stop,
             Order::DefaultLimit { w_per_device } => self.told.limit = w_per_device,
+            Order::RevokeToken { id } => _ = self.told.revoked_tokens.insert(id),
             _ => {}
         }
         self.told.audit.push(order);
@@ -178,7 +226,7 @@ impl Run {
     fn check(&mut self) {
         let counts = |order: &Order| {
             use Order::*;
-            matches!(order, EmergencyStop { .. } | DefaultLimit { .. } | Enrol { .. })
+            matches!(order, EmergencyStop { .. } | DefaultLimit { .. } | RevokeToken { .. } | Enrol { .. })
         };
         for index in self.coordinators {
             let mut audit = until("each coordinator has caught up", || self.cluster.audit_at(index));
@@ -186,8 +234,16 @@ impl Run {
             assert_eq!(audit, self.told.audit, "on coordinator:{index}");
             self.cluster.wait_until(index, NodeState::Up);
         }
-        let version = self.cluster.order(Order::ClearManual { region: None }).version;
-        assert!(std::mem::replace(&mut self.highest_version, version) < version);
+        let map = self.cluster.order(Order::ClearManual { region: None });
+        assert!(std::mem::replace(&mut self.highest_version, map.version) < map.version);
+        let nodes = |role| BTreeSet::from_iter(map.with_role(role).map(|(node, _)| node));
+        assert_eq!(nodes(Role::Coordinator), self.coordinators.map(|it| Role::Coordinator.node(it)).into());
+        assert_eq!(&nodes(Role::Controller) - &MEMBERS.into(), self.told.spares);
+        let Settings { emergency_stop, limit_w_per_device, ref revoked_tokens, .. } = map.settings;
+        assert_eq!(
+            (emergency_stop, limit_w_per_device, revoked_tokens),
+            (self.told.is_stopped, self.told.limit, &self.told.revoked_tokens)
+        );
         let roster = self.cluster.seen().roster.clone().unwrap();
         assert_eq!(roster.feeders().iter().map(|roll| roll.seats()).sum::<u32>(), self.told.seats);
         self.cluster.force_takeover();
@@ -203,7 +259,8 @@ fn what_a_client_was_told_holds_through_restores_and_changes_of_members() {
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         use Step::*;
         let mut run = Run::start(seed);
-        let mut steps = [Order, Order, Order, Enrol, BackUp, Replace, Empty, Blackout, Restore].repeat(2);
+        let mut steps =
+            [Order, Order, OrderInCut, Spare, Enrol, BackUp, Replace, Empty, Blackout, Restore].repeat(2);
         steps.shuffle(&mut run.rng);
         for step in steps {
             println!("seed {seed}: {step:?}");

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use nordlicht_coordinator::state::{Command, State};
-use nordlicht_core::ClusterTime;
+use nordlicht_coordinator::state::{Beginning, Command, Restore, State};
 use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply};
 use nordlicht_core::token::dated_id;
+use nordlicht_core::{ClusterTime, Role};
 
-use crate::world::{World, founding};
+use crate::world::{WALL_US, World, founding};
 
 const STOP: Order = Order::EmergencyStop { stop: true };
 const RESUME: Order = Order::EmergencyStop { stop: false };
@@ -72,4 +72,42 @@ fn a_full_list_of_revocations_drops_the_expired_and_no_other() {
         ids.iter().enumerate().all(|(number, id)| settings.revoked_tokens.contains(id) == (number % 3 > 0))
     );
     assert_eq!(settings.revocations(), 10_001);
+}
+
+#[test]
+fn a_coordinator_that_is_slow_to_enter_a_restore_does_not_undo_the_resume() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    let started = ClusterTime(WALL_US + world.now);
+    let enter = |world: &mut World| {
+        world.run(200);
+        let restore = Some(Restore { ends: started, last_index: 1, coordinators: None });
+        world.commit(&Command::Begin(Beginning {
+            started,
+            restore,
+            ..Beginning::at(ClusterTime(WALL_US + world.now))
+        }));
+        world.map().settings.emergency_stop
+    };
+    assert!(enter(&mut world));
+    world.order(Order::EmergencyStop { stop: false }).unwrap();
+    assert!(!enter(&mut world));
+}
+
+#[test]
+fn no_node_gets_the_map_of_a_backup_whose_coordinators_have_been_replaced() {
+    let mut world = World::start(founding(2, 2, 4, 1));
+    let (nodes, ends) = (world.map().nodes.clone(), ClusterTime(WALL_US + world.now));
+    nodes.keys().for_each(|node| world.kill(*node));
+    nodes.keys().for_each(|node| world.boot(*node));
+    let coordinators =
+        Some((0..3).map(|index| (index, nodes[&Role::Coordinator.node(index)].clone())).collect());
+    let restore = Restore { ends, last_index: u64::MAX, coordinators };
+    world.coordinators.values_mut().for_each(|it| it.start.restore = Some(restore.clone()));
+    for _ in 0..200 {
+        world.run(20);
+        assert!(
+            world.members.values().filter_map(|it| it.map()).all(|map| map.settings.restored_to.is_some())
+        );
+    }
+    assert!(world.members.values().all(|member| member.map().is_some()));
 }

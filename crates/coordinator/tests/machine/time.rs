@@ -301,22 +301,28 @@ fn a_cluster_that_is_formed_again_outranks_the_versions_and_epochs_of_the_first(
 }
 
 #[test]
-fn an_order_of_a_tentative_time_outlasts_a_second_power_cut() {
-    let mut world = World::start(founding(2, 2, 4, 1));
-    world.devices = Devices::Silent;
-    blackout(&mut world, 60_000, [0; 3], |_| true);
-    let (given, at) = (world.now, world.coordinators[&0].time(Mono(world.now)).unwrap());
-    let order = Order::Manual { region: None, activation: -500, for_s: 25 };
-    world.commit(&Command::Order {
-        id: 1001,
-        at,
-        token: 1,
-        who: String::new(),
-        order,
-        precondition: Default::default(),
-    });
-    world.devices = Devices::Running;
-    blackout(&mut world, 2000, [0; 3], |_| true);
-    let until = world.map().settings.regions[0].manual.unwrap().until;
-    assert!(until.0.abs_diff(WALL_US + given + 25_000_000) <= 20_000);
+fn orders_of_a_tentative_time_keep_their_length_through_further_power_cuts() {
+    for is_step_seen in [true, false] {
+        let mut world = World::start(founding(2, 2, 4, 2));
+        world.devices = Devices::Silent;
+        let ends = [0, 1].map(|region| {
+            blackout(&mut world, 60_000, [0; 3], |_| true);
+            let (id, at) = (1000 + u64::from(region), world.coordinators[&0].time(Mono(world.now)).unwrap());
+            let order = Order::Manual { region: Some(region), activation: -500, for_s: 100 };
+            world.commit(&Command::Order {
+                id,
+                at,
+                token: 1,
+                who: String::new(),
+                order,
+                precondition: Default::default(),
+            });
+            WALL_US + world.now + 100_000_000
+        });
+        world.devices = Devices::Running;
+        blackout(&mut world, 2000, [0; 3], |_| !is_step_seen);
+        for (region, end) in world.map().settings.regions.iter().zip(ends) {
+            assert!(region.manual.unwrap().until.0.abs_diff(end) <= 20_000, "{is_step_seen}");
+        }
+    }
 }

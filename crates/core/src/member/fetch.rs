@@ -14,6 +14,8 @@ use crate::{Message, Mono, NodeId, Outbox, Placement, Role};
 
 /// An unanswered fetch is repeated after this, at the next coordinator.
 const RETRY: Duration = Duration::from_millis(150);
+/// On a slow link, a question for tables is given up to so many times as long.
+const MOST_SLOWNESS: u32 = 32;
 const OFFER_LIFE: Duration = Duration::from_millis(700);
 /// How long a node keeps the table of a feeder that it doesn't serve. Devices go on sending to one that has lost it.
 const GUEST_LIFE: Duration = Duration::from_secs(40);
@@ -32,6 +34,10 @@ pub struct Fetcher {
     /// Until when the last fetch of each kind may still be answered.
     map_due: Option<Mono>,
     tables_due: Option<Mono>,
+    /// It doubles with each repeat of a question for tables, and halves with each prompt answer.
+    slowness: u32,
+    /// When the open question was put, unless it has been repeated.
+    asked: Option<Mono>,
     /// Feeders that it doesn't serve, and since when it has a reason to keep their tables.
     guests: BTreeMap<FeederId, Mono>,
     /// The tables that it needs, and lacks or has outdated.
@@ -49,6 +55,8 @@ impl Fetcher {
             rotation: me.index.into(),
             map_due,
             tables_due,
+            slowness: 1,
+            asked: None,
             guests,
             missing,
             last_tick,
@@ -89,6 +97,9 @@ impl Fetcher {
             let Some(roll) = roster.roll(feeder).filter(|_| self.missing.contains(&feeder)) else { continue };
             // An answer to a repeated question must not start a second series of them.
             self.tables_due = None;
+            if self.asked.take().is_some_and(|at| self.last_tick.since(at) < RETRY * self.slowness / 4) {
+                self.slowness = self.slowness.div_ceil(2);
+            }
             let revision = table.revision();
             if revision >= roll.revision() {
                 self.missing.remove(&feeder);
@@ -134,7 +145,9 @@ impl Fetcher {
         if let Some(source) = self.source(now, self.tables_due, roster.version) {
             let feeders: Vec<_> = self.missing.iter().copied().take(FEEDERS_IN_A_QUESTION).collect();
             let first_seats = roster.roll(feeders[0]).map_or(0, |roll| roll.seats());
-            self.tables_due = Some(now + RETRY * (1 + first_seats / SEATS_IN_AN_ANSWER));
+            self.asked = self.tables_due.is_none().then_some(now);
+            self.slowness = MOST_SLOWNESS.min(self.slowness << u32::from(self.asked.is_none()));
+            self.tables_due = Some(now + RETRY * self.slowness * (1 + first_seats / SEATS_IN_AN_ANSWER));
             let question = RosterQuestion::Tables(feeders);
             out.send(
                 source,
@@ -166,5 +179,26 @@ fn serves(node: NodeId, placement: &Placement) -> bool {
         Role::Gateway => [placement.owner, placement.copy].contains(&node.index),
         Role::Relay => placement.relays.contains(&node.index),
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterMap, Roster, Settings};
+
+    #[test]
+    fn a_question_for_tables_is_repeated_ever_more_rarely() {
+        let (roster, settings) = (Arc::new(Roster::numbered(&[1], 1)), Settings::new(1, Default::default()));
+        let (nodes, placements, owners) = Default::default();
+        let map = Arc::new(ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings });
+        let (mut fetcher, mut out) = (Fetcher::new(Role::Relay.node(0)), Outbox::default());
+        let id = crate::map_update::MapId { version: 1, checksum: 0 };
+        (fetcher.current, fetcher.missing) = (Some(Edition { id, map, roster }), [0].into());
+        for now in (0..1000).map(|tick| Mono(tick * 10_000)) {
+            fetcher.on_offer(now, Role::Coordinator.node(0), 1);
+            fetcher.tick(now, &mut out);
+        }
+        assert_eq!(out.0.len(), 7, "in 10 s");
     }
 }
