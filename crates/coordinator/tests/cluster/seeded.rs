@@ -135,6 +135,7 @@ impl Run {
                 assert!(matches!(reply, Ok(Reply::Enrolled { enrolled: 1, .. })), "{reply:?}");
                 self.told.audit.push(order);
                 self.told.seats += 1;
+                until("the map shows it", || (self.seats()? == self.told.seats).then_some(()));
             }
             Step::BackUp => self.backups.push((self.cluster.back_up(), self.told.clone())),
             Step::Replace => {
@@ -159,6 +160,10 @@ impl Run {
             }
             Step::Restore => self.restore(),
         }
+    }
+
+    fn seats(&self) -> Option<u32> {
+        Some(self.cluster.seen().roster.as_ref()?.feeders().iter().map(|roll| roll.seats()).sum())
     }
 
     fn any_order(&mut self) -> Order {
@@ -244,8 +249,7 @@ impl Run {
             (emergency_stop, limit_w_per_device, revoked_tokens),
             (self.told.is_stopped, self.told.limit, &self.told.revoked_tokens)
         );
-        let roster = self.cluster.seen().roster.clone().unwrap();
-        assert_eq!(roster.feeders().iter().map(|roll| roll.seats()).sum::<u32>(), self.told.seats);
+        assert_eq!(self.seats(), Some(self.told.seats));
         self.cluster.force_takeover();
         self.check_commands();
         self.cluster.assert_leases_were_exclusive();
