@@ -3,6 +3,9 @@
 A fault test may change only if it was wrong, and its replacement must be as strict. Each change below was read by someone who didn't write it.
 New tests and drills are left out.
 
+Those under the two headings "Looser" are **not as strict** as before. One of them excuses lost data: the simulation's allowance for two readings in one slot.
+Two accept slower control: the estimator's bounds, and the time to meet a dispatch. The rest follow from stricter marks, or end false alarms.
+
 ## Strictness that was lost, and is restored
 
 | Test | Change | Now |
@@ -41,6 +44,7 @@ A `contested` loss must then name the slot, just those windows must be `stale`, 
 | `Unpublished` of both judges | A window of the last second before a power cut of over 10 minutes may be missing in a region that saved none of it | It was excused only if no region had saved any, so a cut just after a span's start failed a sound drill | Its author is also its only reader |
 | The audit's `copies_of` | A stored reading that was fsynced a second before a refused one was sampled is not that one | A rebooted device can sample the same values into a used slot | The count of stored readings is still exact. Its author is also its only reader |
 | The drill's watcher | It asks for missed windows on another thread, and drops rows of the answer that are below events read meanwhile | Its own wait made windows late | Only rows whose order against an event is unknown are dropped |
+| The drill after a restore | It resumes before it reads windows back | The undone time is `stale` until then, by design | The devices have stopped by then, so no command is affected |
 
 The simulation leaves out the archive's upkeep, so its records count as written. `crates/archive/tests/upkeep.rs` and the plan `archive` cover it.
 
@@ -56,4 +60,7 @@ The simulation leaves out the archive's upkeep, so its records count as written.
 | `coordinator/tests/machine/testdata/repair.txt` | It follows the earlier sealing of a returning gateway's time. The same feeders are named as lost |
 | `coordinator/tests/machine/{sealing,pairs}.rs`, `coordinator/tests/cluster/harness.rs`, `archive/tests/upkeep.rs` | Their set-up, a refusal's kind and the number of objects follow the product |
 | `aggregator/tests/aggregator/{finality,commands}.rs` | One no longer revises a feeder beyond its enrolled devices. The other demands a shorter gap |
-| `cut_links_lose_no_reading` | It awaits the state that it used to assume |
+| `cut_links_lose_no_reading`, the lanes' test of stalled queries | They await the state that they used to assume. The first one's command names every class |
+| `coordinator/tests/cluster/seeded.rs` | It has more steps and checks, and asks for the audit log with the map version that it has seen, as an aggregator does |
+| The plan `archive` of `audit/outsider` | `rebuild` may exit 1 with `NOT COMPLETE`. It must now both fail and name the missing object |
+| `log` of `audit/outsider` | It dates a command by the foremost devices' clocks. Their median was 300 ms behind while they ran late |
