@@ -11,6 +11,7 @@ use nordlicht_core::catalogue::{
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::Progress;
 use nordlicht_core::{ClusterTime, Mono, NodeState, Role};
+use nordlicht_wire::Window;
 
 use crate::state::Cluster;
 
@@ -35,7 +36,7 @@ struct Heard {
 struct Start {
     /// It has less than it had saved.
     is_short: bool,
-    restart: Option<Restart>,
+    restart: Restart,
 }
 
 impl Start {
@@ -51,12 +52,13 @@ impl Start {
             Some(disk) => !disk.log_mark().is_within(&found),
             None => is_stocked && found.last().is_none_or(|end| end.position == 0),
         };
-        let mut restart = checked.map(|disk| Restart {
-            before: Some(disk.log_mark()),
-            open_from: disk.log_open_from,
+        // One that the catalogue doesn't know may have been removed, and bring a log that counts as lost.
+        let mut restart = Restart {
+            before: checked.map(CheckedDisk::log_mark),
+            open_from: checked.map_or(Window::NEVER, |disk| disk.log_open_from),
             found: found.clone(),
             is_torn,
-        });
+        };
         let Some(Heard { report: GatewayReport { stamp, log, .. }, start, .. }) = last else {
             return Self { is_short, restart };
         };
@@ -65,16 +67,14 @@ impl Start {
         let unchecked = start.filter(|_| checked.is_none());
         is_short |=
             !log.saved.is_within(&found) || was_damaged || unchecked.as_ref().is_some_and(|it| it.is_short);
-        if let Some(restart) = &mut restart {
-            match checked {
-                _ if was_damaged => restart.before = None,
-                // This coordinator may have heard less than the leader.
-                Some(disk) if log.saved.position < disk.log_saved => {}
-                Some(_) => (restart.before, restart.open_from) = (Some(log.saved), log.open_from),
-                None => {
-                    restart.before = None;
-                    restart.is_torn |= unchecked.and_then(|it| it.restart).is_some_and(|it| it.is_torn);
-                }
+        match checked {
+            _ if was_damaged => restart.before = None,
+            // This coordinator may have heard less than the leader.
+            Some(disk) if log.saved.position < disk.log_saved => {}
+            Some(_) => (restart.before, restart.open_from) = (Some(log.saved), log.open_from),
+            None => {
+                restart.before = None;
+                restart.is_torn |= unchecked.is_some_and(|it| it.restart.is_torn);
             }
         }
         Self { is_short, restart }
@@ -234,7 +234,7 @@ impl Gateways {
                 let has_gone_on = (cluster.catalogue.sealed_until.plus(1)..=settled_before(at.window()))
                     .contains(&log_from);
                 let log_is_whole = has_gone_on || start.as_ref().is_none_or(|start| !start.is_short);
-                let log = CheckedLog { run, open_from, restart: start.and_then(|start| start.restart) };
+                let log = CheckedLog { run, open_from, restart: start.map(|start| start.restart) };
                 changes.push(Change::Checked {
                     gateway,
                     stamp,

@@ -1,9 +1,9 @@
 //! Makes the most of a file that has only damaged copies, one file at a time.
 //!
 //! One gateway fetches each of the others' copies, which mends its own block by block. If some blocks are sound
-//! nowhere, it seals the rest as a new file.
+//! nowhere, it seals the rest as a new file. A copy that returns after that is still tried.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Change, File, FileId};
@@ -23,6 +23,8 @@ const PAUSE: Duration = Duration::from_secs(600);
 struct Work {
     file: File,
     gateway: u16,
+    /// Those with a damaged copy that take part.
+    holders: BTreeSet<u16>,
     /// The copies that are still to fetch, the next last.
     sources: Vec<u16>,
     salvage_as: FileId,
@@ -34,6 +36,8 @@ struct Work {
 pub struct Mending {
     work: Option<Work>,
     paused: BTreeMap<FileId, Mono>,
+    /// The copies that have failed to mend each salvaged file, and have been in reach since.
+    tried: BTreeMap<FileId, BTreeSet<u16>>,
 }
 
 impl Mending {
@@ -48,12 +52,25 @@ impl Mending {
         // Each step changes the gateway's stamp, so it is not present all along.
         self.work.take_if(|work| {
             let runs = states.running().any(|(gateway, _)| gateway == work.gateway);
-            !runs || !catalogue.file(work.file.id).is_some_and(|file| catalogue.is_wanted(file))
+            !runs || catalogue.file(work.file.id).is_none_or(|file| !file.holders.is_empty())
+        });
+        let salvaged = &catalogue.damage.salvaged;
+        if let Some(work) =
+            self.work.take_if(|it| it.sources.is_empty() && salvaged.contains_key(&it.file.id))
+        {
+            self.tried.insert(work.file.id, work.holders);
+        }
+        self.tried.retain(|id, holders| {
+            holders.retain(|holder| *holder == ARCHIVE || states.running().any(|(it, _)| it == *holder));
+            salvaged.contains_key(id)
         });
         if self.work.is_none() {
             let wanted = catalogue.damage.copies.keys().flat_map(|holder| catalogue.last_blocks_on(*holder));
-            let mut open = wanted.filter(|file| !self.paused.contains_key(&file.id));
-            self.work = open.find_map(|file| Work::new((now, at), file, catalogue, states));
+            let open = wanted.chain(salvaged.keys().filter_map(|id| catalogue.file(*id)));
+            let open = open.filter(|file| !self.paused.contains_key(&file.id));
+            let is_new =
+                |it: &Work| self.tried.get(&it.file.id).is_none_or(|tried| !it.holders.is_subset(tried));
+            self.work = open.filter_map(|file| Work::new((now, at), file, catalogue, states)).find(is_new);
         }
         let Some(work) = self.work.as_mut().filter(|work| now >= work.begins) else { return };
         let (id, progress) = (work.file.id, states.progress(work.gateway));
@@ -113,10 +130,11 @@ impl Work {
         });
         let room = |gateway: &u16| states.progress(*gateway).map(|it| (!it.cannot_upload, it.spare_bytes));
         let gateway = able.map(|(gateway, ..)| gateway).max_by_key(room)?;
-        let others: Vec<_> = holders.into_iter().filter(|it| *it != gateway).collect();
+        let others: Vec<_> = holders.iter().copied().filter(|it| *it != gateway).collect();
         Some(Self {
             file: file.clone(),
             gateway,
+            holders: BTreeSet::from_iter(holders),
             sources: others.repeat(TRIES),
             salvage_as: FileId::new(file.id.windows(), at.ms(), u16::MAX),
             begins: now + REST,

@@ -163,3 +163,61 @@ fn a_disk_that_cannot_be_read_holds_no_copy_until_it_can() {
     world.run(5000);
     assert!(catalogue(&world).has_checked(0, world.disks[&0].stamp) && catalogue(&world).losses.is_empty());
 }
+
+#[test]
+fn a_torn_log_that_comes_back_withdraws_all_but_its_last_seconds() {
+    let mut world = start(2, &[0, 1]);
+    let (dark, disk) = (now(&world), world.disks.remove(&1).unwrap());
+    world.kill(gateway(1));
+    blackout(&mut world, &[0, 1]);
+    world.disks.insert(1, disk);
+    for _ in 0..2 {
+        world.boot(gateway(1));
+        world.run(5000);
+        let is_lost = |window: Window| catalogue(&world).has_lost(0, &(window..window.plus(1)));
+        assert_eq!([dark.minus(50), dark.minus(1)].map(is_lost), [false, true]);
+        world.ailment = Box::new(|_, _, _| {});
+    }
+}
+
+#[test]
+fn the_last_seconds_of_a_log_that_comes_back_are_doubted_while_the_other_holder_is_away() {
+    let mut world = start(2, &[]);
+    let (dark, disk) = (now(&world), world.disks.remove(&1).unwrap());
+    world.kill(gateway(1));
+    let open_from = now(&world).plus(50);
+    let usual = std::mem::replace(
+        &mut world.ailment,
+        Box::new(move |_, _, report| (report.log.saved.run, report.log.open_from) = (7 << 32, open_from)),
+    );
+    blackout(&mut world, &[1]);
+    (world.ailment, _) = (usual, world.disks.insert(1, disk));
+    world.boot(gateway(1));
+    world.run(5000);
+    assert!(catalogue(&world).is_unvouched(0, &(dark.minus(1)..dark)));
+    world.boot(gateway(0));
+    world.run(5000);
+    assert_eq!((catalogue(&world).losses.len(), catalogue(&world).unvouched.len()), (0, 0));
+}
+
+#[test]
+fn a_removed_gateway_that_is_added_again_with_its_log_withdraws_the_loss() {
+    let mut world = start(5, &[]);
+    let pair = [world.map().placements[0].owner, world.map().placements[0].copy];
+    let info = world.map().nodes[&gateway(pair[0])].clone();
+    pair.into_iter().for_each(|index| world.kill(gateway(index)));
+    world.run(5000);
+    for node in pair.map(gateway) {
+        let forced =
+            |world: &World| Precondition { seen: world.map().version, force: true, ..Default::default() };
+        for order in [Order::DrainNode { node }, Order::RemoveNode { node }] {
+            world.order_with(order, forced(&world)).unwrap();
+            world.run(5000);
+        }
+    }
+    assert!(catalogue(&world).losses.iter().any(|loss| !loss.sealed));
+    world.order(Order::AddNode { node: gateway(pair[0]), info }).unwrap();
+    world.boot(gateway(pair[0]));
+    world.run(5000);
+    assert_eq!(catalogue(&world).losses, []);
+}

@@ -190,6 +190,22 @@ fn a_file_with_only_damaged_copies_is_mended_or_else_costs_one_block() {
 }
 
 #[test]
+fn a_damaged_copy_that_returns_after_a_salvage_still_mends_the_file() {
+    let mut world = world(3, Limits::default());
+    let file = catalogue(&world).files().next().unwrap().clone();
+    file.holders.iter().for_each(|holder| disk(&mut world, *holder).set_aside(file.id));
+    world.run(800);
+    let away = crate::placement::gateway(file.holders[0]);
+    world.kill(away);
+    world.run(MINUTE_MS);
+    assert!(catalogue(&world).damage.salvaged.contains_key(&file.id));
+    file.holders.iter().for_each(|holder| disk(&mut world, *holder).can_mend = true);
+    world.boot(away);
+    world.run(20_000);
+    assert_eq!(catalogue(&world).losses, []);
+}
+
+#[test]
 fn new_coordinators_count_on_every_old_log_until_its_time_is_sealed() {
     let mut world = world(3, Limits::default());
     let before = catalogue(&world).sealed_until..catalogue(&world).sealed_until.plus(3000);

@@ -51,11 +51,11 @@ impl Catalogue {
         self.review_losses();
     }
 
-    /// Narrows each loss of sealed files to what is still gone, and withdraws it if that is nothing.
+    /// Narrows each loss of sealed files to what is still gone, and withdraws it if that is nothing. What has expired is left out.
     pub(super) fn review_losses(&mut self) {
         let mut losses = std::mem::take(&mut self.losses);
         losses.retain_mut(|loss| {
-            if !loss.sealed || loss.windows.start < self.kept_from {
+            if !loss.sealed || loss.windows.end <= self.kept_from {
                 return true;
             }
             let (mut feeders, mut windows) = (BTreeSet::<FeederId>::new(), None::<Range<Window>>);

@@ -8,8 +8,8 @@ use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, LogMark,
-    Loss, Period, Remains, SPAN_WINDOWS, SavedLog, Tenure, all_time, settled_before,
+    ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Loss,
+    Period, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, all_time, settled_before,
 };
 use crate::ranges::{hull, overlap};
 use crate::{ClusterTime, Placement};
@@ -179,12 +179,14 @@ impl Catalogue {
                 });
                 let restart = log.restart.as_ref();
                 if !log_is_whole || is_damaged {
-                    self.lose_log(at, gateway, restart.and_then(|it| it.before).filter(|_| !log_is_whole));
+                    let former =
+                        |it: &Restart| Some(FormerLog { gateway, end: it.before?, open_from: it.open_from });
+                    self.lose_log(at, gateway, restart.and_then(former).filter(|_| !log_is_whole));
                 } else if let Some(restart) = restart {
                     self.doubt_log(at, gateway, restart);
                 }
                 if let Some(restart) = restart.filter(|_| !is_damaged) {
-                    self.regain_log(at, gateway, &restart.found);
+                    self.regain_log(at, gateway, restart);
                 }
                 self.advance(gateway, log_from);
                 // A log is trimmed only for files that were accepted.
@@ -378,7 +380,9 @@ impl Catalogue {
     pub fn remove(&mut self, version: u64, at: ClusterTime, gateway: u16) {
         self.version = version;
         self.take_stock(at, gateway, |_| false);
-        self.lose_log(at, gateway, self.disks.get(&gateway).map(CheckedDisk::log_mark));
+        let former =
+            |it: &CheckedDisk| FormerLog { gateway, end: it.log_mark(), open_from: it.log_open_from };
+        self.lose_log(at, gateway, self.disks.get(&gateway).map(former));
         self.disks.remove(&gateway);
         self.awaited.remove(&gateway);
         self.spare_needed(None);
@@ -459,9 +463,9 @@ impl Catalogue {
         self.record_loss(at, true, lost);
     }
 
-    /// A log that has come through `end` would make up for it.
-    fn lose_log(&mut self, at: ClusterTime, gateway: u16, end: Option<LogMark>) {
-        let former = end.filter(|end| end.position > 0).map(|end| FormerLog { gateway, end });
+    /// A log that has come through the end of `former` would make up for it.
+    fn lose_log(&mut self, at: ClusterTime, gateway: u16, former: Option<FormerLog>) {
+        let former = former.filter(|it| it.end.position > 0);
         let mut lost = self.lose_witness(gateway, former);
         lost.extend(self.lose_untracked(gateway, former));
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {

@@ -66,7 +66,7 @@ pub struct CheckedLog {
     /// As in [`SavedLog`].
     pub run: u64,
     pub open_from: Window,
-    /// Only if the catalogue has checked an earlier boot.
+    /// Only at the first check of a boot.
     pub restart: Option<Restart>,
 }
 
@@ -88,6 +88,9 @@ pub struct Restart {
 pub struct FormerLog {
     pub gateway: u16,
     pub end: LogMark,
+    /// As in [`Restart`].
+    #[serde(default)]
+    pub open_from: Window,
 }
 
 /// A gateway has restarted, and its disk may have dropped what it saved last, which nobody had heard of. Then only the
@@ -208,17 +211,31 @@ impl Catalogue {
         }
     }
 
-    /// If the gateway has come back with a log that it had lost, it holds again what that one held.
-    pub(super) fn regain_log(&mut self, at: ClusterTime, gateway: u16, found: &[LogMark]) {
-        let is_back = |it: &FormerLog| it.gateway == gateway && it.end.is_within(found);
+    /// If the gateway has come back with a log that it had lost, it holds again what that one held. Its last seconds
+    /// are in doubt as after any restart.
+    pub(super) fn regain_log(&mut self, at: ClusterTime, gateway: u16, restart: &Restart) {
+        let is_back = |it: &FormerLog| it.gateway == gateway && it.end.is_within(&restart.found);
         let has_back = |tenure: &Tenure| tenure.formers.iter().any(is_back);
         self.regain_untracked(is_back);
+        let lost = self.losses.iter().flat_map(|loss| &loss.tenures).map(|(_, tenure)| tenure);
+        let formers = self.tenures.iter().flatten().chain(lost).flat_map(|tenure| &tenure.formers);
+        let Some(open_from) = formers.filter(|it| is_back(it)).map(|it| it.open_from).min() else { return };
         let mut regained = Vec::new();
         self.losses.retain_mut(|loss| {
             let before = regained.len();
             regained.extend(loss.tenures.extract_if(.., |(_, tenure)| has_back(tenure)));
             if regained.len() == before {
                 return true;
+            }
+            // Nobody is left to vouch for what may have been torn off.
+            for (feeder, tenure) in regained[before..].iter_mut().filter(|_| restart.is_torn) {
+                let windows = common(&tenure.windows, &(open_from..Window::NEVER));
+                let formers = tenure.formers.iter().copied().filter(|it| !is_back(it)).collect();
+                tenure.windows.end = tenure.windows.end.min(open_from);
+                loss.tenures.extend(
+                    (!windows.is_empty())
+                        .then_some((*feeder, Tenure { windows, holders: Vec::new(), formers })),
+                );
             }
             loss.feeders = Vec::from_iter(BTreeSet::from_iter(loss.tenures.iter().map(|it| it.0)));
             let left = loss.tenures.iter().map(|it| it.1.windows.clone()).reduce(|a, b| hull(&a, &b));
@@ -252,6 +269,7 @@ impl Catalogue {
                 tenure.holders.sort_unstable();
             }
         }
+        self.doubt_log(at, gateway, &Restart { open_from, ..restart.clone() });
     }
 }
 
