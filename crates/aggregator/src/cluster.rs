@@ -52,10 +52,14 @@ impl View {
         let settings = &self.map.settings;
         let armed = settings.regions.get(usize::from(window.id)).is_some_and(|region| region.armed)
             && !settings.emergency_stop;
+        // A new holder's commands come sooner than the coordinators' word of it.
+        let holder = |lease: &HeldLease| {
+            command.as_ref().filter(|it| it.epoch > lease.epoch.0).map_or(lease.holder.index, |it| it.controller)
+        };
         Region {
             window,
             epoch: lease.map_or(0, |lease| lease.epoch.0).max(epoch),
-            controller: lease.map(|lease| lease.holder.index),
+            controller: lease.map(holder),
             activation: command.as_ref().map(|command| command.activation),
             command_frequency_hz: command.as_ref().map(|command| command.frequency_hz),
             basis: command.map(|command| command.basis),

@@ -180,7 +180,7 @@ impl RegionView {
         before: Option<(&Self, &[Group], Window)>,
     ) -> Vec<Aggregate> {
         let same_completeness =
-            before.is_some_and(|(old, ..)| old.completeness_by_feeder == self.completeness_by_feeder);
+            before.is_some_and(|(old, ..)| old.marks_by() == self.marks_by());
         let mut news = Vec::new();
         for window in (windows.start.0..windows.end.0).map(Window) {
             let old = before.filter(|(.., told)| window <= *told);
@@ -195,6 +195,12 @@ impl RegionView {
             news.extend(now.filter(|(place, new)| told.get(*place) != Some(new)).map(|(_, new)| new));
         }
         news
+    }
+
+    /// All that an aggregate in memory depends on, besides its row.
+    fn marks_by(&self) -> impl PartialEq {
+        let versions = (self.map.version, self.roster.version, self.copies.catalogue().map(|it| it.version));
+        (&self.completeness_by_feeder, self.roster_until, versions)
     }
 
     /// Whether a restore may have undone an enrolment that counted in `windows`.

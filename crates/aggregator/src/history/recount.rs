@@ -31,6 +31,8 @@ const CHUNKS_PER_TICK: usize = 1000;
 /// Chunks are asked for together while their files have no more readings of their time than this. Fewer need no rest.
 const LIGHT_READINGS: u64 = 200_000;
 const CHUNKS_AT_ONCE: usize = 30;
+/// Nobody knows how heavy unsealed chunks are. They go singly, or so many together after a light count.
+const UNSEALED_AT_ONCE: u64 = 8;
 /// This often it looks whether some chunks that stayed open could now be settled.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 const REVIEWED_AT_ONCE: usize = 4;
@@ -89,6 +91,8 @@ pub struct Recount {
     /// They are asked for together, and given out together.
     counts: Vec<Count>,
     rest_until: Mono,
+    /// The last ones had few readings.
+    was_light: bool,
     /// The chunks between the horizon and `until` have been looked at since the start, and since a gateway returned.
     has_seen_young: bool,
     awaited_until: Option<Mono>,
@@ -316,6 +320,7 @@ impl Recount {
         let is_overlooked = |file: &&File| {
             files.absences().is_off(&file.id.windows()) && self.feeders.iter().any(|it| file.has_feeder(*it))
         };
+        let is_blank = summary.is_some_and(|it| it.readings == 0 && it.grades > 0);
         self.round.end -= 1;
         match summary {
             // Release 0.3 stored an empty chunk for a time without readings.
@@ -325,22 +330,16 @@ impl Recount {
             _ if is_off && !in_files.is_empty() && !in_files.iter().any(is_overlooked) => {}
             _ if windows.start >= catalogue.sealed_until => {
                 let mut tenures = self.feeders.iter().flat_map(|it| catalogue.tenures(*it));
-                let is_begun = tenures.any(|it| it.windows.start < windows.end);
-                if is_begun {
+                if is_blank || tenures.any(|it| it.windows.start < windows.end) {
                     self.begin(key, copies, catalogue);
-                    return LIGHT_READINGS;
+                    return LIGHT_READINGS / if self.was_light { UNSEALED_AT_ONCE } else { 1 };
                 }
-                self.round.end = number(catalogue.sealed_until);
+                self.skip_to(number(catalogue.sealed_until), files);
             }
-            Some(summary) if in_files.is_empty() && summary.readings == 0 && summary.grades > 0 => {
-                self.begin(key, copies, catalogue);
-            }
+            _ if in_files.is_empty() && is_blank => self.begin(key, copies, catalogue),
             _ if in_files.is_empty() => {
                 let earlier = catalogue.periods.range(..windows.start).next_back();
-                let sealed = earlier.map_or(0, |(_, period)| number(period.files[0].id.until));
-                let stored =
-                    files.entries().range(self::key(sealed.min(key.number))..key).next_back().map(|it| *it.0);
-                self.round.end = stored.map_or(sealed, |stored| stored.number + 1);
+                self.skip_to(earlier.map_or(0, |(_, period)| number(period.files[0].id.until)), files);
                 if catalogue.awaits(&(self::key(self.round.end).windows().start..windows.end)) {
                     self.miss(self.round.end, Grade::Open);
                 }
@@ -355,6 +354,12 @@ impl Recount {
             }
         }
         0
+    }
+
+    /// Passes over the chunks from `first` on, of a time without readings, as far as none of them is stored.
+    fn skip_to(&mut self, first: u64, files: &RegionFiles) {
+        let between = key(first.min(self.round.end))..key(self.round.end);
+        self.round.end = files.entries().range(between).next_back().map_or(first, |(it, _)| it.number + 1);
     }
 
     fn begin(&mut self, key: ChunkKey, copies: &Copies, catalogue: &Catalogue) {
@@ -385,8 +390,11 @@ impl Recount {
     /// Every count has its answers.
     fn close(&mut self, now: Mono, files: &RegionFiles, counted: &mut Counted) {
         let readings: u64 = self.counts.iter().map(|count| count.chunk.summary().readings).sum();
-        if let Some(first) = self.counts.first().filter(|_| readings * 2 >= LIGHT_READINGS) {
-            self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
+        if let Some(first) = self.counts.first() {
+            self.was_light = readings * 2 < LIGHT_READINGS;
+            if !self.was_light {
+                self.rest_until = now + now.since(first.asked).min(LONGEST_PATIENCE) * REST;
+            }
         }
         for Count { chunk, grade, has_failed, .. } in std::mem::take(&mut self.counts) {
             if has_failed {

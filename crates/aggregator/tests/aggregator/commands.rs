@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use nordlicht_aggregator::history::Retention;
+use nordlicht_aggregator::query::Question;
+use nordlicht_api::client::Scope;
 use nordlicht_api::reply::Step;
 use nordlicht_core::Role;
 use nordlicht_core::disk::Snapshot;
@@ -229,4 +231,16 @@ fn windows_that_are_counted_again_hide_no_saved_command() {
         world.run_s(90.0);
     }
     assert_eq!([0, 1].map(|index| old_commands(&world, index).len()), [before; 2]);
+}
+
+#[test]
+fn a_new_epoch_is_shown_with_its_own_holder() {
+    let world = commanded_for(10.0);
+    let question = Question::Window(world.view(0).current);
+    let part = world.ask(0, (Scope::Regions, &[1]), &question, None).unwrap().remove(0);
+    let (window, mut response) = (part.windows.windows[0], part.response.unwrap());
+    let command = response.command.as_mut().unwrap();
+    (command.epoch, command.controller, response.epoch) = (4, 1, 4);
+    let region = world.view(0).region(window, Some(response));
+    assert_eq!((region.epoch, region.controller), (4, Some(1)));
 }

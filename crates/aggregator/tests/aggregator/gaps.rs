@@ -301,3 +301,19 @@ fn seconds_whose_windows_retention_takes_before_they_are_counted_again_become_fi
         assert_eq!(causes(&world, 0, Step::Window, World::span(60, 70)), [Deleted]);
     }
 }
+
+#[test]
+fn windows_from_before_the_first_tenure_become_final_after_a_restart() {
+    let mut world = World::after(20.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.catalogue.sealed_until = World::span(0, 0).start.minus(9000);
+    world.catalogue.version += 1;
+    world.withholds_seals = true;
+    let mut chunk = Chunk::empty(ChunkKey::containing(Step::Window, World::span(0, 0).start.minus(3300)));
+    chunk.rows.iter_mut().for_each(|(grade, _)| *grade = Grade::Open);
+    world.start(0);
+    world.replica(0).writer.save(1, chunk.clone());
+    world.run_s(40.0);
+    let read = world.read_of(0, (Scope::Regions, &[1]), Step::Window, chunk.key.windows()).unwrap();
+    assert!(read.len() == 50 && read.iter().all(|window| window.is_final));
+}

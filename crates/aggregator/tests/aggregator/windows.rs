@@ -1,5 +1,7 @@
 //! Windows that are still in memory.
 
+use std::collections::BTreeMap;
+
 use std::sync::Arc;
 
 use nordlicht_aggregator::Unknown;
@@ -179,4 +181,31 @@ fn windows_whose_holders_are_all_gone_are_stale_since_a_late_reading_may_not_hav
         )
     };
     assert_eq!((stale(5), stale(12)), (vec![false, false, true, false], vec![false; 4]));
+}
+
+#[test]
+fn a_stream_lifts_a_mark_whose_cause_has_ended() {
+    let mut world = World::after(20.0);
+    let (first, mut told, mut stale) = (world.view(0).current, None, BTreeMap::new());
+    let mut has_marked = false;
+    for tenth in 0..60 {
+        // A restore's marks follow the catalogue, and not the gateways.
+        if [10, 30].contains(&tenth) {
+            let time = world.view(0).time;
+            let ends = ClusterTime(time.0 - 5_000_000);
+            world.catalogue.undo(ends, time, Default::default());
+            world.catalogue.version += 1;
+            let map = Arc::make_mut(&mut world.map);
+            (map.version, map.settings.restored_to) = (map.version + 1, (tenth == 10).then_some(ends));
+        }
+        world.run_s(0.1);
+        let view = world.view(0);
+        let (last, (until, at)) = (view.current, told.unwrap_or((first, None)));
+        let question = Question::News { stream: 1, first, told: until, last };
+        let part = world.ask(0, (Scope::Regions, &[0]), &question, at).unwrap().remove(0);
+        stale.extend(part.windows.windows.iter().map(|it| (it.window(), it.stale)));
+        has_marked |= stale.get(&first) == Some(&true);
+        told = Some((last, Some(part.time)));
+    }
+    assert!(has_marked && !stale.values().any(|stale| *stale), "{stale:?}");
 }

@@ -77,6 +77,7 @@ pub struct World {
     pub has_moved_files: bool,
     /// They answer no request to count again.
     pub withholds_counts: bool,
+    pub withholds_seals: bool,
     /// The windows of power that gateway 1 would repeat.
     pub powers: Vec<FeederPower>,
     pub controllers: [Option<Controller>; 2],
@@ -134,6 +135,7 @@ impl World {
             recounts: 0,
             has_moved_files: false,
             withholds_counts: false,
+            withholds_seals: false,
             powers: Vec::new(),
             controllers: [(); 2].map(|()| Some(Controller::default())),
             holder: None,
@@ -316,7 +318,9 @@ impl World {
             for (gateway, index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
                 self.speak(gateway, index);
             }
-            self.seal();
+            if !self.withholds_seals {
+                self.seal();
+            }
             self.command();
             (0..2).for_each(|index| self.tick(index));
         }
