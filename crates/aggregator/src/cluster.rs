@@ -54,7 +54,10 @@ impl View {
             && !settings.emergency_stop;
         // A new holder's commands come sooner than the coordinators' word of it.
         let holder = |lease: &HeldLease| {
-            command.as_ref().filter(|it| it.epoch > lease.epoch.0).map_or(lease.holder.index, |it| it.controller)
+            command
+                .as_ref()
+                .filter(|it| it.epoch > lease.epoch.0)
+                .map_or(lease.holder.index, |it| it.controller)
         };
         Region {
             window,

@@ -30,7 +30,7 @@ struct Unanswered {
 }
 
 impl Unanswered {
-    fn of(parts: [&Self; 3]) -> Self {
+    fn of(parts: [&Self; 2]) -> Self {
         let windows = merged(parts.iter().flat_map(|it| &it.windows).map(|it| (it.start, it.end)));
         Self { windows: windows.into_iter().map(|(start, end)| start..end).collect(), ..Self::default() }
     }
@@ -61,11 +61,9 @@ pub struct Recall {
     controllers: BTreeMap<NodeId, Unanswered>,
     /// Those of them that may sign now.
     possible: BTreeSet<NodeId>,
-    /// The windows in which this aggregator followed no map, so that a controller that it has never heard of may have
-    /// signed. Only the coordinators, or a lease that was held throughout, can answer for them.
+    /// The windows in which a controller that this aggregator has never heard of may have signed. The coordinators
+    /// answer for them, or a lease that was held throughout.
     strangers: Unanswered,
-    /// The other windows, until the coordinators have said that its map lacks no controller.
-    newcomers: Unanswered,
     /// Earlier windows have been entered for every controller.
     entered: Window,
 }
@@ -87,17 +85,15 @@ impl Recall {
         for &controller in &possible {
             let it = self.controllers.entry(controller).or_default();
             if !self.possible.contains(&controller) {
-                *it = Unanswered::of([&*it, &self.strangers, &self.newcomers]);
+                *it = Unanswered::of([&*it, &self.strangers]);
             }
             it.add(new.clone());
         }
         self.possible = possible;
-        let unknown = if self.entered.plus(2) < now { &mut self.strangers } else { &mut self.newcomers };
-        unknown.add(new);
+        self.strangers.add(new);
         self.entered = self.entered.max(now);
+        let mut cleared = signers.mapped(map.version).map(|it| self.strangers.remove(it)).unwrap_or_default();
         let known = self.controllers.iter_mut().map(|(node, it)| (Some(node.index), it));
-        self.newcomers.remove(Window(0)..oldest);
-        let mut cleared = self.newcomers.remove(Window(0)..signers.map_stood_until(map.version));
         for (controller, it) in known.chain([(None, &mut self.strangers)]) {
             it.remove(Window(0)..oldest);
             it.idle_from = Window::NEVER;
@@ -142,9 +138,8 @@ impl Recall {
             let after_first = Window::of_ms(first.time.ms() + SKEW_MS).plus(1);
             let (_, start) = *it.holds.get_or_insert((first.fence.epoch, after_first));
             let held = start..Window::of_ms(last.time.ms().saturating_sub(SKEW_MS));
-            for unknown in [&mut self.strangers, &mut self.newcomers].into_iter().filter(|_| !held.is_empty())
-            {
-                cleared.extend(unknown.remove(held.clone()));
+            if !held.is_empty() {
+                cleared.extend(self.strangers.remove(held));
             }
         }
         self.whole(cleared)
@@ -152,8 +147,7 @@ impl Recall {
 
     fn whole(&self, cleared: Vec<Range<Window>>) -> impl Iterator<Item = Window> {
         let each = cleared.into_iter().flat_map(|windows| (windows.start.0..windows.end.0).map(Window));
-        let unknown = [&self.strangers, &self.newcomers];
-        let open = move || self.controllers.values().chain(unknown).flat_map(|it| &it.windows);
+        let open = || self.controllers.values().chain([&self.strangers]).flat_map(|it| &it.windows);
         each.filter(move |window| !open().any(|it| it.contains(window)))
     }
 }

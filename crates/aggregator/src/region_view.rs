@@ -179,8 +179,7 @@ impl RegionView {
         windows: Range<Window>,
         before: Option<(&Self, &[Group], Window)>,
     ) -> Vec<Aggregate> {
-        let same_completeness =
-            before.is_some_and(|(old, ..)| old.marks_by() == self.marks_by());
+        let same_completeness = before.is_some_and(|(old, ..)| old.marks_by() == self.marks_by());
         let mut news = Vec::new();
         for window in (windows.start.0..windows.end.0).map(Window) {
             let old = before.filter(|(.., told)| window <= *told);

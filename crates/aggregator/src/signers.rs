@@ -25,11 +25,12 @@ impl Signers {
         all.map(|((_, controller), _)| Role::Controller.node(*controller))
     }
 
-    /// A majority has had no newer map than that of `version` before this window.
-    pub fn map_stood_until(&self, version: u64) -> Window {
+    /// The windows in which only the controllers of the map of `version` can have signed.
+    pub fn mapped(&self, version: u64) -> Option<Range<Window>> {
+        let from = self.0.values().filter(|it| it.map_version >= version).map(|it| it.mapped_from).max()?;
         let until = |voter| self.0.get(&voter).filter(|it| it.map_version <= version).map(|it| it.known.end);
-        let newest = self.0.values().map(|it| &it.voters).max_by_key(|voters| voters.version);
-        newest.and_then(|voters| voters.majority(until)).unwrap_or_default()
+        let voters = self.0.values().map(|it| &it.voters).max_by_key(|voters| voters.version)?;
+        Some(from..voters.majority(until)?).filter(|windows| !windows.is_empty())
     }
 
     /// Windows in which a majority had no promise to `controller`, or with `None`, to any that is not [`Self::named`].

@@ -34,7 +34,13 @@ impl Promised {
     }
 
     /// What aggregators are told.
-    pub fn tell(&mut self, now: Mono, time: ClusterTime, voters: &Voters, map_version: u64) -> Promises {
+    pub fn tell(
+        &mut self,
+        now: Mono,
+        time: ClusterTime,
+        voters: &Voters,
+        (map_version, mapped_from): (u64, Window),
+    ) -> Promises {
         // A majority of these voters need not have had a part in the leases of others.
         if self.voters.replace(voters.version) != Some(voters.version) {
             self.since = self.since.max(now);
@@ -48,6 +54,7 @@ impl Promised {
         Promises {
             voters: voters.clone(),
             map_version,
+            mapped_from,
             known: after(self.since)..Window::of_ms(time.ms().saturating_sub(SKEW_MS)),
             none_from: self.ends.iter().map(|(to, end)| (*to, after(*end))).collect(),
         }

@@ -19,7 +19,7 @@ fn it_names_a_claim_that_was_never_renewed_and_knows_nothing_of_earlier_boots_or
             Mono(ms * 1000),
             ClusterTime((ZERO_MS + ms) * 1000),
             &Voters { version, ..Voters::default() },
-            1,
+            (1, Window(0)),
         )
     };
     assert!(tell(&mut promised, 0, 1).known.is_empty());

@@ -100,6 +100,7 @@ fn commands_of_a_controller_that_was_removed_before_a_start_are_a_gap() {
         let map = Arc::make_mut(&mut world.map);
         map.nodes.remove(&Role::Controller.node(0));
         map.version += 1;
+        world.promises.mapped_from = world.window().plus(5);
         world.run_s(2.0);
         if !coordinator_remembers {
             world.promises.none_from.clear();
@@ -146,7 +147,7 @@ fn the_holder_alone_vouches_for_its_time_to_an_aggregator_that_has_nothing() {
     let mut world = commanded_for(20.0);
     (0..2).for_each(|index| world.kill(index));
     world.disks[0].restore(&Snapshot::default());
-    world.promises.known.start = world.window();
+    (world.promises.known.start, world.promises.mapped_from) = (world.window(), world.window());
     world.start(0);
     world.run_s(3.0);
     world.cut_from_coordinator.push(0);
@@ -243,4 +244,41 @@ fn a_new_epoch_is_shown_with_its_own_holder() {
     (command.epoch, command.controller, response.epoch) = (4, 1, 4);
     let region = world.view(0).region(window, Some(response));
     assert_eq!((region.epoch, region.controller), (4, Some(1)));
+}
+
+#[test]
+fn commands_of_a_controller_that_came_and_went_unnoticed_are_a_gap() {
+    let mut world = commanded_for(4.0);
+    let map = Arc::make_mut(&mut world.map);
+    map.nodes.remove(&Role::Controller.node(1));
+    map.version += 1;
+    world.kill(1);
+    world.run_s(6.0);
+
+    // During one cut, a controller is added, signs and is removed, and the coordinators restart.
+    world.cut_from_coordinator.push(0);
+    (world.controllers[1].as_mut().unwrap().cuts, world.holder) = (vec![0], Some(1));
+    world.run_s(5.0);
+    world.holder = None;
+    Arc::make_mut(&mut world.map).version += 2;
+    world.promises.none_from.clear();
+    world.promises.mapped_from = world.window().plus(5);
+    world.promises.known.start = world.window();
+    world.cut_from_coordinator.clear();
+    world.run_s(3.0);
+
+    let span = World::span(11, 14);
+    let page = world.commands(0, span.start.start_ms()..span.end.start_ms(), usize::MAX);
+    assert!(page.stale || !page.commands.is_empty());
+}
+
+#[test]
+fn a_time_without_a_holder_is_no_gap_to_a_new_owner_although_the_coordinators_have_restarted() {
+    let mut world = World::after(10.0);
+    (0..2).for_each(|index| world.kill(index));
+    world.disks[0].restore(&Snapshot::default());
+    world.promises.known.start = world.window();
+    world.start(0);
+    world.run_s(3.0);
+    assert!(gaps(&world, 0).is_empty());
 }

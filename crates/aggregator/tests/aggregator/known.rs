@@ -1,40 +1,10 @@
 //! Known issues. Each test demands the right behaviour, and fails.
 
-use std::sync::Arc;
-
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{GapCause, Step};
-use nordlicht_core::Role;
 use nordlicht_core::disk::Snapshot;
 
-use crate::commands::commanded_for;
 use crate::world::World;
-
-#[test]
-#[ignore = "known issue"]
-fn known_command_not_logged() {
-    let mut world = commanded_for(4.0);
-    let map = Arc::make_mut(&mut world.map);
-    map.nodes.remove(&Role::Controller.node(1));
-    map.version += 1;
-    world.kill(1);
-    world.run_s(6.0);
-
-    // During one cut, a controller is added, signs and is removed, and the coordinators restart.
-    world.cut_from_coordinator.push(0);
-    (world.controllers[1].as_mut().unwrap().cuts, world.holder) = (vec![0], Some(1));
-    world.run_s(5.0);
-    world.holder = None;
-    Arc::make_mut(&mut world.map).version += 2;
-    world.promises.none_from.clear();
-    world.promises.known.start = world.window();
-    world.cut_from_coordinator.clear();
-    world.run_s(3.0);
-
-    let span = World::span(11, 14);
-    let page = world.commands(0, span.start.start_ms()..span.end.start_ms(), usize::MAX);
-    assert!(page.stale || !page.commands.is_empty(), "known issue: the log lacks commands, and names no gap");
-}
 
 #[test]
 #[ignore = "known issue"]

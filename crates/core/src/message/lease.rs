@@ -21,8 +21,10 @@ pub enum LeaseMessage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promises {
     pub voters: Voters,
-    /// That of its map, which has every controller that may hold a lease now.
+    /// That of its map.
     pub map_version: u64,
+    /// That map has every controller that may have signed from this window on.
+    pub mapped_from: Window,
     /// The windows for which it knows every promise of its own.
     pub known: Range<Window>,
     /// By region and controller: the window from which no promise stood. Any other had none.
