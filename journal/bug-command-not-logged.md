@@ -14,9 +14,7 @@ time before an aggregator's start, the coordinators must also answer for control
 **Tests:** `a_controller_that_signs_once_and_dies_unheard_leaves_a_gap`, `commands_of_a_controller_that_was_removed_before_a_start_are_a_gap`,
 `lease/tests/promised.rs` and the seed. The first three use the new message, so only the seed and the two cases were seen to fail before.
 
-**Cost:** one more message five times a second from each coordinator to each aggregator. A crash marks up to 0.4 s more. If both owners of a region and most
-coordinators restart, only takeovers in the owners' time away are gaps: nobody else can have signed between two commands of one epoch. Without that rule all of
-that time was one, which `every_aggregator_answers_for_every_region_or_says_that_it_cannot` showed.
+**Cost:** one more message five times a second from each coordinator to each aggregator. A crash marks up to 0.4 s more.
 
 ## A controller that was added unnoticed
 
@@ -25,13 +23,12 @@ that time without its commands. So did one that had missed the return of a remov
 
 **Cause:** a running aggregator took its own map for the list of all who could sign.
 
-**Fix:** a window is whole only once a majority of coordinators has named no newer map after it (`Promises::map_version`). A controller that is new to
-the aggregator must answer for every window that is still open.
+**Fix:** each coordinator says which map it has, and since when that has had every controller: since the last removal of one, or a restore (`Promises::mapped_from`). A window is whole only once a majority has
+named no newer map after it, or a lease was held throughout, or the promises rule out strangers. A controller that is new to the aggregator must answer for every window that is still open.
 
-**Tests:** `commands_of_a_controller_that_was_added_unnoticed_are_a_gap_until_it_is_asked`, which failed before, and `a_restart_of_the_coordinators_leaves_no_gap`.
+**Tests:** `commands_of_a_controller_that_was_added_unnoticed_are_a_gap_until_it_is_asked` and `commands_of_a_controller_that_came_and_went_unnoticed_are_a_gap`, which failed before. Three more
+in that file demand that a restart leaves no needless gap.
 
 **Cost:** the log has a gap while neither a majority of coordinators nor a lease holder is heard, and keeps it for time that is then over 10 minutes old. The gap of a power cut begins up to 0.3 s earlier.
 
 **Failed:** demanding the coordinators' promises for every window. Each restart of a majority would have left a gap for good, in which nobody could have signed.
-
-**Left:** a controller that is added, signs and is removed during one cut is missed, if a majority of coordinators also restarts before that cut ends. Nothing remembers it then but the region's other owner.

@@ -601,7 +601,8 @@ impl<B: Background> Coordinator<B> {
             catalogue_version: cluster.catalogue.version,
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {
-            let promises = self.promised.tell(now, time, &self.state.epochs.voters, cluster.map.version);
+            let map = (cluster.map.version, self.state.controllers_mapped_from(time));
+            let promises = self.promised.tell(now, time, &self.state.epochs.voters, map);
             for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {
                 out.send(aggregator, Message::Lease(LeaseMessage::Promises(promises.clone())));
                 out.send(aggregator, Message::Admin(AdminMessage::Overview(overview.clone())));

@@ -1,9 +1,13 @@
-//! Which orders have come too late.
+//! What the audit log shows to have come when: orders that are too late, and the removal of controllers.
 
-use nordlicht_core::ClusterTime;
 use nordlicht_core::message::admin::{AuditEntry, Order, Precondition, Refusal};
+use nordlicht_core::{ClusterTime, Role};
+use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use super::State;
+
+/// No lease outlasts its holder's removal by as long.
+const LAST_LEASE_WINDOWS: u64 = 5;
 
 impl State {
     /// Why `order` must no longer be carried out, if so.
@@ -28,6 +32,20 @@ impl State {
         halts.iter().any(|halt| order.yields_to(halt))
             && (self.oldest_of_many().is_some_and(|oldest| oldest.at >= given)
                 || self.audit.iter().any(|entry| entry.at >= given && order.yields_to(&entry.order)))
+    }
+
+    /// The window from which the map has every controller that may have signed, as far back as logs are recalled.
+    pub fn controllers_mapped_from(&self, time: ClusterTime) -> Window {
+        let Some(cluster) = &self.cluster else { return Window::NEVER };
+        // Twice as far, since the entries' times are not quite in order.
+        let mut recent =
+            self.audit.iter().rev().take_while(|it| it.at.window().plus(2 * HORIZON_WINDOWS) > time.window());
+        let removal =
+            recent.find(|it| matches!(it.order, Order::RemoveNode { node } if node.role == Role::Controller));
+        let forgotten = removal.map(|it| &**it).or(self.oldest_of_many()).map(|it| it.at.window());
+        let restored = cluster.catalogue.undone().last().map(|undone| undone.end);
+        let founded = cluster.catalogue.founded.window();
+        forgotten.into_iter().chain(restored).fold(founded, Window::max).plus(LAST_LEASE_WINDOWS)
     }
 
     /// The oldest entry of the audit log, if earlier ones have been forgotten.
