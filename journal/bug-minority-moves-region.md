@@ -11,7 +11,7 @@
 | Leak | Change |
 |---|---|
 | A vote was missing only 1 ms after it was due. In a short stall, liars on quick links had that millisecond to themselves | Such votes count against as far as the missing ones show a stall |
-| A span that lacks members was held against its length, but with the margin of a full one | Its margin grows with what it lacks |
+| A span that lacks members was held against its length, but with the margin of a full one | Its margin grows with what it lacks, and it has half the slack, except in polls without frozen members |
 | In a small region, liars drew the estimate 10 mHz aside. Quiet honest meters then looked frozen, and the liars won | There, a poll without such meters moves the estimate by 20 mHz at most |
 
 Runs with a false activation, in the model:

@@ -1,6 +1,6 @@
 # site-loss-late
 
-**Open.** No fix was tried.
+**Open.** It did not show again on one machine, so no remedy could be judged.
 
 **Found by** drills on an idle machine, and on separate machines.
 
@@ -10,5 +10,8 @@ in 36 of `site-storm` took 123 ms: see [sites-on-machines.md](sites-on-machines.
 **Cause:** not known. Most regions were late together, just after the gateways' feeders had moved and while the devices were resending.
 
 **Since 0.3.0:** three runs on one machine took at most 63 ms. No change aimed at it, and the runs on separate machines were not repeated.
+
+**Ruled out:** the estimator. In its model, a step 20 to 1,500 ms after the loss of one relay in three is commanded within 22 ms. Two later fixes may bear on it: a relay
+[keeps devices with their concentrators](bug-worst-day-collapses.md) while it sheds hellos, and [sends faster](bug-one-relay-paces-for-two.md) while its partner is silent.
 
 **Test:** `audit/known/drills/site-split-quarter.toml`. It is a race, and passes in most runs.

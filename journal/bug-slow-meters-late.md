@@ -1,13 +1,25 @@
 # slow-meters-late
 
-**Open.** Not reached.
+**Open.** One change shortens the worst cases. Two more failed.
 
 **Found by** random scenarios, of which 13 in 200 were late for it.
 
 **Showed:** with 40% of meters that average or hold, a step takes 100 to 140 ms. With 45% that stay at the old frequency, it may never be followed.
 
-**Cause:** such meters count against a step (`estimator/rule.rs`), since they look just like honest ones beside a minority of liars. So the step needs far more votes.
+**Cause:** such meters count against a step (`estimator/rule.rs`), since they look just like honest ones beside a minority of liars.
 
-**Not tried:** noting which members followed the last proven moves late, and letting those abstain as frozen ones do. That would help from the second event on.
+**Why no rule ends it:** telling 60% of movers from 49.9% of liars gains 0.02 nats a vote. The rule's odds need 12.5, so any test with those odds takes about 620 votes in the mean, as this one does. A large region
+gives them in 25 ms, after the 35 ms of its slowest links. The way down takes 40 more. Only worse odds, or more members and so more load on the relays, would be quicker.
+
+Milliseconds until the command, as median / worst of 40, with 40% of meters that average over 200 ms:
+
+| Attempt | 2,500 meters | 25,000 | Outcome |
+|---|---|---|---|
+| None | 71 / 121 | 59 / 89 | |
+| The poll of all goes back 2,000 votes, and not 1,000 | 71 / 113 | 59 / 89 | **Kept.** Among 330,000 meters the worst falls from 98 to 83. Liars moved no region more often |
+| Slow links count three times over a third of the span, so that they needn't be waited for | 72 / 125 | 61 / 102 | No gain |
+| Members that followed the last move late abstain, as frozen ones do. From the second event on | 22 / 107 | 19 / 94 | Liars with 45%, all of a quick make, then moved a region in 3 and 1 runs of 40, against 0. The first event stays late |
+
+**Cost:** the poll of all is up to twice as much work while votes are not calm.
 
 **Test:** `known_slow_meters_late`.

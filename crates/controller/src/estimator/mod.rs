@@ -40,9 +40,12 @@ const FEEDER_SAMPLE: f32 = 8.0;
 const REPLACEMENT_US: u64 = 30_000_000;
 /// A controller that has had no vote for this long lets its lease run out, unless votes return in time.
 const SILENCE_US: u64 = 60_000;
-/// Between polls of all members, and how far back those go. A small region's are cheap, and come sooner.
+/// Between polls of all members. A small region's are cheap, and come sooner.
 const POLL_US: u64 = 1 << 12;
-const POLL_VOTES: usize = 1000;
+/// How far back those go. With 40% of slow meters, a step can take over 1,200 votes to prove.
+const POLL_VOTES: usize = 2000;
+/// A region with fewer members is small.
+const MANY_MEMBERS: usize = 1000;
 /// With each census comes a poll of a whole window.
 const POLLS_TO_A_CENSUS: u64 = 8;
 /// The most votes that wait for the next update.
@@ -224,8 +227,11 @@ impl Estimator {
 
     fn take_poll(&mut self, voters: Voters, now_us: u64) {
         for &suspects in self.census.suspects {
-            let may_jump = suspects != Suspects::AndBehind || self.census.heard as usize >= POLL_VOTES;
+            let may_jump = suspects != Suspects::AndBehind || self.census.heard as usize >= MANY_MEMBERS;
             self.poll.start(self.census.meters);
+            if suspects != Suspects::Dissenters {
+                self.poll.allow_gaps();
+            }
             self.schedule.poll(voters, suspects, &self.members, &mut self.poll);
             for direction in [Direction::Down, Direction::Up] {
                 let oldest_us =
@@ -264,7 +270,7 @@ impl Estimator {
         let quota = if is_back { self.panel.quota(nominal) } else { self.quota() };
         let meters = if is_back { alive } else { asked } as f32 / self.panel.share(self.quota().min(quota));
         let known_us = is_enough.then_some(newest_us.min(now_us));
-        let may_rest = is_enough && heard as usize >= POLL_VOTES && 4 * suspected < heard;
+        let may_rest = is_enough && heard as usize >= MANY_MEMBERS && 4 * suspected < heard;
         self.members.feeders.iter_mut().zip(&running).for_each(|(feeder, count)| feeder.running = *count);
         let running = running.iter().sum::<u32>() as f32 / self.panel.share(self.quota());
         self.census =

@@ -27,6 +27,8 @@ pub struct VoteSpan {
 pub struct Poll {
     /// The live meters from which the votes are drawn.
     meters: f32,
+    /// How many times the slack of a crowded span a thin one has.
+    gap: f32,
     votes: Vec<u16>,
     missing: u32,
     pending: u32,
@@ -37,7 +39,13 @@ impl Poll {
     pub fn start(&mut self, meters: f32) {
         self.votes.clear();
         self.spans.clear();
+        self.gap = 1.0;
         (self.meters, self.missing, self.pending) = (meters.max(1.0), 0, 0);
+    }
+
+    /// For a poll without frozen members. It is short, and a ramp would wait long for a span without a gap.
+    pub fn allow_gaps(&mut self) {
+        self.gap = 2.0;
     }
 
     /// A vote that is missing counts against any move.
@@ -62,7 +70,7 @@ impl Poll {
     pub fn end_span(&mut self, since_us: u64, listed: usize, usual: f32) {
         let (listed, slack) = (listed.max(1) as f32, usual.sqrt() / 2.0 + 1.0);
         let due = self.votes.len() as f32 + self.missing as f32;
-        let fair = due * listed.clamp(usual - 2.0 * slack, usual + slack) / listed;
+        let fair = due * listed.clamp(usual - self.gap * slack, usual + slack) / listed;
         // A small region would wait too long for so many votes, and takes worse odds.
         let unanimous = (2.0 * self.meters.log2() + 3.0).min(UNANIMOUS);
         // The more of all meters have voted, the less is left to chance.

@@ -2,7 +2,7 @@
 
 use super::members::{Feeder, Member, Members};
 use super::record::Suspects;
-use super::{NEAR_MHZ, POLL_VOTES};
+use super::{MANY_MEMBERS, NEAR_MHZ};
 
 /// Of the members heard, in percent. Fewer frozen ones hold no step back. More are no minority.
 const FROZEN_SHARE: std::ops::RangeInclusive<usize> = 10..=60;
@@ -46,12 +46,12 @@ impl Members {
             // One far vote may be of a step that is not proven yet.
             self.rows.iter_mut().for_each(|row| row.record.is_dissenter |= row.record.far_votes >= 2);
         }
-        let ways: &[_] = match (FROZEN_SHARE.contains(&(100 * suspects / heard.max(1))), heard >= POLL_VOTES)
-        {
-            (false, _) => &[Suspects::Dissenters],
-            (true, true) => &[Suspects::AndBehind, Suspects::Dissenters],
-            (true, false) => &[Suspects::AndBehind, Suspects::AndFrozen, Suspects::Dissenters],
-        };
+        let ways: &[_] =
+            match (FROZEN_SHARE.contains(&(100 * suspects / heard.max(1))), heard >= MANY_MEMBERS) {
+                (false, _) => &[Suspects::Dissenters],
+                (true, true) => &[Suspects::AndBehind, Suspects::Dissenters],
+                (true, false) => &[Suspects::AndBehind, Suspects::AndFrozen, Suspects::Dissenters],
+            };
         (suspects as u32, ways)
     }
 
