@@ -102,12 +102,14 @@ impl Feeder {
             self.past.undo(age);
         }
         let (response, is_armed) = (self.past.window(age), armed_since.is_some() && !is_deaf);
-        // Devices that are cut off have the same demand as those heard, and give no relief.
-        let lacking_w = response.watts(&swing) * (devices / self.devices - 1.0);
-        let load_w = load.power_w as f32 * devices / load.devices as f32 + lacking_w;
         let range_w = |delay| self.past.range_w([age.saturating_sub(SLACK), age + SLACK + delay], &swing);
         let delay = self.bounds.overloads.delay;
         let given_w = [delay, delay.max(self.makeup.longest_delay())].map(range_w);
+        let obeying_w = load.power_w as f32 * self.devices / load.devices as f32;
+        let each_w =
+            self.voters.mean_demand_w(at, given_w[1].map(|given_w| (obeying_w + given_w) / self.devices));
+        // Devices that are cut off have the same demand as those heard, and give no relief.
+        let load_w = obeying_w + each_w * (devices - self.devices);
         let measured = Measured { at, heard: load.devices, load_w, response, given_w, is_armed };
         self.bounds.on_load(now, &measured, &swing, self.limit_w);
         self.update_bounds(now, typical);

@@ -1,19 +1,33 @@
 //! How many of a feeder's devices still reach their relays, by their votes. Only those get commands.
 
+use std::time::Duration;
+
+use nordlicht_core::Mono;
+
 /// A feeder is wholly heard from this share of its devices on.
 const WHOLE: f32 = 0.9;
+/// The time constant of the mean demand. Few devices may stand for many, and so may each error in what they give.
+const SMOOTHING: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Voters {
     count: Option<f32>,
     /// The devices for each one counted, when it was last wholly heard. In a large region few of them vote.
     scale: Option<f32>,
+    demand: Option<(Mono, f32)>,
 }
 
 impl Voters {
     /// The last count stands while there is none.
     pub fn on_count(&mut self, count: Option<f32>) {
         self.count = count.or(self.count);
+    }
+
+    /// What a device draws of itself. A load has put that within a range, and it changes only as far as it must.
+    pub fn mean_demand_w(&mut self, at: Mono, [least_w, most_w]: [f32; 2]) -> f32 {
+        let (then, old_w) = self.demand.unwrap_or((at, least_w.midpoint(most_w)));
+        let believed = at.since(then).div_duration_f32(SMOOTHING).min(1.0);
+        self.demand.insert((at, old_w + believed * (old_w.max(least_w).min(most_w) - old_w))).1
     }
 
     /// How many of its `devices` obey, when gateways hear so many. Without a count, all do.

@@ -128,6 +128,19 @@ fn the_rest_give_the_relief_of_devices_that_go_offline() {
 }
 
 #[test]
+fn and_do_not_ring_for_it_behind_a_dead_time() {
+    for (dead_s, count) in
+        [[0.0, 0.6], [0.0, 1.5], [0.7, 1.5]].into_iter().flat_map(|it| [(it, 200), (it, 100)])
+    {
+        let [one, other] = dead_s.map(|dead_s| Make { dead_s, ..make(Class::Battery, count, 25e3, 25e3) });
+        let gone = [one, other].map(|it| Make { count: 500 - count, offline_s: 20.0, ..it });
+        let region = overloaded(&[one, other, gone[0], gone[1]], 1.25);
+        assert_held(&region, 22.0..120.0, 0.0, 1.3);
+        assert_held(&region, 50.0..120.0, 0.75, 1.01);
+    }
+}
+
+#[test]
 fn empty_batteries_get_the_full_order_promptly() {
     for says in [None, Some(3000.0)] {
         let trace =
