@@ -10,7 +10,7 @@ If both logs were torn, the loss was never named.
 If the log ended in a torn write and the other holder can't vouch either, they are named as lost. A failed write is cut off again, so that two full disks don't look like that.
 
 **Tests:** four in `coordinator/tests/machine/logs.rs`, and the audit's `supplement-old-disk` and `supplement-torn-disk`. The simulation no longer excuses a short window after a damaged disk,
-and excuses a false claim of copies after a torn or corrupt one only until the gateway is back and has scrubbed.
+and excuses a false claim of copies only for rot, until the gateway is back and has scrubbed. For that, a start checks the sizes of the newest sealed files: `a_file_that_was_cut_short_is_not_listed_after_a_start` in `store/tests/mend.rs`.
 
 **Cost:** an entry in the Raft log every 2 s while readings flow. After a blackout from which a holder doesn't return, its feeders stay on one copy, and those seconds `stale`, until it is removed.
 An honest power cut that tears the unfinished commits of both holders is named as a loss of some seconds, though nothing acked is gone: the two can't be told apart.

@@ -132,3 +132,11 @@ fn known_one_bit_in_each_copy() {
     let salvaged = || own.sealed.salvage(FILE, FileId { tag: 8, ..FILE }).is_ok_and(|it| it.is_some());
     assert!(is_mended || salvaged(), "known issue: one bit in the index costs all six sound blocks");
 }
+
+#[test]
+fn a_file_that_was_cut_short_is_not_listed_after_a_start() {
+    let disk = Copy::new().disk;
+    disk.tear(&disk.files()[0].0, 1);
+    let sealed = Sealed::new(Arc::new(disk));
+    assert_eq!((sealed.list().unwrap(), sealed.list_damaged().unwrap()), (vec![], vec![FILE]));
+}

@@ -19,6 +19,9 @@ use super::{Check, SealedFile, Verifier, file, is_damage};
 use crate::Location;
 use crate::log::unless_missing;
 
+/// A disk that drops writes in a power cut leaves the newest files short. So many are measured at a start.
+const MEASURED_AT_START: usize = 256;
+
 /// Clones share the folder, and may be used from any thread. Every call may block, but for the two that count.
 #[derive(Clone)]
 pub struct Sealed(Arc<Folder>);
@@ -252,6 +255,16 @@ impl Sealed {
         if known.is_none() && !found.is_empty() {
             // The last process may have died between a renaming and its sync.
             disk.sync_folder()?;
+            for (id, held) in found.iter_mut().rev().take(MEASURED_AT_START).filter(|(_, it)| !it.damaged) {
+                if disk.open(&held.name(*id)).and_then(|it| it.size()).is_ok_and(|size| size != held.bytes) {
+                    tracing::error!(
+                        file = held.name(*id),
+                        "a sealed file is cut short, and needs a new copy"
+                    );
+                    held.damaged = true;
+                    self.0.damaged.fetch_add(1, Relaxed);
+                }
+            }
         }
         for (id, held) in &mut found {
             match known.as_ref().map(|known| known.get(id)) {

@@ -128,11 +128,11 @@ impl World {
         self.network.archive.set_full(now < self.plan.healed && now % (5 * SECOND) >= 3 * SECOND);
         let copies = self.copies_of_the_past(|_| true);
         self.oracle.require(!copies.contains(&0), now, || format!("the past has only {copies:?} copies"));
-        // A report that is held up speaks of its own time. Damage within a sealed file shows once the scrub has read it.
+        // A report that is held up speaks of its own time. Rot within a sealed file shows once the scrub has read it.
         let may_hide = self.plan.faults.iter().any(|(during, fault)| match *fault {
             Fault::PowerCut(node, damage) if node.role == Role::Gateway && damage != Damage::Intact => {
-                let is_within = matches!(damage, Damage::Torn | Damage::Corrupt);
-                let found = if is_within { self.plan.back_by(during.end) + TO_SCRUB } else { during.start };
+                let is_rot = damage == Damage::Corrupt;
+                let found = if is_rot { self.plan.back_by(during.end) + TO_SCRUB } else { during.start };
                 (during.start..self.plan.unnoticed_until(found) + TO_SHOW).contains(&now)
             }
             _ => false,
