@@ -7,3 +7,5 @@
 **Fix.** It is told at the first check of every boot (`coordinator/src/history/gateways.rs`).
 
 **Test.** `a_removed_gateway_that_is_added_again_with_its_log_withdraws_the_loss` in `coordinator/tests/machine/logs.rs`, which failed before.
+
+**Left.** In the tester's case the loss goes within 7 s, and pages are whole. Some stored windows stay `stale`, and exports fail, for about a minute more.

@@ -79,3 +79,16 @@ fn a_supplement_names_the_readings_that_it_leaves_out_for_others() {
         assert_eq!(supplement.contested, expected);
     }
 }
+
+/// Beyond the horizon no ledger sees the block.
+#[test]
+#[ignore = "known issue"]
+fn known_mixed_intervals() {
+    let slow = Row { window: Window(15), ..Row::default() };
+    let fast = Row { interval: nordlicht_wire::Interval::Ms100, offset_ms: 100, ..slow };
+    let contested = log_of(&MemoryDisk::new(), blocks(&[slow], 1)).unite(&blocks(&[fast], 1)).unwrap();
+    assert!(
+        contested == named(),
+        "known issue: a seat has two intervals in one window, and nothing names it"
+    );
+}

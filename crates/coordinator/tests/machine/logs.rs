@@ -221,3 +221,20 @@ fn a_removed_gateway_that_is_added_again_with_its_log_withdraws_the_loss() {
     world.run(5000);
     assert_eq!(catalogue(&world).losses, []);
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_false_loss() {
+    let mut world = start(2, &[]);
+    let dark = now(&world);
+    let mut disks = std::mem::take(&mut world.disks);
+    (0..2).for_each(|it| world.kill(gateway(it)));
+    blackout(&mut world, &[0, 1]);
+    world.disks.extend(disks.remove_entry(&0));
+    world.boot(gateway(0));
+    world.disks.get_mut(&0).unwrap().stamp.lost_blocks = 1;
+    world.run(5000);
+    let lost = catalogue(&world).losses.iter().flat_map(|loss| &loss.feeders);
+    let is_narrowed = lost.count() <= 1 || !catalogue(&world).has_lost(0, &(dark.minus(100)..dark));
+    assert!(is_narrowed, "known issue: a log that is back with one damaged block withdraws none of its loss");
+}
