@@ -353,7 +353,7 @@ fn a_catalogue_from_a_backup_takes_over_what_was_archived_since_and_spares_the_l
     whole.catalogue.apply(basis + 1, &Edit { basis, at: NOW, changes });
     whole.settle();
     restored.catalogue.restore(100);
-    restored.catalogue.undo(ClusterTime(1), NOW, Default::default());
+    restored.catalogue.undo(ClusterTime(1), NOW.window(), Default::default());
     (restored.roster_version, restored.restored_to) = (100, Some(ClusterTime(1)));
     assert!(!restored.tend(0).is_recorded);
     assert_eq!(

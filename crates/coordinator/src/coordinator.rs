@@ -570,7 +570,11 @@ impl<B: Background> Coordinator<B> {
             && let Some(unheard) = self.notices.give(now, id, (&self.state, cluster), out)
             && self.enrolment_pace.take(now, id)
         {
-            self.proposals.push(Command::Enrol { id, at: time, unheard });
+            self.proposals.push(Command::Enrol {
+                id,
+                at: self.timekeeper.past_readings(now).unwrap_or(time),
+                unheard,
+            });
         }
         let changes = agreed_changes(now, self.me.index, &self.peers, voters);
         let unheard = cluster.map.nodes.keys().filter(|node| !self.liveness.has_heard(**node));

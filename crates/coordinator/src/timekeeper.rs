@@ -165,6 +165,11 @@ impl Timekeeper {
         self.sure_time(now).or_else(|| Some(self.time(now)?.max(self.own.at(now))))
     }
 
+    /// The time, but after every saved reading. After a restore, a tentative one lies before those since the backup.
+    pub fn past_readings(&self, now: Mono) -> Option<ClusterTime> {
+        self.sure_time(now).or_else(|| Some(self.time(now)?.max(self.floor(now))))
+    }
+
     pub fn mark(&self, now: Mono, wall: WallTime) -> Option<TimeMark> {
         let time = self.time(now)?.0;
         Some(TimeMark {

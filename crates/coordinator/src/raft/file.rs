@@ -17,6 +17,7 @@ use crate::timekeeper::TimeMark;
 
 const FORMAT: u32 = 3;
 const SECTOR: usize = 4096;
+const SMALLEST_SECTOR: usize = 512;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ending {
@@ -68,6 +69,13 @@ impl Contents {
             .flatten()
             .filter(|own| (other.index..=applied.index).contains(&own.index))
             .any(|own| own.leader_id < other.leader_id || own.index == other.index && own != other)
+    }
+
+    /// The last entry but one that changes Raft's members. Raft takes it for committed, whether or not it is applied.
+    pub fn committed_members(&self) -> Option<LogId> {
+        let mut changes =
+            self.entries.iter().rev().filter(|it| matches!(it.payload, EntryPayload::Membership(_)));
+        changes.nth(1).map(RaftEntry::log_id)
     }
 
     /// No entry has a higher version.
@@ -139,8 +147,11 @@ impl Contents {
     /// Fails only for a file of another format, which must not be overwritten.
     pub fn decode(mut bytes: &[u8]) -> io::Result<(Self, Ending)> {
         let (mut contents, mut format) = (Self::default(), FORMAT);
+        // A file system may extend a file before it writes the data.
+        let written = bytes.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        let unwritten = bytes.len().saturating_sub(written.next_multiple_of(SMALLEST_SECTOR));
         let ending = loop {
-            let record = match split_record(&mut bytes) {
+            let record = match split_record(&mut bytes, unwritten) {
                 Ok(body) if format == 1 => v1::read(body).transpose()?.ok_or(Ending::Damaged),
                 Ok(body) if format == 2 => v2::read(body).transpose()?.ok_or(Ending::Damaged),
                 Ok(body) => postcard::from_bytes(body).map_err(|_| Ending::Damaged),
@@ -193,19 +204,23 @@ impl Contents {
     }
 }
 
-fn split_record<'a>(bytes: &mut &'a [u8]) -> Result<&'a [u8], Ending> {
+/// The last `unwritten` bytes are whole sectors of zeros, and the rest of one.
+fn split_record<'a>(bytes: &mut &'a [u8], unwritten: usize) -> Result<&'a [u8], Ending> {
     if bytes.is_empty() {
         return Err(Ending::Clean);
     }
     let (head, rest) = bytes.split_first_chunk::<HEAD>().ok_or(Ending::Torn)?;
     let [len, len_crc, crc] = [0, 1, 2].map(|word| u32::from_le_bytes(head.as_chunks().0[word]));
     if crc32c::crc32c(&len.to_le_bytes()) != len_crc {
-        // A file system may extend a file before it writes the data.
-        return Err(if bytes.iter().all(|&byte| byte == 0) { Ending::Torn } else { Ending::Damaged });
+        return Err(if rest.len() < unwritten || bytes.iter().all(|&byte| byte == 0) {
+            Ending::Torn
+        } else {
+            Ending::Damaged
+        });
     }
     let (body, rest) = rest.split_at_checked(len as usize).ok_or(Ending::Torn)?;
     if crc32c::crc32c(body) != crc {
-        return Err(Ending::Damaged);
+        return Err(if rest.len() < unwritten { Ending::Torn } else { Ending::Damaged });
     }
     *bytes = rest;
     Ok(body)

@@ -158,17 +158,23 @@ struct Trio {
 }
 
 impl Trio {
-    /// From snapshots of one entry, or an empty disk.
-    fn start(states: [Option<State>; 3]) -> Self {
-        let (post, packets) = mpsc::channel();
+    /// From snapshots of one entry and the entries after it, or an empty disk.
+    fn start(states: [Option<State>; 3], mut logs: [Vec<Entry>; 3]) -> Self {
+        let ((post, packets), mut logs) = (mpsc::channel(), logs.iter_mut());
         let disks = states.map(|state| {
+            let entries = std::mem::take(logs.next().unwrap()).into();
             let disk = Arc::new(MemoryDisk::new());
             let Some(state) = state else { return disk };
             let last_membership = StoredMembershipOf::<Types>::new(Some(log_id(0)), voters(3));
             let meta = SnapshotMeta { last_log_id: Some(log_id(3)), last_membership };
             let snapshot = Some((meta, postcard::to_stdvec(&state).unwrap().into()));
-            let contents =
-                Contents { snapshot, whole: true, vote: Some(Vote::new(1, 0)), ..Contents::default() };
+            let contents = Contents {
+                snapshot,
+                entries,
+                whole: true,
+                vote: Some(Vote::new(2, 0)),
+                ..Contents::default()
+            };
             disk.create(NAME).unwrap().write_all_at(&contents.encode(), 0).unwrap();
             disk
         });
@@ -210,7 +216,7 @@ impl Trio {
 
 /// Starts replicas with these limits. Returns the one on which they settle, and how many logs were set aside.
 fn settle(limits: [u32; 3]) -> (u32, usize) {
-    let mut trio = Trio::start(limits.map(|limit| Some(state(limit))));
+    let mut trio = Trio::start(limits.map(|limit| Some(state(limit))), Default::default());
     let limit = |state: &Arc<State>| Some(state.cluster.as_ref()?.map.settings.limit_w_per_device);
     loop {
         if trio.step(|_| true)
@@ -229,7 +235,7 @@ fn a_snapshot_that_is_slower_than_the_log_is_sent_only_once() {
     let (who, precondition) = ("x".repeat(100_000), Precondition::default());
     let order = Order::ClearManual { region: None };
     large.apply(3, &Command::Order { id: 9, at: AT, token: 0, who, order, precondition });
-    let mut trio = Trio::start([Some(large.clone()), Some(large), None]);
+    let mut trio = Trio::start([Some(large.clone()), Some(large), None], Default::default());
     let (mut parcels, mut proposed) = (Vec::new(), None::<Instant>);
     loop {
         // The rest of it waits until the log has grown by more than lies between two snapshots.
@@ -252,6 +258,19 @@ fn a_snapshot_that_is_slower_than_the_log_is_sent_only_once() {
             return;
         }
     }
+}
+
+#[test]
+fn a_log_whose_changes_of_members_a_restore_has_undone_is_set_aside_though_none_is_applied() {
+    let members = |index| Entry { log_id: log_id(index), payload: EntryPayload::Membership(voters(3)) };
+    let restored =
+        || vec![Entry { log_id: LogId::new(Vote::new(2, 0).leader_id, 4), payload: EntryPayload::Blank }];
+    let mut trio = Trio::start(
+        [1; 3].map(|limit| Some(state(limit))),
+        [restored(), restored(), vec![members(4), members(5)]],
+    );
+    while !trio.step(|_| true) {}
+    assert!(trio.disks[2].open(SET_ASIDE).is_ok());
 }
 
 #[test]

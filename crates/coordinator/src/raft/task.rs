@@ -471,10 +471,11 @@ impl Task {
         self.ask_log_statuses(voters.filter(|voter| *voter != self.me).collect());
     }
 
-    /// The first entry that the caller can have made, if it is the latest leader and contradicts what has been applied
-    /// here. Raft assumes that this can't happen, and would keep both histories.
+    /// The first entry that the caller can have made, if it is the latest leader and contradicts what is known to be
+    /// committed here. Raft assumes that this can't happen, and would keep both histories.
     fn rival_entry(&self, call: &Call) -> Option<LogId> {
-        let applied = self.raft.as_ref()?.data_metrics().borrow_watched().last_applied?;
+        let applied = self.raft.as_ref()?.data_metrics().borrow_watched().last_applied;
+        let applied = applied.max(self.store.read(Contents::committed_members))?;
         let (vote, first, entries) = match call {
             Call::Append(request) => (request.vote, request.prev_log_id, &request.entries[..]),
             Call::Install { vote, meta, .. } => (*vote, meta.last_log_id, &[][..]),

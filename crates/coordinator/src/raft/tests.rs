@@ -135,6 +135,20 @@ fn every_cut_and_every_flipped_bit_leaves_an_earlier_state() {
 }
 
 #[test]
+fn a_last_write_of_which_only_the_first_sectors_arrived_is_torn_and_no_damage() {
+    let mut bytes = Contents { whole: true, ..Contents::default() }.encode();
+    (0..1000).for_each(|index| Record::Entry(entry(1, index)).write(&mut bytes));
+    for from in (512..bytes.len()).step_by(512) {
+        let mut torn = bytes.clone();
+        torn[from..].fill(0);
+        let (contents, ending) = Contents::decode(&torn).unwrap();
+        assert_eq!((contents.whole, ending), (true, Ending::Torn), "from {from}");
+        torn[from - 100] ^= 1;
+        assert_eq!(Contents::decode(&torn).unwrap().1, Ending::Damaged);
+    }
+}
+
+#[test]
 fn a_file_of_a_later_release_is_refused() {
     let mut bytes = Vec::new();
     Record::Format(4).write(&mut bytes);

@@ -107,6 +107,7 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
     };
     let restore = restore.as_ref().filter(|restore| !is_entered(restore));
     let version = history.leap(index, map.version, beginning.base());
+    let mut is_dated = false;
     if is_tentative {
         history.tentative_since.get_or_insert(version);
         history.behind_us.push((version, behind_us));
@@ -118,6 +119,13 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
         let by_us = behind_at(version);
         let step = step.unwrap_or(Step { from: ClusterTime(at.0.saturating_sub(by_us)), by_us });
         history.step = step;
+        // A restore at a tentative time had the backup's time, and so a version below those of the history that it undid.
+        is_dated = history.restored >= since;
+        if is_dated {
+            let catalogue = Arc::make_mut(&mut cluster.catalogue);
+            catalogue.restore(version);
+            catalogue.date_restore(step.from, at);
+        }
         let orders = state.audit.iter().rev().take_while(|entry| entry.version > since);
         // Each further power cut has set the time back by more.
         step.redate(&mut map.settings, orders.map(|it| (&**it, by_us.saturating_sub(behind_at(it.version)))));
@@ -129,5 +137,7 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
         let ends = restore.map(|restore| restore.ends).or(last_order).unwrap_or_default();
         restore::outrank(state, index, restore.and_then(|restore| restore.coordinators.as_ref()));
         restore::stop(state, version, at, ends);
+    } else if is_dated {
+        restore::outrank(state, index, None);
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use nordlicht_core::message::admin::{AuditEntry, Order};
 use nordlicht_core::message::member::Place;
 use nordlicht_core::{ClusterTime, NodeId, NodeInfo, Role};
+use nordlicht_wire::Window;
 use serde::{Deserialize, Serialize};
 
 use super::{History, State};
@@ -78,7 +79,8 @@ pub fn stop(state: &mut State, version: u64, at: ClusterTime, restored_to: Clust
     let catalogue = Arc::make_mut(&mut cluster.catalogue);
     catalogue.restore(version);
     let sites = map.with_role(Role::Gateway).map(|(node, info)| (node.index, info.site.clone()));
-    catalogue.undo(restored_to, at, sites.collect());
+    let until = if state.history.tentative_since.is_some() { Window::NEVER } else { at.window() };
+    catalogue.undo(restored_to, until, sites.collect());
     let note = format!(
         "restored from a backup that ends {} s earlier; later orders, enrolments and revocations are undone",
         at.ms().saturating_sub(restored_to.ms()) / 1000

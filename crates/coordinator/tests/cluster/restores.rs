@@ -109,6 +109,8 @@ fn a_coordinator_returns_after_a_restore(all_restart: bool) {
     cluster.restored(0);
     cluster.order(limit(100));
     if all_restart {
+        // Until it has caught up, a coordinator's log still counts as a copy.
+        (0..2).for_each(|index| _ = until("it has caught up", || cluster.audit_at(index)));
         (0..2).for_each(|index| cluster.stop_coordinator(index));
     }
     (if all_restart { 0..3 } else { 2..3 }).rev().for_each(|index| cluster.start_coordinator(index));

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nordlicht_coordinator::state::{Founding, Restore, State};
+use nordlicht_coordinator::state::{Command, Founding, Restore, State};
 use nordlicht_coordinator::{Limits, Thresholds};
-use nordlicht_core::ClusterTime;
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Inheritance};
+use nordlicht_core::message::admin::{Order, Reply, Row};
+use nordlicht_core::{ClusterTime, Role};
 use nordlicht_wire::{HORIZON_WINDOWS, Window};
 
 use crate::disk::Disk;
@@ -279,4 +280,66 @@ fn a_rebuilt_cluster_uploads_nothing_before_it_has_written_a_manifest() {
     world.keeps_records = true;
     world.run(5000);
     assert!(catalogue(&world).files().any(File::is_archived));
+}
+
+/// Restores a backup of 20 minutes ago, with its time, and starts the coordinators well before the others.
+fn restore_tentatively(world: &mut World, lost: &[u16]) {
+    let (backup, marks, ends) = (world.state.clone(), world.marks, ClusterTime(WALL_US + world.now));
+    world.run(20 * MINUTE_MS);
+    let nodes = Vec::from_iter(world.map().nodes.keys().copied());
+    nodes.iter().for_each(|node| world.kill(*node));
+    lost.iter().for_each(|index| _ = world.disks.remove(index));
+    (world.state, world.marks, world.devices, world.saved_until) =
+        (backup, marks, Devices::Silent, world.now);
+    let (first, others): (Vec<_>, Vec<_>) = nodes.into_iter().partition(|it| it.role == Role::Coordinator);
+    first.into_iter().for_each(|node| world.boot(node));
+    let found = Restore { ends, last_index: 0, coordinators: None };
+    world.coordinators.values_mut().for_each(|it| it.start.restore = Some(found.clone()));
+    world.run(8000);
+    others.into_iter().for_each(|node| world.boot(node));
+    world.run(5000);
+    assert!(world.state.history.tentative_since.is_some() && world.map().settings.emergency_stop);
+}
+
+#[test]
+fn a_restore_at_a_tentative_time_reaches_up_to_the_true_time_once_that_is_known() {
+    let mut world = world(4, Limits::default());
+    restore_tentatively(&mut world, &[0, 1]);
+    let (last, stops) = (ClusterTime(WALL_US + world.saved_until), world.state.audit.len());
+    world.devices = Devices::Running;
+    world.run(2000);
+    assert!((0..12).all(|feeder| catalogue(&world).has_lost(feeder, &(last.window()..Window::NEVER))));
+    let now = ClusterTime(WALL_US + world.now).window();
+    assert!(catalogue(&world).losses.iter().all(|loss| loss.windows.end <= now));
+    assert!((last.window()..=now).contains(&catalogue(&world).undone()[0].end));
+    assert!(world.state.history.restored.min(world.roster().version) > last.0);
+    assert_eq!(world.state.audit.len(), stops);
+}
+
+#[test]
+fn an_enrolment_after_such_a_restore_counts_from_after_the_saved_readings() {
+    let mut world = world(4, Limits::default());
+    restore_tentatively(&mut world, &[]);
+    let (at, rows) = (ClusterTime(WALL_US + world.now), Arc::new(vec![Row::Revoke { device: 0 }]));
+    world.commit(&Command::Stage { id: u64::MAX, at, upload: 1, part: 0, rows });
+    let Ok(Reply::Enrolled { from, .. }) = world.order(Order::Enrol { upload: 1, parts: 1 }) else {
+        panic!()
+    };
+    assert!(from > ClusterTime(WALL_US + world.saved_until).window());
+}
+
+#[test]
+fn disks_that_are_replaced_in_turn_soon_after_a_restore_are_no_loss() {
+    let mut world = world(4, Limits::default());
+    let (backup, ends) = (world.state.clone(), ClusterTime(WALL_US + world.now));
+    restore(&mut world, backup);
+    let found = Restore { ends, last_index: 0, coordinators: None };
+    world.coordinators.values_mut().for_each(|it| it.start.restore = Some(found.clone()));
+    for index in [0, 1] {
+        world.run(15_000);
+        world.disks.remove(&index);
+        world.boot(gateway(index));
+    }
+    world.run(5000);
+    assert_eq!(catalogue(&world).losses, []);
 }

@@ -188,6 +188,7 @@ impl Catalogue {
                 if let Some(restart) = restart.filter(|_| !is_damaged) {
                     self.regain_log(at, gateway, restart);
                 }
+                self.note_checked(gateway);
                 self.advance(gateway, log_from);
                 // A log is trimmed only for files that were accepted.
                 let is_unlisted = |id: &FileId| {
@@ -270,7 +271,7 @@ impl Catalogue {
                 self.shed(file, gateway);
             }
             Change::Contested(ref found) => self.contest(at, found),
-            Change::Untracked { gateway } => self.untrack(gateway, Window(0), at),
+            Change::Untracked { gateway } => self.untrack(gateway, Window(0), at.window()),
             Change::Damaged { gateway, ref files } => self.note_damaged(gateway, files),
             Change::Salvaged { gateway, damaged, ref remains } => self.salvage(gateway, damaged, remains),
             Change::Deleted { gateway, ref files } => {

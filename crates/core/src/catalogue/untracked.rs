@@ -1,6 +1,6 @@
 //! Time in which gateways may have saved readings without these coordinators: before their founding, or after their backup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
@@ -21,28 +21,55 @@ pub struct Untracked {
     undone: Vec<Range<Window>>,
     /// The gateways' sites at the last restore, for as long as any log is untracked.
     sites: BTreeMap<u16, String>,
-    /// The untracked logs that are gone.
+    /// Those of them that have not shown their disks since.
+    unchecked: BTreeSet<u16>,
+    /// The untracked logs that were gone by then.
     lost: BTreeMap<u16, (Range<Window>, Option<FormerLog>)>,
 }
 
 impl Catalogue {
-    /// It was restored `at` this time from a backup that `ends` then, and has gateways in these `sites`.
-    pub fn undo(&mut self, ends: ClusterTime, at: ClusterTime, sites: BTreeMap<u16, String>) {
+    /// It was restored in window `at` from a backup that `ends` then, and has gateways in these `sites`. While the time
+    /// is tentative, that window is [`Window::NEVER`].
+    pub fn undo(&mut self, ends: ClusterTime, at: Window, sites: BTreeMap<u16, String>) {
+        self.untracked.unchecked = sites.keys().copied().collect();
         self.untracked.sites = sites;
         let from = ends.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS);
         Vec::from_iter(self.disks.keys().copied())
             .into_iter()
             .for_each(|gateway| self.untrack(gateway, from, at));
         let undone = &mut self.untracked.undone;
-        undone.push(ends.window()..at.window());
+        undone.push(ends.window()..at);
         if undone.len() > RESTORES_KEPT {
             let oldest = undone.remove(0);
             undone[0] = hull(&oldest, &undone[0]);
         }
     }
 
-    pub(super) fn untrack(&mut self, gateway: u16, from: Window, at: ClusterTime) {
-        let new = from..at.window();
+    /// A tentative time that went on from the backup's has stepped `from` there, and it is now `at`. Whatever was found
+    /// to be lost meanwhile may reach up to now.
+    pub fn date_restore(&mut self, from: ClusterTime, at: ClusterTime) {
+        let Untracked { logs, undone, lost, .. } = &mut self.untracked;
+        let Some(since) = undone.iter().find(|it| it.end == Window::NEVER).map(|it| it.start) else { return };
+        let all = logs.values_mut().chain(undone).chain(lost.values_mut().map(|it| &mut it.0));
+        all.for_each(|windows| windows.end = windows.end.min(at.window()));
+        let is_open = |windows: &Range<Window>| windows.end >= since;
+        let tentative = since..=from.window().plus(SPAN_WINDOWS);
+        for loss in self.losses.iter_mut().filter(|it| tentative.contains(&it.at.window())) {
+            if !loss.sealed && !loss.contested && is_open(&loss.windows) {
+                (loss.at, loss.windows.end) = (at, at.window());
+                let tenures = loss.tenures.iter_mut().map(|it| &mut it.1.windows);
+                tenures.filter(|it| is_open(it)).for_each(|it| it.end = at.window());
+            }
+        }
+    }
+
+    /// It has shown its disk since the restore. What it had then is compared or sealed within seconds.
+    pub(super) fn note_checked(&mut self, gateway: u16) {
+        self.untracked.unchecked.remove(&gateway);
+    }
+
+    pub(super) fn untrack(&mut self, gateway: u16, from: Window, at: Window) {
+        let new = from..at;
         self.untracked.logs.entry(gateway).and_modify(|old| *old = hull(old, &new)).or_insert(new);
     }
 
@@ -53,7 +80,7 @@ impl Catalogue {
             self.disks.contains_key(gateway) && windows.start < windows.end
         });
         if logs.is_empty() {
-            (self.untracked.sites, self.untracked.lost) = Default::default();
+            (self.untracked.sites, self.untracked.unchecked, self.untracked.lost) = Default::default();
         }
         self.untracked.logs = logs;
     }
@@ -64,8 +91,9 @@ impl Catalogue {
         gateway: u16,
         former: Option<FormerLog>,
     ) -> Vec<(FeederId, Tenure)> {
-        let Untracked { logs, sites, lost, .. } = &mut self.untracked;
-        let Some((own, site)) = logs.get(&gateway).zip(sites.get(&gateway)) else { return Vec::new() };
+        let Untracked { logs, sites, lost, unchecked, .. } = &mut self.untracked;
+        let own = logs.get(&gateway).filter(|_| unchecked.contains(&gateway));
+        let Some((own, site)) = own.zip(sites.get(&gateway)) else { return Vec::new() };
         let is_one_site = sites.values().all(|other| other == site);
         let partners =
             lost.iter().filter(|(it, _)| **it != gateway && (is_one_site || sites.get(it) != Some(site)));
