@@ -8,7 +8,9 @@ use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
 use futures_util::TryStreamExt;
 use nordlicht_api::reply::Enrolled;
-use nordlicht_core::message::admin::{MAX_ROWS_PER_PART, Order, Refusal, Reply, Request, Row};
+use nordlicht_core::message::admin::{
+    MAX_ROWS_PER_ENROLMENT, MAX_ROWS_PER_PART, Order, Refusal, Reply, Request, Row,
+};
 use nordlicht_enrolment::BadFile;
 use utoipa_axum::routes;
 
@@ -19,6 +21,8 @@ use super::{Failure, Lane, Routes};
 
 const MAX_FILE_BYTES: usize = 512 << 20;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(300);
+/// About 16 kB.
+const FEWEST_ROWS_PER_PART: usize = 2000;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn routes() -> Routes {
@@ -81,13 +85,30 @@ async fn receive(body: Body) -> Result<Vec<Bytes>, Failure> {
     Ok(pieces)
 }
 
+/// Orders wait behind a part, on the links and in the log, so parts are as small as their number allows. A retry must
+/// cut the file alike, since parts are known by their numbers.
+fn rows_per_part(rows: usize) -> usize {
+    rows.div_ceil(MAX_ROWS_PER_ENROLMENT / MAX_ROWS_PER_PART).max(FEWEST_ROWS_PER_PART)
+}
+
 async fn send(caller: &Admin, upload: u64, rows: &[Row]) -> Result<Result<Reply, Refusal>, Failure> {
     let mut parts = 0;
-    for rows in rows.chunks(MAX_ROWS_PER_PART) {
+    for rows in rows.chunks(rows_per_part(rows.len())) {
         caller
             .ask_coordinators(Request::Stage { upload, part: parts, rows: rows.to_vec() }, PATIENCE)
             .await??;
         parts += 1;
     }
     caller.ask_coordinators(Request::Order(Order::Enrol { upload, parts }), PATIENCE).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_cut_into_small_parts_but_no_more_than_the_largest_has() {
+        let sizes = [1, 200_000, 4_000_000, MAX_ROWS_PER_ENROLMENT].map(rows_per_part);
+        assert_eq!(sizes, [2000, 2000, 10_000, MAX_ROWS_PER_PART]);
+    }
 }
