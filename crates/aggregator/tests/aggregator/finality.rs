@@ -146,7 +146,7 @@ fn windows_that_a_restore_has_undone_are_stale_until_the_resume_and_for_good_whe
     let mut world = World::after(700.0);
     let [ends, restored] =
         [20, 700].map(|second| ClusterTime(World::span(second, second).start.start_ms() * 1000));
-    world.catalogue.undo(ends, restored, Default::default());
+    world.catalogue.undo(ends, restored.window(), Default::default());
     world.catalogue.version += 1;
     let stale = |world: &mut World, restored_to| {
         let map = Arc::make_mut(&mut world.map);

@@ -193,7 +193,7 @@ fn a_stream_lifts_a_mark_whose_cause_has_ended() {
         if [10, 30].contains(&tenth) {
             let time = world.view(0).time;
             let ends = ClusterTime(time.0 - 5_000_000);
-            world.catalogue.undo(ends, time, Default::default());
+            world.catalogue.undo(ends, time.window(), Default::default());
             world.catalogue.version += 1;
             let map = Arc::make_mut(&mut world.map);
             (map.version, map.settings.restored_to) = (map.version + 1, (tenth == 10).then_some(ends));
