@@ -6,7 +6,7 @@
 
 **Cause:** the limit took the devices to have followed the lost orders. Their load then looked like more demand. The boost made up for that, which raised the orders, and so the demand.
 
-**Fix:** a load says whether any of its devices holds a command. If none does, the feeder is taken to have given nothing since, and an overload counts as unanswered.
+**Fix:** a load says whether any of its devices holds a command. If none does any more, the feeder is taken to have given nothing since, and an overload counts as unanswered.
 
 **Test:** `lost_commands_do_not_wind_up_the_boost`.
 

@@ -57,6 +57,8 @@ pub struct Feeder {
     /// What earlier orders have left was taken from a report, and from the holder.
     has_reported: bool,
     has_adopted: bool,
+    /// Its devices have said that they hold a command. Some firmware never does.
+    has_obeyed: bool,
     limited: Option<Mono>,
     /// Of the last load: the devices that obeyed, and the shares of batteries and of those that overrule.
     devices: f32,
@@ -97,7 +99,9 @@ impl Feeder {
         );
         let (age, swing) = (now.since(at) + DOWN, self.swing(typical));
         // Commands that reach nobody give no relief, however long they are given.
-        let is_deaf = !load.obeys && armed_since.is_some_and(|since| at >= since + 2 * AROUND);
+        self.has_obeyed |= load.obeys;
+        let is_deaf =
+            self.has_obeyed && !load.obeys && armed_since.is_some_and(|since| at >= since + 2 * AROUND);
         if is_deaf {
             self.past.undo(age);
         }
