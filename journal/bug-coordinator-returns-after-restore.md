@@ -13,7 +13,8 @@ machines, are told at their old addresses and fall silent.
 
 The seeded test then found three more. After two restores a returning log can have *higher* terms than the backup's entries, so the check for rivals now
 compares ids exactly, and such entries are dropped before a snapshot is installed. And a restore kept the backup's voters if most of them answered, though one had been replaced.
-Later it found that Raft takes a log's last change of members but one for committed, even before it is applied, and panicked when that was truncated. The check for rivals now covers that entry.
+Later it found that Raft takes a log's last change of members but one for committed, even before it is applied, and panicked when that was truncated. The check for rivals now covers that entry,
+and a snapshot that Raft has yet to report as applied.
 
 **Tests:** `a_coordinator_that_returns_after_a_restore_takes_the_new_history`, `a_coordinator_that_returns_after_a_restore_loses_an_election_of_all`,
 `a_majority_that_outlives_a_restore_on_other_machines_grants_nothing_more`, and the seeded test.

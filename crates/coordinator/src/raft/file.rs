@@ -71,11 +71,14 @@ impl Contents {
             .any(|own| own.leader_id < other.leader_id || own.index == other.index && own != other)
     }
 
-    /// The last entry but one that changes Raft's members. Raft takes it for committed, whether or not it is applied.
-    pub fn committed_members(&self) -> Option<LogId> {
+    /// What Raft takes for committed before it has applied anything: the snapshot, and the last change of members but one.
+    pub fn known_committed(&self) -> Option<LogId> {
         let mut changes =
             self.entries.iter().rev().filter(|it| matches!(it.payload, EntryPayload::Membership(_)));
-        changes.nth(1).map(RaftEntry::log_id)
+        changes
+            .nth(1)
+            .map(RaftEntry::log_id)
+            .max(self.snapshot.as_ref().and_then(|(meta, _)| meta.last_log_id))
     }
 
     /// No entry has a higher version.

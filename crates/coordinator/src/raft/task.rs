@@ -475,7 +475,7 @@ impl Task {
     /// committed here. Raft assumes that this can't happen, and would keep both histories.
     fn rival_entry(&self, call: &Call) -> Option<LogId> {
         let applied = self.raft.as_ref()?.data_metrics().borrow_watched().last_applied;
-        let applied = applied.max(self.store.read(Contents::committed_members))?;
+        let applied = applied.max(self.store.read(Contents::known_committed))?;
         let (vote, first, entries) = match call {
             Call::Append(request) => (request.vote, request.prev_log_id, &request.entries[..]),
             Call::Install { vote, meta, .. } => (*vote, meta.last_log_id, &[][..]),

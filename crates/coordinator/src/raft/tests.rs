@@ -228,6 +228,14 @@ fn a_log_is_a_copy_if_its_file_or_folder_is_not_the_one_that_it_was_written_to()
 }
 
 #[test]
+fn a_snapshot_counts_as_committed_before_raft_has_loaded_it() {
+    let mut own = Contents::default();
+    let meta = SnapshotMeta { last_log_id: Some(entry(2, 4).log_id), ..SnapshotMeta::default() };
+    own.take(Record::Snapshot(meta, Default::default()));
+    assert!(own.contradicts(own.known_committed().unwrap(), entry(3, 2).log_id));
+}
+
+#[test]
 fn an_entry_of_an_earlier_term_contradicts_a_log_as_one_of_a_later_does() {
     let entries = [entry(2, 5), entry(7, 6), entry(7, 7), entry(8, 8)].into();
     let own = Contents { purged: Some(entry(2, 4).log_id), entries, ..Contents::default() };
