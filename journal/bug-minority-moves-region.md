@@ -22,7 +22,7 @@ Runs with a false activation, in the model:
 | 49%, sending early | 300 / 2,500 / 330,000 | 34 / 40 / 40 of 40 | 0 |
 | 49%, after a stall of 30 ms | 330,000 | 0 of 40, and 2 with the first change alone | 0 of 200 |
 | 49% at 49.7 Hz, among noisy and quiet makes | 100 | 10 of 40 | 0 |
-| 49.9%, while all other feeders stall for 40 ms in every 190 | 330,000 | 5 of 40 | 9 of 200 |
+| 49.9%, while all other feeders stall for 40 ms in every 190 | 25,000 / 330,000 | 1 / 39 of 200 | 1 / 3 of 200 |
 
 **Tests:** `liars_gain_nothing_by_sending_early`, `nor_do_they_while_the_slowest_links_hide_a_short_stall`, `liars_that_nudge_a_small_region_do_not_silence_its_quiet_meters`.
 

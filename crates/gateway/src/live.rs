@@ -42,6 +42,8 @@ impl LoadSums {
         let eighths = u32::from(head.interval.eighths());
         self.sums.watt_eighths += i64::from(values.power_w) * i64::from(eighths);
         self.sums.eighths += eighths;
+        self.sums.gross_eighths += u64::from(values.power_w.unsigned_abs()) * u64::from(eighths);
+        self.sums.largest_w = self.sums.largest_w.max(values.power_w.unsigned_abs());
         self.sums.battery_eighths += eighths * u32::from(values.state.class() == Class::Battery);
         self.sums.overruling_eighths += eighths * u32::from(values.state.mode() == Mode::Overruling);
         self.sums.obeys |= matches!(values.state.mode(), Mode::Following | Mode::Overruling);

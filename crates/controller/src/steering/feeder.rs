@@ -5,6 +5,7 @@ use std::time::Duration;
 use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{ClassPower, FeederPower, Learned};
+use nordlicht_core::settings::LIMIT_TARGET;
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 
 use super::gauge::Sample;
@@ -112,8 +113,10 @@ impl Feeder {
         let obeying_w = load.power_w as f32 * self.devices / load.devices as f32;
         let each_w =
             self.voters.mean_demand_w(at, given_w[1].map(|given_w| (obeying_w + given_w) / self.devices));
-        // Devices that are cut off have the same demand as those heard, and give no relief.
-        let load_w = obeying_w + each_w * (devices - self.devices);
+        // Devices that are cut off have the same demand as those heard, and give no relief. But they may be off, so they
+        // never make room, and are made up for only until the others draw nothing.
+        let (others_w, most_w) = (each_w * (devices - self.devices), LIMIT_TARGET * self.limit_w);
+        let load_w = [obeying_w + others_w.clamp(0.0, most_w), -obeying_w + (-others_w).clamp(0.0, most_w)];
         let measured = Measured { at, heard: load.devices, load_w, response, given_w, is_armed };
         self.bounds.on_load(now, &measured, &swing, self.limit_w);
         self.update_bounds(now, typical);

@@ -52,8 +52,8 @@ impl Demand {
 pub struct Measured {
     pub at: Mono,
     pub heard: u32,
-    /// Of the whole feeder.
-    pub load_w: f32,
+    /// The most that the whole feeder may be drawing, and feeding in.
+    pub load_w: [f32; 2],
     /// What its devices had been told to give.
     pub response: Response,
     /// The least and the most that this makes in watts: with the feeder's own delay, and with the longest.
@@ -112,7 +112,7 @@ impl Bounds {
         let Measured { at, heard, load_w, response, given_w, is_armed } = *measured;
         let passed = at.since(std::mem::replace(&mut self.known, at));
         self.newest = at;
-        let mut new = Demand { load_w: SIGNS.map(|sign| sign * load_w), response };
+        let mut new = Demand { load_w, response };
         let (old_w, new_w) = (self.demand.unwrap_or(new).watts(swing), new.watts(swing));
         let is_settling = self.stepped.is_some_and(|it| at < it + SETTLING);
         self.caution = (self.caution - passed.div_duration_f32(FORGIVING)).max(0.0);

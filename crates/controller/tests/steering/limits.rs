@@ -141,6 +141,18 @@ fn and_do_not_ring_for_it_behind_a_dead_time() {
 }
 
 #[test]
+fn devices_that_may_be_off_never_take_the_others_past_a_limit() {
+    let running = make(Class::Battery, 200, 125e3, 125e3);
+    let makes = [running, Make { count: 800, offline_s: -9.0, ..running }];
+    for response in [0, 1000, -1000] {
+        let region = Region { response: vec![(10.0, response)], ..overloaded(&makes, 6.25) };
+        // The model has the others draw five times the limit.
+        let (low, high) = region.run(40.0).span(6.0..40.0, |moment| moment.loads[0] - 5.0);
+        assert!(low > -1.0 && high < 1.0, "{low} to {high} for {response}");
+    }
+}
+
+#[test]
 fn empty_batteries_get_the_full_order_promptly() {
     for says in [None, Some(3000.0)] {
         let trace =

@@ -2,6 +2,7 @@
 //!
 //! Two halves in a row have every device once, whatever the links do. By arrival, a large device could count twice.
 
+use std::cmp::Reverse;
 use std::ops::{Add, AddAssign};
 
 use nordlicht_wire::WINDOW_MS;
@@ -17,9 +18,22 @@ const CHOICES: u64 = 4;
 pub struct Sums {
     pub watt_eighths: i64,
     pub eighths: u32,
+    /// The same without signs, and the watts of the largest reading.
+    pub gross_eighths: u64,
+    pub largest_w: u32,
     pub battery_eighths: u32,
     pub overruling_eighths: u32,
     pub obeys: bool,
+}
+
+impl Sums {
+    /// Whether it has 99% of the readings of a fuller one, and those that it lacks can't be 2% of the watts.
+    fn is_nearly(&self, fuller: &Self) -> bool {
+        let lacking = fuller.eighths - self.eighths;
+        let fall = fuller.gross_eighths.saturating_sub(self.gross_eighths);
+        lacking <= fuller.eighths / 100
+            && fall.min(u64::from(lacking) * u64::from(fuller.largest_w)) <= fuller.gross_eighths / 50
+    }
 }
 
 impl AddAssign for Sums {
@@ -37,6 +51,8 @@ impl Add for Sums {
         Self {
             watt_eighths: self.watt_eighths + other.watt_eighths,
             eighths: self.eighths + other.eighths,
+            gross_eighths: self.gross_eighths + other.gross_eighths,
+            largest_w: self.largest_w.max(other.largest_w),
             battery_eighths: self.battery_eighths + other.battery_eighths,
             overruling_eighths: self.overruling_eighths + other.overruling_eighths,
             obeys: self.obeys | other.obeys,
@@ -64,8 +80,8 @@ impl Halves {
             |half: u64| Some(self.0[(half % KEPT) as usize]).filter(|it| it.0 == half).unwrap_or_default().1;
         let ends = (end.saturating_sub(CHOICES - 1).max(2)..=end).rev();
         let mut pairs = ends.map(|end| (end, half(end - 2) + half(end - 1)));
-        let most = pairs.clone().map(|(_, sums)| sums.eighths).max().filter(|most| *most > 0)?;
-        pairs.find(|(_, sums)| sums.eighths >= most - most / 100)
+        let (_, fullest) = pairs.clone().min_by_key(|(_, sums)| Reverse(sums.eighths))?;
+        pairs.find(|(_, sums)| sums.eighths > 0 && sums.is_nearly(&fullest))
     }
 }
 
@@ -95,6 +111,26 @@ mod tests {
     #[test]
     fn every_device_counts_once_however_its_link_jitters() {
         assert!(loads(|window, device| (window * 7 + device) % 40).iter().all(|load| *load == (70, 23_000)));
+    }
+
+    #[test]
+    fn one_large_device_among_many_is_waited_for() {
+        let device = |watts: u32| {
+            let gross_eighths = 8 * u64::from(watts);
+            Sums {
+                watt_eighths: gross_eighths as i64,
+                eighths: 8,
+                gross_eighths,
+                largest_w: watts,
+                ..Sums::default()
+            }
+        };
+        for (late_w, end) in [(200, 20), (50_000, 19)] {
+            let mut halves = Halves::default();
+            (15..20).for_each(|half| (0..100).for_each(|_| halves.add(half, device(200))));
+            [15, 17].into_iter().for_each(|half| halves.add(half, device(late_w)));
+            assert_eq!(halves.latest(20).map(|(end, _)| end), Some(end));
+        }
     }
 
     #[test]
