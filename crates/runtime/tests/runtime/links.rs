@@ -82,8 +82,10 @@ fn a_peer_that_floods_fills_only_its_own_queue() {
     let cluster = Cluster::new();
     let mut coordinator = cluster.start(COORDINATOR);
     let (gateway, controller) = (cluster.start(GATEWAY), cluster.start(CONTROLLER));
+    // Equal messages would wait only once.
+    let mut numbers = 3..;
     until(|| {
-        gateway.send(COORDINATOR, &bulk(1, 1 << 20));
+        gateway.send(COORDINATOR, &bulk(numbers.next().unwrap(), 1 << 20));
         (counter(&gateway, "dropped_queue_full") > 0 && counter(&coordinator, "bulk_received") == 15)
             .then_some(())
     });
