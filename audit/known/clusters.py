@@ -22,6 +22,7 @@ def pages_short_after_restore(binary: Path, folder: Path) -> str | None:
     wait_for("readings on the new feeder", lambda: fleet.saved[0][-1] > since + 1000)
     acked = fleet.collect(15)[0]
     cluster.restore(backup)
+    cluster.start()
     cluster.order("resume")
     cluster.wait_until_healthy()
     return cluster.unmarked_hole(0, acked, 30)
@@ -42,6 +43,7 @@ def restore_false_loss_of_replaced_pair(binary: Path, folder: Path) -> str | Non
         cluster.init()
     acked = fleet.collect(10)
     cluster.restore(backup)
+    cluster.start()
     for number in 0, 1:
         cluster.order("node", "add", f"gateway:{number + 3}")
     time.sleep(20)
@@ -56,6 +58,19 @@ def restore_false_loss_of_replaced_pair(binary: Path, folder: Path) -> str | Non
             raise NoVerdict(f"readings of device {device} are missing, so a loss would be true")
     losses = cluster.status()["losses"]
     return f"every reading is on its page, and status names a loss: {losses}" if losses else None
+
+
+def tentative_restore_backdates_enrolment(binary: Path, folder: Path) -> str | None:
+    """After a restore, a new device is enrolled before any gateway or relay has started."""
+    cluster, fleet = started(binary, folder, [4])
+    backup = cluster.backup()
+    published = max(fleet.collect(150)[0])
+    cluster.restore(backup)
+    cluster.start_nodes(*cluster.named("coordinator"), *cluster.named("aggregator"))
+    since = wait_for("the enrolment", lambda: cluster.enrol([100], 0, 0), 40)
+    return (
+        f"it counts from {published - since} ms before the last reading that was acked" if since < published else None
+    )
 
 
 def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
@@ -187,6 +202,7 @@ def loops_ring_with_dead_time(binary: Path, folder: Path) -> str | None:
 CASES = [
     named(restore_false_loss_of_replaced_pair),
     named(pages_short_after_restore),
+    named(tentative_restore_backdates_enrolment),
     named(torn_tail_unnoticed),
     named(rollback_unnoticed),
     named(megawatts_lost),
