@@ -11,7 +11,7 @@ use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
 use super::gauge::Sample;
 use super::limit::{Bounds, Measured};
 use super::makeup::{self, Makeup};
-use super::response::{FULL, LAG_S, LONGEST_DELAY, Past, Swing, side_of, sides};
+use super::response::{FULL, LAG_S, LONGEST_DELAY, Past, STEP, Swing, side_of, sides};
 use super::speeds;
 use super::voters::Voters;
 
@@ -27,6 +27,8 @@ const CALM: f32 = 0.15;
 const AROUND: Duration = Duration::from_millis(300);
 /// or while it is not well above this share of the headroom.
 const FAINT: f32 = 0.01;
+/// A controller that has known the orders for longer keeps its own account of what quick classes gave.
+const JUST_STARTED: Duration = Duration::from_secs(1);
 
 /// What a feeder's report needs of its region.
 #[derive(Clone, Copy)]
@@ -58,6 +60,8 @@ pub struct Feeder {
     /// What earlier orders have left was taken from a report, and from the holder.
     has_reported: bool,
     has_adopted: bool,
+    /// For how long it has known the orders.
+    followed: Duration,
     /// Its devices have said that they hold a command. Some firmware never does.
     has_obeyed: bool,
     limited: Option<Mono>,
@@ -86,6 +90,7 @@ impl Feeder {
     pub fn step(&mut self, holds: bool) {
         let [follow, overrule] = self.told.map(|order| sides(if holds { order.into() } else { self.seen }));
         self.seen *= f32::from(!holds);
+        self.followed += STEP * u32::from(holds);
         self.past.step([0, 1].map(|side| follow[side] + self.overruling * (overrule[side] - follow[side])));
     }
 
@@ -199,7 +204,9 @@ impl Feeder {
         }
         if !std::mem::replace(&mut self.has_adopted, true) {
             self.has_reported = true;
-            (0..).zip(learned.response).for_each(|(class, given)| self.past.assume(class, given));
+            for class in (0..4).filter(|class| self.followed < JUST_STARTED || LAG_S[*class] > 1.0) {
+                self.past.assume(class, learned.response[class]);
+            }
             self.bounds.forget_demand();
         }
     }

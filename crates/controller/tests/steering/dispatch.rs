@@ -244,3 +244,13 @@ fn it_ramps_at_both_ends() {
         assert!((share - expected).abs() < 0.1, "{share} at {second} s");
     }
 }
+
+#[test]
+fn a_standby_keeps_the_orders_that_it_knows_when_the_holder_first_shares_its_own() {
+    let region = Region { response: vec![(3.0, -100)], ..dispatching(&region(&alike(0.05)), 0.04) };
+    for second in [2.9, 3.1, 3.3, 3.5] {
+        let trace = Region { holder: vec![(second, 1)], ..region.clone() }.run(10.0);
+        let (low, high) = trace.span(4.0..10.0, |it| (it.given_w + 1.2e6) / region.dispatch_w);
+        assert!(low > 0.9 && high < 1.1, "at {second} s: {low} to {high}");
+    }
+}
