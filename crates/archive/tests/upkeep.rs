@@ -567,3 +567,17 @@ fn known_restore_drops_doubt_of_list() {
     restored.tend(3600);
     assert!(restored.ids() == whole.ids(), "known issue: an object that is put back doesn't count");
 }
+
+#[test]
+#[ignore = "known issue"]
+fn known_restore_without_archive_orphans_it() {
+    let mut whole = Life::with(&[]);
+    let mut restored = Life::on(&whole.store, whole.catalogue.clone());
+    whole.seal(&[1, 2]);
+    whole.settle();
+    restored.catalogue.restore(100);
+    restored.change(Change::AuditPutOff);
+    restored.catalogue.seal(whole.catalogue.sealed_until, Vec::new());
+    let is_doubted = restored.catalogue.may_lack_files(&whole.ids()[1].windows());
+    assert!(is_doubted, "known issue: a time that only the archive has passes for empty");
+}
