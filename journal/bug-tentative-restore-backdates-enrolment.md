@@ -6,7 +6,7 @@
 
 **Cause:** it was dated by cluster time, which then lies inside the published history.
 
-**Fix:** it is dated after the last reading that the gateways have saved.
+**Fix:** it is dated after the last reading that the gateways have saved. The undone time ends there, so the pages of its devices stay `stale` for that time.
 
 **Tests:** `an_enrolment_after_such_a_restore_counts_from_after_the_saved_readings`.
 

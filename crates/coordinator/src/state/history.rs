@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::ClusterTime;
+use nordlicht_core::message::admin::Order;
 use serde::{Deserialize, Serialize};
 
 use super::State;
@@ -124,7 +125,9 @@ pub fn begin(state: &mut State, index: u64, beginning: &Beginning) {
         if is_dated {
             let catalogue = Arc::make_mut(&mut cluster.catalogue);
             catalogue.restore(version);
-            catalogue.date_restore(step.from, at);
+            let later = state.audit.iter().filter(|it| it.version > history.restored);
+            let enrolled = later.filter(|it| matches!(it.order, Order::Enrol { .. })).map(|it| it.at).min();
+            catalogue.date_restore(step.from, at, enrolled);
         }
         let orders = state.audit.iter().rev().take_while(|entry| entry.version > since);
         // Each further power cut has set the time back by more.

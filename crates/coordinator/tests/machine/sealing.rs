@@ -325,7 +325,11 @@ fn an_enrolment_after_such_a_restore_counts_from_after_the_saved_readings() {
     let Ok(Reply::Enrolled { from, .. }) = world.order(Order::Enrol { upload: 1, parts: 1 }) else {
         panic!()
     };
-    assert!(from > ClusterTime(WALL_US + world.saved_until).window());
+    let last = ClusterTime(WALL_US + world.saved_until).window();
+    assert!(from > last);
+    world.devices = Devices::Running;
+    world.run(2000);
+    assert!((last..=from).contains(&catalogue(&world).undone()[0].end), "it counts as a repeat");
 }
 
 #[test]

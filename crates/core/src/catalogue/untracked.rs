@@ -46,11 +46,14 @@ impl Catalogue {
     }
 
     /// A tentative time that went on from the backup's has stepped `from` there, and it is now `at`. Whatever was found
-    /// to be lost meanwhile may reach up to now.
-    pub fn date_restore(&mut self, from: ClusterTime, at: ClusterTime) {
+    /// to be lost meanwhile may reach up to now. The undone time ends earlier if the operator has `enrolled` since, so
+    /// that this counts as a repeat.
+    pub fn date_restore(&mut self, from: ClusterTime, at: ClusterTime, enrolled: Option<ClusterTime>) {
         let Untracked { logs, undone, lost, .. } = &mut self.untracked;
         let Some(since) = undone.iter().find(|it| it.end == Window::NEVER).map(|it| it.start) else { return };
-        let all = logs.values_mut().chain(undone).chain(lost.values_mut().map(|it| &mut it.0));
+        let end = enrolled.unwrap_or(at).min(at).window();
+        undone.iter_mut().filter(|it| it.end == Window::NEVER).for_each(|it| it.end = end);
+        let all = logs.values_mut().chain(lost.values_mut().map(|it| &mut it.0));
         all.for_each(|windows| windows.end = windows.end.min(at.window()));
         let is_open = |windows: &Range<Window>| windows.end >= since;
         let tentative = since..=from.window().plus(SPAN_WINDOWS);

@@ -148,7 +148,18 @@ impl Cluster {
     }
 
     pub fn signal(&self, node: NodeId, signal: Signal) {
-        kill(Pid::from_raw(self.running[&node].0.id().cast_signed()), signal).unwrap();
+        let pid = self.running[&node].0.id();
+        kill(Pid::from_raw(pid.cast_signed()), signal).unwrap();
+        // Its threads run on until one of them has been scheduled to take the signal.
+        let runs = |task: fs::DirEntry| {
+            fs::read_to_string(task.path().join("stat"))
+                .is_ok_and(|it| !it.contains(") T ") && !it.contains(") Z "))
+        };
+        while signal == Signal::SIGSTOP
+            && fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().any(runs)
+        {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
     }
 
     /// What the node has logged since its last start.
