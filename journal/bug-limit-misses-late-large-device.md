@@ -11,3 +11,5 @@
 **Test:** `one_large_device_among_many_is_waited_for`.
 
 **Cost:** two more sums for each reading at a gateway, which was not measured.
+
+**Left:** in two runs of the case on a crowded machine, the feeder was held at 97% only after 9 and 15 s. Until then it was at up to 125% and 107%. Why was not established.

@@ -6,7 +6,7 @@
 
 **Cause:** the running devices were told to make up for a demand of the others that nobody drew.
 
-**Fix:** devices that neither report nor vote count only towards the limit that their demand approaches, and with at most 97% of it. So the load that is heard stays within both limits.
+**Fix:** devices that neither report nor vote count only towards the limit that their demand approaches, and with at most 97% of it. So the load that is heard stays within both limits. A limit that is lowered starts from the next load, since the demand so far rests on the old one.
 
 **Test:** `devices_that_may_be_off_never_take_the_others_past_a_limit`.
 

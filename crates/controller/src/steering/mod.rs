@@ -92,7 +92,11 @@ impl Steering {
                 feeder.makeup.on_departure(self.stepped, feeder.enrolled - roll.open());
             }
             (feeder.id, feeder.enrolled) = (id, roll.open());
-            feeder.limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
+            let limit_w = settings.feeder_limit_w(id, feeder.enrolled) as f32;
+            // The demand counts offline devices up to the limit.
+            if limit_w < 0.9 * std::mem::replace(&mut feeder.limit_w, limit_w) {
+                feeder.bounds.forget_demand();
+            }
             self.feeders.push(feeder);
         }
         (self.region, self.ids) = (region, self.feeders.iter().map(|feeder| feeder.id).collect());
