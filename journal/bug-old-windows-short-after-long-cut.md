@@ -12,3 +12,7 @@ while its gateways were out of reach, and not until it had been counted again.
 **Cost:** after an outage of over 10 minutes, the 10 minutes before it are refused or `stale` until they are counted, and stay so if retention has deleted their readings by then.
 
 **Left:** rows that 0.3 saved young keep their grade until they are counted, which the first start does.
+
+**Still open:** the tester's case fails for the cut of a whole site. For about 2 s after its end, some feeders' 1 s windows lack part of the backlog and are not `stale`. The cut of the aggregator alone is right now.
+
+**Failed:** counting only while a leader is in sight and the catalogue is the newest, on the guess that the site's own gateways were asked by an old catalogue. The case failed alike, so that change was dropped. The cause is not known.
