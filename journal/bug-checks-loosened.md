@@ -11,7 +11,7 @@
 | 3363787 | `audit/deployed` let the readings of a missed seat, and of the next, be refused | [moved-device-refused](bug-moved-device-refused.md) | `backlog_drains` demands that every reading is saved |
 | 3363787, ed8495c | Two drills were moved to `audit/scenarios/limits/`, which `audit/run` leaves out | [torn-tail-unnoticed](bug-torn-tail-unnoticed.md) | `supplement-old-disk` and `supplement-torn-disk` are back in the suite, unchanged |
 | 82c2ed9 | The simulation allowed a short window that was not `stale`, after a damaged disk had met another gateway's absence | The same | `has_two_bad_copies` is gone |
-| 82c278b | After one torn or corrupt gateway, the simulation judged no claim of copies for the rest of the seed | The same | The excuse ends 1.7 s after the gateway is back, or after whatever holds up its report. That is 0.5 s to scrub, and the 1.2 s that any loss may take to show |
+| 82c278b | After one torn or corrupt gateway, the simulation judged no claim of copies for the rest of the seed | The same | A torn disk has only the 1.2 s that any loss may take to show. A corrupt one has until it is back, and 0.5 s to scrub, before those |
 | 9fe2ad9 | The backup's test started the moved coordinator last, and allowed three entries for one restore | [needless-restore-stop](bug-needless-restore-stop.md) | It starts another coordinator late, and demands one entry |
 
 A takeover while a dispatch converges has a test again, `a_takeover_while_it_converges_makes_no_step`. It runs on the model of `crates/controller/tests/steering`.

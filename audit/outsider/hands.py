@@ -88,7 +88,8 @@ class Hands(Observer):
             time.sleep(max(seconds, 0.5 * devices))
             if leap_s:
                 self.stretches[-1][1] = self.shared.ms() // 1000 * 1000 + 1000
-                self.stretches.append([self.stretches[-1][1] + (leap_s - 2) * 1000, NEVER])
+                # A device that runs late still samples the slots that it has missed, up to 2 s back.
+                self.stretches.append([self.stretches[-1][1] + (leap_s - 6) * 1000, NEVER])
                 self.shared.leap_s.value += leap_s
                 self.c.leaps += f" {int(time.time()) + 1} {self.shared.leap_s.value}"
                 self.record["leaps"].append((now(), leap_s * 1000))
