@@ -7,5 +7,3 @@
 **Fix:** a canvas without area is not drawn on.
 
 **Test:** `a viewer is told that its figures are rounded, and sees no feeder` now demands a live page after 4 s.
-
-**A second cause of those timeouts:** on a crowded machine the tests' cluster of 2,400 feeders starves, and rightly shows under 90% heard. They take 240 unless four cores are free.

@@ -5,15 +5,13 @@ import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
-import { availableParallelism, loadavg, tmpdir } from "node:os";
+import { availableParallelism, tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 const COUNTS = { gateway: 3, aggregator: 2, controller: 2, relay: 2, coordinator: 3 };
-/** With a page open, 2,400 feeders take two whole cores, which a small or crowded machine doesn't have. */
-export const FEEDERS = Number(
-  process.env.FEEDERS ?? (availableParallelism() - loadavg()[0] >= 4 ? 2400 : 240),
-);
+/** With a page open, 2,400 feeders take two whole cores. */
+export const FEEDERS = Number(process.env.FEEDERS ?? (availableParallelism() >= 4 ? 2400 : 240));
 const EACH = FEEDERS > 1000 ? 5 : 10;
 const FLEET = `[fleet]\nregions = 12\nfeeders = ${FEEDERS}\ndevices = ${FEEDERS * EACH}\n`;
 const GRID =
