@@ -35,3 +35,4 @@ It allows a slot two readings only with two gateways away, for a twin that has n
 **Cost.** An index has 4 more bytes for each block. A span that two gateways cut into other blocks, as in a failover, is fetched once more. The loss is named even if the reading that is dropped was never acked.
 
 **Left.** One of the two readings is still dropped. Between an owner and its copy, rivals with the same power and frequency are found only at sealing.
+Seed 2102189 gives a known twin's slot two readings after one gateway's restart. It has not been traced: a gateway that restarts forgets the seats with rivals, which may be why.
