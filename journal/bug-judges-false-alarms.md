@@ -18,3 +18,6 @@ now unchanged. The two unit tests were not run against the old judge.
 
 **Left.** The record doesn't say when a file was deleted, so a false claim between a deletion and the next copy is not seen. A former
 holder that trims its log without ever having the sealed file is not counted either, which could still raise a false alarm. No run has shown that.
+
+A fifth false alarm stays, and no fix was tried. After a restore the cluster starts under the emergency stop, and `nordlicht check` counts the devices' defaults as
+`needless_reversions`. So a drill that restores every coordinator ends NOT LIVE, though commands flow and every reading is acked.

@@ -45,7 +45,6 @@ A `contested` loss must then name the slot, just those windows must be `stale`, 
 | The audit's `copies_of` | A stored reading that was fsynced a second before a refused one was sampled is not that one | A rebooted device can sample the same values into a used slot | The count of stored readings is still exact, and acked readings are not concerned |
 | The drill's watcher | It asks for missed windows on another thread, and drops rows of the answer that are below events read meanwhile | Its own wait made windows late | Only rows whose order against an event is unknown are dropped |
 | The drill after a restore | It resumes before it reads windows back | The undone time is `stale` until then, by design | The devices have stopped by then, so no command is affected |
-| The console's tests | 240 feeders instead of 2,400 on a crowded machine, as on a small one | Under a load of 250 the larger cluster had no controller | No assertion changed, but a crowded CI no longer tries the full size |
 
 The simulation leaves out the archive's upkeep, so its records count as written. `crates/archive/tests/upkeep.rs` and the plan `archive` cover it.
 
