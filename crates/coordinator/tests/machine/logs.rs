@@ -238,3 +238,25 @@ fn known_false_loss() {
     let is_narrowed = lost.count() <= 1 || !catalogue(&world).has_lost(0, &(dark.minus(100)..dark));
     assert!(is_narrowed, "known issue: a log that is back with one damaged block withdraws none of its loss");
 }
+
+#[test]
+fn a_loss_is_named_again_if_the_log_that_withdrew_it_goes_before_its_supplement() {
+    let mut world = start(2, &[]);
+    let dark = now(&world);
+    let mut disks = std::mem::take(&mut world.disks);
+    (0..2).for_each(|it| world.kill(gateway(it)));
+    blackout(&mut world, &[0, 1]);
+    world.ailment = Box::new(|_, _, report| report.log.saved.run = 7 << 32);
+    world.run(25 * 60_000);
+    let is_lost = |world: &World| catalogue(world).has_lost(0, &(dark.minus(100)..dark));
+    world.ailment = Box::new(|_, _, _| {});
+    world.disks.extend(disks.remove_entry(&0));
+    world.disks.get_mut(&0).unwrap().cannot_tidy = true;
+    world.boot(gateway(0));
+    world.run(5000);
+    assert!(!is_lost(&world) && catalogue(&world).sealed_until > dark);
+    world.disks.remove(&0);
+    world.boot(gateway(0));
+    world.run(5000);
+    assert!(is_lost(&world));
+}

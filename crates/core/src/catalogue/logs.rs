@@ -102,7 +102,7 @@ pub struct Unvouched {
     /// In rising order.
     pub feeders: Vec<FeederId>,
     pub windows: Range<Window>,
-    /// As in [`Restart`]. If the witness can't vouch either, the readings count as lost.
+    /// As in [`Restart`], or the gateway is its own witness for a log that has come back. If the witness can't vouch either, the readings count as lost.
     pub is_torn: bool,
 }
 
@@ -134,7 +134,8 @@ impl Catalogue {
     pub(super) fn doubt_log(&mut self, at: ClusterTime, gateway: u16, restart: &Restart) {
         let Restart { open_from, is_torn, .. } = *restart;
         let (doubted, mut lost) = (open_from..at.window().plus(AHEAD_WINDOWS + 1), Vec::new());
-        for other in self.unvouched.iter().filter(|it| is_torn && it.is_torn && it.witness == gateway) {
+        let others = self.unvouched.iter().filter(|it| it.gateway != gateway);
+        for other in others.filter(|it| is_torn && it.is_torn && it.witness == gateway) {
             lost.extend(other.lost(common(&other.windows, &doubted), None));
         }
         let mut groups = BTreeMap::<_, BTreeSet<FeederId>>::new();
@@ -257,10 +258,10 @@ impl Catalogue {
                 all.insert(0, Tenure { windows, ..tenure });
             }
         }
-        // Until they have been passed on or sealed, readers may miss them.
+        // Until they have been passed on or sealed, readers may miss them, and they are lost again with this log.
         for ((start, end), feeders) in groups {
             let (feeders, windows) = (Vec::from_iter(feeders), start..end);
-            self.add_unvouched(Unvouched { gateway, witness: gateway, feeders, windows, is_torn: false });
+            self.add_unvouched(Unvouched { gateway, witness: gateway, feeders, windows, is_torn: true });
         }
         if self.tenures.iter().flatten().any(has_back) {
             for tenure in Arc::make_mut(&mut self.tenures).iter_mut().flatten().filter(|it| has_back(it)) {

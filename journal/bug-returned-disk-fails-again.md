@@ -1,0 +1,11 @@
+# A disk that withdrew a loss and then failed again left no loss
+
+**How it showed.** A tester of the late fixes mounted one of two lost disks after their time was sealed, and lost it again before its supplement. 82 acked readings were missing, unmarked.
+
+**Cause.** For sealed time the catalogue kept only a doubt, of the kind that ends when its witness goes.
+
+**Fix.** That doubt is now of the kind that becomes a loss (`core/src/catalogue/logs.rs`). So removing the gateway meanwhile also needs `--force`.
+
+**Test.** `a_loss_is_named_again_if_the_log_that_withdrew_it_goes_before_its_supplement` in `coordinator/tests/machine/logs.rs`, which failed before.
+
+**Left.** If both lost logs are back and the first goes again before its supplement, the loss is named though the second has the readings.
