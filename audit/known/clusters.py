@@ -1,8 +1,10 @@
 """The cases that an operator's steps show, on a real cluster with Python devices."""
 
+import json
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections import deque
 from pathlib import Path
@@ -11,7 +13,7 @@ from device import Battery
 from testbed import wait_for
 
 from .case import NoVerdict, named
-from .harness import Cluster, started
+from .harness import Cluster, Fleet, started
 
 
 def pages_short_after_restore(binary: Path, folder: Path) -> str | None:
@@ -25,7 +27,7 @@ def pages_short_after_restore(binary: Path, folder: Path) -> str | None:
     cluster.start()
     cluster.order("resume")
     cluster.wait_until_healthy()
-    return cluster.unmarked_hole(0, acked, 30)
+    return cluster.unmarked_hole({0: acked}, 30)
 
 
 def restore_false_loss_of_replaced_pair(binary: Path, folder: Path) -> str | None:
@@ -73,6 +75,82 @@ def tentative_restore_backdates_enrolment(binary: Path, folder: Path) -> str | N
     )
 
 
+def tentative_restore_cuts_pages(binary: Path, folder: Path) -> str | None:
+    """Restored coordinators start first, and no device is heard. One gateway was away, and one has lost its disk."""
+    cluster, fleet = started(binary, folder, [1] * 8, drill=True)
+    time.sleep(3)
+    backup = cluster.backup()
+    cluster.end_nodes(signal.SIGTERM, "gateway:2")
+    acked = fleet.collect(200)
+    fleet.offline.update(acked)
+    cluster.restore(backup)
+    cluster.wipe("gateway:0")
+    cluster.set_clocks(19)
+    cluster.start_nodes(*cluster.named("coordinator"))
+    time.sleep(8)
+    cluster.start_nodes(*cluster.nodes.keys() - cluster.running.keys())
+    time.sleep(5)
+    cluster.order("resume")
+    return cluster.unmarked_hole(acked, 30)
+
+
+def returned_disk_fails_again(binary: Path, folder: Path) -> str | None:
+    """Two disks are lost, and their time is sealed. One turns up, withdraws the loss, and is at once lost for good."""
+    cluster, fleet = started(binary, folder, [1] * 8, drill=True)
+    acked, data = fleet.collect(25), cluster.home("gateway:0") / "data"
+    cluster.end_nodes(signal.SIGKILL, "gateway:0", "gateway:1")
+    data.rename(folder / "disk")
+    cluster.wipe("gateway:1")
+    cluster.start_nodes("gateway:0", "gateway:1")
+    wait_for("a loss", lambda: cluster.status()["losses"])
+    time.sleep(3)
+    fleet.offline.update(acked)
+    cluster.stop()
+    cluster.set_clocks(25)
+    cluster.start()
+    Fleet(cluster, {device: Battery() for device in acked}, boot=2).collect(5)
+    wait_for("sealing", lambda: any(cluster.dir.glob("nodes/*/data/*.sealed")))
+    time.sleep(8)
+    cluster.wait_until_healthy()
+    for is_back in True, False:
+        cluster.end_nodes(signal.SIGKILL, "gateway:0")
+        cluster.wipe("gateway:0")
+        if is_back:
+            (folder / "disk").rename(data)
+        cluster.start_nodes("gateway:0")
+        if is_back:
+            wait_for("the withdrawal", lambda: not cluster.status()["losses"])
+    time.sleep(20)
+    return cluster.unmarked_hole(acked, 3)
+
+
+def stream_keeps_stale(binary: Path, folder: Path) -> str | None:
+    """An aggregator's links have 900 ms of delay for 1.5 s, six times."""
+    cluster, fleet = started(binary, folder, [1] * 6, drill=True)
+    is_stale: dict[tuple[int, int], bool] = {}
+
+    def listen() -> None:
+        for line in cluster.open("/v1/feeders/live"):
+            for window in json.loads(line[5:])["windows"] if line.startswith(b"data:") else []:
+                is_stale[window["id"], window["window_start"]] = window["stale"]
+
+    (listener := threading.Thread(target=listen, daemon=True)).start()
+    start = max(fleet.collect(10)[0])
+    others = [{"role": role} for role in ("coordinator", "gateway", "relay", "controller", "aggregator")]
+    for _ in range(6):
+        cluster.set_faults("aggregator:0", cuts=[{"with": others, "direction": "both", "delay_ms": 900}])
+        time.sleep(1.5)
+        cluster.set_faults("aggregator:0")
+        time.sleep(5)
+    end = max(fleet.saved[0])
+    time.sleep(12)
+    if not listener.is_alive():
+        raise NoVerdict("the stream ended")
+    windows = wait_for("the windows", lambda: cluster.pages("/v1/feeders/windows?", "windows", start, end))
+    left = [it for it in windows if not it["stale"] and is_stale.get((it["id"], it["window_start"]))]
+    return f"the stream's last word on {len(left)} whole windows is stale" if left else None
+
+
 def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
     """In a power cut, every log loses its last half second, at the end of a commit."""
     cluster, fleet = started(binary, folder, [2])
@@ -86,7 +164,7 @@ def torn_tail_unnoticed(binary: Path, folder: Path) -> str | None:
         cluster.start()
         fleet.collect(25)
         cluster.wait_until_healthy()
-        if evidence := cluster.unmarked_hole(0, acked, 3):
+        if evidence := cluster.unmarked_hole({0: acked}, 3):
             return evidence
     return None
 
@@ -140,6 +218,31 @@ def tiny_size_limit(binary: Path, folder: Path) -> str | None:
             return None
         raise
     return "init accepts readings_bytes = 1, which keeps no sealed file"
+
+
+def stale_audit(binary: Path, folder: Path) -> str | None:
+    """The leader confirms a new node, and dies before the others hear that it is committed."""
+    cluster, _ = started(binary, folder, [2], drill=True)
+    cluster.describe("gateway", 3)
+    cluster.init()
+    leaders = wait_for("a leader", lambda: [node for node in cluster.status()["nodes"] if node["leader"]])
+    leader = f"coordinator:{leaders[0]['id']}"
+    # The order goes through aggregator 0 to the leader. Aggregator 1 hears only the others.
+    slow = {"with": [{"role": "coordinator"}], "direction": "out", "delay_ms": 100}
+    cluster.set_faults(leader, cuts=[slow, {"with": [{"node": "aggregator:1"}], "direction": "both"}])
+    for name in set(cluster.named("coordinator")) - {leader}:
+        cluster.set_faults(name, cuts=[{"with": [{"node": "aggregator:0"}], "direction": "both"}])
+    time.sleep(1)
+    cluster.order("node", "add", "gateway:3")
+    cluster.end_nodes(signal.SIGKILL, leader)
+
+    def log() -> str:
+        return str(cluster.get("/v1/audit", f"http://{cluster.nodes['aggregator:1']['public']}"))
+
+    if "add gateway:3" in wait_for("the audit log", log):
+        return None
+    wait_for("the entry", lambda: "add gateway:3" in log())
+    return "the audit log lacks a `node add` that has succeeded, and has it later"
 
 
 class Loaded(Battery):
@@ -203,10 +306,14 @@ CASES = [
     named(restore_false_loss_of_replaced_pair),
     named(pages_short_after_restore),
     named(tentative_restore_backdates_enrolment),
+    named(tentative_restore_cuts_pages),
+    named(returned_disk_fails_again),
+    named(stream_keeps_stale),
     named(torn_tail_unnoticed),
     named(rollback_unnoticed),
     named(megawatts_lost),
     named(loops_ring_with_dead_time),
     named(revoked_device_obeys_on_detour),
+    named(stale_audit),
     named(tiny_size_limit),
 ]
