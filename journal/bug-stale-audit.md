@@ -14,4 +14,4 @@
 of all, and takes the newest page (`http/audit.rs`). The test is `the_audit_log_has_every_order_that_has_succeeded_or_is_refused`.
 
 **Left:** an enrolment or a change of nodes is confirmed once one coordinator has applied it. If that one dies in the same instant, the log lacks it until the election is over.
-That was found by reading. Nine tries on a real cluster, with the leader killed just after a `node add`, didn't show it.
+`stale_audit` in `audit/known/clusters.py` shows it.
