@@ -9,7 +9,7 @@ import time
 from collections import deque
 from pathlib import Path
 
-from device import Battery
+from device import Battery, Seat
 from testbed import wait_for
 
 from .case import NoVerdict, named
@@ -251,10 +251,30 @@ def stale_audit(binary: Path, folder: Path) -> str | None:
 
 
 class Loaded(Battery):
-    """Left alone its home draws 2 kW."""
+    def __init__(self, baseline_w: int = 2_000, swing_w: int = 5_000) -> None:
+        super().__init__()
+        self.baseline_w, self.swing_w = baseline_w, swing_w
 
     def headroom_w(self) -> tuple[int, int, int]:
-        return 2_000, 5_000, 5_000
+        return self.baseline_w, self.swing_w, self.swing_w
+
+
+def limit_misses_late_large_device(binary: Path, folder: Path) -> str | None:
+    """110 homes and one site draw 125% of their limit. The site samples late, and its readings take 250 ms."""
+    site = max(range(111), key=lambda index: Seat(0, index).phase_ms())
+    batteries = [Loaded(50_000 if device == site else 200, 3_000) for device in range(111)]
+    cluster, fleet = started(binary, folder, [111], batteries)
+    time.sleep(5)
+    fleet.delays_s[site] = 0.25
+    time.sleep(2)
+    cluster.order("feeder-limit", "0", "--watts", "57600", "--force")
+    over = 0
+    for _ in range(200):
+        time.sleep(0.1)
+        if None in (orders := fleet.orders()):
+            raise NoVerdict("a device had no command")
+        over += sum(it.power_w(order or 0) for it, order in zip(batteries, orders, strict=True)) > 1.02 * 57_600
+    return f"the feeder is over its limit for {over / 10} s of 20" if over > 30 else None
 
 
 def revoked_device_obeys_on_detour(binary: Path, folder: Path) -> str | None:
@@ -320,5 +340,6 @@ CASES = [
     named(loops_ring_with_dead_time),
     named(revoked_device_obeys_on_detour),
     named(stale_audit),
+    named(limit_misses_late_large_device),
     named(tiny_size_limit),
 ]
