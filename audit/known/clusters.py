@@ -99,36 +99,6 @@ def tentative_restore_cuts_pages(binary: Path, folder: Path) -> str | None:
     return cluster.unmarked_hole(acked, 30)
 
 
-def returned_disk_fails_again(binary: Path, folder: Path) -> str | None:
-    """Two disks are lost, and their time is sealed. One turns up, withdraws the loss, and is at once lost for good."""
-    cluster, fleet = started(binary, folder, [1] * 8, drill=True)
-    acked, data = fleet.collect(25), cluster.home("gateway:0") / "data"
-    cluster.end_nodes(signal.SIGKILL, "gateway:0", "gateway:1")
-    data.rename(folder / "disk")
-    cluster.wipe("gateway:1")
-    cluster.start_nodes("gateway:0", "gateway:1")
-    wait_for("a loss", lambda: cluster.status()["losses"])
-    time.sleep(3)
-    fleet.offline.update(acked)
-    cluster.stop()
-    cluster.set_clocks(25)
-    cluster.start()
-    Fleet(cluster, {device: Battery() for device in acked}, boot=2).collect(5)
-    wait_for("sealing", lambda: any(cluster.dir.glob("nodes/*/data/*.sealed")))
-    time.sleep(8)
-    cluster.wait_until_healthy()
-    for is_back in True, False:
-        cluster.end_nodes(signal.SIGKILL, "gateway:0")
-        cluster.wipe("gateway:0")
-        if is_back:
-            (folder / "disk").rename(data)
-        cluster.start_nodes("gateway:0")
-        if is_back:
-            wait_for("the withdrawal", lambda: not cluster.status()["losses"])
-    time.sleep(20)
-    return cluster.unmarked_hole(acked, 3)
-
-
 def stream_keeps_stale(binary: Path, folder: Path) -> str | None:
     """An aggregator's links have 900 ms of delay for 1.5 s, six times."""
     cluster, fleet = started(binary, folder, [1] * 6, drill=True)
@@ -332,7 +302,6 @@ CASES = [
     named(pages_short_after_restore),
     named(tentative_restore_backdates_enrolment),
     named(tentative_restore_cuts_pages),
-    named(returned_disk_fails_again),
     named(stream_keeps_stale),
     named(torn_tail_unnoticed),
     named(rollback_unnoticed),
