@@ -35,18 +35,25 @@ def drill(issue: str, scenario: str, sign: Sign, cores: int | None = None) -> Ca
     return Case(issue, scenario, play, alone=bool(cores))
 
 
-def time_leaps(_report: Json, out: Path) -> str | None:
-    command = [sys.executable, str(ROOT / "audit/check"), "--jobs", "1", str(out)]
-    done = subprocess.run(command, capture_output=True, text=True)
-    if not (
-        found := re.search(r"(?m)^(?:holds +steady_cluster_time|BROKEN +steady_cluster_time.*\n +(.+))", done.stdout)
-    ):
-        raise RuntimeError(done.stderr)
-    return found[1]
+def breaks(promise: str) -> Sign:
+    """One of audit/check's."""
+
+    def sign(_report: Json, out: Path) -> str | None:
+        command = [sys.executable, str(ROOT / "audit/check"), "--jobs", "1", str(out)]
+        done = subprocess.run(command, capture_output=True, text=True)
+        if not (found := re.search(rf"(?m)^(?:holds +{promise}|BROKEN +{promise}.*\n +(.+))", done.stdout)):
+            raise RuntimeError(done.stderr)
+        return found[1]
+
+    return sign
 
 
 def unacked(report: Json, _out: Path) -> str | None:
     return f"{count:,} readings were never acked" if (count := report["readings"]["unacked"]) else None
+
+
+def blames_the_stop(report: Json, _out: Path) -> str | None:
+    return f"{count:,} reversions are called needless" if (count := report["needless_reversions"]) else None
 
 
 def late(report: Json, _out: Path) -> str | None:
@@ -56,9 +63,11 @@ def late(report: Json, _out: Path) -> str | None:
 
 
 CASES = [
-    drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", time_leaps),
-    drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", time_leaps),
+    drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
+    drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
     drill("concentrator-strands-devices", "audit/known/drills/concentrator-without-gateways.toml", unacked),
+    drill("judges-false-alarms", "audit/known/drills/restore.toml", blames_the_stop),
+    drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", breaks("commands_keep_coming")),
     drill("site-loss-late", "audit/known/drills/site-split-quarter.toml", late, cores=30),
     drill("worst-day-collapses", "audit/known/drills/worst-day-eighth.toml", unacked, cores=4),
 ]
