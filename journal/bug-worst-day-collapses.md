@@ -1,6 +1,6 @@
 # worst-day-collapses
 
-**Found by** drills on an idle machine. **One load that feeds itself is mended. Whether the full drill now passes is not known.**
+**Found by** drills on an idle machine. **Open. One load that feeds itself is mended, and the drill still collapses.**
 
 **Showed:** `drills/worst-day.toml` passed at 45c95cc. At 516b27e, on the same machine, it ended void with 2.6 million reversions, and the relays' load
 still rose 20 s after the last fault.
@@ -25,3 +25,6 @@ There the load ended with its cause even before the fix, but that model's gatewa
 
 **Failed:** a budget of 10,000 such hellos at once, and 500 a second. It was judged by `worst-day` with 2.4 million devices and a pause of all relays and gateways, in which the simulator was over a second late with and without it.
 A device ignores a welcome that takes so long, so those runs could tell nothing.
+
+**After the fix,** three alternating runs with 2.4 million devices on 32 idle cores were all void. 516b27e collapsed once, and was live and on time twice. 3c07202 collapsed once, never became steady once,
+and was live and on time once. In both collapses the simulator was over a second late. The full fleet was not run.
