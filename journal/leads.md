@@ -1,0 +1,99 @@
+# Leads that nobody has followed
+
+Testers noted these, and had no time to show or rule them out. None has been repeated with a control. Later fixes may have ended some. Paths are under `crates/`, or under the crate that the heading suggests.
+
+## The outside check and the known issues
+
+- A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Nobody looked whether those windows were `stale`.
+- One void drill reported a takeover of 484 ms where the audit found 3 s.
+- The plans `limits` and `old-roster` each failed once on a crowded machine, and passed when played again. That load was the cause is not proven.
+- Seed 2102189, with twins, fails and has not been traced.
+
+## The core, at 46b6a1d
+
+- aggregator/src/http/readings.rs, `still = confirm(&view)`: it reuses the request's first view, so the checks after the fetch can't see a sealing, trim or deletion during it.
+- coordinator/src/history/sealing.rs, `sealers` and `is_short`: `held` outranks `elsewhere`. After several moves a file can be in one site when the logs are trimmed.
+- core/src/catalogue/edit.rs, `follow`: readings from before the founding are in no tenure, so their loss may go unnamed.
+- coordinator/src/state/enrolment.rs:133: an entry that commits over 10 minutes after its proposal would change `enrolled` of `final` windows. Two tries with a lost majority dropped the entry.
+- aggregator/src/survival.rs, `readings_survive`: it ignores `unvouched`, unlisted files and untracked logs (P40).
+- aggregator/src/history/recount.rs, `plan`: with an old catalogue it may grade a count `Final` after the feeder has moved to a gateway that it doesn't know.
+- core/src/catalogue/logs.rs, `doubt_log`: a plain power cut that tears an unfinished commit on both holders names a false loss (P38; the docs admit it).
+
+## The operator's tools, at 46b6a1d
+
+- Other entries of format 2 may replay differently. A forced removal or a wiped pair could widen a loss, since former tenures stay open. Read. Six random histories of 516b27e upgraded without a difference. See core/src/catalogue/edit.rs:316; coordinator/src/state/orders.rs:47.
+- A period that a restore under 516b27e orphaned is not taken over at the upgrade. The first new manifest lacks it, and archive.md then allows deleting the old manifests. Read. See archive/src/upkeep.rs, `list`.
+- After a restore, a store that lists nothing yet, such as a replica that is filling, ends the audit for good. Read. The same effect as `restore-without-archive-orphans-it`. See archive/src/audit.rs, `Legacy::find`.
+- `rebuild` on a machine whose clock is ahead records a loss that reaches into the future. Read. See archive/src/rebuild.rs, `now.window()`.
+- `rebuild` says "complete" for an object that the catalogue knows to be damaged, and counts salvaged readings twice (2,643 for 2,015). Seen. Pages and exports were right once the object was back. See coordinator/src/rebuild.rs, `summary`.
+- The first 2 s after a rebuild were still `stale` long after, outside the named loss, so their export exits 2. Seen twice, with stepped clocks. See Counting again, in the aggregator.
+- After a gateway's return or a restore, windows at the horizon's edge stay `stale` for 20 to over 30 s with two copies everywhere, so an export can exit 2. Seen three times. See the recount.
+- `node add` just after an orderly stop of a coordinator is refused with "restart it with its new config first". Following that advice, and moving the next, left no majority. Seen once. A retry after 1 s works. See coordinator/src/state/orders.rs, `add_node`.
+- Once every relay has a new address, as `rebuild` and a restore on new machines suggest, a rebooted device knows none. No step warns of it. Read. See docs/archive.md, backup.md, deployment.md.
+- `node remove --force` of two dead gateways out of three is refused until others are added. The runbook doesn't say so. Read. See coordinator/src/state/orders.rs, `drain_node`.
+- Revocations are compared by their count, which a restore lowers. Read. See aggregator/src/access.rs:47.
+
+Not tried: the systemd units, real concentrators under load, the master keys, `readings_bytes` and `history_bytes`, deletion of windows by age, and five coordinators.
+
+## Clients, at 46b6a1d
+
+- A dispatch with no headroom left sits at the full order. When all headroom returns at once, it gives up to 800% for 0.75 s. Seen once. See `controller/src/steering/dispatch.rs`, `offset`.
+- Half of the devices return from a power cut during a dispatch: 157% for a second. Seen once. See `steering/makeup.rs:196`.
+- Baselines that step twice within 5 s, as under clouds, swing a dispatch's true power between 65% and 178%. A step under the reporting threshold leaves 113% until the routine report. Seen once. See `steering/makeup.rs:116`.
+- Enrolling 150,000 devices that don't run yet, beside 80 that do, cuts a dispatch to 53% for 4 s, and then leaves 96%. 30,000 do no harm. Seen once. See `estimator/mod.rs`, `take_census` (`running`); `steering/mod.rs`, `take_stock`.
+- A direct device and a bundled twin were both acked for five slots around a gateway's pause. Probably `twins-acked-not-saved-after-gateway-pause`. Seen once. See `gateway/src/gateway/copy.rs:82`.
+- `from` equal to `to`, inside a window, returns that window. Seen once. See `aggregator/src/http/params.rs`, `windows_of`.
+- A detour welcomes a device with its former feeder, so it obeys that feeder's limit and not its own. Read. See `relay/src/detours.rs:46`.
+- `export commands` checks a gap's first window and whole minutes only. So it can exit 0 with up to 2 minutes of devices heard, where the docs allow one. Read. See `export/src/commands.rs:67-68`.
+- Megawatts that are made up later use today's feeder limits for the reserve of past windows. Read. See `aggregator/src/balancer.rs`, `make_up`.
+- A new region copies region 0's droop and arming. Read. See `coordinator/src/state/enrolment.rs`, `enrol`.
+
+## Fixes of answers, at 1c4a909
+
+- After a cut of 70 minutes with a late gateway, one aggregator had 6 s at the horizon `stale` over 100 s later. Once after 18 minutes. See history/recount.rs, `begin_round`.
+- `node remove --force` of a controller, with SIGTERM right after it, leaves 200 ms of gap in the command log. Twice in one run. None when the stop came 2 s later. See recall.rs, `tick`.
+- A gateway that is away for longer than `windows_age_s` leaves seconds and minutes stale or short for good. Read. See history/region.rs:270.
+- A node that is first heard with a newer roster, or after a long absence, puts all history in doubt, so final windows turn `stale` for a moment. Read. See headcount.rs, `on_roster`.
+- A dead coordinator's last "ready" opens the count again from that old time while another one restarts. Read. See headcount.rs, `on_report`.
+- An aggregator that hears no coordinator gives old `/v1/settings` with 200, also after a confirmed stop. A guess; neither read nor run. See http/, the handler of `/v1/settings`.
+
+Not tried: history files of 516b27e under the new format, TLS, the console in a browser, and a full list of revocations.
+
+## Fixes of gateways, at 1c4a909
+
+- A salvaged file and its original, once that is back, can have no holder in common. Windows that are counted again then stay `stale` with no loss. Supplements may drift apart likewise. Seen once. Three runs had a common holder, and passed. See aggregator/src/history/recount.rs:418; coordinator/src/history/repair.rs:171.
+- A disk that was dead for 11 s is checked before its files are taken back. If the other holder was wiped, a false loss shows for 5 to 10 s. Seen once. See store/src/sealed/retrial.rs, `take_turn`.
+- After a gateway returns or is added, a window stays `stale` for about 45 s with two copies everywhere, probably at the horizon's edge. Seen three times, and likely in three more. See aggregator/src/history/recount.rs:418.
+- No acks for 60 s after a plain blackout, at a load average of over 120. Seen once, without logs. 135 further blackouts passed. It may be the harness.
+- A tear is forgotten once the index is saved. A second blackout between that and the catalogue's check would hide it. Read. It held while there was no majority. See store/src/log/open.rs, `was_open`.
+- A supplement that restores a salvaged file's bad block doesn't withdraw the loss. Read. See core/src/catalogue/damage.rs:62.
+- One gateway's `kept-from` file from the future would expire every period as it is sealed. Read. See coordinator/src/history/inventories.rs, `add_to`.
+
+## Fixes of coordinators, at 1e77906
+
+- After a restore at a tentative time, acks did not resume for every device within 60 s. One had been revoked since the backup. Placements keep the backup's low epoch. Seen once, at a load of over 300; five reruns were right. See coordinator/src/state/restore.rs, `outrank`.
+- Coordinators that were down for long while gateways acked, then a power cut: if they start first, the tentative time lies inside published history without any restore. Read. As `tentative-restore-backdates-enrolment`. See coordinator/src/timekeeper.rs, `tick`.
+- A backup has voters 0 to 2, the config 0 to 4, and all answer: the config's don't take their place, though backup.md says so. Read. See coordinator/src/raft/guard.rs, `bar`.
+- A write that follows a stall of over 2 s and is torn by a power cut leaves a ctime later than the last `Written`, so the log counts as a copy. Read. See coordinator/src/raft/origin.rs, `copy`.
+- One coordinator is dead, and another, whose fsync takes over 1.2 s, restarts: its saved mark lags, so both wait for the dead one. Read. See coordinator/src/raft/guard.rs, `is_believed`.
+- Round trips of over 100 ms make restarted coordinators ignore the survivors' and the devices' time. Read. This kernel has no netem. See coordinator/src/timekeeper.rs, `on_told`.
+
+Not tried: whole-disk snapshots, partitions, and nodes that run on through a restore.
+
+## Fixes of control, at 1e77906
+
+- `detour-takes-former-limit` is wider than listed: one move and a reboot right after it left a device welcomed to its former feeder for about 27 s. Seen twice; the limit itself was not measured. See relay/src/detours.rs:43.
+- If 39 of 40 devices get no commands, the one that obeys defeats `is_deaf`. Their return gives -500%, and the load is at 55% after 15 s. Seen once. See controller/src/steering/feeder.rs:100.
+- An overloaded feeder with no headroom winds up to the full order. When all headroom returns at once, it passes the opposite limit, then stays at 125% (once 211%) for 3 s. A return over 10 s passes no limit. See controller/src/steering/overloads.rs:69.
+- With dead times, a step from 50.2 to 49.8 Hz on a limited feeder swung from -128% to 96% for 14 s. Once in two runs. See controller/src/steering/limit.rs, `update`.
+- A feeder with no device left has a default limit of 0, and `status` shows it as LIMITED. That may be why moving all its devices dips a dispatch to 75%. See core/src/settings.rs:60.
+
+Not tried: relays that shed hellos, a concentrator with 2,000 links or many regions, split commands on a detour, and the Rust device library.
+
+## The latest fixes, at 8787526
+
+- After a restore, one log is gone, and its partner is checked and then lost before it has been compared or sealed, as when it is full. No loss would be named. Read. See core/src/catalogue/untracked.rs:95.
+- Coordinators restored 8 s before the rest, and no device heard: every feeder has `no_copy` though all gateways run, and region windows give 503. It ends when a device is heard. `no_copy` twice, 503 once. See coordinator/src/history/gateways.rs, perhaps.
+- A repeated revocation and enrolment that count from the same window leave a feeder's count unchanged, so changed `final` windows would not be `stale`. Read. With 200 ms between them it held. See aggregator/src/region_view.rs, `may_be_undone`.
+- A torn Raft write whose later sector arrived and whose earlier one didn't still counts as damage. Read. See coordinator/src/raft/file.rs, `split_record`.
+- Windows and exports may be cut at a tentative time as pages are. A guess. See aggregator/src/http, uses of `view.time`.
