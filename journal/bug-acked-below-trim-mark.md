@@ -1,5 +1,7 @@
 # acked-below-trim-mark
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** after a first start with clocks an hour ahead, and new coordinators, 313 readings were acked and all three logs were empty.
 
 **Cause:** a log drops blocks before its trim mark, and the commit succeeded all the same. Admission and acks went by the clock alone.

@@ -1,5 +1,7 @@
 # Adjoining exports lost the minute on their boundary
 
+**Found by** a review of the answers, in 0.3.0.
+
 **Shown.** With `--step 1min`, the minute that held `--to` had not ended for the first export, and began before the second.
 
 **Cause.** The range knew no step.

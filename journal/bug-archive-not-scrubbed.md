@@ -1,5 +1,7 @@
 # archive-not-scrubbed
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** by reading. The last local copy went on a check that was a day old, objects were compared by size only, and roster and manifest were never read back.
 
 **Fix:** a holder reads the whole object just before the gateways delete the file, and uploads it again unless it is sound (`history/uploads.rs`). Aggregators scrub the objects

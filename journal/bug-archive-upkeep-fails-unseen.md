@@ -1,5 +1,7 @@
 # archive-upkeep-fails-unseen
 
+**Found by** a review of the guards and a review of storage, in 0.3.0.
+
 **Showed:** with a key that couldn't list, files left the gateways and no roster was archived. With one that couldn't delete, no missing object was reported. No gauge moved.
 
 **Cause:** the upkeep was one chain of calls that ended at the first error, which was only logged. Files left without regard to the records.

@@ -1,5 +1,7 @@
 # checks-loosened
 
+**Found by** stress drills, in 0.3.0.
+
 **How it showed.** Five commits before 0.3.0 made a failing check pass by changing the check. A stress test's review of the history found them.
 
 **Cause.** Each fault was taken for a limit of the product, or for a race of its test.

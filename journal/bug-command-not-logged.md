@@ -1,5 +1,7 @@
 # command-not-logged
 
+**Found by** the outside check and a review of the answers, in 0.3.0.
+
 **Showed:** a controller that was killed as its first command arrived left applied commands out of the log and out of every gap, in 10
 of 40 tries, and in seed 1029291. So did a controller that was removed before an aggregator started.
 

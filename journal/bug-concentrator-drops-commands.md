@@ -1,5 +1,7 @@
 # concentrator-drops-commands
 
+**Found by** a review of the deployment, in 0.3.0.
+
 **Showed:** with feeders of 12 regions behind one concentrator, it dropped about 100 commands in a run, and changes came up to 390 ms late.
 
 **Cause:** it didn't know its feeders' regions, so every region's command went to every link, in turn. The queue held 8 commands, and it knew the

@@ -1,5 +1,7 @@
 # concentrator-strands-devices
 
+**Found by** a review of control, in 0.3.0.
+
 **Showed:** a device that doesn't vote was in its default for up to 20 s after a quick restart of its concentrator. A device on a feeder that
 the concentrator didn't list was never acked.
 

@@ -1,5 +1,7 @@
 # console-misleads
 
+**Found by** a trial of the console in a browser, in 0.3.0.
+
 **Showed:** some regions were drawn as the fleet, a lifted limit raised OVER LIMIT, a suspended dispatch looked active, good seconds stayed
 STALE, and a failed stop pushed red alarms out of view.
 

@@ -1,5 +1,7 @@
 # coordinator-returns-after-restore
 
+**Found by** a review of the coordinators and a trial of the operator's tools, in 0.3.0.
+
 **Showed:** a coordinator that came back after a restore undid later stops and revocations, blocked all orders, or applied the new entries on top of
 its old state.
 

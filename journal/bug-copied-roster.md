@@ -1,5 +1,7 @@
 # copied-roster
 
+**Found by** a review of the guards, in 0.3.0.
+
 **Showed:** after the cluster's objects were copied to a subfolder, the aggregators deleted the real roster and manifest.
 
 **Cause:** the listing was recursive and kept only the last part of each name. Any name with the right beginning was a record, and older ones were deleted unread.

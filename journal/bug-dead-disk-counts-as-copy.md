@@ -1,5 +1,7 @@
 # dead-disk-counts-as-copy
 
+**Found by** a review of the design and a review of storage, in 0.3.0.
+
 **Showed:** a gateway whose every call failed with `EIO` counted as a copy. Nothing was repaired, and the last readable holder could be removed without `--force`.
 Files that could not be opened for writing gave 503.
 

@@ -1,5 +1,7 @@
 # dead-token-works
 
+**Found by** a review of the guards, in 0.3.0.
+
 **Showed:** a revoked token worked for 5 s after each start of an aggregator that was cut off with one coordinator. An expired one worked
 after a power cut.
 

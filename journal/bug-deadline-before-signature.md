@@ -1,5 +1,7 @@
 # deadline-before-signature
 
+**Found by** a review of control, in 0.3.0.
+
 **Showed:** by reading, and then in the test below. `Device::receive` took the time from its caller, checked up to two Ed25519
 signatures, and dated the command with that old time. A microcontroller needs tens of milliseconds for them, and a successor
 may hold the lease under one millisecond after `accept`. `examples/device.py` did the same.

@@ -1,5 +1,7 @@
 # delete-reply-crash
 
+**Found by** a review of the guards, in 0.3.0.
+
 **Showed:** an answer to a deletion that named another key aborted every aggregator.
 
 **Cause:** object_store sent each deletion as the bulk call, and panics on such an answer.

@@ -1,5 +1,7 @@
 # deleted-raft-log
 
+**Found by** a review of the coordinators, in 0.3.0.
+
 **Showed:** a coordinator went on confirming entries into a deleted file.
 
 **Cause:** the writer kept its handle until the next compaction.

@@ -1,5 +1,7 @@
 # device-sleeps-for-good
 
+**Found by** a review of the coordinators, in 0.3.0.
+
 **Showed:** seed 1082073. After two blackouts and a leap of the clocks, one device never sampled again.
 
 **Cause:** after a step forward, the next slot lay before the start of the device's own clock. `Schedule::local` wrapped to about 2^64,

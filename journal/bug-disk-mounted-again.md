@@ -1,5 +1,7 @@
 # disk-mounted-again
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** two gateways ran on empty folders, and were restarted with their disks. What they had acked meanwhile was gone, with two copies and no `stale`.
 
 **Cause:** positions were compared as numbers, and the real disk was always the longer.

@@ -1,5 +1,7 @@
 # dispatch-doubles
 
+**Found by** a review of control, in 0.3.0.
+
 **Seen.** With half of the fleet unheard, or sending no headroom, twice the power was given, and shown as met.
 
 **Cause.** The offset goes to every device, but was worked out from the headroom of those heard with a report. The cause that all of them share, and the design, are in [steering.md](steering.md).

@@ -1,5 +1,7 @@
 # dispatch-falls-short
 
+**Found by** a review of control, in 0.3.0.
+
 **Seen.** A dispatch gave half once the reserve had shrunk, 48% at saturation, and 4% after a takeover.
 
 **Cause.** The divisor was floored at half of the first reserve. The offset was clipped to what the droop left, and a change of the split waited for a renewal. An aggregator that heard no commands reported all delivery as excess. The cause that all of them share, and the design, are in [steering.md](steering.md).

@@ -1,5 +1,7 @@
 # dispatch-pushes-wrong-way
 
+**Found by** a review of control, in 0.3.0.
+
 **Seen.** After a resume or a reversion, devices were told -400 for +800, as an offset that none can overrule.
 
 **Cause.** The controller divided by the headroom of the devices that followed, which is none during a stop. It floored one side only, so it valued the droop at 0 W and subtracted it. The cause that all of them share, and the design, are in [steering.md](steering.md).

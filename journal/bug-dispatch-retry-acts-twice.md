@@ -1,5 +1,7 @@
 # dispatch-retry-acts-twice
 
+**Found by** a review of the answers, in 0.3.0.
+
 **Showed:** a retry with the same `Idempotency-Key` put a cleared dispatch back in force.
 
 **Cause:** the id was a hash of the order, which held the reserve of that moment. And the aggregator's own checks could answer 409 to the

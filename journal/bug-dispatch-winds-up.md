@@ -1,5 +1,7 @@
 # dispatch-winds-up
 
+**Found by** a review of control, in 0.3.0.
+
 **Seen.** Against feeder limits the offset wound up to twice the dispatch, and a step of the frequency got no response for 2.2 s.
 
 **Cause.** What limits held back was integrated as the devices' shortfall. The cause that all of them share, and the design, are in [steering.md](steering.md).

@@ -1,5 +1,7 @@
 # documented-setup-fails
 
+**Found by** a review of the deployment, in 0.3.0.
+
 **Showed:** a feeder that an enrolment had made could get no concentrator, and the refused edit broke every `--dir` subcommand. With over
 116,000 `ids`, a coordinator's config outgrew systemd's credentials. By reading, a restored `raft.log` belonged to root.
 

@@ -1,5 +1,7 @@
 # downgrade-loses-readings
 
+**Found by** a trial of the operator's tools, in 0.3.0.
+
 **Showed:** going back to 0.2 and forward again dropped every unsealed reading of 0.3, with no loss named.
 
 **Cause:** 0.2 takes later blocks for damage, and saves indexes without them. Those indexes were believed, though the bytes were still there.

@@ -1,5 +1,7 @@
 # empty-region-alerts
 
+**Found by** a review of the deployment, in 0.3.0.
+
 **Showed:** `RegionUncontrolled` fired for good for a region without devices.
 
 **Cause:** no controller takes a region without readings.

@@ -1,5 +1,7 @@
 # epochs-run-out
 
+**Found by** a review of control, in 0.3.0.
+
 **Showed:** the coordinators' disks were full for 50 s while a lease lapsed 64 times. No lease was ever granted again.
 
 **Cause:** a controller never claims an epoch twice, so each refused claim raised the next. Coordinators reserved only 64 beyond what they had

@@ -1,5 +1,7 @@
 # `export windows` aborted if a feeder was enrolled meanwhile
 
+**Found by** a review of the answers, in 0.3.0.
+
 **Shown.** An index out of bounds, and a hidden `.partial` file left behind.
 
 **Cause.** The export asked for all feeders, and looked each up in the roster that it had fetched before.

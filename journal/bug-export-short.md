@@ -1,5 +1,7 @@
 # `export readings` exited 0 without whole feeders
 
+**Found by** a review of the answers and the outside check, in 0.3.0.
+
 **Shown.** With both gateways of a feeder away and the aggregators restarted, the export wrote the other feeders and gave no warning.
 
 **Cause.** It counted readings against the windows, and took a `stale` window of 0 for the count to reach. It never asked the catalogue. A restarted aggregator also answered from memory alone, though its disk knew more.

@@ -1,5 +1,7 @@
 # failed-order-forgotten
 
+**Found by** a trial of the console in a browser, in 0.3.0.
+
 **Showed:** the console dropped NOT CONFIRMED at a reload, took an emergency stop for a disarming, and showed nothing when the token had
 ended while the dialog was open.
 

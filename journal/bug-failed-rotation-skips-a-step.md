@@ -1,5 +1,7 @@
 # failed-rotation-skips-a-step
 
+**Found by** a review of the deployment, in 0.3.0.
+
 **Showed:** after a `rotate command` that failed, the retry took step 2, and devices refused every command.
 
 **Cause:** the advanced keys were saved before anything else could fail.

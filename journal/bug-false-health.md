@@ -1,5 +1,7 @@
 # false-health
 
+**Found by** a review of the answers and a review of the design, in 0.3.0.
+
 **Showed:** with two of three coordinators and a relay dead, all three showed as up, the survivor as leader, and neither `NoRaftLeader` nor
 `NodeDown` could fire.
 

@@ -1,5 +1,7 @@
 # false-loss
 
+**Found by** a review of storage, a trial of the operator's tools and stress drills, in 0.3.0.
+
 **Showed:** BOTH COPIES LOST stayed for good with nothing lost: after a restore, after gateways had started without their disks, and when two disks went within 1.4 s.
 
 **Cause and fix:**

@@ -1,5 +1,7 @@
 # `final` windows lacked acked readings, or were revised
 
+**Found by** a review of the design, the outside check and a review of storage, in 0.3.0.
+
 **How it showed.**
 
 1. A new copy took 77 s to catch up, and 18 of 18 late readings were acked and missing from their `final` windows.

@@ -1,5 +1,7 @@
 # good-copy-deleted
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** a gateway returned with 100 rotten files after they had been copied again, and a good copy of each was deleted. In a test, a surplus copy was deleted after it had become the last.
 
 **Cause:** an inventory has only names, and nothing took a file out of `surplus` again.

@@ -1,5 +1,7 @@
 # handover-slips
 
+**Found by** a review of control, in 0.3.0.
+
 **Showed:** in seed 1017976 a change of frequency went out 51 ms late, from a successor. In 1012536 and 1046152 a region changed hands twice.
 
 **Cause:** a holder that put off a handover sent its renewal only at its next turn, up to 20 ms later, when the lease had lapsed. And standbys

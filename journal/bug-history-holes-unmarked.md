@@ -1,5 +1,7 @@
 # Holes in history looked as if the cluster had been off
 
+**Found by** a review of the answers and stress drills, in 0.3.0.
+
 **Shown.** An owner with a full disk, a stand-in for two absent owners, retention in any region but the first, and history that was still being counted again all gave pages with times left out. Exports of them exited 0.
 
 **Cause.** A page couldn't say that it lacked a time. The export guessed from the start of region 0's range.

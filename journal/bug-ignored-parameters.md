@@ -1,5 +1,7 @@
 # ignored-parameters
 
+**Found by** a review of the guards, in 0.3.0.
+
 **Showed:** `resume?region=1` resumed every region, and `?dry_run=true` was carried out.
 
 **Cause:** only handlers with a query type checked their parameters.

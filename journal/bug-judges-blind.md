@@ -1,5 +1,7 @@
 # judges-blind
 
+**Found by** stress drills and a review of control, in 0.3.0.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `audit/check` passed a restore after which 67,968 readings were never acked | With most coordinators' disks damaged, none counted as back, ever, so all liveness was excused | Saving and publishing are demanded 2 s after all nodes have restarted together on old or torn logs, or after such a coordinator has granted a lease | The self-test's doctor for `backlog_drains` now leaves a reading unacked after a restore. The record of 0.3.0 that passed now fails |

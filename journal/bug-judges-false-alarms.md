@@ -1,5 +1,7 @@
 # judges-false-alarms
 
+**Found by** stress drills, in 0.3.0.
+
 **How it showed.** Four kinds of sound drill were called unsafe, by `nordlicht check`, by `audit/check` or by both.
 
 | Sound run | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # lasting-admin-token
 
+**Found by** a review of the guards, in 0.3.0.
+
 **Showed:** `status --dir` presented an analyst's token and `disarm --dir` an admin's, and neither expired.
 
 **Cause:** the client made two tokens for everything.

@@ -1,5 +1,7 @@
 # limit-dropped
 
+**Found by** a review of control, in 0.3.0.
+
 **Seen.** Relief ended for devices that overrule, at a controller's return home, without an aggregator, and when under a tenth of a feeder was heard.
 
 **Cause.** A limit was listed only if it bound the followers. A standby went by orders that it imagined. Nothing got loads to a holder that was cut off. A capped scale was believed. The cause that all of them share, and the design, are in [steering.md](steering.md).

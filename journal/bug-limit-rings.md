@@ -1,5 +1,7 @@
 # limit-rings
 
+**Found by** a review of control, in 0.3.0.
+
 **Seen.** A feeder of chargers swung between 68% and 112% of its limit for good. So did large devices without a report.
 
 **Cause.** The loop took every device to follow within 320 ms with a guessed swing, and gave the full order after 900 ms over the limit. The cause that all of them share, and the design, are in [steering.md](steering.md).

@@ -1,5 +1,7 @@
 # limit-takes-stale-loads
 
+**Found by** a review of control, in 0.3.0.
+
 **Seen.** One aggregator that lagged by 3 s swung a feeder between -33% and 218% of its limit.
 
 **Cause.** A load had no time, and whichever came last was taken for the present. The cause that all of them share, and the design, are in [steering.md](steering.md).

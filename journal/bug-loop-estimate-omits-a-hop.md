@@ -1,5 +1,7 @@
 # loop-estimate-omits-a-hop
 
+**Found by** a review of the answers, in 0.3.0.
+
 **Showed:** the estimate was 51 ms for a loop of 141.
 
 **Cause:** it left out the way from a relay to the controller and back.

@@ -1,5 +1,7 @@
 # An owner that was cut off kept 0 MW for good, and megawatts died with both owners
 
+**Found by** a review of the answers, in 0.3.0.
+
 **Shown.** After a cut from the gateways, one owner said 0 W and the other 57 kW, for good. With both owners gone, the time stayed null.
 
 **Cause.** A chunk's summary counted balances, and not how much they knew, so an empty one equalled a full one and was never fetched. The reader looked at the disk only if memory had no balance. Gateways sent each window of power once.

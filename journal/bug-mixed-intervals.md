@@ -1,5 +1,7 @@
 # Readings of two intervals counted one device nearly twice
 
+**Found by** a review of the design, in 0.3.0.
+
 **How it showed.** A reading of 200 ms and then slots 1 to 7 at 25 ms, each of 1,000 W, gave one device and 1,875 W.
 
 **Cause.** A reading's bit is its seat, window and slot, whatever the interval, and slots of different intervals overlap.

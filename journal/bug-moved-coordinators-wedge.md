@@ -1,5 +1,7 @@
 # moved-coordinators-wedge
 
+**Found by** a review of the coordinators and a trial of the operator's tools, in 0.3.0.
+
 **Showed:** coordinators at new addresses never found each other after a restart or a restore.
 
 **Cause:** the snapshot's map overrode the config's addresses, and the later entries needed a leader.

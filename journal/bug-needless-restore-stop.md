@@ -1,5 +1,7 @@
 # needless-restore-stop
 
+**Found by** stress drills, in 0.3.0.
+
 **Showed:** one moved folder and one slow coordinator stopped the fleet, and one restore was entered up to three times.
 
 **Cause:** any copy beside a bare majority counted as a restore, and entries were told apart by a date on which coordinators could differ.

@@ -1,5 +1,7 @@
 # old-map-outlives-restore
 
+**Found by** a review of the coordinators, a review of control and a trial of the operator's tools, in 0.3.0.
+
 **Showed:** a controller that missed a restore commanded its old setpoint, while `emergency-stop` said Done. A returning coordinator spread its old
 map to all nodes.
 

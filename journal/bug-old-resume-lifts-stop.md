@@ -1,5 +1,7 @@
 # old-resume-lifts-stop
 
+**Found by** a trial of the console in a browser, in 0.3.0.
+
 **Showed:** a Resume that hung at a paused aggregator lifted a later, confirmed stop. So did a `nordlicht resume` that was still under way,
 and an Arm after a later `disarm`.
 

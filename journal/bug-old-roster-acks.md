@@ -1,5 +1,7 @@
 # A gateway with an old roster acked and counted revoked and moved devices
 
+**Found by** the outside check, a review of the guards and a review of the coordinators, in 0.3.0.
+
 **How it showed.** With its owner cut off from the coordinators, a revoked device was acked and counted, and 67% showed as complete for good. A moved device's page lacked its acked readings. With slow disks on the coordinators, a move
 counted from 8 s before `enrol` returned.
 

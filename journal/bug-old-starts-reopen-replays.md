@@ -1,5 +1,7 @@
 # old-starts-reopen-replays
 
+**Found by** a review of the deployment, in 0.3.0.
+
 **Showed:** recordings of 16 older starts let a datagram of the running one be replayed 100 times of 100.
 
 **Cause:** a receiver kept the 16 starts that it had heard last.

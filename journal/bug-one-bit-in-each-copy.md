@@ -1,5 +1,7 @@
 # one-bit-in-each-copy
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** one flipped bit in each copy of a file, in different blocks, cost all its readings. `node remove` then destroyed the rest.
 
 **Cause:** a damaged file left the inventory, so the catalogue knew of no copy at all.

@@ -1,5 +1,7 @@
 # own-check-pauses
 
+**Found by** a review of control, in 0.3.0.
+
 **Showed:** seeds 1034589 and 1087540, in which a device acted the wrong way for just over 300 ms.
 
 **Cause:** the own check ran only with a sample, and samples follow cluster time. A welcome that set the clock back by 180 ms put the

@@ -1,5 +1,7 @@
 # pages-short-after-restore
 
+**Found by** a review of storage, a trial of the operator's tools and a review of the coordinators, in 0.3.0.
+
 **Showed:** pages lacked acked readings and were not `stale`: under new coordinators, for devices enrolled or moved since a backup, and for gateways added since. One unknown seat failed the whole export.
 
 **Cause:** a catalogue that had missed some time took its own tenures, roster and map for all that there had been.

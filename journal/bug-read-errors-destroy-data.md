@@ -1,5 +1,7 @@
 # read-errors-destroy-data
 
+**Found by** a review of the design and a review of storage, in 0.3.0.
+
 **Showed:** 2 s of `EIO` on reads at a start zeroed a gateway's sound log. One failing step of the scrub condemned 1,000 of 1,000 sealed files.
 An aggregator deleted its history.
 

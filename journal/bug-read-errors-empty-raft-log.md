@@ -1,5 +1,7 @@
 # read-errors-empty-raft-log
 
+**Found by** a review of the design, in 0.3.0.
+
 **Showed:** a second of EIO at a start replaced each sound `raft.log` with an empty one.
 
 **Cause:** any EIO was taken for an empty log, and the first write replaced the file.

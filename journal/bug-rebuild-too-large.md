@@ -1,5 +1,7 @@
 # rebuild-too-large
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** with 150 days of the full fleet, the founding took 171 MB, and no message could carry it.
 
 **Cause:** the whole catalogue was one entry of the log.

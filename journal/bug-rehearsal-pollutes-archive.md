@@ -1,5 +1,7 @@
 # rehearsal-pollutes-archive
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** a rebuilt cluster ran beside the real one, which then served 50 of its 50 readings as its own.
 
 **Cause:** any object that fitted a period was adopted, at any time. Both clusters also wrote and deleted the same records.

@@ -1,5 +1,7 @@
 # replaced-api-key-trusted
 
+**Found by** a review of the deployment, in 0.3.0.
+
 **Showed:** for a day after `rotate api`, `--dir` gave new tokens to the holder of the replaced key.
 
 **Cause:** nothing but time ended the trust in a former authority.

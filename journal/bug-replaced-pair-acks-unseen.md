@@ -1,5 +1,7 @@
 # A replaced owner and copy went on acking unseen
 
+**Found by** stress drills, in 0.3.0.
+
 **How it showed.** Owner and copy were cut off one after the other, but not from each other or their devices. Pages had 0 of 10 acked readings, and regions 1,408 of 1,517, without `stale`.
 
 **Cause.** The copy confirmed any former owner's commits for ever. The catalogue ended the pair's tenure 10 s after the move, on no evidence. Only the aggregator's memory doubted the pair, and only for partial windows.

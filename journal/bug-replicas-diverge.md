@@ -1,5 +1,7 @@
 # replicas-diverge
 
+**Found by** a review of the coordinators and a trial of the operator's tools, in 0.3.0.
+
 **Showed:** removing a coordinator while another lagged or restarted left them with different states under one version.
 
 **Cause:** `RemoveNode` read Raft's voters, which were set only after a whole batch of entries.

@@ -1,5 +1,7 @@
 # restore-drops-new-feeder
 
+**Found by** a review of storage and a trial of the operator's tools, in 0.3.0.
+
 **Showed:** a feeder was enrolled after the backup. After a restore 15 minutes later, 0 of its 50 acked readings were on any gateway, and no loss was named.
 
 **Cause:** an attempt at sealing made files for the feeders of the map. Every source then trimmed its log of all feeders.

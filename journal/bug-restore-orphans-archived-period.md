@@ -1,5 +1,7 @@
 # restore-orphans-archived-period
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** after a restore, a period that had been archived since could not be read, no manifest was written again, and `rebuild` failed on the overlap.
 
 **Cause:** the leader sealed from the backup's `sealed_until`, although the logs were trimmed beyond it. The new files had other bounds, and shut the archived ones out.

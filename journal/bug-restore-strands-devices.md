@@ -1,5 +1,7 @@
 # restore-strands-devices
 
+**Found by** a review of the coordinators, a review of control, a trial of the operator's tools and stress drills, in 0.3.0.
+
 **Showed:** after a restore or rebuild, running devices ignored every route and welcome, and were never acked.
 
 **Cause:** firmware follows no map version below the highest that it has seen, and the version went back with the log.

@@ -1,5 +1,7 @@
 # Revoked devices could drive a gateway out of service
 
+**Found by** a review of the guards, in 0.3.0.
+
 **How it showed.** Two revoked devices among a feeder's 100 sent joins to another gateway. The coordinators took the owner for unheard by its devices, and moved its feeder.
 
 **Cause.** `Strays::admit` counted each genuine join as a symptom, whatever the term of its seat.

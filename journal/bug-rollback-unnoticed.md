@@ -1,5 +1,7 @@
 # rollback-unnoticed
 
+**Found by** a review of the coordinators and a trial of the operator's tools, in 0.3.0.
+
 **Showed:** the fleet started armed on old orders after folders were put back with `mv`, with two unmounted disks, and with a touched log of 0.2.
 
 **Cause:** a copy was known only by its ctime against a record that format 1 lacks, and missing logs were no reason to stop.

@@ -1,5 +1,7 @@
 # sealing-stalls
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** one hung disk, one cut link between gateways, or one file that couldn't be deleted stopped sealing everywhere. One damaged object kept a gateway from trimming, and all files from leaving.
 One rotten bit in a log made two sealers differ for ever.
 

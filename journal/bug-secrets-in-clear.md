@@ -1,5 +1,7 @@
 # secrets-in-clear
 
+**Found by** a review of the deployment and a review of the guards, in 0.3.0.
+
 **Showed:** with `listen` on loopback and `public` on a network, or with `--api http://HOST`, tokens crossed the network unencrypted. An
 error about `keys.toml` quoted a key.
 

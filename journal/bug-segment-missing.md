@@ -1,5 +1,7 @@
 # segment-missing
 
+**Found by** a review of storage, in 0.3.0.
+
 **Showed:** a deleted segment that was not the newest went unnoticed: no loss, no `stale`, two copies. An emptied old one made the gateway restart once a second.
 
 **Cause:** a log was known only by its end. An index without its segment was tidied away, and a start assumed the size of segments that it didn't read.

@@ -1,5 +1,7 @@
 # set-aside-never-grants
 
+**Found by** a review of the coordinators, in 0.3.0.
+
 **Showed:** a coordinator that had set its log aside was up, and granted no lease.
 
 **Cause:** its grantor kept the old history's settings version, which was above the new one's.

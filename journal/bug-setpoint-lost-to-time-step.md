@@ -1,5 +1,7 @@
 # setpoint-lost-to-time-step
 
+**Found by** a review of the coordinators, in 0.3.0.
+
 **Showed:** a setpoint that succeeded while the time was tentative was gone when devices were heard.
 
 **Cause:** its end was a tentative time plus its length, and the time stepped over it.

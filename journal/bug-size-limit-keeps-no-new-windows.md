@@ -1,5 +1,7 @@
 # At `history_bytes`, no new window was kept
 
+**Found by** a review of the answers, in 0.3.0.
+
 **Shown.** Once seconds, minutes and commands filled a region's share, each new minute of 200 ms windows was deleted before it was added up. Old windows stayed.
 
 **Cause.** Retention took every 200 ms chunk before any coarser one, and a minute is added up only 11 minutes after its end.

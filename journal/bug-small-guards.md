@@ -1,5 +1,7 @@
 # small-guards
 
+**Found by** a review of the guards, in 0.3.0.
+
 **Showed:** `node add` took line breaks in a site, port 0 and reserved ids. An order's body had no time limit, and a revoked admin's upload
 kept the place for enrolments. `revoke-token` refused a token of the former key. The list of revocations never emptied.
 

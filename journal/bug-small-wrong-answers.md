@@ -1,5 +1,7 @@
 # Small wrong answers
 
+**Found by** a review of the answers, a review of storage and a trial of the operator's tools, in 0.3.0.
+
 | Shown | Cause | Fix | Test, in the aggregator |
 |---|---|---|---|
 | A device's page of deleted time looked like a silent device | It ignored `kept_from` | It is `stale` | `http::readings::tests` |

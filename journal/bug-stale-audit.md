@@ -1,5 +1,7 @@
 # stale-audit
 
+**Found by** a review of the coordinators, in 0.3.0.
+
 **Showed:** a coordinator that was cut off from the others served its old audit log with 200.
 
 **Cause:** it answered without a look at the others.

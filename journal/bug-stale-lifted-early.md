@@ -1,5 +1,7 @@
 # `stale` was lifted before a window had caught up
 
+**Found by** the outside check, in 0.3.0.
+
 **How it showed.** Both gateways of a feeder died, another pair saved the devices' backlog, and the two returned. For up to 0.7 s windows had 6 of 8 acked readings, without `stale`. An aggregator that had been cut off sent such
 an event on its return. A page lacked readings that a gateway had acked just after it was cut off from the coordinators.
 

@@ -1,5 +1,7 @@
 # stale-nodes-vouch
 
+**Found by** a review of the coordinators, in 0.3.0.
+
 **Showed:** a stale coordinator and an emptied one elected a leader, and a confirmed stop was lost.
 
 **Cause:** any running node with any map let a bare majority go on, though it was as stale as its coordinator.

@@ -1,5 +1,7 @@
 # stolen-node-powers
 
+**Found by** a review of the guards and a review of the deployment, in 0.3.0.
+
 **Showed:** by reading: every gateway held an archive key that could delete. When coordinators restarted, any node could set cluster time,
 one gateway could raise its floor without bound, and any node could keep them from electing. Any node could mute an alert.
 

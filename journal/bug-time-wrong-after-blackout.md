@@ -1,5 +1,7 @@
 # time-wrong-after-blackout
 
+**Found by** the outside check and a review of the coordinators, in 0.3.0.
+
 **Showed:** votes that were 0.5 s late set cluster time back against right wall clocks. With wall clocks set back, valid readings were refused or
 misdated.
 

@@ -1,5 +1,7 @@
 # tiny-size-limit
 
+**Found by** a trial of the operator's tools, in 0.3.0.
+
 **Showed:** `readings_bytes = 22` passed `init`, and sealed files were deleted within seconds.
 
 **Cause:** any size from 1 was valid.

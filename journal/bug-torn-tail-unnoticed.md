@@ -1,5 +1,7 @@
 # torn-tail-unnoticed
 
+**Found by** the outside check, stress drills and a review of storage, in 0.3.0.
+
 **Showed:** after a blackout, a log without its last 6 s passed for whole while the other holder was away: two copies, and short windows, pages and exports, all unmarked.
 If both logs were torn, the loss was never named.
 

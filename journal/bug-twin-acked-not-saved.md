@@ -1,5 +1,7 @@
 # A second device with one id was acked, and not saved
 
+**Found by** the outside check and a review of storage, in 0.3.0.
+
 **How it showed.** A twin that sent only a backlog had 15 of 15 readings acked as saved, and none was stored. The same happened just after a feeder's move, and behind the first device's concentrator.
 
 **Causes.**

@@ -1,5 +1,7 @@
 # A slot took a second reading while a former holder had the first
 
+**Found by** a review of the coordinators and a review of storage, in 0.3.0.
+
 **How it showed.** In seeds 1044121, 1065273 and 1076505, a rebooted device's misdated reading was saved in a slot whose earlier reading was only on a third gateway. In the last two that one was acked. Sealing keeps one of the two.
 
 **Cause.** A slot from before a gateway's start counted as free once owner and copy agreed. Former holders were not asked.

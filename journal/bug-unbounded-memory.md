@@ -1,5 +1,7 @@
 # unbounded-memory
 
+**Found by** a review of the design and a review of the guards, in 0.3.0.
+
 **Showed:** 32 MiB of commas in an enrolment took 2.4 GiB.
 
 **Cause:** a record had no bound, each field of a possible header became a string, and rows were counted only at the end.

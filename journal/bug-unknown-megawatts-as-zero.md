@@ -1,5 +1,7 @@
 # Unknown megawatts were shown as 0
 
+**Found by** a review of the answers and a trial of the console in a browser, in 0.3.0.
+
 **Shown.** After gateways had stalled, windows had full coverage, no mark and 0 W, and the report said "No power was asked for". A minute's `asked_w` ignored the time without a command. The report timed responses whose start it had not seen, and a new region hid the events of the others.
 
 **Cause.** A balance of no device was shown like any other, and `partial` follows the readings, which come late, not the headroom, which doesn't.

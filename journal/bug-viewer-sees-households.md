@@ -1,5 +1,7 @@
 # viewer-sees-households
 
+**Found by** a review of the answers, in 0.3.0.
+
 **Showed:** by reading: a feeder or class of one device, and the difference of two revisions, gave a viewer one household's power.
 
 **Cause:** viewers got exact sums.

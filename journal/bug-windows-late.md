@@ -1,5 +1,7 @@
 # windows-late
 
+**Found by** drills on an idle machine, in 0.3.0.
+
 **Showed:** the audit of three drills with faults. Windows were first published 1.02 to 1.76 s after their end, against 1 s.
 
 | Cause | Fix | Test |
