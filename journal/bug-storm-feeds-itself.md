@@ -16,4 +16,5 @@ recover: 110 of 180 million readings were unacked at its end.
 In the three slow runs the machine waited for its host for 25 to 79 CPU-seconds, and in the others for under 6. All were safe and on time. The change showed no gain, and was dropped. A slow run has not been profiled.
 
 **The console's tests.** With 2,400 feeders, three of 25 timed out in one run of CI on a machine with free cores, during or after tests that pause gateways. Coverage stayed partial for over a minute. An earlier build had passed the same three.
-In a second run one gateway took 81% of a core, and the simulator 95%. That this bug is the cause is likely, and not shown. CI still plays them unchanged at that size, as expected to fail, and demands the same tests with 240 feeders.
+A second run, beside other tests, failed likewise: minutes after the pause the gateways took 59 to 85% of a core and about 1 GB each, one had all feeders, and a region had no coverage and no controller.
+`FEEDERS=2400 node --test test/marks.test.js` shows it within three minutes. That this bug is the cause is likely, and not shown. CI still plays them unchanged at that size, as expected to fail, and demands the same tests with 240 feeders.

@@ -142,7 +142,9 @@ for (const [name, which, text] of [
     const page = await openAs("viewer");
     await whilePaused(which, async () => {
       await alarm(page, text, ".grave").waitFor();
-      const box = await alarm(page, text).boundingBox();
+      // A line has no box if the banner is drawn again between finding and measuring it.
+      let box = null;
+      for (let tries = 0; !box && tries < 10; tries++) box = await alarm(page, text).boundingBox();
       assert.ok(box.y + box.height <= (await page.locator("main").boundingBox()).y);
       await finish(page, name);
     });
