@@ -595,7 +595,7 @@ impl<B: Background> Coordinator<B> {
     }
 
     fn send_overview(&mut self, now: Mono, time: ClusterTime, cluster: &Cluster, out: &mut Outbox) {
-        let overview = Overview {
+        let mut overview = Overview {
             term: self.term,
             leader: self
                 .leader
@@ -603,8 +603,10 @@ impl<B: Background> Coordinator<B> {
                 .map(|index| Role::Coordinator.node(index)),
             leases: self.grantor.leases(now).collect(),
             catalogue_version: cluster.catalogue.version,
+            time: self.overview.1.time,
         };
         if overview != self.overview.1 || now.since(self.overview.0) >= OVERVIEW_EVERY {
+            overview.time = time;
             let map = (cluster.map.version, self.state.controllers_mapped_from(time));
             let promises = self.promised.tell(now, time, &self.state.epochs.voters, map);
             for (aggregator, _) in cluster.map.with_role(Role::Aggregator) {

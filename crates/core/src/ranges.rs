@@ -24,3 +24,30 @@ pub fn merged<T: Copy + Ord>(ranges: impl IntoIterator<Item = (T, T)>) -> Vec<(T
     });
     ranges
 }
+
+/// The points of `ranges` that are not in `holes`. Both are as [`merged`] makes them, and so is the result.
+pub fn without<T: Copy + Ord>(ranges: &[(T, T)], holes: &[(T, T)]) -> Vec<(T, T)> {
+    let mut left = Vec::new();
+    for &(mut start, end) in ranges {
+        let reaching = &holes[holes.partition_point(|(_, until)| *until <= start)..];
+        for &(from, until) in reaching.iter().take_while(|(from, _)| *from < end) {
+            left.extend((start < from).then_some((start, from)));
+            start = until;
+        }
+        left.extend((start < end).then_some((start, end)));
+    }
+    left
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holes_take_exactly_their_own_points() {
+        let set = |bits: u8| merged((0..6).filter(|at| bits >> at & 1 == 1).map(|at| (at, at + 1)));
+        for (ranges, holes) in (0..64).flat_map(|ranges| (0..64).map(move |holes| (ranges, holes))) {
+            assert_eq!(without(&set(ranges), &set(holes)), set(ranges & !holes));
+        }
+    }
+}

@@ -298,6 +298,8 @@ pub struct Overview {
     /// The leases that stand now.
     pub leases: Vec<HeldLease>,
     pub catalogue_version: u64,
+    /// When it was sent. It may have waited for long in a queue.
+    pub time: ClusterTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use crate::{ClusterTime, Totals};
 pub enum WindowsMessage {
     /// Gateway to every aggregator that has regions, at least five times a second even when it has nothing to say.
     Publish(Publish),
-    /// Aggregator to gateway: publish everything of a region since `from` again, as far back as the horizon.
+    /// Aggregator to gateway: publish everything of a region since `from` again, as far back as its ledgers go.
     /// Repeating an id changes nothing, and a new id replaces the region's refill in progress.
     Refill { region: RegionId, id: u64, from: Window },
     /// Aggregator to gateway, twice a second: the newest `Publish` that it has.
