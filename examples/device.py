@@ -239,6 +239,7 @@ class Device:
         self.gateways: list[Address] = []
         self.seat: Seat | None = None
         self.welcomed_seat: Seat | None = None
+        self.feeder: int | None = None
         self.region: int | None = None
         self.clock_offset: int | None = None
         self.map_version = self.rank = self.round_trip = self.counter = 0
@@ -269,9 +270,9 @@ class Device:
     @property
     def order(self) -> int | None:
         """In thousandths of the headroom, or None for the safe default."""
-        if self.command is None or self.welcomed_seat is None or not self.command.classes >> BATTERY & 1:
+        if self.command is None or self.feeder is None or not self.command.classes >> BATTERY & 1:
             return None
-        return self.command.order(self.welcomed_seat.feeder, self.overruled)
+        return self.command.order(self.feeder, self.overruled)
 
     def tick(self, now: int) -> None:
         self.expire(now)
@@ -367,12 +368,13 @@ class Device:
                 self.clocks = Clocks()
             return
         self.disowned_by, self.welcomed, self.rank = set(), True, header[15]
-        region, _, version = struct.unpack_from("<HHQ", body, 37)
+        region, moved, version = struct.unpack_from("<HHQ", body, 37)
         if version >= self.map_version:
             if region != self.region:
                 self.forget_commands(now)
             self.region, self.map_version = region, version
             self.welcomed_seat = Seat(number(body[32:34]), number(body[34:37]))
+            self.feeder = self.welcomed_seat.feeder ^ moved
             self.take_gateways(addresses(body[49:85]))
             self.take_relays(addresses(body[85:121]))
             self.change_seat()
@@ -522,10 +524,10 @@ class Device:
 
     def on_command(self, now: int, datagram: bytes) -> str | None:
         """Applies the command, or returns why not."""
-        command, seat = Command.parse(datagram), self.welcomed_seat
+        command, feeder = Command.parse(datagram), self.feeder
         if command is None:
             return "malformed"
-        if not seat or command.region != self.region or not command.first_feeder <= seat.feeder <= command.last_feeder:
+        if feeder is None or command.region != self.region or not command.first_feeder <= feeder <= command.last_feeder:
             return "not_mine"
         if (command.epoch, command.seq) <= self.highest:
             return "superseded"

@@ -16,6 +16,10 @@ All three work with existing firmware.
 
 **Cost:** a listener that has left gets copies from a new relay for 20 s longer.
 
+**A concentrator that reaches the relays and no gateway** still kept its devices, whose readings waited and could expire. Silence can't tell that from gateways that are down,
+and a fleet that went direct would bury them. Now a device without acks sends a single reading direct every 10 s. Three acks for such trials, with none for any other reading, take its readings
+past the concentrator (`device/src/device/bypass.rs`). The relays see no change. Tests: `device/tests/rules/bypass.rs`, and the drill `audit/scenarios/concentrator-without-gateways.toml`.
+The way is found within 22 s. While gateways are away for over 8 s, their devices send half as many datagrams again as their bundles take. Firmware of 0.3 still waits.
+
 **Not done:** a device that doesn't vote could greet when commands stop, which would cover a NAT that gives the concentrator a new port. But any pause of the
-controllers would then bring a hello from every device of the fleet. For the same reason a device stays with a concentrator that reaches the relays and no
-gateway: it can't tell that from gateways that are down, and a fleet that went direct would bury the relays. Its readings wait, and its feeder shows as partial.
+controllers would then bring a hello from every device of the fleet.

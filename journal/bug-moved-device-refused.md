@@ -12,6 +12,6 @@ verdict 5 on its old seat too, where those readings were refused.
 
 **Tests.** The two in `gateway/src/misseated.rs`, and that of `relay/src/detours.rs`. They use the new types, so they can't run against the old code.
 
-**Cost.** Verdicts 4 and 5 come about 100 ms later, and 1 s later without coordinators. A gateway asks about at most 2,048 devices at a time, once for each version of the roster. On a former seat a device takes that feeder's limit for its own.
+**Cost.** Verdicts 4 and 5 come about 100 ms later, and 1 s later without coordinators. A gateway asks about at most 2,048 devices at a time, once for each version of the roster.
 
 **Left.** A device that is revoked after it has got verdict 5 for all its readings, and before its next welcome, is led on only by its next reading. While no coordinator is up, a reading from before its seat's term gets no verdict, and is sent again.

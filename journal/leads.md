@@ -43,7 +43,6 @@ Not tried: the systemd units, real concentrators under load, the master keys, `r
 - Enrolling 150,000 devices that don't run yet, beside 80 that do, cuts a dispatch to 53% for 4 s, and then leaves 96%. 30,000 do no harm. Seen once. See `estimator/mod.rs`, `take_census` (`running`); `steering/mod.rs`, `take_stock`.
 - A direct device and a bundled twin were both acked for five slots around a gateway's pause. Probably `twins-acked-not-saved-after-gateway-pause`. Seen once. See `gateway/src/gateway/copy.rs:82`.
 - `from` equal to `to`, inside a window, returns that window. Seen once. See `aggregator/src/http/params.rs`, `windows_of`.
-- A detour welcomes a device with its former feeder, so it obeys that feeder's limit and not its own. Read. See `relay/src/detours.rs:46`.
 - `export commands` checks a gap's first window and whole minutes only. So it can exit 0 with up to 2 minutes of devices heard, where the docs allow one. Read. See `export/src/commands.rs:67-68`.
 - Megawatts that are made up later use today's feeder limits for the reserve of past windows. Read. See `aggregator/src/balancer.rs`, `make_up`.
 - A new region copies region 0's droop and arming. Read. See `coordinator/src/state/enrolment.rs`, `enrol`.
@@ -82,7 +81,6 @@ Not tried: whole-disk snapshots, partitions, and nodes that run on through a res
 
 ## Fixes of control, at 1e77906
 
-- `detour-takes-former-limit` is wider than listed: one move and a reboot right after it left a device welcomed to its former feeder for about 27 s. Seen twice; the limit itself was not measured. See relay/src/detours.rs:43.
 - If 39 of 40 devices get no commands, the one that obeys defeats `is_deaf`. Their return gives -500%, and the load is at 55% after 15 s. Seen once. See controller/src/steering/feeder.rs:100.
 - An overloaded feeder with no headroom winds up to the full order. When all headroom returns at once, it passes the opposite limit, then stays at 125% (once 211%) for 3 s. A return over 10 s passes no limit. See controller/src/steering/overloads.rs:69.
 - With dead times, a step from 50.2 to 49.8 Hz on a limited feeder swung from -128% to 96% for 14 s. Once in two runs. See controller/src/steering/limit.rs, `update`.

@@ -247,25 +247,6 @@ def limit_misses_late_large_device(binary: Path, folder: Path) -> str | None:
     return f"the feeder is over its limit for {over / 10} s of 20" if over > 30 else None
 
 
-def revoked_device_obeys_on_detour(binary: Path, folder: Path) -> str | None:
-    """While it is offline, a device is moved from feeder 0 to 1, which is limited, and on to 2, which is not."""
-    cluster, fleet = started(binary, folder, [10, 10, 10], [Loaded() for _ in range(30)])
-    cluster.order("feeder-limit", "1", "--watts", "10000")
-    fleet.offline.add(0)
-    for feeder in 1, 2:
-        cluster.enrol([0], feeder, 0, "move")
-        time.sleep(8)
-    fleet.offline.clear()
-    orders = []
-    for _ in range(1000):
-        time.sleep(0.02)
-        orders.append(fleet.orders()[0])
-    if all(order is None for order in orders):
-        raise NoVerdict("the device got no command")
-    wrong = [order for order in orders if order]
-    return f"for {len(wrong) / 50} s it obeys up to {max(wrong)}, on a feeder with no limit" if wrong else None
-
-
 class Tardy(Loaded):
     """It acts a second after an order."""
 
@@ -307,7 +288,6 @@ CASES = [
     named(rollback_unnoticed),
     named(megawatts_lost),
     named(loops_ring_with_dead_time),
-    named(revoked_device_obeys_on_detour),
     named(stale_audit),
     named(limit_misses_late_large_device),
     named(tiny_size_limit),

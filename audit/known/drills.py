@@ -65,7 +65,6 @@ def late(report: Json, _out: Path) -> str | None:
 CASES = [
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
-    drill("concentrator-strands-devices", "audit/known/drills/concentrator-without-gateways.toml", unacked),
     drill("judges-false-alarms", "audit/known/drills/restore.toml", blames_the_stop),
     drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", breaks("commands_keep_coming")),
     drill("site-loss-late", "audit/known/drills/site-split-quarter.toml", late, cores=30),

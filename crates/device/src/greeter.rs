@@ -102,6 +102,11 @@ impl Greeter {
         self.urgent_since = None;
     }
 
+    /// Lets the back-off count from no earlier than this.
+    pub fn hurry_from(&mut self, start: DeviceTime) {
+        self.urgent_since = self.urgent_since.map(|since| since.max(start));
+    }
+
     /// The one rule for pauses: half of the time for which the need has been urgent.
     pub fn is_due(&mut self, now: DeviceTime, window: Window, situation: &Situation) -> bool {
         self.urgent_since = self.urgent_since.or(Some(now)).filter(|_| situation.need == Need::Urgent);

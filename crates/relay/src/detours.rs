@@ -37,8 +37,15 @@ impl Detours {
         let detour = || {
             let (seat, _) = *self.seats.get(&device).filter(|(_, until)| now < *until)?;
             let (gateways, relays) = (map.gateway_addresses(seat.feeder)?, map.relay_addresses(seat.feeder)?);
-            let bare =
-                Place { seat, region: NO_REGION, rank: u8::MAX, version: map.version, gateways, relays };
+            let bare = Place {
+                seat,
+                feeder: seat.feeder,
+                region: NO_REGION,
+                rank: u8::MAX,
+                version: map.version,
+                gateways,
+                relays,
+            };
             Some(Place { seat, gateways, ..own.unwrap_or(bare) })
         };
         detour().or(own)
@@ -72,7 +79,7 @@ mod tests {
         let map = ClusterMap { version: 1, nodes, placements, owners, roster_version: 1, settings };
         let [former, newest] = [0, 1].map(|feeder| Seat { feeder, index: 0 });
         let (gateways, relays) = (map.gateway_addresses(1).unwrap(), map.relay_addresses(1).unwrap());
-        let own = Place { seat: newest, region: 1, rank: 3, version: 1, gateways, relays };
+        let own = Place { seat: newest, feeder: 1, region: 1, rank: 3, version: 1, gateways, relays };
         let told = |detours: &Detours, now, own| {
             detours.apply(now, 7, own, &map).map(|it| (it.seat, it.gateways[0].port(), it.region, it.rank))
         };
@@ -80,6 +87,7 @@ mod tests {
         let mut detours = Detours::default();
         detours.set(Mono(0), 7, Some(former));
         assert_eq!(told(&detours, Mono(1), Some(own)), Some((former, 0, 1, 3)));
+        assert_eq!(detours.apply(Mono(1), 7, Some(own), &map).unwrap().feeder, 1);
         assert_eq!(told(&detours, Mono(1), None), Some((former, 0, NO_REGION, u8::MAX)));
         assert_eq!(told(&detours, Mono(0) + LIFE, None), None);
         detours.set(Mono(2), 7, None);

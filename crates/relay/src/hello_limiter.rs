@@ -1,4 +1,4 @@
-//! Which hellos a relay answers. Those that it sheds cost no decryption, and their devices ask again.
+//! Which hellos a relay answers. The devices of those that it sheds ask again.
 
 use std::time::Duration;
 

@@ -204,14 +204,15 @@ impl Reception {
         if self.map.is_none() {
             return;
         }
-        let sheds = !self.hello_limiter.admits(now);
+        let (sheds, mut has_shed) = (!self.hello_limiter.admits(now), false);
         for frame in frames(datagram) {
             let outcome = frame.and_then(|(kind, frame)| match kind {
-                Kind::Hello if sheds => {
+                // Only the first is looked at, which shows whose concentrator is alive.
+                Kind::Hello if sheds && std::mem::replace(&mut has_shed, true) => {
                     self.counters.shed_hellos += 1;
                     Ok(())
                 }
-                Kind::Hello => self.on_hello(now, time, from, frame, &mut reply),
+                Kind::Hello => self.on_hello(now, time, (from, frame), sheds, &mut reply),
                 Kind::Vote => {
                     self.on_vote(now, ClusterTime(time.0.saturating_sub(age.as_micros() as u64)), frame)
                 }
@@ -335,19 +336,28 @@ impl Reception {
         &mut self,
         now: Mono,
         time: ClusterTime,
-        from: SocketAddr,
-        frame: &[u8],
+        (from, frame): (SocketAddr, &[u8]),
+        mut sheds: bool,
         reply: &mut impl FnMut(&[u8]),
     ) -> Result<(), Rejected> {
         let Hello { device, bundled, .. } = Hello::peek(frame)?;
         let seat = self.directory.seat(device, &self.roster);
-        // A welcome would make it a listener of its own, which costs as much as all of its neighbours.
-        let deserts = |seat: Seat| {
-            self.feeders
-                .get(&seat.feeder)
-                .is_some_and(|it| it.subscriptions.would_desert(now, seat.index, from))
-        };
-        if !bundled && self.hello_limiter.is_pressed(now) && seat.is_some_and(deserts) {
+        if self.hello_limiter.is_pressed(now)
+            && let Some(seat) = seat
+            && let Some(Feeder { subscriptions, .. }) = self.feeders.get_mut(&seat.feeder)
+        {
+            if bundled {
+                subscriptions.on_bundle(now, from);
+            } else if subscriptions.would_desert(seat.index, from) {
+                // A welcome would make it a listener of its own, which costs as much as all of its neighbours.
+                sheds |= subscriptions.hears_concentrator(now);
+                if sheds {
+                    let hello = Hello::open(frame, &self.key.device_key(device))?;
+                    subscriptions.on_shed_hello(now, seat.index, &hello, from);
+                }
+            }
+        }
+        if sheds {
             self.counters.shed_hellos += 1;
             return Ok(());
         }
@@ -402,6 +412,7 @@ impl Reception {
             self.round_trips.add(hello.round_trip_ms);
             Some(Place {
                 seat,
+                feeder: seat.feeder,
                 region: roll.region,
                 rank: region.invitations.rank(now, seat, region.panel.rank(lot, time)),
                 version: map.version,

@@ -52,6 +52,9 @@ pub struct Subscriptions {
     rank: Option<u8>,
     /// Until when a concentrator of the feeder counts as working.
     concentrator_until: Mono,
+    /// The seats whose direct hellos were shed since then, each with its address and the time. If the concentrator has
+    /// died they need commands, and may not ask again for half a minute.
+    stranded: FxHashMap<SeatId, (SocketAddr, Mono)>,
     /// The seats with old firmware, by their `outdated_in`.
     outdated: BTreeMap<NonZeroU32, u32>,
 }
@@ -81,7 +84,9 @@ impl Subscriptions {
             return Greeting::Replayed;
         }
         if hello.bundled {
-            self.concentrator_until = now + CONCENTRATOR_HEARD;
+            self.on_concentrator(now);
+        } else {
+            self.stranded.remove(&index);
         }
         let before = seat.listener.checked_sub(1);
         let mut news = false;
@@ -108,10 +113,34 @@ impl Subscriptions {
         if news { Greeting::Subscribed } else { Greeting::Refreshed }
     }
 
-    /// Whether this direct hello would take its seat away from a concentrator that works.
-    pub fn would_desert(&self, now: Mono, index: SeatId, from: SocketAddr) -> bool {
-        let listener = self.seats.get(index as usize).and_then(|seat| seat.listener.checked_sub(1));
+    /// Takes an authenticated direct hello that gets no answer.
+    pub fn on_shed_hello(&mut self, now: Mono, index: SeatId, hello: &Hello, from: SocketAddr) {
+        let seat = self.seat(index);
+        if (hello.boot, hello.counter) > seat.greeted {
+            seat.greeted = (hello.boot, hello.counter);
+            self.stranded.insert(index, (from, now));
+        }
+    }
+
+    /// Takes a bundled hello that may be shed unchecked. So it counts only from where a genuine one has come.
+    pub fn on_bundle(&mut self, now: Mono, from: SocketAddr) {
+        if self.concentrator_until > Mono(0) && self.by_address.contains_key(&from) {
+            self.on_concentrator(now);
+        }
+    }
+
+    fn on_concentrator(&mut self, now: Mono) {
+        (self.concentrator_until, self.stranded) = (now + CONCENTRATOR_HEARD, FxHashMap::default());
+    }
+
+    pub fn hears_concentrator(&self, now: Mono) -> bool {
         now < self.concentrator_until
+    }
+
+    /// Whether this direct hello would take its seat away from a concentrator, be that alive or dead.
+    pub fn would_desert(&self, index: SeatId, from: SocketAddr) -> bool {
+        let listener = self.seats.get(index as usize).and_then(|seat| seat.listener.checked_sub(1));
+        self.concentrator_until > Mono(0)
             && listener.is_none_or(|slot| self.listeners[slot as usize].address != from)
     }
 
@@ -133,6 +162,10 @@ impl Subscriptions {
             let is_first = self.rank == Some(half(listener.address));
             let urgency = round_trip_ms + if is_first { SECOND_COPY_MS } else { 0 };
             all.push(Listener { address: listener.address, feeder, urgency });
+        }
+        if !self.hears_concentrator(now) {
+            let stranded = self.stranded.values().filter(|(_, heard)| now.since(*heard) < LIFETIME);
+            all.extend(stranded.map(|&(address, _)| Listener { address, feeder, urgency: SLOWEST }));
         }
     }
 

@@ -27,6 +27,8 @@ const DEVICES: u32 = FEEDERS * ON_A_FEEDER;
 /// What a hundred of each cost a relay's thread, in µs: a datagram, a frame in a bundle, and a welcome either way.
 const RECEIVING_US: [u64; 2] = [90, 5];
 const WELCOMING_US: [u64; 2] = [350, 250];
+/// Of that, what checking a hundred hellos costs. A direct one may be checked though it is shed.
+const CHECKING_US: u64 = 40;
 /// What a hundred copies of a command cost its four senders together.
 const COPY_US: u64 = 70;
 /// The datagrams that a socket holds.
@@ -153,6 +155,8 @@ impl Relay {
             if let Some(welcome) = welcome {
                 self.busy_us[0] += WELCOMING_US[usize::from(bundled)];
                 send(device..device + 1, welcome);
+            } else if !bundled {
+                self.busy_us[0] += CHECKING_US;
             }
         }
         let now = Mono(ms * 1000);
@@ -312,13 +316,10 @@ fn the_devices_of_a_dead_concentrator_go_direct_though_relays_have_just_shed_hel
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_concentrator_dies_in_a_storm() {
-    let in_default = |faults| run(&faults, 45)[8..].iter().filter(|it| it.reverted > 0).count();
-    let calm = in_default(Faults { concentrator: 8..60, ..Faults::default() });
-    let storm = in_default(Faults { gateways: 1..21, relays: 5..6, concentrator: 8..60 });
-    assert!(
-        storm <= calm + 3,
-        "known issue: devices are in their defaults for {storm} s, and in calm {calm} s"
-    );
+fn the_devices_of_a_concentrator_that_dies_in_a_storm_get_commands_within_a_second_of_their_lapse() {
+    for (relays, concentrator) in [(5..6, 8..60), (0..0, 15..60)] {
+        let trace = run(&Faults { gateways: 1..21, relays, concentrator }, 25);
+        assert!(trace[8..].iter().filter(|it| it.reverted > 0).count() <= 1, "{trace:?}");
+        assert!(trace.iter().all(|it| it.listeners < 2 * ON_A_FEEDER as usize), "{trace:?}");
+    }
 }

@@ -5,7 +5,9 @@ use core::net::SocketAddr;
 
 use crate::bytes::{ADDRESS, Reader};
 use crate::frame::{open, seal};
-use crate::{ClusterTime, DeviceId, HEADER, Key, Kind, Mono, RegionId, Rejected, Seat, TAG, WINDOW_MS};
+use crate::{
+    ClusterTime, DeviceId, FeederId, HEADER, Key, Kind, Mono, RegionId, Rejected, Seat, TAG, WINDOW_MS,
+};
 
 /// Device to relay. A relay answers only rising (boot, counter) pairs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +72,10 @@ impl Hello {
 /// Where an enrolled device belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
+    /// Where its readings go. It may be a former seat, of which the device still has some.
     pub seat: Seat,
+    /// The feeder that it is on now, whose commands and limit it takes.
+    pub feeder: FeederId,
     pub region: RegionId,
     /// The device votes while this is below its region's quota.
     pub rank: u8,
@@ -110,7 +115,7 @@ impl Welcome {
             writer.uint::<4>(self.boot).uint::<4>(self.counter).uint::<8>(self.relay_boot);
             writer.uint::<8>(self.relay_clock.0).uint::<8>(self.cluster_time.0);
             if let Some(place) = &self.place {
-                writer.seat(place.seat).uint::<2>(place.region).uint::<2>(0u16);
+                writer.seat(place.seat).uint::<2>(place.region).uint::<2>(place.feeder ^ place.seat.feeder);
                 writer.uint::<8>(place.version);
                 for address in place.gateways.iter().chain(&place.relays) {
                     writer.address(*address);
@@ -129,14 +134,17 @@ impl Welcome {
             relay_boot: body.uint::<8>(),
             relay_clock: Mono(body.uint::<8>()),
             cluster_time: ClusterTime(body.uint::<8>()),
-            place: (frame[0] & 1 != 0).then(|| Place {
-                seat: body.seat(),
-                // Two unused bytes follow it.
-                region: body.u32() as RegionId,
-                rank: frame[HEADER - 1],
-                version: body.uint::<8>(),
-                gateways: [body.address(), body.address()],
-                relays: [body.address(), body.address()],
+            place: (frame[0] & 1 != 0).then(|| {
+                let seat = body.seat();
+                Place {
+                    seat,
+                    region: body.u16(),
+                    feeder: body.u16() ^ seat.feeder,
+                    rank: frame[HEADER - 1],
+                    version: body.uint::<8>(),
+                    gateways: [body.address(), body.address()],
+                    relays: [body.address(), body.address()],
+                }
             }),
         })
     }

@@ -56,7 +56,15 @@ fn vectors() -> Vec<(String, Vec<u8>)> {
         relay_boot: 99,
         relay_clock: Mono(5_000_000),
         cluster_time: ClusterTime(1_800_000_000_000_000),
-        place: Some(Place { seat: SEAT, region: 5, rank: 9, version: 12, gateways, relays }),
+        place: Some(Place {
+            seat: SEAT,
+            feeder: SEAT.feeder,
+            region: 5,
+            rank: 9,
+            version: 12,
+            gateways,
+            relays,
+        }),
     };
     let command_head = CommandHead {
         region: 5,

@@ -26,7 +26,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.join(self.contacts().fallback, Servers::Gateways, host);
         }
         let situation = self.situation(now);
+        let silent_from = self.last_command.plus_ms(COMMAND_SILENCE_MS);
+        let has_just_fallen_silent = situation.has_order && now >= silent_from;
         let Contacts { greeter, next_routine, .. } = self.contacts_mut();
+        if has_just_fallen_silent {
+            // However long its hellos have been shed, it must try the direct way before its order lapses.
+            greeter.hurry_from(silent_from);
+        }
         if greeter.is_due(now, window, &situation) || now >= *next_routine {
             self.greet(now, host);
         } else {
@@ -87,8 +93,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     fn join(&mut self, gateway: SocketAddr, servers: Servers, host: &mut impl Host) {
-        let join = Join { seat: self.seat, servers, boot: self.boot, counter: self.next_counter() };
-        host.send(self.path(&gateway), &join.seal(&self.telemetry_key));
+        let join = self.sealed_join(servers);
+        host.send(self.to_gateway(&gateway), &join);
+    }
+
+    pub(super) fn sealed_join(&mut self, servers: Servers) -> [u8; Join::LEN] {
+        Join { seat: self.seat, servers, boot: self.boot, counter: self.next_counter() }
+            .seal(&self.telemetry_key)
     }
 
     fn greet(&mut self, now: DeviceTime, host: &mut impl Host) {
@@ -133,7 +144,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let is_current = place.version >= self.contacts().route_version;
         if is_current {
-            self.orders.join(place.region, place.seat.feeder);
+            self.orders.join(place.region, place.feeder);
         }
         let usual_ms = u64::from(self.contacts().greeter.round_trip_ms);
         if self.schedule.synced {

@@ -76,6 +76,6 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         reporter.reported = headroom;
         let number = (self.boot, self.next_counter());
         let report = HeadroomReport { seat: self.seat, number, headroom: headroom.into() };
-        host.send(self.path(&self.contacts().owner), &report.seal(&self.telemetry_key));
+        host.send(self.to_gateway(&self.contacts().owner), &report.seal(&self.telemetry_key));
     }
 }

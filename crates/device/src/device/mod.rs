@@ -1,5 +1,6 @@
 //! One device: it samples, sends, resends, finds its gateway and obeys.
 
+mod bypass;
 mod greetings;
 mod headroom;
 mod readings;
@@ -15,6 +16,7 @@ use nordlicht_wire::{
     Welcome, Window, frames,
 };
 
+use self::bypass::Way;
 use crate::backlog::Status;
 use crate::greeter::Greeter;
 use crate::orders::Orders;
@@ -54,6 +56,7 @@ pub struct Contacts {
     /// Keeps the nonces of joins, votes and headroom reports apart.
     counter: u32,
     reporter: headroom::Reporter,
+    trials: bypass::Trials,
     last_vote_mhz: u16,
     has_concentrator: bool,
     /// A bit for each relay whose last word was that the device is not enrolled.
@@ -80,6 +83,7 @@ pub struct Device<B, C = Contacts> {
     unseated: bool,
     /// The windows until it reports its headroom.
     report_in: u8,
+    way: Way,
     last_ack: DeviceTime,
     contacts: C,
     backlog: B,
@@ -120,6 +124,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             id: provision.id,
             counter: 0,
             reporter: headroom::Reporter::default(),
+            trials: bypass::Trials::default(),
             last_vote_mhz: 0,
             has_concentrator: provision.has_concentrator,
             turned_away: 0,
@@ -138,6 +143,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             overtaken: false,
             unseated: false,
             report_in: 0,
+            way: Way::Usual,
             last_ack: now,
             contacts: keep(contacts),
             backlog,
@@ -161,10 +167,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.schedule.wanted = interval;
     }
 
-    /// The device's seat and gateway, once a relay has named them. All readings take that path, and only a
-    /// received welcome or route changes it.
+    /// The device's seat and gateway, once a relay has named them.
     pub fn attachment(&self) -> Option<(Seat, Path<'_>)> {
-        self.schedule.synced.then(|| (self.seat, self.path(&self.contacts().owner)))
+        self.schedule.synced.then(|| (self.seat, self.to_gateway(&self.contacts().owner)))
     }
 
     pub fn backlog(&self) -> &B {
@@ -199,6 +204,9 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             self.report_soon();
         } else if slot.leads {
             self.tend_headroom(now, Window::of_ms(slot.time_ms), host);
+        }
+        if slot.leads && (unacked || self.way == Way::Bypass) {
+            self.try_other_way(now, Window::of_ms(slot.time_ms), host);
         }
         let silent = unacked || now.ms_since(self.last_command) >= COMMAND_SILENCE_MS;
         if slot.leads && (silent || now >= self.greet_at) {
@@ -290,8 +298,13 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     #[inline]
-    fn path<'a>(&self, server: &'a SocketAddr) -> Path<'a> {
-        Path { server, bundled: self.bundled }
+    fn to_gateway<'a>(&self, server: &'a SocketAddr) -> Path<'a> {
+        Path { server, bundled: self.bundles_readings() }
+    }
+
+    #[inline]
+    fn bundles_readings(&self) -> bool {
+        self.bundled && self.way != Way::Bypass
     }
 
     #[inline(always)]

@@ -3,12 +3,12 @@
 use core::borrow::BorrowMut;
 use core::net::SocketAddr;
 
-use nordlicht_wire::{Ack, HORIZON_WINDOWS, Mode, Refusal, Route, Verdict, Vote, WINDOW_MS, Window};
+use nordlicht_wire::{Ack, HORIZON_WINDOWS, Mode, Refusal, Route, Servers, Verdict, Vote, WINDOW_MS, Window};
 
-use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
+use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS, Way};
 use crate::backlog::{Status, first_from};
 use crate::schedule::Slot;
-use crate::{Backlog, DeviceTime, Event, Held, Host};
+use crate::{Backlog, DeviceTime, Event, Held, Host, Path};
 
 impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     #[inline(always)]
@@ -39,7 +39,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         }
         let reading = self.reading(&held);
         host.note(Event::Sampled(reading));
-        host.send_reading(self.path(&self.contacts().owner), &reading, &self.telemetry_key);
+        host.send_reading(self.to_gateway(&self.contacts().owner), &reading, &self.telemetry_key);
     }
 
     /// Half of the voters use each relay, so the loss of one leaves the other half.
@@ -50,7 +50,10 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         let counter = self.next_counter();
         let vote = Vote { seat: self.seat, boot: self.boot, counter, is_news, window, frequency_mhz };
         let Contacts { relays, control_key, .. } = self.contacts();
-        host.send(self.path(&relays[(self.seat.index & 1) as usize]), &vote.seal(control_key));
+        host.send(
+            Path { server: &relays[(self.seat.index & 1) as usize], bundled: self.bundled },
+            &vote.seal(control_key),
+        );
     }
 
     #[cold]
@@ -86,7 +89,8 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         if ack.seat != self.seat || !self.schedule.synced {
             return;
         }
-        let (end_ms, mut newest_ms) = (ack.first.plus(Ack::WINDOWS).start_ms(), None);
+        let (end_ms, mut oldest_ms, mut newest_ms) =
+            (ack.first.plus(Ack::WINDOWS).start_ms(), u64::MAX, None);
         for index in first_from(&self.backlog, ack.first.start_ms())..self.backlog.count() {
             let held = *self.backlog.at(index);
             if held.time_ms() >= end_ms {
@@ -98,6 +102,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             }
             // Only news counts as a sign of life, so a replayed ack changes nothing.
             (self.last_ack, self.credit, newest_ms) = (now, ack.credit, Some(held.time_ms()));
+            oldest_ms = oldest_ms.min(held.time_ms());
             self.backlog.at_mut(index).mark(Status::Settled);
             match ack.verdict {
                 Verdict::Saved => {
@@ -120,12 +125,18 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
         self.drop_settled();
         if let Some(newest_ms) = newest_ms {
             self.overtaken = self.backlog.count() > 0 && self.backlog.at(0).time_ms() < newest_ms;
+            if self.way == Way::Doubted {
+                self.on_doubted_ack([oldest_ms, newest_ms]);
+            }
         }
     }
 
     pub(super) fn on_route(&mut self, now: DeviceTime, route: &Route, host: &mut impl Host) {
         if route.seat == self.seat && self.schedule.synced {
             self.follow(now, route.version, route.servers, route.addresses, host);
+            if route.servers == Servers::Gateways {
+                self.on_gateways_route(now);
+            }
         }
     }
 
@@ -143,7 +154,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
     }
 
     /// Makes every held reading due again. The credit still paces them.
-    fn resend_all(&mut self) {
+    pub(super) fn resend_all(&mut self) {
         for index in 0..self.backlog.count() {
             self.backlog.at_mut(index).age(RESEND_MS);
         }

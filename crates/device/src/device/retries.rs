@@ -41,7 +41,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             }
             return;
         }
-        let most = if self.bundled { usize::MAX } else { (count / DIRECT_REPLAY_WINDOWS).max(2) };
+        let most = if self.bundles_readings() { usize::MAX } else { (count / DIRECT_REPLAY_WINDOWS).max(2) };
         let credit = (usize::from(self.credit) << slot.interval as u8).clamp(1, most);
         if !samples {
             return self.resend_due(count, RESEND_MS, credit, now, host);
@@ -77,7 +77,7 @@ impl<B: Backlog, C: BorrowMut<Contacts>> Device<B, C> {
             if held.is(Status::Unacked) && held.ms_since_sent(now) >= ms {
                 held.set_sent(now);
                 let reading = self.reading(self.backlog.at(index));
-                host.send_reading(self.path(&self.contacts().owner), &reading, &self.telemetry_key);
+                host.send_reading(self.to_gateway(&self.contacts().owner), &reading, &self.telemetry_key);
                 credit -= 1;
             }
         }

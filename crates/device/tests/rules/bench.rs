@@ -74,6 +74,8 @@ pub struct Bench {
     pub wires: Wires,
     pub now: DeviceTime,
     pub seat: Seat,
+    /// The feeder that it is on, if welcomes name a former seat.
+    pub moved_to: Option<FeederId>,
     pub rank: u8,
     pub is_enrolled: bool,
     /// Whether hellos are answered: direct, and through the concentrator.
@@ -91,6 +93,7 @@ pub struct Bench {
     under_way: VecDeque<(DeviceTime, SocketAddr, Hello)>,
     /// The next command, but for its fence.
     pub head: CommandHead,
+    pub limits: Vec<Limit>,
     seq: u64,
 }
 
@@ -111,6 +114,7 @@ impl Bench {
             wires: Wires::default(),
             now,
             seat: SEAT,
+            moved_to: None,
             rank: u8::MAX,
             is_enrolled: true,
             answers: [true; 2],
@@ -122,6 +126,7 @@ impl Bench {
             delay_ms: 0,
             under_way: VecDeque::new(),
             head,
+            limits: Vec::new(),
             seq: 0,
         }
     }
@@ -187,7 +192,15 @@ impl Bench {
 
     pub fn welcome(&self, relay: SocketAddr, hello: &Hello) -> [u8; Welcome::LEN] {
         let (gateways, relays) = ([address(10), address(11)], self.relays.map(address));
-        let place = Place { seat: self.seat, region: 0, rank: self.rank, version: 1, gateways, relays };
+        let place = Place {
+            seat: self.seat,
+            feeder: self.moved_to.unwrap_or(self.seat.feeder),
+            region: 0,
+            rank: self.rank,
+            version: 1,
+            gateways,
+            relays,
+        };
         let welcome = Welcome {
             device: 1,
             boot: hello.boot,
@@ -211,7 +224,7 @@ impl Bench {
         let anchor = |clock| Anchor { clock, issued: Mono(self.reading_us(clock)), slack_us: 5000 };
         let anchors: Vec<_> = self.coordinators.iter().copied().chain(relays).map(anchor).collect();
         let head = CommandHead { fence: Fence { epoch: Epoch(epoch), seq }, ..self.head };
-        Command::sign(&head, &anchors, &[], key, &mut [0; MAX_DATAGRAM]).to_vec()
+        Command::sign(&head, &anchors, &self.limits, key, &mut [0; MAX_DATAGRAM]).to_vec()
     }
 
     pub fn next_command(&mut self) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! One device against scripted servers.
 
 mod bench;
+mod bypass;
 mod greetings;
 mod headroom;
 mod nonces;

@@ -229,7 +229,15 @@ impl Bench {
                     relay_boot: server as u64 + 1,
                     relay_clock: Mono(true_monotonic_us()),
                     cluster_time: ClusterTime(true_monotonic_us() + CLUSTER_US),
-                    place: Some(Place { seat, region: 0, rank: u8::MAX, version: 1, gateways, relays }),
+                    place: Some(Place {
+                        seat,
+                        feeder: seat.feeder,
+                        region: 0,
+                        rank: u8::MAX,
+                        version: 1,
+                        gateways,
+                        relays,
+                    }),
                 };
                 Ok(welcome.seal(&CONTROL.device_key(device), self.unique.into()).to_vec())
             }
