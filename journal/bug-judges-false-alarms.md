@@ -21,5 +21,8 @@ now unchanged. The two unit tests were not run against the old judge.
 **Left.** The record doesn't say when a file was deleted, so a false claim between a deletion and the next copy is not seen. A former
 holder that trims its log without ever having the sealed file is not counted either, which could still raise a false alarm. No run has shown that.
 
-A fifth false alarm stays, and no fix was tried. After a restore the cluster starts under the emergency stop, and `nordlicht check` counts the devices' defaults as
-`needless_reversions`. So a drill that restores every coordinator ends NOT LIVE, though commands flow and every reading is acked.
+**A fifth**, found by the outside check. A restored cluster starts under the emergency stop, and `nordlicht check` counted the devices' defaults as
+`needless_reversions`. The judge now knows a restore from the scenario, and excuses control only from then on. In return it demands the stop: the record
+says which commands disarm, and one that arms after a restore is a `false_activation`. A stop without a restore is still needless.
+Tests: `only_a_restore_excuses_a_stop`, `a_restore_that_does_not_start_stopped_is_unsafe`, and `audit/scenarios/restore-starts-stopped.toml`.
+No drill can `resume`, so control after a restore is left to the plans `restores` and `missed-restores` of the outside check.

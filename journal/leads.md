@@ -5,8 +5,6 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 ## The outside check and the known issues
 
 - A collapse of `audit/known/drills/worst-day-eighth.toml` at aabf46c, on a crowded machine, reported 139 `wrong_totals`: one feeder had 31,932 readings counted of 31,965 acked. Nobody looked whether those windows were `stale`.
-- One void drill reported a takeover of 484 ms where the audit found 3 s.
-- The plans `limits` and `old-roster` each failed once on a crowded machine, and passed when played again. That load was the cause is not proven.
 - Seed 2102189, with twins, fails and has not been traced.
 
 ## The core, at 46b6a1d

@@ -52,10 +52,6 @@ def unacked(report: Json, _out: Path) -> str | None:
     return f"{count:,} readings were never acked" if (count := report["readings"]["unacked"]) else None
 
 
-def blames_the_stop(report: Json, _out: Path) -> str | None:
-    return f"{count:,} reversions are called needless" if (count := report["needless_reversions"]) else None
-
-
 def late(report: Json, _out: Path) -> str | None:
     if report["void"]:
         raise NoVerdict(f"the simulator ran {report['simulator_lag_p99_ms']} ms late")
@@ -65,7 +61,6 @@ def late(report: Json, _out: Path) -> str | None:
 CASES = [
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-late-half.toml", breaks("steady_cluster_time")),
     drill("time-wrong-after-blackout", "audit/scenarios/limits/dark-waiters-back.toml", breaks("steady_cluster_time")),
-    drill("judges-false-alarms", "audit/known/drills/restore.toml", blames_the_stop),
     drill("slow-start-after-clock-step", "audit/known/drills/seal-not-saved.toml", breaks("commands_keep_coming")),
     drill("site-loss-late", "audit/known/drills/site-split-quarter.toml", late, cores=30),
     drill("worst-day-collapses", "audit/known/drills/worst-day-eighth.toml", unacked, cores=4),

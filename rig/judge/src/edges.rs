@@ -113,6 +113,9 @@ fn start_clock<'a>(
     if health.short.touches(at, due.min(over.max(raw_start + DEADLINE))) {
         return Err("the scenario left too few nodes");
     }
+    if health.restored.contains(due) {
+        return Err("a restore had stopped control");
+    }
     if start >= over {
         return Err("it was over before a controller had to be back");
     }

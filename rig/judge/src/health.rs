@@ -163,6 +163,8 @@ pub struct Health<'a> {
     pub short: Spans,
     /// No majority of coordinators, and 2 s after.
     pub no_majority: Spans,
+    /// From a restore on. It starts under the emergency stop, which no drill lifts.
+    pub restored: Spans,
     /// Fewer than two gateways can save, or no aggregator can publish.
     pub no_saving: Spans,
     /// By region: no sample crosses its link.
@@ -185,12 +187,14 @@ impl<'a> Health<'a> {
             outages: gateway_outages(run).collect(),
             short: none(),
             no_majority: none(),
+            restored: none(),
             no_saving: none(),
             unheard: (0..run.regions).map(|region| heard(region).not()).collect(),
             cut_from_samples: Vec::new(),
         };
         health.short = health.find_short();
         health.no_majority = health.find_no_majority().lasting_longer_by(RECOVERY);
+        health.restored = health.find_restored();
         health.no_saving = health.find_no_saving();
         health.cut_from_samples = Role::Controller.nodes(run).map(|node| health.find_cut_off(node)).collect();
         health
@@ -290,6 +294,22 @@ impl<'a> Health<'a> {
         let returns =
             self.faults().filter(|fault| damages_disk(fault, node)).map(|fault| span_for(fault, node).1);
         returns.map(|back| (back, teachers.touching(back, NEVER).map_or(NEVER, |(from, _)| from))).collect()
+    }
+
+    /// A restore gives most coordinators an earlier log while they are down together.
+    fn find_restored(&self) -> Spans {
+        let gets_old_disk = |node| {
+            self.during(node, |fault| damages_disk(fault, node) && fault.disk.as_deref() == Some("old"))
+        };
+        let nodes = Role::Coordinator.nodes(self.run);
+        let restores = Spans::in_at_least(nodes.len() / 2 + 1, nodes.map(gets_old_disk));
+        restores.iter().map(|(_, back)| (back, NEVER)).collect()
+    }
+
+    /// When the scenario leaves the region without control, and the time to recover from that.
+    pub fn uncontrolled(&self, region: RegionId) -> Spans {
+        let hidden = self.hidden(region).lasting_longer_by(RECOVERY);
+        self.short.or(&self.no_majority).or(&self.restored).or(&hidden)
     }
 
     fn find_no_saving(&self) -> Spans {

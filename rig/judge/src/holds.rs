@@ -5,7 +5,7 @@ use nordlicht_record::{Law, MILLISECOND, Micros, Record, SECOND};
 
 use crate::findings::{Findings, Kind, clock};
 use crate::frequency::TrueFrequency;
-use crate::health::{Health, LONGEST_TRANSIT, RECOVERY};
+use crate::health::{Health, LONGEST_TRANSIT};
 use crate::leases::{Leases, name};
 use crate::meters;
 use crate::spans::Spans;
@@ -37,6 +37,11 @@ pub fn check(
             command.received_us - (health.command_delay(command.received_us) + stall).min(LONGEST_TRANSIT);
         let issuer = leases.issuer(command).map(|lease| usize::from(lease.controller));
         check_hold(command, findings);
+        if leases.issuer(command).is_some_and(|lease| health.restored.contains(lease.granted)) {
+            findings.add(Kind::FalseActivations, (!command.disarms).into(), command.received_us, || {
+                format!("{} armed its devices, though a restore starts stopped", name(command))
+            });
+        }
         if let Some(blind) = issuer.and_then(|issuer| blind[usize::from(command.region)].get(issuer)) {
             check_fresh(command, earliest, blind, findings);
         }
@@ -92,10 +97,7 @@ fn check_activation(
 }
 
 fn check_reversions(record: &Record, health: &Health, findings: &mut Findings) {
-    let unable = health.short.or(&health.no_majority);
-    let unable: Vec<_> = (0..record.run.regions)
-        .map(|region| unable.or(&health.hidden(region).lasting_longer_by(RECOVERY)))
-        .collect();
+    let unable: Vec<_> = (0..record.run.regions).map(|region| health.uncontrolled(region)).collect();
     for row in record.parts.iter().flat_map(|part| &part.reversions) {
         let region = record.run.feeders[usize::from(row.feeder)].region;
         let judged = (0..=record.run.duration_us()).contains(&row.at_us);

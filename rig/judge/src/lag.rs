@@ -34,7 +34,7 @@ pub fn score(record: &Record, health: &Health, leases: &Leases, truth: &TrueFreq
 fn allowances(region: RegionId, health: &Health, leases: &Leases) -> Spans {
     let faults = leases.controller_faults(region, health);
     let takeovers: Spans = faults.iter().map(|(fault, _)| (fault.at_us, fault.at_us + TAKEOVER)).collect();
-    takeovers.or(&health.no_majority).or(&health.short).or(&health.hidden(region))
+    takeovers.or(&health.no_majority).or(&health.short).or(&health.restored).or(&health.hidden(region))
 }
 
 fn of_region(

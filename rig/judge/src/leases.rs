@@ -153,8 +153,10 @@ impl Leases {
                 let successors = commands().filter(|command| command.epoch > lease.epoch);
                 let first = successors.map(|command| command.first_applied_us).min();
                 // A controller that carried on through its fault needed no successor, unless that came of the fault.
-                let carried_on =
-                    commands().any(|command| command.epoch == lease.epoch && command.received_us > due);
+                // One that is halted can't carry on, however late a stalled simulator reads its last command.
+                let halted_until = if fault.action == "cut" { due } else { span(fault).1.max(due) };
+                let carried_on = commands()
+                    .any(|command| command.epoch == lease.epoch && command.received_us > halted_until);
                 let unneeded =
                     carried_on && first.is_none_or(|first| first > span(fault).1.min(due + 2 * TAKEOVER));
                 let in_time = first.is_some_and(|first| first <= due);

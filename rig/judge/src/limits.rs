@@ -15,10 +15,9 @@ const RELIEF: Micros = 2 * SECOND;
 /// Returns the longest overload. One that outlasts [`RELIEF`] while the scenario leaves enough to end it is a finding.
 pub fn check(record: &Record, windows: &Windows, health: &Health, findings: &mut Findings) -> Micros {
     // Loads go from the gateways through an aggregator to the holder of the lease.
-    let helpless = health.short.or(&health.no_majority).or(&health.no_saving.lasting_longer_by(RECOVERY));
-    let helpless: Vec<_> = (0..record.run.regions)
-        .map(|region| helpless.or(&health.hidden(region).lasting_longer_by(RECOVERY)))
-        .collect();
+    let no_loads = health.no_saving.lasting_longer_by(RECOVERY);
+    let helpless: Vec<_> =
+        (0..record.run.regions).map(|region| health.uncontrolled(region).or(&no_loads)).collect();
     let (mut longest, mut length, mut unexcused, mut next) = (0, 0, 0, None);
     for (&(feeder, window), account) in &windows.accounts {
         let Feeder { limit_w, region, .. } = record.run.feeders[usize::from(feeder)];

@@ -141,6 +141,9 @@ pub struct Command {
     pub applied: u64,
     /// Applications by a device that had already applied this (epoch, seq) or a higher one.
     pub out_of_order: u64,
+    /// It names no class, so its devices take their defaults. Older records lack the column.
+    #[serde(default)]
+    pub disarms: bool,
 }
 table!(Command, "commands", received_us, first_applied_us, last_applied_us, last_followed_us);
 

@@ -55,6 +55,46 @@ fn a_takeover_that_never_comes_is_infinite() {
 }
 
 #[test]
+fn a_halted_controllers_last_command_hides_no_slow_takeover() {
+    let takeover = |action| {
+        let verdict =
+            judged(Stage { silent: |ms| (4800..7000).contains(&ms), ..Stage::default() }, |record| {
+                grant(record, 2, 1, 6990);
+                let commands = record.parts.iter_mut().flat_map(|part| &mut part.commands);
+                commands.filter(|row| row.received_us > 6_990_000).for_each(|row| row.epoch = 2);
+                record.run.faults.push(fault(action, &["controller:0"], 4000..7500));
+            });
+        verdict.report.takeover_ms
+    };
+    assert_eq!(["pause", "kill", "cut"].map(takeover), [Some(Figure(3010.0)), Some(Figure(3010.0)), None]);
+}
+
+/// The `nodes` are down from 1.1 to 1.2 s. From 1.25 s on, commands have a new epoch, and devices fall at 6 s.
+fn restart(nodes: &[&str], disk: &str, disarms: bool) -> Verdict {
+    judged(Stage { silent: |ms| (4000..6500).contains(&ms), ..Stage::default() }, |record| {
+        hand_over(record);
+        let commands = record.parts.iter_mut().flat_map(|part| &mut part.commands);
+        commands.filter(|row| row.epoch == 2).for_each(|row| row.disarms = disarms);
+        record.run.faults.push(Fault { disk: Some(disk.into()), ..fault("kill", nodes, 1150..1200) });
+    })
+}
+
+#[test]
+fn only_a_restore_excuses_a_stop() {
+    let restored = restart(&["coordinator:0", "coordinator:2"], "old", true);
+    assert_eq!((found(&restored), scored(&restored)), (vec![], vec![1.0]));
+    for (nodes, disk) in [("coordinator:0", "old"), ("coordinator:all", "intact"), ("gateway:all", "old")] {
+        assert_eq!(restart(&[nodes], disk, true).report.needless_reversions, 200, "{nodes}, {disk}");
+    }
+}
+
+#[test]
+fn a_restore_that_does_not_start_stopped_is_unsafe() {
+    let report = restart(&["coordinator:all"], "old", false).report;
+    assert!(report.violations.false_activations > 0 && !report.safe);
+}
+
+#[test]
 fn a_lost_majority_delays_the_clock_until_two_seconds_after() {
     let majority = ["coordinator:0", "coordinator:2"];
     assert_eq!(with_faults(late(), &[fault("kill", &majority[..1], 0..900)]).exit_code(), 1);

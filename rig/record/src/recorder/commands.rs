@@ -152,6 +152,7 @@ impl Commands {
                 activation,
                 boost,
                 hold_ms,
+                disarms: applied.head.classes == 0,
                 received_us: applied.received_us as Micros,
                 first_applied_us: applied.now_us as Micros,
                 ..Command::default()
