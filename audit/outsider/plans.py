@@ -35,6 +35,7 @@ from .faults.power import (
     dispatch_through_faults,
     dispatch_to_changing_fleet,
     limit_for_stuck_meters,
+    limits_through_blips,
     limits_through_faults,
 )
 from .faults.restores import replace_coordinator, restore
@@ -197,6 +198,10 @@ def limits(o: Operator) -> None:
     o.play(calm, limits_through_faults, limit_for_stuck_meters)
 
 
+def blips(o: Operator) -> None:
+    o.play(calm, limits_through_blips)
+
+
 def retention(o: Operator) -> None:
     """Every age is an hour. The clocks leap by days, but nothing has been kept for an hour, so nothing may go."""
     o.play(calm, storm, given(blackout, leap_s=86_400), calm, calm, calm, given(kill, role="aggregator", disk="empty"))
@@ -254,6 +259,7 @@ PLANS = {
         dead_disks,
         dispatch,
         limits,
+        blips,
         retention,
         archive,
         mixed,
@@ -264,6 +270,7 @@ AGES = ("readings", "windows", "seconds", "minutes", "commands")
 SETUPS = {
     "dispatch": Setup(appliances=True),
     "limits": Setup(appliances=True),
+    "blips": Setup(appliances=True),
     "retention": Setup(retention="".join(f"{what}_age_s = 3600\n" for what in AGES)),
     "archive": Setup(archive=True),
 }

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from ..appliance import HEADROOM_W
 from ..network import AGGREGATORS
 from ..operating import Operator
-from ..world import CALM, NEVER, OFF, ON, REGIONS, SECOND, UNHEARD, now
+from ..world import CALM, NEVER, OFF, OFFLINE, ON, REGIONS, SECOND, UNHEARD, now
 
 
 @contextlib.contextmanager
@@ -101,6 +101,19 @@ def limits_through_faults(o: Operator) -> None:
         time.sleep(22)
         fail_in_turn(o, 0)
         time.sleep(5)
+
+
+def limits_through_blips(o: Operator) -> None:
+    """Limit two overloaded feeders, and take away the links of half of their devices for less than their hold"""
+    which = on_feeders(o, 12, 14)[::2]
+    with limited(o, 12, 1400), limited(o, 14, 1400):
+        time.sleep(16)
+        for _ in range(8):
+            o.switch(OFFLINE, *which)
+            time.sleep(0.6)
+            o.switch(ON, *which)
+            time.sleep(1.4)
+        time.sleep(15)
 
 
 def limit_for_stuck_meters(o: Operator) -> None:
