@@ -17,5 +17,17 @@
 
 **Cost:** a loss of unsealed readings keeps its tenures in the catalogue.
 
-**Left:** a loss is not withdrawn once it has been merged with another, beyond the 16 that are kept, or if the log that comes back has a damaged block.
+## After a merge, or with a damaged block
+
+**Found by** a review of that fix. A loss was not withdrawn once it had been merged with another, beyond the 16 that are kept, or if the log that came back had a damaged block.
+
+**Fix:** only losses of one kind are merged, and they keep their tenures (`core/src/catalogue/losses.rs`). A gateway tells with its inventory where its lost blocks were, if an index knew them all.
+It then holds all else that only it has, whether its log has come back or never left, and the loss names just those blocks.
+
+**Tests:** `a_loss_is_withdrawn_also_after_it_has_been_merged_with_others` and `a_log_that_comes_back_with_a_damaged_block_withdraws_all_but_that` in `coordinator/tests/machine/logs.rs`,
+`a_loss_of_files_is_withdrawn_also_after_many_others` in `core/tests/catalogue.rs`, and `a_log_tells_where_its_lost_blocks_were_only_if_an_index_knew_them_all` in `store/tests/lineage.rs`.
+
+## What can't be known
+
+Damaged bytes in a segment without an index may have been any feeder's block, of any time of the horizon. Something is lost then, and the loss names the whole tenures.
 If the second disk goes before the new copy has caught up, the loss is named, even if what it lacked turns out to be nothing that was acked.

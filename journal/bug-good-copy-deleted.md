@@ -14,4 +14,9 @@ Its gateway is checked again before it counts, since it may have deleted the fil
 
 **Cost:** a drain, or a return after repair, reads each file twice more, between the steps of sealing.
 
-**Left:** a supplement still drops the copy that it has fetched for itself without that check. The file then has the holders that it had before.
+## A supplement's fetched copy
+
+**Found by** a review of that fix. A supplement dropped the copy that it had fetched without the check, so it gave up a sound copy while another had rotted unseen.
+It now drops nothing, and the third copy is shed like any other. So a returning gateway may keep the file in place of a fuller one.
+
+**Test:** `a_supplement_gives_up_no_copy_for_one_that_has_rotted_unseen` in `coordinator/tests/machine/sealing.rs`.

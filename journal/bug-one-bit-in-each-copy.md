@@ -15,4 +15,13 @@ On real processes, the same bit in both copies, or one in an only object, cost 5
 
 **Cost:** the loss is shown for the seconds that mending takes. Files are mended one at a time.
 
-**Left:** a file whose index no copy or mix gives is lost whole. A loss is one range of time, so two bad blocks far apart name all between them.
+## Without an index
+
+**Found by** a review of that fix. A file was lost whole if its index had the same damage in every copy, or if its only copy was cut short.
+
+**Fix:** blocks are then found by their magic numbers and their own checksums (`store/src/sealed/walk.rs`), both to mend another copy and to salvage. If they add up to the seal, the file gets its index back and is whole.
+Otherwise the loss names the feeders and spans between the neighbours of each damaged stretch (`salvage.rs`).
+
+**Tests:** `the_same_damage_in_every_copy_costs_at_most_its_block`, which tries every byte, and the two after it in `store/tests/mend.rs`.
+
+**Left:** a loss is one range of time, so two bad blocks far apart name all between them.

@@ -8,4 +8,10 @@
 
 **Test.** `a_loss_is_named_again_if_the_log_that_withdrew_it_goes_before_its_supplement` in `coordinator/tests/machine/logs.rs`, which failed before.
 
-**Left.** If both lost logs are back and the first goes again before its supplement, the loss is named though the second has the readings.
+## If both logs come back
+
+**Found by** a review of that fix. The first log's return made the catalogue forget the second. If the first went again before its supplement, the loss was named for good, though the second had the readings.
+
+**Fix.** A withdrawn loss keeps its tenures, unlisted, until they are safe. The second log becomes a holder of them, and takes over the doubt if the first goes.
+
+**Test.** `two_logs_that_come_back_stand_in_for_each_other_until_one_has_supplemented`, in both orders.

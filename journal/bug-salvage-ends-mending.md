@@ -8,6 +8,14 @@
 
 **Test.** `a_damaged_copy_that_returns_after_a_salvage_still_mends_the_file` in `coordinator/tests/machine/sealing.rs`, which failed before.
 
-**Cost.** Each new leader tries the copies of a salvaged file once more.
+**Cost.** Each new leader tries the copies of a salvaged file once more, and has it read once.
 
-**Left.** If the later copy has only some of the lost blocks, the file is not salvaged a second time.
+## A copy with only some of the lost blocks
+
+**Found by** a review of that fix. Such a copy mended the damaged file in part, and the loss stayed as it was.
+
+**Fix.** The file is salvaged again after each try, unless that gives the readings of a listed file. The loss is then what both salvages lack. The earlier one stays until it expires.
+A supplement withdraws the loss too, if its fingerprint and the salvaged file's add up to the lost file's (`core/src/catalogue/damage.rs`).
+
+**Tests.** `a_copy_that_returns_with_only_some_of_the_lost_blocks_narrows_the_loss_once` in the same file, `a_file_is_salvaged_again_only_if_it_has_gained_a_block` in `store/tests/mend.rs`, and
+`a_supplement_withdraws_the_loss_of_a_block_only_if_it_has_those_very_readings` in `core/tests/catalogue.rs`.

@@ -15,6 +15,12 @@ Now a log that has lost a block begins a new lineage before it saves any index.
 **Tests:** `any_segment_that_is_missing_or_cut_short_is_a_loss` (five harms in three places), `trimming_leaves_no_gap_and_hides_none` and
 `zeros_in_what_was_saved_shorten_the_log` in `store/tests/lineage.rs`. The simulation deletes and empties segments. They use the new lineage, and were not run without the fix.
 
-**Cost:** one `open` for each segment at a start. Up to 64 trimmed segments can wait behind one that is kept. A closed segment's index is synced before the next commit.
+**Cost:** one `open` for each segment at a start. A closed segment's index is synced before the next commit.
 
-**Left:** past those 64, or after an earlier gap, the mark passes a segment that is kept. Until it is trimmed, its loss shows only by its index.
+## Below the mark
+
+**Found by** a review of that fix. The mark named only the highest segment that had gone. It passed a kept one after an earlier gap, or once 64 trimmed ones waited behind it, and that one's loss then showed only by its index.
+
+**Fix:** the mark now passes no segment that is kept. Each later run of segments that have gone has an empty `.dropped` file, made by renaming one of them, so it needs no space (`store/src/log/trim.rs`). Trimmed segments no longer wait.
+
+**Tests:** `a_segment_that_is_kept_among_trimmed_or_lost_ones_is_missed`, and `trimming_around_a_kept_segment_needs_no_space_and_a_power_cut_makes_it_no_loss`.

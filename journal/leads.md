@@ -58,12 +58,10 @@ Not tried: history files of 516b27e under the new format, TLS, the console in a 
 
 ## Fixes of gateways, at 1c4a909
 
-- A salvaged file and its original, once that is back, can have no holder in common. Windows that are counted again then stay `stale` with no loss. Supplements may drift apart likewise. Seen once. Three runs had a common holder, and passed. See aggregator/src/history/recount.rs:418; coordinator/src/history/repair.rs:171.
 - A disk that was dead for 11 s is checked before its files are taken back. If the other holder was wiped, a false loss shows for 5 to 10 s. Seen once. See store/src/sealed/retrial.rs, `take_turn`.
 - After a gateway returns or is added, a window stays `stale` for about 45 s with two copies everywhere, probably at the horizon's edge. Seen three times, and likely in three more. See aggregator/src/history/recount.rs:418.
 - No acks for 60 s after a plain blackout, at a load average of over 120. Seen once, without logs. 135 further blackouts passed. It may be the harness.
 - A tear is forgotten once the index is saved. A second blackout between that and the catalogue's check would hide it. Read. It held while there was no majority. See store/src/log/open.rs, `was_open`.
-- A supplement that restores a salvaged file's bad block doesn't withdraw the loss. Read. See core/src/catalogue/damage.rs:62.
 - One gateway's `kept-from` file from the future would expire every period as it is sealed. Read. See coordinator/src/history/inventories.rs, `add_to`.
 
 ## Fixes of coordinators, at 1e77906

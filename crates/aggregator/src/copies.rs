@@ -113,7 +113,7 @@ impl Copies {
     }
 
     pub fn losses(&self) -> Vec<reply::Loss> {
-        let all = self.catalogue().into_iter().flat_map(|catalogue| &catalogue.losses);
+        let all = self.catalogue().into_iter().flat_map(Catalogue::named_losses);
         all.map(|loss| reply::Loss {
             at: loss.at.ms(),
             feeders: loss.feeders.clone(),

@@ -65,7 +65,7 @@ impl Recorder {
         let life = Life(Some(catalogue.founded));
         // The lists tell of the others.
         let losses =
-            catalogue.losses.iter().filter(|it| !it.sealed || it.windows.start < catalogue.kept_from);
+            catalogue.named_losses().filter(|it| !it.sealed || it.windows.start < catalogue.kept_from);
         let manifest = Manifest {
             at: ClusterTime(0),
             was_rebuilt: catalogue.inherited.is_some(),

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use nordlicht_core::ranges::{hull, overlap};
 use nordlicht_wire::{FeederId, Window};
+use rustc_hash::FxHashMap;
 
 use crate::{Block, Row};
 
@@ -19,6 +20,21 @@ impl Contested {
 
     pub fn merge(&mut self, other: Self) {
         other.0.into_iter().for_each(|(feeder, windows)| self.note(feeder, windows));
+    }
+
+    /// Notes the windows in which these blocks of one feeder have a seat at two intervals, so that its slots overlap.
+    pub(crate) fn compare_intervals<'a>(&mut self, blocks: impl Iterator<Item = &'a Block> + Clone) {
+        // Otherwise two such readings have the same slot.
+        if blocks.clone().flat_map(Block::planes).any(|plane| plane.slot > 0) {
+            let mut intervals = FxHashMap::default();
+            for (feeder, row) in
+                blocks.flat_map(|block| rows_of(block).into_iter().map(|it| (block.feeder(), it)))
+            {
+                if *intervals.entry((row.window, row.seat)).or_insert(row.interval) != row.interval {
+                    self.note(feeder, row.window..row.window.plus(1));
+                }
+            }
+        }
     }
 
     /// Notes the slots for which one of the `kept` blocks has another reading than any of the `dropped`. All are of one feeder.

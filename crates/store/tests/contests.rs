@@ -66,7 +66,14 @@ fn summaries_tell_such_logs_apart_also_from_their_saved_indexes() {
 
 #[test]
 fn a_supplement_names_the_readings_that_it_leaves_out_for_others() {
-    for (late, expected) in [(rows(), Contested::default()), (with_a_rival(), named())] {
+    let fast = Row {
+        window: Window(15),
+        interval: nordlicht_wire::Interval::Ms100,
+        offset_ms: 100,
+        ..Row::default()
+    };
+    for (late, expected) in [(rows(), Contested::default()), (with_a_rival(), named()), (vec![fast], named())]
+    {
         let (disk, id) = (MemoryDisk::new(), FileId::new(Span(0).windows(), 1, 0));
         let (log, sealed) = (log_of(&disk, blocks(&late, 7)), Sealed::new(Arc::new(disk)));
         let mut first = sealed.create(id, &[FEEDER]).unwrap();
@@ -82,13 +89,13 @@ fn a_supplement_names_the_readings_that_it_leaves_out_for_others() {
 
 /// Beyond the horizon no ledger sees the block.
 #[test]
-#[ignore = "known issue"]
-fn known_mixed_intervals() {
+fn uniting_names_a_window_in_which_a_seat_has_two_intervals() {
     let slow = Row { window: Window(15), ..Row::default() };
     let fast = Row { interval: nordlicht_wire::Interval::Ms100, offset_ms: 100, ..slow };
-    let contested = log_of(&MemoryDisk::new(), blocks(&[slow], 1)).unite(&blocks(&[fast], 1)).unwrap();
-    assert!(
-        contested == named(),
-        "known issue: a seat has two intervals in one window, and nothing names it"
-    );
+    for (kept, offered) in [(slow, fast), (fast, slow)] {
+        let unite =
+            |offered| log_of(&MemoryDisk::new(), blocks(&[kept], 1)).unite(&blocks(&[offered], 1)).unwrap();
+        assert_eq!(unite(offered), named());
+        assert_eq!(unite(Row { seat: 1, ..offered }), Contested::default());
+    }
 }

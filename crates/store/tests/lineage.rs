@@ -224,12 +224,56 @@ fn a_bad_sector_costs_its_own_blocks_in_the_end_and_is_not_overwritten() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_segment_missing() {
+fn a_segment_that_is_kept_among_trimmed_or_lost_ones_is_missed() {
+    for lost_before in [None, Some(3), Some(150)] {
+        for kept in [1, 102] {
+            let disk = MemoryDisk::new();
+            run(&disk, 1, [1 << 30].into_iter().chain(0..100).chain([1 << 31]).chain(100..200).chain([900]));
+            let remove = |id| [index(&disk, id), segment(id)].iter().for_each(|it| disk.remove(it).unwrap());
+            lost_before.into_iter().for_each(remove);
+            let mut store = open(&disk);
+            (0..3).for_each(|_| store.maintain(Window(0)).unwrap());
+            (0..30).for_each(|_| store.trim(Window(500)).unwrap());
+            assert_eq!(disk.list().unwrap().iter().filter(|it| it.ends_with(".seg")).count(), 3);
+            assert_eq!(open(&disk).damaged(), 0);
+            remove(kept);
+            assert_eq!(open(&disk).reader().lost(), 1, "segment {kept} after {lost_before:?}");
+        }
+    }
+}
+
+#[test]
+fn trimming_around_a_kept_segment_needs_no_space_and_a_power_cut_makes_it_no_loss() {
     let disk = MemoryDisk::new();
-    run(&disk, 1, [1 << 30].into_iter().chain(0..200));
-    let mut store = open(&disk);
-    (0..30).for_each(|_| store.trim(Window(500)).unwrap());
-    [index(&disk, 1), segment(1)].iter().for_each(|it| disk.remove(it).unwrap());
-    assert!(open(&disk).reader().lost() > 0, "known issue: a segment below the trim mark is gone unnoticed");
+    let mark = run(&disk, 1, [900, 0, 600, 1, 2, 950, 3]);
+    open(&disk).maintain(Window(0)).unwrap();
+    let before = disk.snapshot();
+    for changes in 0..60 {
+        disk.restore(&before);
+        let mut store = open(&disk);
+        disk.set_full(true);
+        disk.stop_after(Some(changes));
+        let outcome = store.trim(Window(500)).and_then(|()| store.trim(Window(700)));
+        assert!(outcome.is_ok() || changes < 59);
+        disk.power_cut();
+        let mut store = open(&disk);
+        assert!(store.damaged() == 0 && has(&disk, mark), "after {changes} changes");
+        store.trim(Window(1000)).unwrap();
+        disk.set_full(false);
+        let files = Vec::from_iter(disk.files().into_iter().filter(|it| !it.0.ends_with(".run")));
+        assert_eq!(files, [("readings-0000000007-1000.trimmed".into(), 0)], "after {changes} changes");
+    }
+}
+
+#[test]
+fn a_log_tells_where_its_lost_blocks_were_only_if_an_index_knew_them_all() {
+    let disk = MemoryDisk::new();
+    run(&disk, 1, 0..5);
+    assert_eq!(open(&disk).reader().holes(), None);
+    disk.flip_bit(&segment(3), 200);
+    let holes = open(&disk).reader().holes().unwrap();
+    assert_eq!((holes.of(1), holes.of(0)), (Window(2)..Window(3), Window(0)..Window(0)));
+    disk.remove(&index(&disk, 2)).unwrap();
+    disk.flip_bit(&segment(2), 200);
+    assert_eq!(open(&disk).reader().holes(), None);
 }

@@ -3,12 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::{FileId, Seal};
+use nordlicht_core::catalogue::{File, FileId, Remains, Seal};
 use nordlicht_core::disk::MemoryDisk;
 use nordlicht_store::{Archive, Check, Encoder, Row, Sealed, Store};
 use nordlicht_wire::Window;
 
 const FILE: FileId = FileId { from: Window(100), until: Window(250), tag: 7 };
+
+const NEW: FileId = FileId { tag: 8, ..FILE };
 
 /// A folder with a file of three spans of two feeders, with one reading in each block.
 struct Copy {
@@ -46,11 +48,19 @@ impl Copy {
         incoming.finish()
     }
 
+    fn salvage(&self, known: &[u64]) -> Option<Remains> {
+        self.sealed.salvage(&listed(), NEW, known).unwrap()
+    }
+
     fn is_whole(&self) -> bool {
         self.sealed.has(FILE).unwrap()
             && self.sealed.verify(FILE, Check::Readings).ok() == Some(self.seal)
             && self.disk.files().len() == 1
     }
+}
+
+fn listed() -> File {
+    File { id: FILE, feeders: vec![0, 1].into(), seal: Copy::new().seal, holders: Vec::new() }
 }
 
 /// A byte of each block.
@@ -99,12 +109,12 @@ fn a_power_cut_while_mending_leaves_the_damaged_copy_or_the_whole_one() {
 
 #[test]
 fn only_a_block_that_is_bad_in_every_copy_is_lost() {
-    let (at, new) = (blocks(), FileId { tag: 8, ..FILE });
+    let at = blocks();
     let own = Copy::flipped(&[at[0], at[3]]);
     assert!(own.fetch(&Copy::flipped(&[at[3], at[4]])).is_err());
-    let remains = own.sealed.salvage(FILE, new).unwrap().unwrap();
+    let remains = own.salvage(&[]).unwrap();
     assert_eq!((remains.lost_feeders, remains.lost_windows), (vec![1], Window(150)..Window(200)));
-    assert_eq!((remains.seal.readings, own.sealed.verify(new, Check::Readings).unwrap()), (5, remains.seal));
+    assert_eq!((remains.seal.readings, own.sealed.verify(NEW, Check::Readings).unwrap()), (5, remains.seal));
     assert_eq!(own.sealed.list_damaged().unwrap(), [FILE]);
 }
 
@@ -120,17 +130,58 @@ fn a_damaged_object_mends_a_damaged_file_and_else_gives_its_sound_blocks() {
 
     let empty = Sealed::new(Arc::new(MemoryDisk::new()));
     archive.fetch(&empty, FILE, seal).unwrap();
-    assert_eq!(empty.salvage(FILE, FileId { tag: 8, ..FILE }).unwrap().unwrap().seal.readings, 5);
+    assert_eq!(empty.salvage(&listed(), NEW, &[]).unwrap().unwrap().seal.readings, 5);
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_one_bit_in_each_copy() {
-    let last = [Copy::new().seal.bytes - 1];
-    let own = Copy::flipped(&last);
-    let is_mended = own.fetch(&Copy::flipped(&last)).is_ok();
-    let salvaged = || own.sealed.salvage(FILE, FileId { tag: 8, ..FILE }).is_ok_and(|it| it.is_some());
-    assert!(is_mended || salvaged(), "known issue: one bit in the index costs all six sound blocks");
+fn the_same_damage_in_every_copy_costs_at_most_its_block() {
+    for byte in 0..Copy::new().seal.bytes {
+        let own = Copy::flipped(&[byte]);
+        assert!(own.fetch(&Copy::flipped(&[byte])).is_err());
+        let changes = own.sealed.changes();
+        match own.salvage(&[]) {
+            Some(remains) => assert_eq!((remains.seal.readings, remains.lost_feeders.len()), (5, 1)),
+            None => assert!(own.is_whole() && own.sealed.changes() > changes, "byte {byte}"),
+        }
+    }
+}
+
+#[test]
+fn without_an_index_copies_still_mend_each_other_and_a_bad_block_is_still_placed() {
+    let (at, last) = (blocks(), Copy::new().seal.bytes - 1);
+    let own = Copy::flipped(&[at[0], last]);
+    assert!(own.fetch(&Copy::flipped(&[at[5], last])).is_err());
+    assert!(own.salvage(&[]).is_none() && own.is_whole());
+
+    for (number, byte) in (0..).zip(at) {
+        // In its magic number, so that the block before has no clear end either.
+        let own = Copy::flipped(&[byte - 5, last]);
+        let Remains { seal, lost_feeders, lost_windows, .. } = own.salvage(&[]).unwrap();
+        let from = FILE.from.plus(number / 2 * 50);
+        assert_eq!(
+            (seal.readings, lost_feeders, lost_windows),
+            (5, vec![number as u16 % 2], from..from.plus(50))
+        );
+        assert_eq!(own.sealed.verify(NEW, Check::Readings).unwrap(), seal);
+    }
+}
+
+#[test]
+fn an_only_copy_that_is_cut_short_keeps_the_blocks_before_the_cut() {
+    let cut = Copy::new().seal.bytes - blocks()[4];
+    let remains = Copy::spoilt(|disk, name| disk.tear(name, cut)).salvage(&[]).unwrap();
+    assert_eq!((remains.seal.readings, remains.lost_windows), (4, Window(200)..Window(250)));
+}
+
+#[test]
+fn a_file_is_salvaged_again_only_if_it_has_gained_a_block() {
+    let at = blocks();
+    let own = Copy::flipped(&[at[0], at[3]]);
+    let known = [own.salvage(&[]).unwrap().seal.fingerprint];
+    own.sealed.remove(NEW).unwrap();
+    assert!(own.salvage(&known).is_none() && !own.sealed.has(NEW).unwrap());
+    assert!(own.fetch(&Copy::flipped(&[at[3]])).is_err());
+    assert_eq!(own.salvage(&known).unwrap().seal.readings, 5);
 }
 
 #[test]

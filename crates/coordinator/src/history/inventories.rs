@@ -2,27 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use nordlicht_core::catalogue::{Catalogue, Change, DiskStamp, FileId};
+use nordlicht_core::catalogue::{Catalogue, Change, DiskStamp, FileId, Holes};
 use nordlicht_wire::Window;
+
+pub struct Told {
+    pub stamp: DiskStamp,
+    pub damaged: Vec<FileId>,
+    pub had_log: bool,
+    pub holes: Option<Holes>,
+}
 
 #[derive(Default)]
 pub struct Inventories {
-    /// Each with its damaged files, and whether it started with a log.
-    told: BTreeMap<u16, (DiskStamp, Vec<FileId>, bool)>,
+    told: BTreeMap<u16, Told>,
     /// The furthest that retention has gone on any gateway.
     kept_from: Window,
 }
 
 impl Inventories {
-    pub fn on_inventory(
-        &mut self,
-        gateway: u16,
-        stamp: DiskStamp,
-        damaged: Vec<FileId>,
-        kept_from: Window,
-        had_log: bool,
-    ) {
-        self.told.insert(gateway, (stamp, damaged, had_log));
+    pub fn on_inventory(&mut self, gateway: u16, told: Told, kept_from: Window) {
+        self.told.insert(gateway, told);
         self.kept_from = self.kept_from.max(kept_from);
     }
 
@@ -31,12 +30,15 @@ impl Inventories {
         let mut more = Vec::new();
         for change in changes.iter() {
             let &Change::Checked { gateway, stamp, .. } = change else { continue };
-            let Some((_, files, had_log)) = self.told.get(&gateway).filter(|it| it.0 == stamp) else {
+            let Some(Told { damaged: files, had_log, holes, .. }) =
+                self.told.get(&gateway).filter(|it| it.stamp == stamp)
+            else {
                 continue;
             };
             if !files.is_empty() || catalogue.damage.copies.contains_key(&gateway) {
                 more.push(Change::Damaged { gateway, files: files.clone() });
             }
+            more.extend(holes.clone().map(|holes| Change::Holes { gateway, holes }));
             if *had_log && !catalogue.disks.contains_key(&gateway) {
                 more.push(Change::Untracked { gateway });
             }

@@ -1,13 +1,14 @@
 //! Makes the most of a file that has only damaged copies, one file at a time.
 //!
 //! One gateway fetches each of the others' copies, which mends its own block by block. If some blocks are sound
-//! nowhere, it seals the rest as a new file. A copy that returns after that is still tried.
+//! nowhere, it seals the rest as a new file. A copy that returns after that is still tried, and if it adds a
+//! block, the file is salvaged again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{ARCHIVE, Catalogue, Change, File, FileId};
-use nordlicht_core::message::sealed::{ArchiveJob, ArchiveWork, CopyJob, Jobs, Progress};
+use nordlicht_core::message::sealed::{ArchiveJob, ArchiveWork, CopyJob, Jobs, Progress, SalvageJob};
 use nordlicht_core::{ClusterTime, Mono};
 
 use super::gateways::States;
@@ -21,13 +22,12 @@ const PATIENCE: Duration = Duration::from_secs(600);
 const PAUSE: Duration = Duration::from_secs(600);
 
 struct Work {
-    file: File,
+    job: SalvageJob,
     gateway: u16,
     /// Those with a damaged copy that take part.
     holders: BTreeSet<u16>,
     /// The copies that are still to fetch, the next last.
     sources: Vec<u16>,
-    salvage_as: FileId,
     /// When the present step begins.
     begins: Mono,
 }
@@ -48,17 +48,20 @@ impl Mending {
         states: &States,
         changes: &mut Vec<Change>,
     ) {
-        self.paused.retain(|_, until| now < *until);
+        self.paused
+            .retain(|id, until| now < *until && catalogue.file(*id).is_some_and(|it| it.holders.is_empty()));
         // Each step changes the gateway's stamp, so it is not present all along.
         self.work.take_if(|work| {
             let runs = states.running().any(|(gateway, _)| gateway == work.gateway);
-            !runs || catalogue.file(work.file.id).is_none_or(|file| !file.holders.is_empty())
+            !runs || catalogue.file(work.job.damaged.id).is_none_or(|file| !file.holders.is_empty())
         });
         let salvaged = &catalogue.damage.salvaged;
-        if let Some(work) =
-            self.work.take_if(|it| it.sources.is_empty() && salvaged.contains_key(&it.file.id))
-        {
-            self.tried.insert(work.file.id, work.holders);
+        let is_no_gain = |work: &Work| {
+            let outcome = states.progress(work.gateway).and_then(|it| it.salvaged.as_ref());
+            salvaged.contains_key(&work.job.damaged.id) && outcome == Some(&(work.job.new, None))
+        };
+        if let Some(work) = self.work.take_if(|it| catalogue.file(it.job.new).is_some() || is_no_gain(it)) {
+            self.tried.insert(work.job.damaged.id, work.holders);
         }
         self.tried.retain(|id, holders| {
             holders.retain(|holder| *holder == ARCHIVE || states.running().any(|(it, _)| it == *holder));
@@ -66,14 +69,16 @@ impl Mending {
         });
         if self.work.is_none() {
             let wanted = catalogue.damage.copies.keys().flat_map(|holder| catalogue.last_blocks_on(*holder));
-            let open = wanted.chain(salvaged.keys().filter_map(|id| catalogue.file(*id)));
+            let short = salvaged.iter().filter(|(_, remains)| !remains.lost_feeders.is_empty());
+            let open = wanted.chain(short.filter_map(|(id, _)| catalogue.file(*id)));
             let open = open.filter(|file| !self.paused.contains_key(&file.id));
-            let is_new =
-                |it: &Work| self.tried.get(&it.file.id).is_none_or(|tried| !it.holders.is_subset(tried));
+            let is_new = |it: &Work| {
+                self.tried.get(&it.job.damaged.id).is_none_or(|tried| !it.holders.is_subset(tried))
+            };
             self.work = open.filter_map(|file| Work::new((now, at), file, catalogue, states)).find(is_new);
         }
         let Some(work) = self.work.as_mut().filter(|work| now >= work.begins) else { return };
-        let (id, progress) = (work.file.id, states.progress(work.gateway));
+        let (id, progress) = (work.job.damaged.id, states.progress(work.gateway));
         let is_over = match (work.sources.last(), progress) {
             _ if now.since(work.begins) > PATIENCE => true,
             (_, None) => false,
@@ -84,7 +89,7 @@ impl Mending {
                 }
                 false
             }
-            (None, Some(Progress { salvaged: Some((new, remains)), .. })) if *new == work.salvage_as => {
+            (None, Some(Progress { salvaged: Some((new, remains)), .. })) if *new == work.job.new => {
                 let change = |remains| Change::Salvaged { gateway: work.gateway, damaged: id, remains };
                 changes.extend(remains.clone().map(change));
                 remains.is_none()
@@ -103,10 +108,10 @@ impl Mending {
         };
         match work.sources.last() {
             Some(&ARCHIVE) => jobs.uploads.insert(0, work.fetch()),
-            Some(&source) => {
-                jobs.copies.insert(0, CopyJob { file: work.file.id, seal: work.file.seal, source })
-            }
-            None => jobs.salvage = Some((work.file.id, work.salvage_as)),
+            Some(&source) => jobs
+                .copies
+                .insert(0, CopyJob { file: work.job.damaged.id, seal: work.job.damaged.seal, source }),
+            None => jobs.salvage = Some(work.job.clone()),
         }
     }
 }
@@ -131,24 +136,27 @@ impl Work {
         let room = |gateway: &u16| states.progress(*gateway).map(|it| (!it.cannot_upload, it.spare_bytes));
         let gateway = able.map(|(gateway, ..)| gateway).max_by_key(room)?;
         let others: Vec<_> = holders.iter().copied().filter(|it| *it != gateway).collect();
+        let windows = file.id.windows();
+        let sound = catalogue.files_in(&windows).filter(|it| !it.holders.is_empty());
+        let (new, known) =
+            (FileId::new(windows.clone(), at.ms(), u16::MAX), sound.map(|it| it.seal.fingerprint).collect());
         Some(Self {
-            file: file.clone(),
+            job: SalvageJob { damaged: file.clone(), new, known },
             gateway,
             holders: BTreeSet::from_iter(holders),
             sources: others.repeat(TRIES),
-            salvage_as: FileId::new(file.id.windows(), at.ms(), u16::MAX),
             begins: now + REST,
         })
     }
 
     fn fetch(&self) -> ArchiveJob {
-        ArchiveJob { file: self.file.id, seal: self.file.seal, work: ArchiveWork::Fetch }
+        ArchiveJob { file: self.job.damaged.id, seal: self.job.damaged.seal, work: ArchiveWork::Fetch }
     }
 
     fn has_fetched(&self, source: u16, progress: &Progress) -> bool {
         match source {
             ARCHIVE => progress.uploaded.contains(&self.fetch()),
-            _ => progress.failed.contains(&self.file.id),
+            _ => progress.failed.contains(&self.job.damaged.id),
         }
     }
 }

@@ -19,7 +19,7 @@ mod uploads;
 use std::time::Duration;
 
 use gateways::Gateways;
-use inventories::Inventories;
+use inventories::{Inventories, Told};
 use mending::Mending;
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::member::GatewayReport;
@@ -104,8 +104,11 @@ impl History {
             (Role::Gateway, SealedMessage::Progress(progress)) => {
                 self.gateways.on_progress(from.index, *progress)
             }
-            (Role::Gateway, SealedMessage::Inventory { stamp, files, damaged, kept_from, had_log }) => {
-                self.inventories.on_inventory(from.index, stamp, damaged, kept_from, had_log);
+            (
+                Role::Gateway,
+                SealedMessage::Inventory { stamp, files, damaged, kept_from, had_log, holes },
+            ) => {
+                self.inventories.on_inventory(from.index, Told { stamp, damaged, had_log, holes }, kept_from);
                 self.gateways.on_inventory(from.index, stamp, files);
             }
             (Role::Aggregator, SealedMessage::FetchCatalogue(after)) => {

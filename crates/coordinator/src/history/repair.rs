@@ -1,4 +1,4 @@
-//! Gives every sealed file two holders in two sites, and no more.
+//! Gives every sealed file two holders in two sites, and no more. A file that adds to another follows that one's.
 //!
 //! It sweeps the catalogue again and again, a part in each round. Files with one copy come first: drains, and moves
 //! to another site, start only after a whole sweep has found none that it could mend.
@@ -105,17 +105,19 @@ impl Repair {
 
     /// Newest first.
     fn sweep(&mut self, cluster: &Cluster, states: &States) {
-        let mut seen = 0;
+        let (catalogue, mut seen) = (&cluster.catalogue, 0);
         for (from, period) in cluster.catalogue.periods.range(..self.cursor.unwrap_or(Window::NEVER)).rev() {
             let mut must_wait = false;
-            for file in period.files.iter().filter(|file| !is_in_order(file, states)) {
+            for file in period.files.iter().filter(|file| !is_in_order(file, catalogue, states)) {
                 must_wait |= !self.mend(file, cluster, states);
             }
             seen += period.files.len();
             // The sweep stays at the first period that has to wait, and keeps the other gateways busy beyond it.
             if must_wait && seen <= FILES_IN_A_ROUND {
                 let rest = cluster.catalogue.periods.range(..*from).rev().flat_map(|(_, it)| &it.files);
-                for file in rest.take(FILES_IN_A_ROUND - seen).filter(|file| !is_in_order(file, states)) {
+                for file in
+                    rest.take(FILES_IN_A_ROUND - seen).filter(|file| !is_in_order(file, catalogue, states))
+                {
                     self.mend(file, cluster, states);
                 }
             }
@@ -139,8 +141,10 @@ impl Repair {
             self.is_urgent |= is_urgent;
             return true;
         }
-        if !is_spread && (is_urgent || self.was_calm && !self.is_urgent) {
-            match self.order_copy(file, &staying, cluster, states) {
+        let led = leaders(file, &cluster.catalogue, states);
+        let is_short = !is_spread && !file.is_archived();
+        if (is_short || is_astray(file, &led)) && (is_urgent || self.was_calm && !self.is_urgent) {
+            match self.order_copy(file, (&staying, is_short), &led, cluster, states) {
                 Order::Impossible => {}
                 order => {
                     self.is_urgent |= is_urgent;
@@ -149,11 +153,19 @@ impl Repair {
                 }
             }
         }
-        self.shedding.consider(file, states);
+        self.shedding.consider(file, &led, states);
         true
     }
 
-    fn order_copy(&mut self, file: &File, staying: &[u16], cluster: &Cluster, states: &States) -> Order {
+    /// Unless the file `is_short` of copies or sites, only to one of the holders that it is `led` by.
+    fn order_copy(
+        &mut self,
+        file: &File,
+        (staying, is_short): (&[u16], bool),
+        led: &[u16],
+        cluster: &Cluster,
+        states: &States,
+    ) -> Order {
         let sources = || file.holders.iter().copied().filter(|holder| states.present(*holder).is_some());
         let source_for = |target: u16| {
             let open = sources().filter(|source| !self.paused.contains_key(&(*source, target)));
@@ -164,17 +176,16 @@ impl Repair {
                 cluster.catalogue.disks.get(target).is_some_and(|it| it.surplus.contains(&file.id));
             !(state.is_draining || report.disk_failed || is_deleting || file.holders.contains(target))
                 && spare_bytes(state) >= self.load(*target).bytes_in + file.seal.bytes
-                && !staying.iter().any(|holder| states.share_a_machine(*target, *holder))
+                && match is_short {
+                    true => !staying.iter().any(|holder| states.share_a_machine(*target, *holder)),
+                    false => led.contains(target),
+                }
         });
-        // Only a gateway that has both a supplement and the file that it adds to can count their windows.
-        let (windows, feeder) = (file.id.windows(), file.feeders.first());
-        let first =
-            cluster.catalogue.files_in(&windows).find(|it| feeder.is_some_and(|at| it.has_feeder(*at)));
         let ranked = able.filter_map(|(target, state, _)| {
             let (load, same_site) =
                 (self.load(target), staying.iter().any(|it| states.site(*it) == state.site));
             let is_busy = load.copies >= MOST_COPIES || load.bytes_in >= MOST_COPY_BYTES;
-            let is_apart = first.is_some_and(|first| !first.holders.contains(&target));
+            let is_apart = !led.contains(&target);
             Some((
                 same_site,
                 is_apart,
@@ -187,7 +198,7 @@ impl Repair {
         });
         match ranked.min() {
             None => Order::Impossible,
-            Some((true, ..)) if staying.len() >= 2 => Order::Impossible,
+            Some((true, true, ..)) if staying.len() >= 2 => Order::Impossible,
             Some((_, _, true, ..)) => Order::Later,
             Some((.., target, source)) => {
                 let job = CopyJob { file: file.id, seal: file.seal, source };
@@ -204,9 +215,25 @@ fn spare_bytes(state: &State) -> u64 {
 }
 
 /// What nearly every file is: with two holders that stay, in two sites if there are any. Or archived.
-fn is_in_order(file: &File, states: &States) -> bool {
+fn is_in_order(file: &File, catalogue: &Catalogue, states: &States) -> bool {
     let holders = || file.holders.iter().copied().filter(|holder| !states.is_lost(*holder));
-    file.is_archived() || holders().count() == 2 && states.are_safe(holders())
+    (file.is_archived() || holders().count() == 2 && states.are_safe(holders()))
+        && !is_astray(file, &leaders(file, catalogue, states))
+}
+
+/// It waits until its `leaders` have shed what they have too many.
+fn is_astray(file: &File, leaders: &[u16]) -> bool {
+    leaders.len() <= 2 && leaders.iter().any(|it| !file.holders.contains(it))
+}
+
+/// The gateways that keep the file which this one adds to. Only a gateway that has both can count their windows.
+fn leaders(file: &File, catalogue: &Catalogue, states: &States) -> Vec<u16> {
+    let files = catalogue.periods.get(&file.id.from).map_or(&[][..], |period| &period.files);
+    let mut earlier = files.iter().take_while(|it| it.id.attempt() < file.id.attempt());
+    let first = earlier
+        .find(|it| !it.holders.is_empty() && file.feeders.first().is_some_and(|at| it.has_feeder(*at)));
+    let holders = first.iter().flat_map(|first| &first.holders).copied();
+    holders.filter(|it| states.stays(*it)).collect()
 }
 
 fn is_recorded(id: FileId, gateway: u16, catalogue: &Catalogue) -> bool {

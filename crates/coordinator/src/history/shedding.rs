@@ -22,9 +22,10 @@ pub struct Shedding {
 }
 
 impl Shedding {
-    /// It does nothing unless the file has a copy too many.
-    pub fn consider(&mut self, file: &File, states: &States) {
-        let Some(shed) = one_too_many(file, states).filter(|_| !self.files.contains_key(&file.id)) else {
+    /// It does nothing unless the file has a copy too many, on another gateway than the `needed` ones.
+    pub fn consider(&mut self, file: &File, needed: &[u16], states: &States) {
+        let Some(shed) = one_too_many(file, needed, states).filter(|_| !self.files.contains_key(&file.id))
+        else {
             return;
         };
         if shed.staying.iter().all(|it| self.loads.get(it).is_none_or(|load| *load < MOST_VERIFIES)) {
@@ -70,8 +71,11 @@ fn without(going: u16, file: &File, states: &States) -> Option<Vec<u16>> {
 }
 
 /// Of the holders that can be done without: one that drains, or else the fullest.
-fn one_too_many(file: &File, states: &States) -> Option<Shed> {
-    let spare =
-        file.holders.iter().filter_map(|&going| Some(Shed { going, staying: without(going, file, states)? }));
+fn one_too_many(file: &File, needed: &[u16], states: &States) -> Option<Shed> {
+    let spare = file
+        .holders
+        .iter()
+        .filter(|it| !needed.contains(it))
+        .filter_map(|&going| Some(Shed { going, staying: without(going, file, states)? }));
     spare.min_by_key(|shed| (states.stays(shed.going), states.progress(shed.going).map(|it| it.spare_bytes)))
 }

@@ -1,7 +1,8 @@
 //! Adds to a sealed period what a gateway that took no part in its sealing has of it.
 //!
 //! The gateway fetches the period's files of its feeders, and seals what its log has beyond them, which is usually
-//! nothing. Only then may it trim its log. Repair gives the new files a second copy.
+//! nothing. Only then may it trim its log. Repair gives the new files a second copy, and sheds those that the
+//! fetching has made too many.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,7 +29,6 @@ struct Attempt {
     files: Vec<FileJob>,
     /// What the gateway has yet to fetch.
     copies: Vec<CopyJob>,
-    fetched: Vec<FileId>,
     /// The gateway's `trimmable` and boot at the start.
     basis: (Window, u64),
 }
@@ -91,7 +91,7 @@ impl Supplements {
         };
         self.last = attempt.gateway;
         if catalogue.attempt == Some(attempt.id()) {
-            changes.extend(attempt.outcome(catalogue, states).into_iter().flatten());
+            changes.extend(attempt.outcome(states));
         } else if attempt.copies.is_empty() {
             changes.push(Change::Begin { attempt: attempt.id() });
         }
@@ -155,8 +155,9 @@ impl Attempt {
         let listed: Vec<_> = catalogue.files_in(&windows).filter(|file| !file.holders.is_empty()).collect();
         let mut groups = BTreeMap::<Vec<FileId>, Vec<FeederId>>::new();
         for &feeder in &survey.feeders {
-            let without = listed.iter().filter(|file| file.has_feeder(feeder)).map(|file| file.id).collect();
-            groups.entry(without).or_default().push(feeder);
+            // Lost files keep their feeders apart too, so that the catalogue can tell when one is made up for.
+            let files = catalogue.files_in(&windows).filter(|file| file.has_feeder(feeder));
+            groups.entry(files.map(|file| file.id).collect()).or_default().push(feeder);
         }
         let is_needed = |file: &&File| groups.keys().flatten().any(|id| *id == file.id);
         let fetch = |file: &File| {
@@ -164,12 +165,16 @@ impl Attempt {
             let source = **sources.get(at.ms() as usize % sources.len().max(1))?;
             Some(CopyJob { file: file.id, seal: file.seal, source })
         };
-        let lacking =
-            listed.into_iter().filter(is_needed).filter(|file| !is_at_hand(file, gateway, catalogue, states));
+        let lacking = listed
+            .iter()
+            .copied()
+            .filter(is_needed)
+            .filter(|file| !is_at_hand(file, gateway, catalogue, states));
         let copies = lacking.map(fetch).collect::<Option<_>>()?;
         let files = (0..).zip(groups).map(|(number, (without, feeders))| {
             let id = FileId::new(windows.clone(), at.ms(), number);
-            let without = without.into_iter().filter_map(|id| Some((id, catalogue.file(id)?.seal))).collect();
+            let without =
+                listed.iter().filter(|it| without.contains(&it.id)).map(|it| (it.id, it.seal)).collect();
             FileJob { id, feeders: Arc::new(feeders), without, decode: true }
         });
         Some(Self {
@@ -178,7 +183,6 @@ impl Attempt {
             files: files.collect(),
             windows,
             copies,
-            fetched: Vec::new(),
             basis: (survey.trimmable, boot),
         })
     }
@@ -194,7 +198,7 @@ impl Attempt {
         };
         let has =
             |id| catalogue.file(id).is_some_and(|file| is_at_hand(file, self.gateway, catalogue, states));
-        self.fetched.extend(self.copies.extract_if(.., |job| has(job.file)).map(|job| job.file));
+        self.copies.retain(|job| !has(job.file));
         let is_coming =
             |job: &CopyJob| states.present(job.source).is_some() && !progress.failed.contains(&job.file);
         let mut compared = self.files.iter().flat_map(|file| &file.without);
@@ -211,7 +215,7 @@ impl Attempt {
     }
 
     /// Once the gateway has sealed every file.
-    fn outcome(&self, catalogue: &Catalogue, states: &States) -> Option<[Change; 2]> {
+    fn outcome(&self, states: &States) -> Option<Change> {
         let (sealed, mut files) = (&states.progress(self.gateway)?.sealed, Vec::new());
         for FileJob { id, feeders, .. } in &self.files {
             let (_, seal) = sealed.iter().find(|(done, _)| done == id)?;
@@ -222,15 +226,6 @@ impl Attempt {
                 holders: vec![self.gateway],
             }));
         }
-        let gateway = self.gateway;
-        let is_spare = |id: &FileId| {
-            let holders = catalogue.file(*id).into_iter().flat_map(|file| &file.holders);
-            holders.filter(|it| **it != gateway && states.present(**it).is_some()).count() >= 2
-        };
-        let spare = self.fetched.iter().copied().filter(is_spare).collect();
-        Some([
-            Change::Supplemented { gateway, until: self.windows.end, files },
-            Change::Surplus { gateway, files: spare },
-        ])
+        Some(Change::Supplemented { gateway: self.gateway, until: self.windows.end, files })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use nordlicht_core::catalogue::{DiskStamp, File, FileId, LogMark, Remains, Seal};
+use nordlicht_core::catalogue::{DiskStamp, File, FileId, Holes, LogMark, Remains, Seal};
 use nordlicht_core::message::member::GatewayReport;
 use nordlicht_core::message::sealed::{ArchiveWork, CopyJob, FileJob, Jobs, Progress, SealedMessage, Survey};
 use nordlicht_wire::{FeederId, Window};
@@ -29,10 +29,15 @@ pub struct Disk {
     pub cut_from: Vec<u16>,
     /// Files that count until they are read.
     pub rotten: BTreeSet<FileId>,
+    /// It doesn't get round to reading files whole.
+    pub is_slow: bool,
     /// The objects that it has read back before their files left.
     pub checked: BTreeSet<FileId>,
     /// Its damaged files have the blocks that the others lack.
     pub can_mend: bool,
+    /// How many spans of feeder 0 a damaged file of its has lost beyond the first.
+    pub more_bad_spans: u64,
+    pub holes: Option<Holes>,
     damaged: BTreeSet<FileId>,
     kept_from: Window,
     had_log: bool,
@@ -65,7 +70,8 @@ impl Disk {
         self.stamp.damaged += 1;
     }
 
-    pub fn on_jobs(&mut self, jobs: Jobs) -> SealedMessage {
+    pub fn on_jobs(&mut self, mut jobs: Jobs) -> SealedMessage {
+        jobs.verifies.retain(|_| !self.is_slow);
         if jobs.checked != Some(self.stamp) {
             return SealedMessage::Inventory {
                 stamp: self.stamp,
@@ -73,6 +79,7 @@ impl Disk {
                 damaged: self.damaged.iter().copied().collect(),
                 kept_from: self.kept_from,
                 had_log: self.had_log,
+                holes: self.holes.clone(),
             };
         }
         let seal = |file: &FileJob| {
@@ -90,10 +97,13 @@ impl Disk {
                 self.set_aside(*id);
             }
         }
-        let salvaged = jobs.salvage.map(|(_, id)| {
-            self.files.insert(id);
-            let lost_windows = id.from..id.from.plus(50);
-            (id, Some(Remains { id, seal: Seal::default(), lost_feeders: vec![0], lost_windows }))
+        let salvaged = jobs.salvage.map(|job| {
+            let (id, spans) = (job.new, 1 + self.more_bad_spans);
+            let (seal, lost_windows) =
+                (Seal { fingerprint: spans, ..Seal::default() }, id.from..id.from.plus(50 * spans));
+            let is_gain = !job.known.contains(&seal.fingerprint);
+            self.files.extend(is_gain.then_some(id));
+            (id, is_gain.then(|| Remains { id, seal, lost_feeders: vec![0], lost_windows }))
         });
         let (unmended, copies): (Vec<&CopyJob>, Vec<_>) =
             jobs.copies.iter().partition(|job| self.damaged.contains(&job.file) && !self.can_mend);

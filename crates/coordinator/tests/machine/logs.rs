@@ -1,8 +1,8 @@
 //! What the catalogue makes of logs that come back changed, and of disks that stop working.
 
-use nordlicht_core::catalogue::{Catalogue, LogMark};
+use nordlicht_core::catalogue::{Catalogue, Holes, LOSSES_KEPT, LogMark};
 use nordlicht_core::message::admin::{Order, Precondition, Refusal};
-use nordlicht_core::message::member::CaughtUp;
+use nordlicht_core::message::member::{CaughtUp, GatewayReport};
 use nordlicht_core::{ClusterTime, Placement, Role};
 use nordlicht_wire::Window;
 
@@ -223,20 +223,93 @@ fn a_removed_gateway_that_is_added_again_with_its_log_withdraws_the_loss() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_false_loss() {
+fn a_log_that_comes_back_with_a_damaged_block_withdraws_all_but_that() {
+    for is_placed in [true, false] {
+        let mut world = start(2, &[]);
+        let dark = now(&world);
+        let mut disks = std::mem::take(&mut world.disks);
+        (0..2).for_each(|it| world.kill(gateway(it)));
+        blackout(&mut world, &[0, 1]);
+        world.disks.extend(disks.remove_entry(&0));
+        world.boot(gateway(0));
+        let (disk, mut holes) = (world.disks.get_mut(&0).unwrap(), Holes::default());
+        holes.add(3, dark.minus(60)..dark.minus(58));
+        (disk.stamp.lost_blocks, disk.holes) = (1, is_placed.then_some(holes));
+        world.run(5000);
+        let lost = |feeder, age| catalogue(&world).has_lost(feeder, &(dark.minus(age)..dark.minus(age - 1)));
+        assert_eq!(
+            [lost(3, 60), lost(3, 61), lost(3, 58), lost(2, 60)],
+            [true, !is_placed, !is_placed, !is_placed]
+        );
+
+        world.disks.extend(disks.remove_entry(&1));
+        world.boot(gateway(1));
+        world.run(5000);
+        assert_eq!(catalogue(&world).losses, []);
+    }
+}
+
+#[test]
+fn a_loss_is_withdrawn_also_after_it_has_been_merged_with_others() {
     let mut world = start(2, &[]);
-    let dark = now(&world);
-    let mut disks = std::mem::take(&mut world.disks);
-    (0..2).for_each(|it| world.kill(gateway(it)));
-    blackout(&mut world, &[0, 1]);
-    world.disks.extend(disks.remove_entry(&0));
+    let (dark, mut first) = (now(&world), None);
+    for round in 1..2 * LOSSES_KEPT as u64 {
+        let mut disks = std::mem::take(&mut world.disks);
+        first = first.or(disks.remove(&0));
+        (0..2).for_each(|it| world.kill(gateway(it)));
+        world.ailment = Box::new(move |_, _, report| report.log.saved.run = round << 32);
+        blackout(&mut world, &[0, 1]);
+        // So that no later loss reaches back to the first one's time.
+        world.run(if round == 1 { 11 * 60_000 } else { 0 });
+    }
+    let is_lost = |world: &World, window: Window| catalogue(world).has_lost(0, &(window..window.plus(1)));
+    let oldest = &catalogue(&world).losses[0].windows;
+    assert!(oldest.contains(&dark.minus(100)) && oldest.contains(&dark.plus(3300)), "it has been merged");
+    world.ailment = Box::new(|_, _, _| {});
+    world.disks.insert(0, first.unwrap());
     world.boot(gateway(0));
-    world.disks.get_mut(&0).unwrap().stamp.lost_blocks = 1;
     world.run(5000);
-    let lost = catalogue(&world).losses.iter().flat_map(|loss| &loss.feeders);
-    let is_narrowed = lost.count() <= 1 || !catalogue(&world).has_lost(0, &(dark.minus(100)..dark));
-    assert!(is_narrowed, "known issue: a log that is back with one damaged block withdraws none of its loss");
+    assert!(!is_lost(&world, dark.minus(100)) && is_lost(&world, dark.plus(3300)));
+}
+
+#[test]
+fn two_logs_that_come_back_stand_in_for_each_other_until_one_has_supplemented() {
+    for is_second_in_time in [true, false] {
+        let mut world = start(2, &[]);
+        let dark = now(&world);
+        let mut disks = std::mem::take(&mut world.disks);
+        (0..2).for_each(|it| world.kill(gateway(it)));
+        blackout(&mut world, &[0, 1]);
+        let other_logs = |of: &'static [u16]| {
+            Box::new(move |gateway, _: &_, report: &mut GatewayReport| {
+                report.log.saved.run = if of.contains(&gateway) { 7 << 32 } else { 0 };
+            })
+        };
+        world.ailment = other_logs(&[0, 1]);
+        world.run(25 * 60_000);
+        let mut mount = |world: &mut World, index, others| {
+            world.disks.insert(index, disks.remove(&index).unwrap_or_default());
+            world.disks.get_mut(&index).unwrap().cannot_tidy = true;
+            world.ailment = other_logs(others);
+            world.boot(gateway(index));
+            world.run(5000);
+            let before = dark.minus(100)..dark.minus(50);
+            (catalogue(world).has_lost(0, &before), catalogue(world).is_unvouched(0, &before))
+        };
+        assert_eq!(mount(&mut world, 0, &[1]), (false, true));
+        if is_second_in_time {
+            assert_eq!(mount(&mut world, 1, &[]), (false, true));
+            assert_eq!(mount(&mut world, 0, &[0]), (false, true));
+        } else {
+            assert_eq!(mount(&mut world, 0, &[0, 1]), (true, false));
+            assert_eq!(mount(&mut world, 1, &[0]), (false, true));
+        }
+        world.disks.values_mut().for_each(|disk| disk.cannot_tidy = false);
+        world.run(30_000);
+        let before = dark.minus(100)..dark.minus(50);
+        assert!(!catalogue(&world).has_lost(0, &before) && !catalogue(&world).is_unvouched(0, &before));
+        assert!(catalogue(&world).losses.iter().all(|loss| !loss.is_withdrawn()));
+    }
 }
 
 #[test]

@@ -207,6 +207,69 @@ fn a_damaged_copy_that_returns_after_a_salvage_still_mends_the_file() {
 }
 
 #[test]
+fn a_copy_that_returns_with_only_some_of_the_lost_blocks_narrows_the_loss_once() {
+    let mut world = world(3, Limits::default());
+    let file = catalogue(&world).files().next().unwrap().clone();
+    let set =
+        |world: &mut World, spans| file.holders.iter().for_each(|it| disk(world, *it).more_bad_spans = spans);
+    let lost = |world: &World| Vec::from_iter(catalogue(world).losses.iter().map(|it| it.windows.end));
+    set(&mut world, 2);
+    file.holders.iter().for_each(|holder| disk(&mut world, *holder).set_aside(file.id));
+    world.run(800);
+    for spans in [3, 1, 1] {
+        world.kill(gateway(file.holders[0]));
+        world.run(MINUTE_MS);
+        assert_eq!(lost(&world), [file.id.from.plus(50 * spans)]);
+        set(&mut world, 0);
+        world.boot(gateway(file.holders[0]));
+        world.run(20_000);
+    }
+    assert_eq!(
+        catalogue(&world).files_in(&file.id.windows()).filter(|it| it.has_feeder(file.feeders[0])).count(),
+        3
+    );
+}
+
+#[test]
+fn a_supplement_gives_up_no_copy_for_one_that_has_rotted_unseen() {
+    let mut world = world(3, Limits::default());
+    let from = catalogue(&world).sealed_until;
+    world.kill(gateway(0));
+    world.run(2 * MINUTE_MS);
+    let rotten = BTreeSet::from_iter(disk(&mut world, 1).files.iter().copied().filter(|it| it.from >= from));
+    disk(&mut world, 1).rotten = rotten.clone();
+    disk(&mut world, 1).is_slow = true;
+    world.boot(gateway(0));
+    world.run(30_000);
+    let fetched = Vec::from_iter(rotten.iter().filter(|id| {
+        catalogue(&world).file(**id).unwrap().has_feeder(*world.disks[&0].feeders.first().unwrap())
+    }));
+    let is_sound = |disk: &&Disk, id: &FileId| disk.files.contains(id) && !disk.rotten.contains(id);
+    assert!(!fetched.is_empty());
+    assert!(fetched.iter().all(|id| world.disks.values().filter(|disk| is_sound(disk, id)).count() == 2));
+}
+
+#[test]
+fn a_supplement_ends_up_with_the_holders_of_the_file_that_it_adds_to() {
+    let mut world = world(6, Limits::default());
+    disk(&mut world, 0).has_more = true;
+    for away in [0, 1, 2, 3] {
+        world.kill(gateway(away));
+        world.run(2 * MINUTE_MS);
+        world.boot(gateway(away));
+        world.run(40_000);
+        let catalogue = catalogue(&world);
+        assert!(catalogue.periods.values().any(|period| period.is_supplemented()));
+        for (period, feeder) in
+            catalogue.periods.values().flat_map(|it| (0..12).map(move |feeder| (it, feeder)))
+        {
+            let sets = BTreeSet::from_iter(catalogue.holders(feeder, &period.windows()));
+            assert!(sets.len() == 1 && sets.iter().all(|it| it.len() == 2), "{sets:?} after {away}");
+        }
+    }
+}
+
+#[test]
 fn new_coordinators_count_on_every_old_log_until_its_time_is_sealed() {
     let mut world = world(3, Limits::default());
     let before = catalogue(&world).sealed_until..catalogue(&world).sealed_until.plus(3000);

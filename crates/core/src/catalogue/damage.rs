@@ -6,6 +6,7 @@ use std::ops::Range;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
+use super::logs::common;
 use super::{ARCHIVE, Catalogue, File, FileId, Remains};
 use crate::ranges::hull;
 
@@ -13,7 +14,7 @@ use crate::ranges::hull;
 pub struct Damage {
     /// By gateway, or the [`ARCHIVE`]. They count as no copy, and yet have most of their blocks.
     pub copies: BTreeMap<u16, BTreeSet<FileId>>,
-    /// Files that nobody could mend. Their sound blocks are in another.
+    /// Files that nobody could mend. Their sound blocks are in others.
     pub salvaged: BTreeMap<FileId, Remains>,
     /// Surplus files that have other readings than the listed file of their id, each with its gateway.
     pub rivals: BTreeSet<(u16, FileId)>,
@@ -44,10 +45,36 @@ impl Catalogue {
     }
 
     pub(super) fn salvage(&mut self, gateway: u16, damaged: FileId, remains: &Remains) {
-        let Some(old) = self.file(damaged).filter(|file| self.is_wanted(file)) else { return };
+        let Some(old) = self.file(damaged).filter(|file| file.holders.is_empty()) else { return };
         let (id, feeders, seal) = (remains.id, old.feeders.clone(), remains.seal);
         self.adopt(&File { id, feeders, seal, holders: vec![gateway] });
-        self.damage.salvaged.insert(damaged, remains.clone());
+        let mut remains = remains.clone();
+        // The file of an earlier salvage stays, so only what both lack is lost.
+        if let Some(earlier) = self.damage.salvaged.get(&damaged) {
+            remains.lost_feeders.retain(|feeder| earlier.lost_feeders.binary_search(feeder).is_ok());
+            remains.lost_windows = common(&remains.lost_windows, &earlier.lost_windows);
+        }
+        self.damage.salvaged.insert(damaged, remains);
+        self.review_losses();
+    }
+
+    /// Finds the period's lost files of which later files have every reading. Fingerprints add up, so they prove it.
+    pub(super) fn note_made_up(&mut self, period: &Range<Window>) {
+        let made_up = |lost: &File| {
+            let is_part = |it: &&File| {
+                it.id > lost.id && !it.holders.is_empty() && it.feeders.iter().all(|it| lost.has_feeder(*it))
+            };
+            let parts = || self.files_in(period).filter(is_part);
+            let sum = parts().fold((0, 0u64), |(readings, fingerprint), File { seal, .. }| {
+                (readings + seal.readings, fingerprint.wrapping_add(seal.fingerprint))
+            });
+            let File { id, seal, .. } =
+                *parts().last().filter(|_| sum == (lost.seal.readings, lost.seal.fingerprint))?;
+            Some((lost.id, Remains { id, seal, lost_feeders: Vec::new(), lost_windows: Range::default() }))
+        };
+        let found =
+            Vec::from_iter(self.files_in(period).filter(|it| it.holders.is_empty()).filter_map(made_up));
+        self.damage.salvaged.extend(found);
         self.review_losses();
     }
 

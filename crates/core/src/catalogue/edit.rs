@@ -7,16 +7,15 @@ use std::sync::Arc;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
+use super::logs::common;
 use super::{
-    ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Loss,
+    ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Holes,
     Period, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, all_time, settled_before,
 };
 use crate::ranges::{hull, overlap};
 use crate::{ClusterTime, Placement};
 
 const ABANDONED_KEPT: usize = 256;
-/// Beyond this the two oldest become one.
-pub const LOSSES_KEPT: usize = 16;
 /// A tenure ends this long after its holders stopped, since clocks differ and readings may be dated ahead.
 const PARTING_WINDOWS: u64 = SPAN_WINDOWS;
 
@@ -140,6 +139,20 @@ pub enum Change {
     AuditPutOff,
     /// It does now.
     AuditResumed,
+    /// All the blocks that the gateway's log has lost were here. It bears on the gateway's check in the same edit.
+    Holes {
+        gateway: u16,
+        holes: Holes,
+    },
+}
+
+impl Edit {
+    fn holes_of(&self, of: u16) -> Option<&Holes> {
+        self.changes.iter().find_map(|change| match change {
+            Change::Holes { gateway, holes } if *gateway == of => Some(holes),
+            _ => None,
+        })
+    }
 }
 
 impl Catalogue {
@@ -147,7 +160,7 @@ impl Catalogue {
     pub fn apply(&mut self, version: u64, edit: &Edit) {
         if edit.basis == self.version {
             self.version = version;
-            edit.changes.iter().for_each(|change| self.change(edit.at, change));
+            edit.changes.iter().for_each(|change| self.change(edit, change));
             self.forget_vouched();
             self.spare_needed(None);
             self.tidy_damage();
@@ -155,7 +168,8 @@ impl Catalogue {
         }
     }
 
-    fn change(&mut self, at: ClusterTime, change: &Change) {
+    fn change(&mut self, edit: &Edit, change: &Change) {
+        let at = edit.at;
         match *change {
             Change::Checked { gateway, stamp, log_is_whole, log_saved, log_from, ref files, ref log } => {
                 let disk = self.disks.entry(gateway).or_default();
@@ -178,15 +192,20 @@ impl Catalogue {
                     files.binary_search(&it.id).is_ok() && !surplus.contains(&it.id)
                 });
                 let restart = log.restart.as_ref();
-                if !log_is_whole || is_damaged {
+                let holes = edit.holes_of(gateway).filter(|_| is_damaged);
+                let is_riddled = is_damaged && holes.is_none();
+                if !log_is_whole || is_riddled {
                     let former =
                         |it: &Restart| Some(FormerLog { gateway, end: it.before?, open_from: it.open_from });
-                    self.lose_log(at, gateway, restart.and_then(former).filter(|_| !log_is_whole));
+                    self.lose_log(at, gateway, restart.and_then(former).filter(|_| !log_is_whole), None);
                 } else if let Some(restart) = restart {
                     self.doubt_log(at, gateway, restart);
                 }
-                if let Some(restart) = restart.filter(|_| !is_damaged) {
+                if let Some(restart) = restart.filter(|_| !is_riddled) {
                     self.regain_log(at, gateway, restart);
+                }
+                if holes.is_some() {
+                    self.lose_log(at, gateway, None, holes);
                 }
                 self.note_checked(gateway);
                 self.advance(gateway, log_from);
@@ -238,6 +257,7 @@ impl Catalogue {
             Change::Supplemented { gateway, until, ref files } => {
                 self.accept(files);
                 files.iter().for_each(|file| self.adopt(file));
+                files.first().into_iter().for_each(|file| self.note_made_up(&file.id.windows()));
                 self.advance(gateway, until);
             }
             Change::Adopted { gateway, ref asked, ref files } => {
@@ -312,6 +332,7 @@ impl Catalogue {
                 self.unasked = Some(from..if has_had_one { at.window() } else { from });
                 self.unaudited = Range::default();
             }
+            Change::Holes { .. } => {}
             Change::AuditResumed => (self.unasked, self.unaudited) = (None, all_time()),
         }
     }
@@ -383,7 +404,7 @@ impl Catalogue {
         self.take_stock(at, gateway, |_| false);
         let former =
             |it: &CheckedDisk| FormerLog { gateway, end: it.log_mark(), open_from: it.log_open_from };
-        self.lose_log(at, gateway, self.disks.get(&gateway).map(former));
+        self.lose_log(at, gateway, self.disks.get(&gateway).map(former), None);
         self.disks.remove(&gateway);
         self.awaited.remove(&gateway);
         self.spare_needed(None);
@@ -464,10 +485,11 @@ impl Catalogue {
         self.record_loss(at, true, lost);
     }
 
-    /// A log that has come through the end of `former` would make up for it.
-    fn lose_log(&mut self, at: ClusterTime, gateway: u16, former: Option<FormerLog>) {
+    /// A log that has come through the end of `former` would make up for it. If it has lost no more than `holes`, it
+    /// goes on holding what no other gateway has.
+    fn lose_log(&mut self, at: ClusterTime, gateway: u16, former: Option<FormerLog>, holes: Option<&Holes>) {
         let former = former.filter(|it| it.end.position > 0);
-        let mut lost = self.lose_witness(gateway, former);
+        let mut lost = self.lose_witness(gateway, former, holes.is_some());
         lost.extend(self.lose_untracked(gateway, former));
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {
             part(tenures, at, |holders| holders.contains(&gateway));
@@ -477,6 +499,9 @@ impl Catalogue {
                 end_last(tenures, at);
             }
             for mut tenure in std::mem::take(tenures) {
+                if holes.is_some() && tenure.holders == [gateway] {
+                    add(tenures, tenure.clone());
+                }
                 tenure.formers.extend(former.filter(|_| tenure.holders.contains(&gateway)));
                 tenure.holders.retain(|holder| *holder != gateway);
                 match tenure.holders.is_empty() {
@@ -489,44 +514,10 @@ impl Catalogue {
                 add(tenures, Tenure::new(from..Window::NEVER, holders));
             }
         }
+        if let Some(holes) = holes {
+            lost.iter_mut().for_each(|(feeder, it)| it.windows = common(&it.windows, &holes.of(*feeder)));
+        }
         self.lose_tenures(at, lost);
-    }
-
-    pub(super) fn record_loss(
-        &mut self,
-        at: ClusterTime,
-        sealed: bool,
-        lost: impl Iterator<Item = (FeederId, Range<Window>)>,
-    ) {
-        let (mut feeders, mut all) = (BTreeSet::new(), None::<Range<Window>>);
-        for (feeder, windows) in lost {
-            feeders.insert(feeder);
-            all = Some(all.map_or(windows.clone(), |all| hull(&all, &windows)));
-        }
-        let Some(windows) = all else { return };
-        let feeders = Vec::from_iter(feeders);
-        self.add_loss(Loss { at, feeders, windows, sealed, tenures: Vec::new(), contested: false });
-    }
-
-    /// Whether a loss that no file can withdraw covers all of this one.
-    pub fn has_named(&self, loss: &Loss) -> bool {
-        self.losses.iter().any(|it| {
-            !it.sealed
-                && hull(&it.windows, &loss.windows) == it.windows
-                && loss.feeders.iter().all(|feeder| it.feeders.binary_search(feeder).is_ok())
-        })
-    }
-
-    fn add_loss(&mut self, loss: Loss) {
-        self.losses.push(loss);
-        if self.losses.len() > LOSSES_KEPT {
-            let (oldest, next) = (self.losses.remove(0), &mut self.losses[0]);
-            next.feeders = Vec::from_iter(BTreeSet::from_iter(next.feeders.drain(..).chain(oldest.feeders)));
-            (next.windows, next.sealed) =
-                (hull(&next.windows, &oldest.windows), next.sealed && oldest.sealed);
-            next.contested &= oldest.contested;
-            next.tenures.clear();
-        }
     }
 }
 

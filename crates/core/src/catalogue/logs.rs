@@ -93,6 +93,20 @@ pub struct FormerLog {
     pub open_from: Window,
 }
 
+/// For each feeder, the windows from the first block that a log has lost to the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holes(BTreeMap<FeederId, Range<Window>>);
+
+impl Holes {
+    pub fn add(&mut self, feeder: FeederId, windows: Range<Window>) {
+        self.0.entry(feeder).and_modify(|known| *known = hull(known, &windows)).or_insert(windows);
+    }
+
+    pub fn of(&self, feeder: FeederId) -> Range<Window> {
+        self.0.get(&feeder).cloned().unwrap_or_default()
+    }
+}
+
 /// A gateway has restarted, and its disk may have dropped what it saved last, which nobody had heard of. Then only the
 /// `witness` has those readings. It lasts until all that the witness has of them is with their holders, or sealed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,11 +120,15 @@ pub struct Unvouched {
     pub is_torn: bool,
 }
 
-fn common(a: &Range<Window>, b: &Range<Window>) -> Range<Window> {
+pub(super) fn common(a: &Range<Window>, b: &Range<Window>) -> Range<Window> {
     a.start.max(b.start)..a.end.min(b.end)
 }
 
 impl Unvouched {
+    fn touches(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
+        overlap(&self.windows, windows) && self.feeders.binary_search(&feeder).is_ok()
+    }
+
     /// Its `windows` of each feeder, as tenures without a holder.
     fn lost(
         &self,
@@ -125,9 +143,7 @@ impl Unvouched {
 impl Catalogue {
     /// Whether some acked readings of these windows may be with none but a gateway that has yet to be compared with.
     pub fn is_unvouched(&self, feeder: FeederId, windows: &Range<Window>) -> bool {
-        self.unvouched
-            .iter()
-            .any(|it| overlap(&it.windows, windows) && it.feeders.binary_search(&feeder).is_ok())
+        self.unvouched.iter().any(|it| it.touches(feeder, windows))
     }
 
     /// A log has come back as long as it was known to be. Nobody knows whether it was longer.
@@ -189,17 +205,76 @@ impl Catalogue {
         let mut all = std::mem::take(&mut self.unvouched);
         all.iter_mut().for_each(|it| it.windows.start = it.windows.start.max(self.trimmable(it.witness)));
         all.retain(|it| !it.windows.is_empty() && !it.feeders.is_empty());
+        let is_open = |(feeder, tenure): &(FeederId, Tenure)| {
+            let own = |it: &&Unvouched| it.gateway == it.witness && tenure.holders.contains(&it.witness);
+            tenure.holders.is_empty() || all.iter().filter(own).any(|it| it.touches(*feeder, &tenure.windows))
+        };
+        self.losses.retain_mut(|loss| {
+            loss.tenures.retain(is_open);
+            !(loss.is_withdrawn() && loss.tenures.is_empty())
+        });
         self.unvouched = all;
     }
 
-    /// The gateway has lost its log, so it will never vouch. Returns what has to count as lost.
+    /// The gateway has lost its log, so it will never vouch, unless it `keeps_some`. Returns what has to count as lost.
     pub(super) fn lose_witness(
         &mut self,
         gateway: u16,
         former: Option<FormerLog>,
+        keeps_some: bool,
     ) -> Vec<(FeederId, Tenure)> {
-        let ended = Vec::from_iter(self.unvouched.extract_if(.., |it| it.witness == gateway));
-        ended.iter().filter(|it| it.is_torn).flat_map(|it| it.lost(it.windows.clone(), former)).collect()
+        // What it had brought back, with the other logs that have it, or had.
+        let mut brought = BTreeMap::<FeederId, Vec<Tenure>>::new();
+        for loss in &mut self.losses {
+            loss.tenures.retain_mut(|(feeder, tenure)| {
+                if !tenure.holders.contains(&gateway) {
+                    return true;
+                }
+                let mut left = tenure.clone();
+                left.holders.retain(|it| *it != gateway);
+                left.formers.extend(former);
+                brought.entry(*feeder).or_default().push(left.clone());
+                if left.holders.is_empty() {
+                    return keeps_some;
+                }
+                *tenure = left;
+                true
+            });
+        }
+        let (ended, mut all) =
+            (Vec::from_iter(self.unvouched.extract_if(.., |it| it.witness == gateway)), Vec::new());
+        for doubt in ended.iter().filter(|it| it.is_torn) {
+            for (feeder, whole) in doubt.lost(doubt.windows.clone(), former) {
+                let known = brought.get(&feeder).filter(|_| doubt.gateway == gateway).into_iter().flatten();
+                let parts =
+                    known.map(|it| Tenure { windows: common(&it.windows, &whole.windows), ..it.clone() });
+                let before = all.len();
+                all.extend(parts.filter(|it| !it.windows.is_empty()).map(|it| (feeder, it)));
+                all.extend((all.len() == before).then_some((feeder, whole)));
+            }
+        }
+        self.unvouched.extend(ended.into_iter().filter(|_| keeps_some));
+        let (lost, held): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.1.holders.is_empty());
+        self.await_regained(Window::NEVER, &held);
+        lost
+    }
+
+    /// The first holder of each tenure has brought it back. Until it has passed on or sealed what it has before `until`,
+    /// readers may miss that, and it is lost again with this log.
+    fn await_regained(&mut self, until: Window, regained: &[(FeederId, Tenure)]) {
+        let mut groups = BTreeMap::<_, BTreeSet<FeederId>>::new();
+        for (feeder, Tenure { windows, holders, .. }) in regained {
+            groups.entry((holders[0], windows.start, windows.end.min(until))).or_default().insert(*feeder);
+            let sealed = common(windows, &(self.trimmable(holders[0])..self.sealed_until));
+            if !sealed.is_empty() {
+                let awaited = self.awaited.entry(holders[0]).or_insert(sealed.clone());
+                *awaited = hull(awaited, &sealed);
+            }
+        }
+        for ((gateway, start, end), feeders) in groups {
+            let (feeders, windows) = (Vec::from_iter(feeders), start..end);
+            self.add_unvouched(Unvouched { gateway, witness: gateway, feeders, windows, is_torn: true });
+        }
     }
 
     /// Names a loss of unsealed readings, and keeps what it takes to withdraw it.
@@ -221,53 +296,44 @@ impl Catalogue {
         let lost = self.losses.iter().flat_map(|loss| &loss.tenures).map(|(_, tenure)| tenure);
         let formers = self.tenures.iter().flatten().chain(lost).flat_map(|tenure| &tenure.formers);
         let Some(open_from) = formers.filter(|it| is_back(it)).map(|it| it.open_from).min() else { return };
+        let hold = |tenure: &mut Tenure| {
+            if let Err(place) = tenure.holders.binary_search(&gateway) {
+                tenure.holders.insert(place, gateway);
+            }
+        };
         let mut regained = Vec::new();
-        self.losses.retain_mut(|loss| {
-            let before = regained.len();
-            regained.extend(loss.tenures.extract_if(.., |(_, tenure)| has_back(tenure)));
-            if regained.len() == before {
-                return true;
+        for loss in self.losses.iter_mut().filter(|loss| loss.tenures.iter().any(|it| has_back(&it.1))) {
+            for (feeder, mut tenure) in std::mem::take(&mut loss.tenures) {
+                if has_back(&tenure) {
+                    tenure.formers.retain(|it| !is_back(it));
+                    if restart.is_torn {
+                        // It can't vouch for what may have been torn off.
+                        let windows = common(&tenure.windows, &(open_from..Window::NEVER));
+                        loss.tenures.push((feeder, Tenure { windows, ..tenure.clone() }));
+                        tenure.windows.end = tenure.windows.end.min(open_from);
+                    }
+                    let was_lost = tenure.holders.is_empty();
+                    hold(&mut tenure);
+                    regained.extend(was_lost.then(|| (feeder, tenure.clone())));
+                }
+                loss.tenures.push((feeder, tenure));
             }
-            // Nobody is left to vouch for what may have been torn off.
-            for (feeder, tenure) in regained[before..].iter_mut().filter(|_| restart.is_torn) {
-                let windows = common(&tenure.windows, &(open_from..Window::NEVER));
-                let formers = tenure.formers.iter().copied().filter(|it| !is_back(it)).collect();
-                tenure.windows.end = tenure.windows.end.min(open_from);
-                loss.tenures.extend(
-                    (!windows.is_empty())
-                        .then_some((*feeder, Tenure { windows, holders: Vec::new(), formers })),
-                );
+            loss.tenures.retain(|it| !it.1.windows.is_empty());
+            loss.restate();
+        }
+        self.await_regained(at.window(), &regained);
+        if self.tenures.iter().flatten().any(has_back) {
+            for tenure in Arc::make_mut(&mut self.tenures).iter_mut().flatten().filter(|it| has_back(it)) {
+                tenure.formers.retain(|it| !is_back(it));
+                hold(tenure);
             }
-            loss.feeders = Vec::from_iter(BTreeSet::from_iter(loss.tenures.iter().map(|it| it.0)));
-            let left = loss.tenures.iter().map(|it| it.1.windows.clone()).reduce(|a, b| hull(&a, &b));
-            left.map(|left| loss.windows = left).is_some()
-        });
-        let mut groups = BTreeMap::<_, BTreeSet<FeederId>>::new();
+        }
         for (feeder, tenure) in regained {
-            let Range { start, end } = tenure.windows;
-            groups.entry((start, end.min(at.window()))).or_default().insert(feeder);
-            let sealed = start.max(self.trimmable(gateway))..end.min(self.sealed_until);
-            if !sealed.is_empty() {
-                let awaited = self.awaited.entry(gateway).or_insert(sealed.clone());
-                *awaited = hull(awaited, &sealed);
-            }
-            let windows = start.max(self.sealed_until)..end;
+            let windows = common(&tenure.windows, &(self.sealed_until..Window::NEVER));
             if let Some(all) = Arc::make_mut(&mut self.tenures).get_mut(usize::from(feeder))
                 && !windows.is_empty()
             {
                 all.insert(0, Tenure { windows, ..tenure });
-            }
-        }
-        // Until they have been passed on or sealed, readers may miss them, and they are lost again with this log.
-        for ((start, end), feeders) in groups {
-            let (feeders, windows) = (Vec::from_iter(feeders), start..end);
-            self.add_unvouched(Unvouched { gateway, witness: gateway, feeders, windows, is_torn: true });
-        }
-        if self.tenures.iter().flatten().any(has_back) {
-            for tenure in Arc::make_mut(&mut self.tenures).iter_mut().flatten().filter(|it| has_back(it)) {
-                tenure.formers.retain(|it| !is_back(it));
-                tenure.holders.push(gateway);
-                tenure.holders.sort_unstable();
             }
         }
         self.doubt_log(at, gateway, &Restart { open_from, ..restart.clone() });

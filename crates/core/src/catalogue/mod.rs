@@ -9,6 +9,7 @@ mod edit;
 mod file;
 mod holdings;
 mod logs;
+mod losses;
 mod replica;
 mod untracked;
 
@@ -17,10 +18,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub use damage::Damage;
-pub use edit::{Change, Edit, LOSSES_KEPT};
+pub use edit::{Change, Edit};
 pub use file::{ARCHIVE, ArchiveStock, File, FileId, Inheritance, Remains, Seal, has_archive};
 pub use holdings::Holdings;
-pub use logs::{CheckedLog, FormerLog, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
+pub use logs::{CheckedLog, FormerLog, Holes, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
+pub use losses::LOSSES_KEPT;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 pub use replica::{Cursor, Replica, Update};
 use serde::{Deserialize, Serialize};
@@ -163,7 +165,8 @@ pub struct Loss {
     /// They were in sealed files. If those all turn up again, the loss is withdrawn.
     #[serde(default)]
     pub sealed: bool,
-    /// If they were in logs that may come back: all that is lost, by feeder.
+    /// If they were in logs that may come back: all that is lost, by feeder. One with holders has come back, and is
+    /// kept until it is safe.
     #[serde(default)]
     pub tenures: Vec<(FeederId, Tenure)>,
     /// No disk has lost anything. Some slots got two readings, and only one of each is kept.
@@ -263,6 +266,11 @@ impl Catalogue {
             (!files.is_empty()).then(|| (*from, Arc::new(Period { version: period.version, files })))
         });
         (self.periods, self.unaudited) = (Arc::new(held.collect()), all_time());
+    }
+
+    /// Oldest first, without those that are withdrawn.
+    pub fn named_losses(&self) -> impl Iterator<Item = &Loss> {
+        self.losses.iter().filter(|loss| !loss.is_withdrawn())
     }
 
     pub fn has_lost(&self, feeder: FeederId, windows: &Range<Window>) -> bool {

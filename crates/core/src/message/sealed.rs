@@ -7,7 +7,7 @@ use bytes::Bytes;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{ArchiveStock, Cursor, DiskStamp, File, FileId, Remains, Seal, Update};
+use crate::catalogue::{ArchiveStock, Cursor, DiskStamp, File, FileId, Holes, Remains, Seal, Update};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SealedMessage {
@@ -25,6 +25,8 @@ pub enum SealedMessage {
         kept_from: Window,
         /// Its log was not empty at its start.
         had_log: bool,
+        /// Where all the blocks were that its log has lost, if it can tell.
+        holes: Option<Holes>,
     },
     /// Gateway to gateway.
     FetchPiece {
@@ -70,8 +72,7 @@ pub struct Jobs {
     pub uploads: Vec<ArchiveJob>,
     /// Files to read whole.
     pub verifies: Vec<FileId>,
-    /// A damaged file, and the id under which to seal its sound blocks.
-    pub salvage: Option<(FileId, FileId)>,
+    pub salvage: Option<SalvageJob>,
     pub deletes: Vec<FileId>,
     /// Copies that it need no longer report.
     pub recorded: Vec<FileId>,
@@ -94,6 +95,15 @@ pub struct FileJob {
     pub without: Vec<(FileId, Seal)>,
     /// One of the two holders decodes what it has written, to see that it gives the same readings.
     pub decode: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SalvageJob {
+    pub damaged: File,
+    /// The id under which to seal its sound blocks.
+    pub new: FileId,
+    /// The fingerprints of the period's files. It makes no other with the same readings.
+    pub known: Vec<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

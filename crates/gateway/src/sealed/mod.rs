@@ -157,9 +157,9 @@ impl Files {
         self.copying.follow(copies, &recorded, &mut self.tasks);
         self.uploading.follow(uploads);
         self.verifying.follow(verifies);
-        if self.salvage.as_ref().map(|(new, _)| *new) != jobs.salvage.map(|(_, new)| new) {
-            self.salvage = jobs.salvage.map(|(_, new)| (new, None));
-            self.tasks.extend(jobs.salvage.map(|(damaged, new)| Task::Salvage(damaged, new)));
+        if self.salvage.as_ref().map(|(new, _)| *new) != jobs.salvage.as_ref().map(|job| job.new) {
+            self.salvage = jobs.salvage.as_ref().map(|job| (job.new, None));
+            self.tasks.extend(jobs.salvage.map(Task::Salvage));
         }
         self.delete(now, deletes);
         let tidy =
@@ -233,13 +233,14 @@ impl Files {
                 self.listing.end(now + RETRY);
                 let (Some((damaged, listing)), Some(leader)) = (listed, self.leader) else { return };
                 self.on_damaged(damaged);
-                let (Listing { files, damaged, kept_from }, stamp) = (listing, self.stamp);
+                let (Listing { files, damaged, kept_from, holes }, stamp) = (listing, self.stamp);
                 let inventory = SealedMessage::Inventory {
                     stamp,
                     files: files.into(),
                     damaged,
                     kept_from,
                     had_log: self.had_log,
+                    holes,
                 };
                 out.send(leader, Message::Sealed(inventory));
             }

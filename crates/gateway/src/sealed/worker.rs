@@ -8,9 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use nordlicht_core::Mono;
-use nordlicht_core::catalogue::{File, FileId, Remains, Seal};
+use nordlicht_core::catalogue::{File, FileId, Holes, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
-use nordlicht_core::message::sealed::{ArchiveJob, FileJob, Survey};
+use nordlicht_core::message::sealed::{ArchiveJob, FileJob, SalvageJob, Survey};
 use nordlicht_store::{
     Archive, Check, Contested, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
 };
@@ -25,8 +25,7 @@ pub enum Task {
     /// No reading before the window will come to the log any more.
     Tidy(Tidy, Window),
     Delete(Vec<FileId>),
-    /// The sound blocks of the first become the second.
-    Salvage(FileId, FileId),
+    Salvage(SalvageJob),
     /// This and the next are done in steps, between other tasks.
     Verify(FileId),
     Seal(FileJob),
@@ -92,6 +91,7 @@ pub struct Listing {
     pub files: Vec<FileId>,
     pub damaged: Vec<FileId>,
     pub kept_from: Window,
+    pub holes: Option<Holes>,
 }
 
 pub enum Written {
@@ -158,9 +158,10 @@ impl Worker {
                 Outcome::Deleted(files)
             }
             Task::Verify(file) => return self.verifying.replace((file, None)).and(None),
-            Task::Salvage(damaged, new) => {
-                Outcome::Salvaged(new, logged("salvage", self.sealed.salvage(damaged, new)).flatten())
-            }
+            Task::Salvage(SalvageJob { damaged, new, known }) => Outcome::Salvaged(
+                new,
+                logged("salvage", self.sealed.salvage(&damaged, new, &known)).flatten(),
+            ),
             Task::Receive { file, seal, offset, bytes } => {
                 let result = match self.receive(file, seal, offset, &bytes) {
                     Err(error) if is_damage(&error) => Written::Damaged,
@@ -187,7 +188,12 @@ impl Worker {
 
     fn list(&self) -> io::Result<Listing> {
         let files = self.sealed.list()?;
-        Ok(Listing { files, damaged: self.sealed.list_damaged()?, kept_from: self.sealed.kept_from()? })
+        Ok(Listing {
+            files,
+            damaged: self.sealed.list_damaged()?,
+            kept_from: self.sealed.kept_from()?,
+            holes: self.log.holes(),
+        })
     }
 
     fn set_sealing(&mut self, job: Option<FileJob>) -> Option<Outcome> {

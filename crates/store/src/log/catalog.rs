@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use nordlicht_core::catalogue::Holes;
 use nordlicht_core::disk::Disk;
 
 use super::index::{self, Entry};
@@ -79,6 +80,8 @@ pub struct Catalog {
     pub damaged: u64,
     /// Those of them that a power cut may have left of a write that was never synced.
     pub torn: u64,
+    /// How many of them an index knew, and where those were.
+    placed: (u64, Holes),
     /// Blocks of earlier spans are no part of the log, though a segment may still have some.
     pub trimmed: Span,
     /// The others that are in memory, with their counts of entries, the least recently used first.
@@ -88,9 +91,7 @@ pub struct Catalog {
 impl Catalog {
     /// Takes the positions at which runs ended. A run commits each of its segments in full before it begins the next.
     pub fn note_runs(&mut self, ends: impl Iterator<Item = u64>, last: SegmentId) {
-        let ends = BTreeMap::from_iter(
-            ends.filter(|end| *end > 0).map(|end| ((end >> 32) as SegmentId, end as u32)),
-        );
+        let ends = BTreeMap::from_iter(ends.map(|end| ((end >> 32) as SegmentId, end as u32)));
         let first = ends.keys().next().copied().unwrap_or(last);
         for (id, segment) in self.segments.range_mut(first..) {
             segment.committed = ends.get(id).copied().or((*id < last).then_some(u32::MAX));
@@ -100,6 +101,11 @@ impl Catalog {
     /// The damaged blocks that had been committed.
     pub fn lost(&self) -> u64 {
         self.damaged - self.torn
+    }
+
+    /// None unless an index knew every block that is lost.
+    pub fn holes(&self) -> Option<Holes> {
+        (self.lost() > 0 && self.placed.0 == self.lost()).then(|| self.placed.1.clone())
     }
 
     /// Makes blocks at the end of a segment visible, and returns how many it has.
@@ -254,12 +260,14 @@ impl Shared {
             let mut catalog = self.lock();
             let Some(segment) = catalog.segments.get_mut(&id) else { return Ok(()) };
             let Some(entries) = segment.entries.as_mut().map(Arc::make_mut) else { continue };
-            let before = entries.len();
-            entries.retain(|entry| offsets.binary_search(&entry.offset).is_err());
-            let blocks = (before - entries.len()) as u64;
+            let gone =
+                Vec::from_iter(entries.extract_if(.., |entry| offsets.binary_search(&entry.offset).is_ok()));
+            let blocks = gone.len() as u64;
             segment.revision += 1;
             catalog.unsaved.insert(id);
             catalog.damaged += blocks;
+            catalog.placed.0 += blocks;
+            gone.iter().for_each(|entry| catalog.placed.1.add(entry.feeder, entry.windows()));
             break blocks;
         };
         tracing::warn!(file = %Name::Segment(id), blocks, "dropped damaged blocks");

@@ -17,6 +17,7 @@ use std::ops::Range;
 pub use inspect::{locate_blocks, locate_blocks_after};
 pub(crate) use reader::Feeders;
 pub use reader::{Page, Reader, Summary};
+pub(crate) use segment::Source;
 pub use store::Store;
 
 pub use crate::location::Location;

@@ -17,8 +17,10 @@ pub enum Name {
     Index(SegmentId, Range<Span>, u64),
     /// From 0.2: the highest segment that its retention has deleted, and the first window that it has spared.
     Deleted(SegmentId, Window),
-    /// The highest segment that trimming has deleted, and the window at which the log now starts.
+    /// The segments up to this one have gone, and the log now starts at the window. Earlier releases may have kept some of them.
     Trimmed(SegmentId, Window),
+    /// The first and the last of some later segments that have gone too.
+    Dropped(SegmentId, SegmentId),
 }
 
 impl Name {
@@ -30,8 +32,21 @@ impl Name {
     }
 
     pub fn segment(&self) -> SegmentId {
-        let (Self::Segment(id) | Self::Index(id, ..) | Self::Deleted(id, _) | Self::Trimmed(id, _)) = self;
+        let (Self::Segment(id)
+        | Self::Index(id, ..)
+        | Self::Deleted(id, _)
+        | Self::Trimmed(id, _)
+        | Self::Dropped(_, id)) = self;
         *id
+    }
+
+    /// The first of the segments that it says have gone, and the one after the last.
+    pub fn gone(&self) -> Option<(u64, u64)> {
+        match *self {
+            Self::Segment(_) | Self::Index(..) => None,
+            Self::Deleted(last, _) | Self::Trimmed(last, _) => Some((0, u64::from(last) + 1)),
+            Self::Dropped(first, last) => Some((first.into(), u64::from(last) + 1)),
+        }
     }
 
     fn parse(text: &str) -> Option<Self> {
@@ -44,6 +59,7 @@ impl Name {
             ("idx", &[start, end, bytes]) => Self::Index(id, Span(start)..Span(end), bytes),
             ("deleted", &[window]) => Self::Deleted(id, Window(window)),
             ("trimmed", &[window]) => Self::Trimmed(id, Window(window)),
+            ("dropped", &[last]) => Self::Dropped(id, last.try_into().ok()?),
             _ => return None,
         };
         (name.to_string() == text).then_some(name)
@@ -59,6 +75,7 @@ impl fmt::Display for Name {
             }
             Self::Deleted(id, window) => write!(f, "readings-{id:010}-{}.deleted", window.0),
             Self::Trimmed(id, window) => write!(f, "readings-{id:010}-{}.trimmed", window.0),
+            Self::Dropped(first, last) => write!(f, "readings-{first:010}-{last}.dropped"),
         }
     }
 }

@@ -11,7 +11,7 @@ use super::catalog::{Catalog, Segment, Shared};
 use super::lineage::Lineage;
 use super::names::Name;
 use super::segment::Source;
-use super::trim::Trimmer;
+use super::trim::{Runs, Trimmer};
 use crate::Span;
 
 /// Power cuts and dying disks damage the newest data first, and it is the data that acks still depend on.
@@ -25,37 +25,23 @@ pub struct Recovered {
     pub is_torn: bool,
     pub lineage: Lineage,
     pub trimmer: Trimmer,
-    /// The highest segment that is missing with its index.
-    pub gap: Option<SegmentId>,
+    /// The segments that are missing with their indexes.
+    pub gaps: Runs,
     /// Segments that could not be settled for lack of space. No commit succeeds until they are.
     pub doubtful: Vec<SegmentId>,
 }
 
 pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
     let (names, lineage) = (Name::list(&*disk)?, Lineage::load(&*disk)?);
-    let (mut catalog, mut trimmer) = (Catalog::default(), Trimmer::default());
-    // Segments up to this one may have been deleted on purpose.
-    let (mut deleted, mut last_id) = (0, 0);
-    for name in &names {
-        last_id = last_id.max(name.segment());
-        match *name {
-            Name::Segment(id) => drop(catalog.segments.insert(id, Segment::default())),
-            Name::Index(..) => {}
-            Name::Trimmed(id, window) => {
-                trimmer.leftovers.extend(trimmer.mark.map(|(id, window)| Name::Trimmed(id, window)));
-                (trimmer.mark, catalog.trimmed) = (Some((id, window)), Span::of(window));
-                deleted = deleted.max(id);
-            }
-            Name::Deleted(id, _) => {
-                trimmer.leftovers.push(name.clone());
-                deleted = deleted.max(id);
-            }
-        }
-    }
+    let (mut catalog, (mut trimmer, start)) = (Catalog::default(), Trimmer::load(&names));
+    catalog.trimmed = start.map(Span::of).unwrap_or_default();
+    let last_id = names.iter().map(Name::segment).max().unwrap_or(0);
+    let segments = names.iter().filter(|it| matches!(it, Name::Segment(_)));
+    catalog.segments.extend(segments.map(|it| (it.segment(), Segment::default())));
     let by_retention = names.iter().filter(|it| matches!(it, Name::Deleted(..))).map(Name::segment).max();
     for name in names {
         let Name::Index(id, ref spans, bytes) = name else { continue };
-        let is_needed = id > deleted || spans.end > catalog.trimmed && Some(id) > by_retention;
+        let is_needed = !trimmer.is_gone(id) || spans.end > catalog.trimmed && Some(id) > by_retention;
         if is_needed || catalog.segments.contains_key(&id) {
             let segment = Segment::indexed(name.clone(), spans.clone(), bytes);
             trimmer.leftovers.extend(catalog.segments.insert(id, segment).and_then(|old| old.index_name));
@@ -64,12 +50,12 @@ pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
         }
     }
     // A folder that has never had a reading has nothing to keep apart from those to come.
-    if last_id == 0 && trimmer.mark.is_some() && !has_sealed_files(&*disk)? {
+    if last_id == 0 && start.is_some() && !has_sealed_files(&*disk)? {
         catalog.trimmed = Span::default();
     }
-    let gap = last_gap(&catalog, deleted);
-    if let Some(id) = gap {
-        tracing::error!(file = %Name::Segment(id), "a file of the log is missing");
+    let gaps = trimmer.gaps(catalog.segments.keys().copied());
+    for (first, _) in &gaps {
+        tracing::error!(file = %Name::Segment(*first as SegmentId), "a file of the log is missing");
         catalog.damaged += 1;
     }
     catalog.note_runs(lineage.ends().map(|end| end.position), last_id);
@@ -80,15 +66,18 @@ pub fn recover(disk: Arc<dyn Disk>) -> io::Result<Recovered> {
     let doubtful = verify_newest(&shared)?;
     let intact = shared.entries(last_id)?.last().map_or(0, |entry| entry.end() as u32);
     let torn_from = shared.lock().segments.get(&last_id).and_then(|it| it.torn_from).filter(|_| was_open);
-    let end =
-        if deleted > 0 && deleted == last_id { u32::MAX } else { torn_from.unwrap_or(intact).min(intact) };
+    let end = if last_id > 0 && trimmer.is_gone(last_id) {
+        u32::MAX
+    } else {
+        torn_from.unwrap_or(intact).min(intact)
+    };
     Ok(Recovered {
         shared,
         end: (last_id, end),
         is_torn: torn_from.is_some(),
         lineage,
         trimmer,
-        gap,
+        gaps,
         doubtful,
     })
 }
@@ -97,13 +86,6 @@ fn has_sealed_files(disk: &dyn Disk) -> io::Result<bool> {
     let mut found = false;
     disk.for_each_name(&mut |name| found |= name.ends_with(".sealed") || name.ends_with(".damaged"))?;
     Ok(found)
-}
-
-/// Segments are numbered without gaps.
-fn last_gap(catalog: &Catalog, deleted: SegmentId) -> Option<SegmentId> {
-    let ids = || catalog.segments.keys().copied().filter(|id| *id > deleted);
-    let pairs = std::iter::once(deleted).chain(ids()).zip(ids());
-    pairs.filter(|(before, id)| id - before > 1).map(|(_, id)| id - 1).last()
 }
 
 /// Drops the blocks that lie beyond the end of their file, or whose file is missing.

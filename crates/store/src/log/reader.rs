@@ -115,6 +115,11 @@ impl Reader {
         self.0.lock().lost()
     }
 
+    /// Where the [`Self::lost`] blocks were, if that is known of them all.
+    pub fn holes(&self) -> Option<nordlicht_core::catalogue::Holes> {
+        self.0.lock().holes()
+    }
+
     /// See [`nordlicht_core::disk::Disk::look`].
     pub fn look(&self, now: Mono) -> io::Result<()> {
         self.0.disk.look(now)

@@ -27,10 +27,14 @@ pub struct Source {
 impl Source {
     pub fn open(disk: &dyn Disk, name: &Name) -> io::Result<Self> {
         match disk.open(&name.to_string()) {
-            Ok(file) => Ok(Self { size: file.size()?, file: Some(file) }),
+            Ok(file) => Self::of(file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self { file: None, size: 0 }),
             Err(error) => Err(error),
         }
+    }
+
+    pub fn of(file: Box<dyn DiskFile>) -> io::Result<Self> {
+        Ok(Self { size: file.size()?, file: Some(file) })
     }
 
     pub fn read(&self, offset: u64, len: u64) -> io::Result<Bytes> {

@@ -14,7 +14,7 @@ use super::lineage::Lineage;
 use super::names::Name;
 use super::open::{Recovered, recover};
 use super::segment::{MAX_UNSYNCED, Source};
-use super::trim::Trimmer;
+use super::trim::{Runs, Trimmer};
 use super::{Reader, SegmentId, overlap};
 use crate::{Block, Contested, Union};
 
@@ -41,8 +41,8 @@ pub struct Store {
     lineage: Lineage,
     /// How many damaged blocks the lineage takes account of, and how many of those were lost.
     noted: (u64, u64),
-    /// The highest segment that opening found missing with its index.
-    gap: Option<SegmentId>,
+    /// The segments that opening found missing with their indexes, until the lineage shows it.
+    gaps: Runs,
     doubtful: Vec<SegmentId>,
     segment_bytes: u64,
     trimmer: Trimmer,
@@ -62,7 +62,7 @@ struct OpenSegment {
 impl Store {
     /// It works on a full disk and on damaged files. It fails if the disk can't read or sync; try again later.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let Recovered { shared, end, is_torn, lineage, trimmer, gap, doubtful } = recover(disk)?;
+        let Recovered { shared, end, is_torn, lineage, trimmer, gaps, doubtful } = recover(disk)?;
         Ok(Self {
             shared: Arc::new(shared),
             buffer: Vec::new(),
@@ -73,7 +73,7 @@ impl Store {
             was_torn: is_torn,
             lineage,
             noted: (0, 0),
-            gap,
+            gaps,
             doubtful,
             segment_bytes: SEGMENT_BYTES,
             trimmer,
@@ -125,6 +125,9 @@ impl Store {
                 }
             }
             contested.compare(&kept, group);
+            if kept.len() > held.max(1) {
+                contested.compare_intervals(kept.iter());
+            }
             new.extend(kept.drain(held..));
         }
         new.into_iter().for_each(|block| self.append(block));
@@ -335,7 +338,7 @@ impl Store {
             self.lineage.begin(&*self.shared.disk, Some(self.position()))?;
         }
         self.noted = found;
-        self.trimmer.written_off = self.gap.unwrap_or(0);
+        self.trimmer.write_off(self.gaps.drain(..));
         Ok(())
     }
 }

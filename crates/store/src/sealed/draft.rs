@@ -3,10 +3,11 @@
 use std::io;
 use std::sync::Arc;
 
-use nordlicht_core::catalogue::FileId;
+use nordlicht_core::catalogue::{FileId, Seal};
 use nordlicht_core::disk::{Disk, DiskFile};
 
 use super::Sealed;
+use super::index::Index;
 use super::name::Held;
 
 /// Small enough that a sync of the log never waits long behind one of these.
@@ -38,6 +39,14 @@ impl Draft {
 
     pub fn reopen(&self) -> io::Result<Box<dyn DiskFile>> {
         self.disk.open(&self.name)
+    }
+
+    /// Adds the index after its blocks, and publishes the file.
+    pub fn finish(mut self, index: &Index) -> io::Result<Seal> {
+        let encoded = index.encode();
+        let seal = index.seal(encoded.len());
+        self.write(&encoded, index.blocks_end())?;
+        self.publish(index.id, seal.bytes).map(|()| seal)
     }
 
     pub fn publish(mut self, id: FileId, bytes: u64) -> io::Result<()> {

@@ -63,7 +63,7 @@ impl Incoming {
         let (mut outcome, mut is_gain) = (self.check(), false);
         if outcome.as_ref().is_err_and(is_damage) {
             is_gain = match self.draft.folder().open_damaged(id)? {
-                Some((own, _)) => patch(&mut self.draft, &*own, id, bytes)?,
+                Some((own, _)) => patch(&mut self.draft, own, id, bytes).map(|()| true)?,
                 None => {
                     keeps_damaged && !self.draft.folder().with_files(|files| Ok(files.contains_key(&id)))?
                 }

@@ -1,17 +1,16 @@
-//! Making the most of damaged copies. The index has each block's checksum, so damage costs a block and not the file.
+//! Making one copy out of two damaged ones, block by block.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 
-use nordlicht_core::catalogue::{FileId, Remains};
+use nordlicht_core::catalogue::FileId;
 use nordlicht_core::disk::DiskFile;
-use nordlicht_core::ranges::hull;
 
 use super::draft::Draft;
-use super::index::{Entry, FOOTER, Index};
-use super::{Sealed, is_damage};
-use crate::block::packed::Unpacker;
+use super::index::{FOOTER, Index};
+use super::walk::walk;
+use crate::log::Source;
 
 const SECTOR: usize = 4096;
 /// Up to 256 mixes are tried, of which a wrong one has the right checksum once in 16 million mends.
@@ -52,8 +51,19 @@ fn mixes<'a>(one: &'a [u8], other: &'a [u8]) -> impl Iterator<Item = Vec<u8>> + 
     [one, other].into_iter().map(<[u8]>::to_vec).chain(mixed)
 }
 
-/// Puts into `draft` whatever `other` has sound and it has not. False if the two don't even give an index.
-pub(super) fn patch(draft: &mut Draft, other: &dyn DiskFile, id: FileId, size: u64) -> io::Result<bool> {
+/// Puts into `draft` whatever `other` has sound and it has not.
+pub(super) fn patch(draft: &mut Draft, other: Box<dyn DiskFile>, id: FileId, size: u64) -> io::Result<()> {
+    if patch_by_index(draft, &*other, id, size)? {
+        return Ok(());
+    }
+    walk(
+        &Source::of(other)?,
+        |entry, bytes| if entry.end() <= size { draft.write(&bytes, entry.offset) } else { Ok(()) },
+    )
+}
+
+/// False if the two don't give an index.
+fn patch_by_index(draft: &mut Draft, other: &dyn DiskFile, id: FileId, size: u64) -> io::Result<bool> {
     let own = draft.reopen()?;
     let both = |range: Range<u64>| -> io::Result<_> {
         Ok((super::file::read(&*own, range.clone())?, read_leniently(other, range)?))
@@ -82,37 +92,4 @@ pub(super) fn patch(draft: &mut Draft, other: &dyn DiskFile, id: FileId, size: u
         return Ok(true);
     }
     Ok(false)
-}
-
-impl Sealed {
-    /// Seals the sound blocks of a damaged file as `new`, and leaves that file as it is. None if it has none, or all.
-    pub fn salvage(&self, damaged: FileId, new: FileId) -> io::Result<Option<Remains>> {
-        let file = self.unwatched(damaged)?;
-        let (mut draft, mut unpacker) = (Draft::create(self)?, Unpacker::default());
-        let mut index =
-            Index { id: new, fingerprint: 0, feeders: file.feeders().to_vec(), entries: Vec::new() };
-        let (mut feeders, mut windows) = (BTreeSet::new(), None);
-        for &entry in &file.index.entries {
-            match file.blocks(&[entry]) {
-                Ok(blocks) => {
-                    let offset = index.blocks_end();
-                    index.fingerprint = index.fingerprint.wrapping_add(unpacker.fingerprint(&blocks[0])?);
-                    draft.write(&blocks[0], offset)?;
-                    index.entries.push(Entry { offset, ..entry });
-                }
-                Err(error) if is_damage(&error) || nordlicht_core::disk::is_bad_sector(&error) => {
-                    let span = entry.key.0.windows();
-                    windows = Some(windows.map_or(span.clone(), |lost| hull(&lost, &span)));
-                    feeders.insert(entry.key.1);
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        let Some(windows) = windows.filter(|_| !index.entries.is_empty()) else { return Ok(None) };
-        let encoded = index.encode();
-        let seal = index.seal(encoded.len());
-        draft.write(&encoded, index.blocks_end())?;
-        draft.publish(new, seal.bytes)?;
-        Ok(Some(Remains { id: new, seal, lost_feeders: Vec::from_iter(feeders), lost_windows: windows }))
-    }
 }

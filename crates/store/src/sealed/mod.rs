@@ -13,9 +13,11 @@ mod kept;
 mod mend;
 mod name;
 mod retrial;
+mod salvage;
 mod scan;
 mod scrub;
 mod verify;
+mod walk;
 mod write;
 
 use std::io;

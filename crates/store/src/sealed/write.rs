@@ -62,15 +62,11 @@ impl SealedWriter {
     }
 
     /// Makes the file durable under its name. Without readings there is no file.
-    pub fn finish(mut self) -> io::Result<Option<Seal>> {
+    pub fn finish(self) -> io::Result<Option<Seal>> {
         if self.index.entries.is_empty() {
             return Ok(None);
         }
-        let encoded = self.index.encode();
-        let seal = self.index.seal(encoded.len());
-        self.draft.write(&encoded, self.index.blocks_end())?;
-        self.draft.publish(self.index.id, seal.bytes)?;
-        Ok(Some(seal))
+        self.draft.finish(&self.index).map(Some)
     }
 }
 
@@ -145,7 +141,9 @@ impl Sealer {
             }
         }
         for (feeder, kept) in kept {
-            self.contested.compare(&kept, &Vec::from_iter(blocks.iter().filter(|it| it.feeder() == feeder)));
+            let own = Vec::from_iter(blocks.iter().filter(|it| it.feeder() == feeder));
+            self.contested.compare(&kept, &own);
+            self.contested.compare_intervals(kept.iter().chain(own));
         }
         // A block that doesn't decode is passed on, for the writer to find.
         Ok(blocks.into_iter().filter_map(|block| sealed.add_new(&block).unwrap_or(Some(block))).collect())

@@ -1,0 +1,101 @@
+//! Saving the sound blocks of a file that no other copy can mend.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use bytes::Bytes;
+use nordlicht_core::catalogue::{File, FileId, Remains};
+use nordlicht_core::disk::is_bad_sector;
+use nordlicht_core::ranges::hull;
+
+use super::draft::Draft;
+use super::index::{Entry, Index, Key};
+use super::walk::walk;
+use super::{Sealed, SealedFile, is_damage};
+use crate::Span;
+use crate::block::packed::Unpacker;
+use crate::log::Source;
+
+/// The sound blocks, end to end.
+struct Salvage {
+    draft: Draft,
+    index: Index,
+    unpacker: Unpacker,
+    /// Where blocks are missing, or may be.
+    lost: Vec<Key>,
+}
+
+impl Sealed {
+    /// Seals the sound blocks of a damaged file as `new`, and leaves that file as it is. If only its index is damaged, it
+    /// gets that back instead. None then, and if it has no sound block, or just those of a file with a `known` fingerprint.
+    pub fn salvage(&self, damaged: &File, new: FileId, known: &[u64]) -> io::Result<Option<Remains>> {
+        let index =
+            Index { id: damaged.id, fingerprint: 0, feeders: damaged.feeders.to_vec(), entries: Vec::new() };
+        let mut salvage =
+            Salvage { draft: Draft::create(self)?, index, unpacker: Unpacker::default(), lost: Vec::new() };
+        match self.unwatched(damaged.id) {
+            Ok(file) => salvage.read_by_index(&file)?,
+            Err(error) if is_gone(&error) => {
+                let (file, _) = self.open_damaged(damaged.id)?.ok_or(error)?;
+                salvage.read_without_index(&Source::of(file)?, damaged)?;
+            }
+            Err(error) => return Err(error),
+        }
+        if salvage.index.seal(salvage.index.encode().len()) == damaged.seal {
+            salvage.draft.finish(&salvage.index)?;
+            self.note_change();
+            return Ok(None);
+        }
+        let is_gain = !salvage.index.entries.is_empty() && !known.contains(&salvage.index.fingerprint);
+        let spans = salvage.lost.iter().map(|(span, _)| span.windows());
+        let Some(lost_windows) = spans.reduce(|a, b| hull(&a, &b)).filter(|_| is_gain) else {
+            return Ok(None);
+        };
+        let lost_feeders =
+            Vec::from_iter(BTreeSet::from_iter(salvage.lost.iter().map(|(_, feeder)| *feeder)));
+        salvage.index.id = new;
+        Ok(Some(Remains { id: new, seal: salvage.draft.finish(&salvage.index)?, lost_feeders, lost_windows }))
+    }
+}
+
+fn is_gone(error: &io::Error) -> bool {
+    is_damage(error) || is_bad_sector(error)
+}
+
+impl Salvage {
+    fn read_by_index(&mut self, file: &SealedFile) -> io::Result<()> {
+        for &entry in &file.index.entries {
+            match file.blocks(&[entry]) {
+                Ok(blocks) => self.keep(entry, &blocks[0])?,
+                Err(error) if is_gone(&error) => self.lost.push(entry.key),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Blocks are in the order of their keys, so bytes that are no block stand for any key between their neighbours'.
+    fn read_without_index(&mut self, source: &Source, file: &File) -> io::Result<()> {
+        let spans = (Span::of(file.id.from).0..Span::of(file.id.until).0).map(Span);
+        let keys = Vec::from_iter(spans.flat_map(|span| file.feeders.iter().map(move |it| (span, *it))));
+        let (mut keys, mut end) = (&keys[..], 0);
+        walk(source, |entry, bytes| {
+            let Ok(place) = keys.binary_search(&entry.key) else { return Ok(()) };
+            self.lost.extend(if entry.offset > end { &keys[..place] } else { &[] });
+            (keys, end) = (&keys[place + 1..], entry.end());
+            self.keep(entry, &bytes)
+        })?;
+        // The index follows the last block, and begins with the fingerprint.
+        if source.read(end, 8)? != file.seal.fingerprint.to_le_bytes()[..] {
+            self.lost.extend(keys);
+        }
+        Ok(())
+    }
+
+    fn keep(&mut self, entry: Entry, bytes: &Bytes) -> io::Result<()> {
+        let offset = self.index.blocks_end();
+        self.index.fingerprint = self.index.fingerprint.wrapping_add(self.unpacker.fingerprint(bytes)?);
+        self.index.entries.push(Entry { offset, ..entry });
+        self.draft.write(bytes, offset)
+    }
+}
