@@ -260,16 +260,16 @@ fn a_loss_is_withdrawn_also_after_it_has_been_merged_with_others() {
         world.ailment = Box::new(move |_, _, report| report.log.saved.run = round << 32);
         blackout(&mut world, &[0, 1]);
         // So that no later loss reaches back to the first one's time.
-        world.run(if round == 1 { 11 * 60_000 } else { 0 });
+        world.run(if round == 1 { 25 * 60_000 } else { 0 });
     }
     let is_lost = |world: &World, window: Window| catalogue(world).has_lost(0, &(window..window.plus(1)));
     let oldest = &catalogue(&world).losses[0].windows;
-    assert!(oldest.contains(&dark.minus(100)) && oldest.contains(&dark.plus(3300)), "it has been merged");
+    assert!(oldest.contains(&dark.minus(100)) && oldest.contains(&dark.plus(7500)), "it has been merged");
     world.ailment = Box::new(|_, _, _| {});
     world.disks.insert(0, first.unwrap());
     world.boot(gateway(0));
     world.run(5000);
-    assert!(!is_lost(&world, dark.minus(100)) && is_lost(&world, dark.plus(3300)));
+    assert!(!is_lost(&world, dark.minus(100)) && is_lost(&world, dark.plus(7500)));
 }
 
 #[test]
