@@ -1,6 +1,7 @@
 //! Runs a gateway on real sockets and a real disk: one thread for the state machine, a few that help it
-//! under load, one that writes the log, one for sealed files, two that read, and one that looks whether the disk works.
+//! under load, one that writes the log, one for sealed files, four that read, and one that looks whether the disk works.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
@@ -36,8 +37,6 @@ const SOCKETS: usize = 8;
 const RECEIVE_SLOTS: usize = 32 * SOCKETS;
 /// Beyond this, reads are dropped, and whoever asked asks again.
 const QUEUED_READS: usize = 2048;
-/// One for each feeder of a large gateway. The devices of those that are dropped send again.
-const QUEUED_VETS: usize = 512;
 /// Time for the last commits to be saved and acked after an orderly stop.
 const LEAVING: Duration = Duration::from_millis(1000);
 
@@ -177,11 +176,27 @@ fn serve(gateway: &mut Gateway, node: &mut Node, socket: &DeviceSocket, disk: &D
     Ok(())
 }
 
+/// The reads in their order, each in its newest form. It holds up to `most` beside those in the `queue`.
+fn newest(queue: Receiver<Read>, most: usize) -> impl Iterator<Item = Read> {
+    let mut waiting = VecDeque::<Read>::new();
+    std::iter::from_fn(move || {
+        let first = if waiting.is_empty() { Some(queue.recv().ok()?) } else { None };
+        for read in first.into_iter().chain(queue.try_iter()).take(most - waiting.len()) {
+            match waiting.iter_mut().find(|earlier| read.replaces(earlier)) {
+                Some(earlier) => *earlier = read,
+                None => waiting.push_back(read),
+            }
+        }
+        waiting.pop_front()
+    })
+}
+
 struct DiskThreads {
     /// Bounded by the state machine, which stops taking readings when too many bytes wait.
     writes: Sender<Vec<Write>>,
-    /// Repairs, exports and the vetting of duplicates don't queue behind each other.
+    /// Repairs, offers, exports and the vetting of duplicates don't queue behind each other.
     repairs: SyncSender<Read>,
+    listings: SyncSender<Read>,
     queries: SyncSender<Read>,
     looks: SyncSender<Read>,
     vets: SyncSender<Read>,
@@ -216,13 +231,14 @@ impl DiskThreads {
         let start_reader = |name: &str, most| -> Result<SyncSender<Read>> {
             let (reads, queue) = mpsc::sync_channel::<Read>(most);
             let (stored, deliver) = (stored.clone(), deliver.clone());
-            let serve = move || queue.iter().filter_map(|read| read.perform(&stored)).for_each(deliver);
+            let serve = move || newest(queue, most).filter_map(|read| read.perform(&stored)).for_each(deliver);
             thread::Builder::new().name(name.to_owned()).spawn(serve)?;
             Ok(reads)
         };
         let (repairs, queries) =
             (start_reader("repairs", QUEUED_READS)?, start_reader("queries", QUEUED_READS)?);
-        let vets = start_reader("vetting", QUEUED_VETS)?;
+        let vets = start_reader("vetting", 1)?;
+        let listings = start_reader("listings", QUEUED_READS)?;
         let looks = start_reader("looks", 1)?;
         let (uploads, queue) = mpsc::channel();
         let (sealed, report) = (stored.sealed.clone(), deliver.clone());
@@ -249,7 +265,7 @@ impl DiskThreads {
                 deliver(writer.write(first.into_iter().chain(queue.try_iter().flatten())));
             }
         })?;
-        Ok(Self { writes, repairs, queries, looks, vets, tasks, uploads, done, threads: [log, files] })
+        Ok(Self { writes, repairs, listings, queries, looks, vets, tasks, uploads, done, threads: [log, files] })
     }
 
     /// Returns once nothing writes to the folder any more.
@@ -275,7 +291,8 @@ impl DiskThreads {
             Read::Page { to, .. } if to.role == Role::Aggregator => self.queries.try_send(read).is_err(),
             Read::Look(_) => self.looks.try_send(read).is_err(),
             Read::Recount { .. } => self.queries.try_send(read).is_err(),
-            Read::Vet { .. } => self.vets.try_send(read).is_err(),
+            Read::Offer { .. } | Read::Compare { .. } => self.listings.try_send(read).is_err(),
+            Read::Vet(_) => self.vets.try_send(read).is_err(),
             _ => self.repairs.try_send(read).is_err(),
         });
         Ok(dropped.map(u64::from).sum())

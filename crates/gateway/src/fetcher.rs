@@ -40,6 +40,8 @@ struct Fetch {
     /// In the order of feeders, each with the readings that have come of it.
     offered: Vec<(SpanMark, u64)>,
     asked: Mono,
+    /// The cursor of the next page, until that is asked for.
+    next: Option<u64>,
 }
 
 pub struct Fetcher {
@@ -104,6 +106,9 @@ impl Fetcher {
 
     /// Asks for as much as may be in flight. A source that doesn't answer loses its wants.
     pub fn ask(&mut self, now: Mono, out: &mut Outbox) {
+        for (_, fetch) in Vec::from_iter(self.fetches.extract_if(.., |_, fetch| fetch.next.is_some())) {
+            self.request(Fetch { asked: now, ..fetch }, out);
+        }
         for (_, fetch) in self.fetches.extract_if(.., |_, fetch| now.since(fetch.asked) > PAGE_TIMEOUT) {
             self.wants.retain(|key, _| key.source != fetch.source);
         }
@@ -113,7 +118,7 @@ impl Fetcher {
                 from = key.source.checked_add(1);
             } else {
                 let fetch = self.take_wants(key, now);
-                self.request(fetch, 0, out);
+                self.request(fetch, out);
             }
         }
     }
@@ -137,19 +142,18 @@ impl Fetcher {
             windows,
             offered: offered.into_iter().flatten().map(|mark| (mark, 0)).collect(),
             asked: now,
+            next: None,
         }
     }
 
     /// `blocks` are the feeder and the number of readings of each block of the page.
     pub fn on_page(
         &mut self,
-        now: Mono,
         (source, id): (u16, u64),
         blocks: &[(FeederId, u32)],
         next: Option<u64>,
-        out: &mut Outbox,
     ) {
-        let Some((_, mut fetch)) = self.fetches.extract_if(id..=id, |_, it| it.source == source).next()
+        let Some((_, mut fetch)) = self.fetches.extract_if(id..=id, |_, it| it.source == source && it.next.is_none()).next()
         else {
             return;
         };
@@ -158,8 +162,9 @@ impl Fetcher {
                 fetch.offered[place].1 += u64::from(*readings);
             }
         }
-        if let Some(cursor) = next {
-            return self.request(Fetch { asked: now, ..fetch }, cursor, out);
+        if next.is_some() {
+            self.fetches.insert(id, Fetch { next, ..fetch });
+            return;
         }
         if self.absorbed.len() >= MOST_ABSORBED {
             self.absorbed.clear();
@@ -169,7 +174,8 @@ impl Fetcher {
         self.absorbed.extend(whole.map(|(mark, _)| (source, mark)));
     }
 
-    fn request(&mut self, fetch: Fetch, cursor: u64, out: &mut Outbox) {
+    fn request(&mut self, mut fetch: Fetch, out: &mut Outbox) {
+        let cursor = fetch.next.take().unwrap_or(0);
         self.next_id = self.next_id.wrapping_add(1);
         let (id, feeders, windows) = (self.next_id, fetch.feeders.clone(), fetch.windows.clone());
         let query = QueryMessage::Blocks { id, feeders, windows, cursor };
@@ -195,7 +201,7 @@ mod tests {
         for (id, readings) in [(1, 20), (2, 30)] {
             assert!(fetcher.want_span(3, mark));
             fetcher.ask(Mono(0), &mut out);
-            fetcher.on_page(Mono(0), (3, id), &[(4, readings), (5, 99)], None, &mut out);
+            fetcher.on_page((3, id), &[(4, readings), (5, 99)], None);
         }
         assert!(!fetcher.want_span(3, mark) && fetcher.want_span(2, mark));
         fetcher.forget_source(3);

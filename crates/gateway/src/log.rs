@@ -1,6 +1,6 @@
 //! The state machine's view of its log: what it has asked to be written, and what is on disk.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use nordlicht_core::catalogue::{DiskStamp, SPAN_WINDOWS};
@@ -13,6 +13,8 @@ use crate::storage::{FoundLog, LogState, Ticket, Write};
 
 /// With more than this waiting for the disk, the gateway takes no more readings or copies.
 const MOST_UNSAVED_BYTES: usize = 128 << 20;
+/// Uniting reads the log, and commits wait behind it. So with more than this to unite, the gateway fetches no more.
+const MOST_BYTES_TO_UNITE: usize = 2 << 20;
 /// Readings that are saved at the first or second try are no older than this.
 const USUAL_AGE_WINDOWS: u64 = 15;
 /// A backlog is taken to go on for at least this long after its last reading.
@@ -31,6 +33,8 @@ pub struct Log {
     /// Commits in progress: their ticket, start and bytes.
     pending: VecDeque<(Ticket, Mono, usize)>,
     unsaved_bytes: usize,
+    /// Those of them that are to be united, by commit.
+    to_unite: BTreeMap<Ticket, usize>,
     last_commit_ms: u32,
 }
 
@@ -47,6 +51,7 @@ impl Log {
             open,
             pending,
             unsaved_bytes,
+            to_unite: BTreeMap::new(),
             last_commit_ms,
         }
     }
@@ -87,6 +92,7 @@ impl Log {
 
     pub fn unite(&mut self, block: Block) {
         self.count(&block);
+        *self.to_unite.entry(self.next).or_default() += block.bytes().len();
         match self.writes.last_mut() {
             Some(Write::Unite(blocks)) => blocks.push(block),
             _ => self.writes.push(Write::Unite(vec![block])),
@@ -123,6 +129,7 @@ impl Log {
             "what was on disk is gone from the log"
         );
         self.state = state;
+        self.to_unite.retain(|ticket, _| *ticket > state.committed);
         while let Some((_, started, bytes)) =
             self.pending.pop_front_if(|(ticket, ..)| *ticket <= state.committed)
         {
@@ -133,6 +140,10 @@ impl Log {
 
     pub fn is_behind(&self) -> bool {
         self.unsaved_bytes > MOST_UNSAVED_BYTES
+    }
+
+    pub fn has_room_for_repairs(&self) -> bool {
+        !self.is_behind() && self.to_unite.values().sum::<usize>() <= MOST_BYTES_TO_UNITE
     }
 
     pub fn commit_ms(&self, now: Mono) -> u32 {

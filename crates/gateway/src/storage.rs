@@ -70,10 +70,7 @@ pub enum Read {
         spans: Vec<SpanMark>,
     },
     /// Which of these readings the log has, and which have another in their slot.
-    Vet {
-        feeder: FeederId,
-        suspects: Vec<Suspect>,
-    },
+    Vet(Vec<(FeederId, Vec<Suspect>)>),
     /// The totals of a span.
     Recount {
         to: NodeId,
@@ -88,7 +85,7 @@ pub enum Done {
     Send(NodeId, Message),
     Files(Outcome),
     Compared { from: NodeId, purpose: Purpose, differing: Vec<SpanMark> },
-    Vetted { feeder: FeederId, findings: Vec<(Suspect, bool)> },
+    Vetted(Vec<(FeederId, Vec<(Suspect, bool)>)>),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -208,6 +205,22 @@ impl Writer {
 }
 
 impl Read {
+    /// Whether this one makes an `earlier` one needless that has not begun. Offers are repeated until they are taken.
+    pub fn replaces(&self, earlier: &Self) -> bool {
+        let alike = |a: &Purpose, b: &Purpose| match (a, b) {
+            (Purpose::HandOver { .. }, Purpose::HandOver { .. }) => true,
+            (Purpose::Seal { attempt: a }, Purpose::Seal { attempt: b }) => a == b,
+            _ => false,
+        };
+        match (self, earlier) {
+            (Self::Offer { to: a, purpose, .. }, Self::Offer { to: b, purpose: other, .. })
+            | (Self::Compare { from: a, purpose, .. }, Self::Compare { from: b, purpose: other, .. }) => {
+                a == b && alike(purpose, other)
+            }
+            _ => false,
+        }
+    }
+
     /// A listing or comparison that fails has no result, and is asked for again.
     pub fn perform(self, stored: &Stored) -> Option<Done> {
         let reader = &stored.log;
@@ -247,9 +260,7 @@ impl Read {
             Self::Compare { from, purpose, spans } => {
                 differing(reader, spans).map(|differing| Done::Compared { from, purpose, differing })
             }
-            Self::Vet { feeder, suspects } => {
-                vet(reader, feeder, suspects).map(|findings| Done::Vetted { feeder, findings })
-            }
+            Self::Vet(suspects) => Ok(Done::Vetted(vet(reader, suspects))),
             Self::Recount { to, span, feeders } => recount(stored, span, &feeders)
                 .map(|counted| Done::Send(to, Message::History(HistoryMessage::Recounted(counted)))),
         };

@@ -4,23 +4,17 @@
 //! rebooted device dates new readings into used slots. So a gateway acks a duplicate only once it has found that very
 //! reading: in the feeder's newest blocks, where most retries are, or else in its log.
 
-use std::collections::BTreeSet;
-use std::io;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 
 use itertools::{Either, Itertools};
 use nordlicht_core::ClusterTime;
-use nordlicht_store::{Block, Reader, Row};
+use nordlicht_store::{Block, Reader, Row, Sought};
 use nordlicht_wire::{FeederId, MAX_AHEAD_MS, Window};
 
 use crate::rivals::Seats;
 use crate::vouching::Vouched;
-
-/// The most that is read for one commit's duplicates, oldest first. The others' devices send again.
-const MOST_BYTES: usize = 8 << 20;
-/// Windows this close are read in one scan, since each scan walks a segment's index.
-const NEAR_WINDOWS: u64 = 10;
 
 /// Where the copy, and where former holders, may have readings that the ledger lacks.
 pub type Lacking<'a> = (&'a BTreeSet<Window>, &'a Range<Window>);
@@ -121,20 +115,16 @@ impl Findings {
     }
 }
 
-/// Each suspect whose slot was found in the log, and whether the log has that very reading there.
-pub fn vet(reader: &Reader, feeder: FeederId, suspects: Vec<Suspect>) -> io::Result<Vec<(Suspect, bool)>> {
-    let mut findings = Findings::new(suspects);
-    let windows = Vec::from_iter(findings.0.iter().map(|(it, _)| it.row.window).dedup());
-    let mut budget = MOST_BYTES;
-    for run in windows.chunk_by(|a, b| *b <= a.plus(NEAR_WINDOWS)) {
-        let page = reader.scan(&[feeder], run[0]..run[run.len() - 1].plus(1), 0, budget)?;
-        for block in &page.blocks {
-            budget = budget.saturating_sub(block.bytes().len());
-            findings.search(block);
-        }
-        if budget == 0 || page.next.is_some() {
-            break;
-        }
+/// Of each feeder, each suspect whose slot was found in the log, and whether the log has that very reading there.
+pub fn vet(reader: &Reader, suspects: Vec<(FeederId, Vec<Suspect>)>) -> Vec<(FeederId, Vec<(Suspect, bool)>)> {
+    let (mut sought, mut all) = (Sought::default(), BTreeMap::new());
+    for (feeder, suspects) in suspects {
+        suspects.iter().for_each(|it| sought.add(feeder, it.row.window..it.row.window.plus(1)));
+        all.insert(feeder, Findings::new(suspects));
     }
-    Ok(findings.split().0)
+    let search = |block: Block| all.get_mut(&block.feeder()).into_iter().for_each(|it| it.search(&block));
+    if let Err(error) = reader.find(&sought, search) {
+        tracing::warn!("can't read the log: {error}");
+    }
+    all.into_iter().map(|(feeder, findings)| (feeder, findings.split().0)).collect()
 }

@@ -14,7 +14,7 @@ mod union;
 
 pub use block::{Block, Damage, Encoder, Plane};
 pub use contest::Contested;
-pub use log::{Location, Page, Reader, Store, Summary, locate_blocks, locate_blocks_after};
+pub use log::{Location, Page, Reader, Sought, Store, Summary, locate_blocks, locate_blocks_after};
 pub use row::{Row, Span, fingerprint};
 pub use sealed::{
     Archive, Bucket, Check, Incoming, RawPage, SCRUB_PERIOD, Scrub, Sealed, SealedFile, SealedWriter, Sealer,

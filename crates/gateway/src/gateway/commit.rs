@@ -11,7 +11,6 @@ use super::Gateway;
 use crate::pool;
 use crate::receipts::Receipts;
 use crate::replication::PendingAcks;
-use crate::storage::Read;
 use crate::vetting::Suspect;
 
 impl Gateway {
@@ -41,10 +40,7 @@ impl Gateway {
                 let windows = blocks.iter().flat_map(Block::planes).map(|plane| plane.window);
                 self.unshared.note(owned.feeder, windows);
             }
-            if !owned.intake.suspects.is_empty() {
-                let suspects = std::mem::take(&mut owned.intake.suspects);
-                self.reads.push(Read::Vet { feeder: owned.feeder, suspects });
-            }
+            self.searches.add(owned.feeder, owned.intake.seats(), std::mem::take(&mut owned.intake.suspects));
             blocks.into_iter().for_each(|block| self.log.append(block));
             self.counters.readings_accepted += pending.receipts.readings;
             self.replication.add(owned.placement.copy, batch, pending);
@@ -58,8 +54,10 @@ impl Gateway {
         }
     }
 
-    pub(super) fn on_vetted(&mut self, feeder: FeederId, findings: Vec<(Suspect, bool)>) {
-        if let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) {
+    pub(super) fn on_vetted(&mut self, all: Vec<(FeederId, Vec<(Suspect, bool)>)>) {
+        self.searches.on_ended();
+        for (feeder, findings) in all {
+            let Some(Some(owned)) = self.owned.get_mut(usize::from(feeder)) else { continue };
             for (suspect, same) in findings {
                 owned.intake.on_vetted(suspect, same, &mut self.counters);
             }
@@ -70,6 +68,7 @@ impl Gateway {
         self.batches_due = false;
         self.replication.send_batches(now, self.log.barrier(), out);
         self.log.commit(now);
+        self.reads.extend(self.searches.start());
     }
 
     /// Finishes every commit that is now on both disks, and gives up those that are overdue.

@@ -185,8 +185,8 @@ impl Gateway {
             QueryMessage::Page { id, blocks, next } if from.role == Role::Gateway => {
                 if let Some(saved) = self.save_blocks(now, from.index, blocks, true) {
                     self.counters.blocks_fetched += saved.len() as u64;
-                    self.fetcher.on_page(now, (from.index, id), &saved, next, out);
-                    self.fetcher.ask(now, out);
+                    self.fetcher.on_page((from.index, id), &saved, next);
+                    self.fetch(now, out);
                 }
             }
             QueryMessage::Recount { span, feeders } if self.files.is_checked() => {
@@ -238,7 +238,11 @@ impl Gateway {
             }
             Purpose::Seal { attempt } => self.files.sealing.on_gathered(attempt, from.index),
         }
-        if !self.log.is_behind() {
+        self.fetch(now, out);
+    }
+
+    pub(super) fn fetch(&mut self, now: Mono, out: &mut Outbox) {
+        if self.log.has_room_for_repairs() {
             self.fetcher.ask(now, out);
         }
     }

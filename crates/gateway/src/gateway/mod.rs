@@ -45,6 +45,7 @@ use crate::receipts::{AckQueue, Replies};
 use crate::replication::{OVERDUE, Replication};
 use crate::rivals::Rivals;
 use crate::sealed::{Files, Task};
+use crate::searches::Searches;
 use crate::storage::{Done, FoundLog, Read, Write};
 use crate::strays::Strays;
 use crate::unshared::Unshared;
@@ -75,6 +76,7 @@ pub struct Gateway {
     disk: DiskHealth,
     catching_up: CatchingUp,
     reads: Vec<Read>,
+    searches: Searches,
     replication: Replication,
     ack_queue: AckQueue,
     publisher: Publisher,
@@ -138,6 +140,7 @@ impl Gateway {
             disk: DiskHealth::default(),
             catching_up: CatchingUp::default(),
             reads: Vec::new(),
+            searches: Searches::default(),
             replication: Replication::new(boot),
             ack_queue: AckQueue::default(),
             publisher: Publisher::new(boot),
@@ -221,6 +224,7 @@ impl Gateway {
                     self.doubt.on_damage();
                 }
                 self.log.on_written(now, state);
+                self.fetch(now, out);
                 self.release_acks(now, out);
             }
             Done::Looked { works } => self.disk.on_looked(works),
@@ -229,7 +233,7 @@ impl Gateway {
             Done::Compared { from, purpose, differing } => {
                 self.on_compared(now, from, purpose, &differing, out)
             }
-            Done::Vetted { feeder, findings } => self.on_vetted(feeder, findings),
+            Done::Vetted(findings) => self.on_vetted(findings),
         }
     }
 
@@ -338,9 +342,7 @@ impl Gateway {
         self.release_acks(now, out);
         let watermark = self.watermark(now, time);
         self.publisher.tick(now, &self.ledgers, &watermark, out);
-        if !self.log.is_behind() {
-            self.fetcher.ask(now, out);
-        }
+        self.fetch(now, out);
         self.make_offers(now);
         self.ask_tenures(out);
         self.watch_disk(now, time);

@@ -8,6 +8,7 @@ mod names;
 mod open;
 mod reader;
 mod segment;
+mod sought;
 mod store;
 mod trim;
 
@@ -18,6 +19,7 @@ pub use inspect::{locate_blocks, locate_blocks_after};
 pub(crate) use reader::Feeders;
 pub use reader::{Page, Reader, Summary};
 pub(crate) use segment::Source;
+pub use sought::Sought;
 pub use store::Store;
 
 pub use crate::location::Location;

@@ -1,5 +1,6 @@
 //! Queries over committed blocks, from any thread.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::Shared;
 use super::index::Entry;
-use super::{SegmentId, overlap};
+use super::{SegmentId, Sought, overlap};
 use crate::{Block, Span};
 
 #[derive(Clone)]
@@ -73,6 +74,18 @@ impl Reader {
             }
         }
         Ok(page)
+    }
+
+    /// Passes on each block that touches what is sought, in the order of the log. It walks each index once.
+    pub fn find(&self, sought: &Sought, mut found: impl FnMut(Block)) -> io::Result<()> {
+        let (trimmed, spans) = (Span::of(self.trimmed()), sought.spans());
+        let holding = |span: &Span| self.0.lock().holding(&(*span..span.next()), 0);
+        for id in BTreeSet::from_iter(spans.range(trimmed..).flat_map(holding)) {
+            let is_sought = |entry: &Entry| entry.span >= trimmed && sought.touches(entry.feeder, &entry.windows());
+            let wanted = Vec::from_iter(self.0.entries(id)?.iter().copied().filter(is_sought));
+            self.0.read(id, &wanted, &mut found)?;
+        }
+        Ok(())
     }
 
     /// Sorted by (feeder, span), with none for a span without readings. No `feeders` means all. It reads no block.

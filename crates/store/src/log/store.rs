@@ -1,12 +1,12 @@
 //! The log's one writer.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_core::catalogue::LogMark;
 use nordlicht_core::disk::{Disk, DiskFile};
 use nordlicht_wire::{FeederId, Window};
+use rustc_hash::FxHashMap;
 
 use super::catalog::Shared;
 use super::index::Entry;
@@ -15,15 +15,14 @@ use super::names::Name;
 use super::open::{Recovered, recover};
 use super::segment::{MAX_UNSYNCED, Source};
 use super::trim::{Runs, Trimmer};
-use super::{Reader, SegmentId, overlap};
-use crate::{Block, Contested, Union};
+use super::{Reader, SegmentId, Sought};
+use crate::{Block, Contested, Span, Union};
 
 const SEGMENT_BYTES: u64 = 128 << 20;
 /// Two minutes. Trimming frees only whole segments.
 const SEGMENT_WINDOWS: u64 = 600;
 /// Bounds an index when blocks are small.
 const SEGMENT_BLOCKS: usize = 1 << 15;
-const UNITED_PAGE_BYTES: usize = 4 << 20;
 const LOOKED_FOR_PER_CALL: usize = 256;
 
 /// A log that holds each reading at most once.
@@ -111,11 +110,10 @@ impl Store {
     pub fn unite(&mut self, blocks: &[Block]) -> io::Result<Contested> {
         let mut offered: Vec<_> = blocks.iter().filter(|block| block.readings() > 0).collect();
         offered.sort_by_key(|block| (block.feeder(), block.span()));
-        let (mut new, mut contested) = (Vec::new(), Contested::default());
+        let (mut new, mut contested, mut held) = (Vec::new(), Contested::default(), self.held(&offered)?);
         for group in offered.chunk_by(|a, b| (a.feeder(), a.span()) == (b.feeder(), b.span())) {
-            let windows = group.iter().map(|block| block.windows());
-            let windows = windows.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
-            let (mut kept, mut union) = (self.held(group[0].feeder(), windows)?, Union::default());
+            let mut kept = held.remove(&(group[0].feeder(), group[0].span())).unwrap_or_default();
+            let mut union = Union::default();
             let held = kept.len();
             kept.iter().for_each(|block| union.add(block));
             for block in group {
@@ -135,15 +133,12 @@ impl Store {
     }
 
     /// It reads the blocks themselves, so that a damaged one can't stand in the way of its own repair.
-    fn held(&self, feeder: FeederId, windows: Range<Window>) -> io::Result<Vec<Block>> {
-        let (mut held, mut cursor) = (Vec::new(), Some(0));
-        while let Some(from) = cursor {
-            let page = self.reader().scan(&[feeder], windows.clone(), from, UNITED_PAGE_BYTES)?;
-            held.extend(page.blocks);
-            cursor = page.next;
-        }
-        let touches = |block: &&Block| block.feeder() == feeder && overlap(&block.windows(), &windows);
-        held.extend(self.buffer.iter().filter(touches).cloned());
+    fn held(&self, offered: &[&Block]) -> io::Result<FxHashMap<(FeederId, Span), Vec<Block>>> {
+        let (mut sought, mut held) = (Sought::default(), FxHashMap::<_, Vec<_>>::default());
+        offered.iter().for_each(|block| sought.add(block.feeder(), block.windows()));
+        let mut keep = |block: Block| held.entry((block.feeder(), block.span())).or_default().push(block);
+        self.reader().find(&sought, &mut keep)?;
+        self.buffer.iter().filter(|it| sought.touches(it.feeder(), &it.windows())).cloned().for_each(keep);
         Ok(held)
     }
 
