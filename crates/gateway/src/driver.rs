@@ -231,7 +231,8 @@ impl DiskThreads {
         let start_reader = |name: &str, most| -> Result<SyncSender<Read>> {
             let (reads, queue) = mpsc::sync_channel::<Read>(most);
             let (stored, deliver) = (stored.clone(), deliver.clone());
-            let serve = move || newest(queue, most).filter_map(|read| read.perform(&stored)).for_each(deliver);
+            let serve =
+                move || newest(queue, most).filter_map(|read| read.perform(&stored)).for_each(deliver);
             thread::Builder::new().name(name.to_owned()).spawn(serve)?;
             Ok(reads)
         };
@@ -265,7 +266,18 @@ impl DiskThreads {
                 deliver(writer.write(first.into_iter().chain(queue.try_iter().flatten())));
             }
         })?;
-        Ok(Self { writes, repairs, listings, queries, looks, vets, tasks, uploads, done, threads: [log, files] })
+        Ok(Self {
+            writes,
+            repairs,
+            listings,
+            queries,
+            looks,
+            vets,
+            tasks,
+            uploads,
+            done,
+            threads: [log, files],
+        })
     }
 
     /// Returns once nothing writes to the folder any more.
@@ -296,5 +308,31 @@ impl DiskThreads {
             _ => self.repairs.try_send(read).is_err(),
         });
         Ok(dropped.map(u64::from).sum())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::message::copy::Purpose;
+
+    use super::*;
+
+    #[test]
+    fn offers_that_are_repeated_faster_than_they_are_compared_do_not_pile_up() {
+        let (reads, queue) = mpsc::channel();
+        for (id, peer) in (0..300).zip([1, 2].into_iter().cycle()) {
+            for purpose in [Purpose::HandOver { id, boot: 0, map_version: 0 }, Purpose::Seal { attempt: 7 }] {
+                reads
+                    .send(Read::Compare { from: Role::Gateway.node(peer), purpose, spans: Vec::new() })
+                    .unwrap();
+            }
+        }
+        drop(reads);
+        let done = newest(queue, QUEUED_READS).map(|read| match read {
+            Read::Compare { from, purpose: Purpose::HandOver { id, .. }, .. } => (from.index, id),
+            Read::Compare { from, purpose: Purpose::Seal { attempt }, .. } => (from.index, attempt),
+            _ => unreachable!(),
+        });
+        assert_eq!(Vec::from_iter(done), [(1, 298), (1, 7), (2, 299), (2, 7)]);
     }
 }

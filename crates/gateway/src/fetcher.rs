@@ -147,13 +147,9 @@ impl Fetcher {
     }
 
     /// `blocks` are the feeder and the number of readings of each block of the page.
-    pub fn on_page(
-        &mut self,
-        (source, id): (u16, u64),
-        blocks: &[(FeederId, u32)],
-        next: Option<u64>,
-    ) {
-        let Some((_, mut fetch)) = self.fetches.extract_if(id..=id, |_, it| it.source == source && it.next.is_none()).next()
+    pub fn on_page(&mut self, (source, id): (u16, u64), blocks: &[(FeederId, u32)], next: Option<u64>) {
+        let Some((_, mut fetch)) =
+            self.fetches.extract_if(id..=id, |_, it| it.source == source && it.next.is_none()).next()
         else {
             return;
         };
@@ -206,6 +202,20 @@ mod tests {
         assert!(!fetcher.want_span(3, mark) && fetcher.want_span(2, mark));
         fetcher.forget_source(3);
         assert!(fetcher.want_span(3, mark));
+    }
+
+    #[test]
+    fn the_next_page_waits_until_there_is_room_for_it_and_does_not_time_out_meanwhile() {
+        let (mut fetcher, mut out) = (Fetcher::new(0), Outbox::default());
+        fetcher.want_window(3, 4, Window(9));
+        fetcher.ask(Mono(0), &mut out);
+        fetcher.on_page((3, 1), &[(4, 1)], Some(77));
+        assert_eq!(fetcher.feeders(Window(0)), [(4, 3)].into());
+        fetcher.ask(Mono(0) + 2 * PAGE_TIMEOUT, &mut out);
+        assert!(matches!(
+            out.0[..],
+            [_, (_, Message::Query(QueryMessage::Blocks { id: 2, cursor: 77, .. }))]
+        ));
     }
 
     #[test]

@@ -38,7 +38,8 @@ impl Searches {
         if self.is_running || self.waiting.is_empty() {
             return None;
         }
-        let (waiting, running) = (std::mem::take(&mut self.waiting), Self { is_running: true, ..Self::default() });
+        let (waiting, running) =
+            (std::mem::take(&mut self.waiting), Self { is_running: true, ..Self::default() });
         *self = running;
         let oldest = |(feeder, (mut suspects, seats)): (FeederId, (Vec<Suspect>, usize))| {
             let mut windows = suspects.iter().map(|it| it.row.window).sorted_unstable().dedup();
@@ -52,5 +53,45 @@ impl Searches {
 
     pub fn on_ended(&mut self) {
         self.is_running = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_store::Row;
+    use nordlicht_wire::Window;
+
+    use super::*;
+
+    fn suspects(windows: impl Iterator<Item = u64>) -> Vec<Suspect> {
+        let row = |window| Row { window: Window(window), ..Row::default() };
+        windows.map(|window| Suspect { row: row(window), from: ([127, 0, 0, 1], 1).into() }).collect()
+    }
+
+    fn started(searches: &mut Searches) -> Vec<(FeederId, Vec<Suspect>)> {
+        let Some(Read::Vet(all)) = searches.start() else { return Vec::new() };
+        all
+    }
+
+    #[test]
+    fn what_comes_during_a_search_makes_one_more_of_bounded_size() {
+        let mut searches = Searches::default();
+        searches.add(0, 5, suspects(0..3));
+        assert_eq!(started(&mut searches).len(), 1);
+        for feeder in (0..1000).cycle().take(100_000) {
+            searches.add(feeder, 5, suspects(0..10));
+            assert!(searches.start().is_none());
+        }
+        searches.on_ended();
+        let all = started(&mut searches);
+        assert_eq!((all.len(), all.iter().map(|it| it.1.len()).sum()), (1000, MOST_WAITING));
+    }
+
+    #[test]
+    fn a_large_feeder_is_searched_in_its_oldest_windows() {
+        let mut searches = Searches::default();
+        searches.add(0, 200_000, suspects((0..100).rev()));
+        let windows = started(&mut searches).remove(0).1.into_iter().map(|it| it.row.window.0).sorted();
+        assert_eq!(windows.collect_vec(), Vec::from_iter(0..LEAST_WINDOWS as u64));
     }
 }

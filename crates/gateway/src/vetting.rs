@@ -116,7 +116,10 @@ impl Findings {
 }
 
 /// Of each feeder, each suspect whose slot was found in the log, and whether the log has that very reading there.
-pub fn vet(reader: &Reader, suspects: Vec<(FeederId, Vec<Suspect>)>) -> Vec<(FeederId, Vec<(Suspect, bool)>)> {
+pub fn vet(
+    reader: &Reader,
+    suspects: Vec<(FeederId, Vec<Suspect>)>,
+) -> Vec<(FeederId, Vec<(Suspect, bool)>)> {
     let (mut sought, mut all) = (Sought::default(), BTreeMap::new());
     for (feeder, suspects) in suspects {
         suspects.iter().for_each(|it| sought.add(feeder, it.row.window..it.row.window.plus(1)));

@@ -28,6 +28,7 @@ struct Folder {
     /// How many more changes succeed before the disk stops.
     changes_left: Option<u64>,
     syncs: u64,
+    opens: u64,
 }
 
 #[derive(Default)]
@@ -126,6 +127,10 @@ impl MemoryDisk {
         lock(&self.0).syncs
     }
 
+    pub fn opens(&self) -> u64 {
+        lock(&self.0).opens
+    }
+
     /// Each file's name and size, in the order of names.
     pub fn files(&self) -> Vec<(String, u64)> {
         lock(&self.0).names.iter().map(|(name, file)| (name.clone(), lock(file).bytes.len() as u64)).collect()
@@ -214,8 +219,9 @@ impl Disk for MemoryDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
-        let folder = lock(&self.0);
+        let mut folder = lock(&self.0);
         folder.live()?;
+        folder.opens += 1;
         Ok(self.handle(&folder, folder.names.get(name).ok_or(io::ErrorKind::NotFound)?.clone()))
     }
 

@@ -137,7 +137,7 @@ impl Bench {
         self.intake.rows.iter().for_each(|row| self.store.append(Encoder::default().encode(0, &[*row])));
         self.store.commit().unwrap();
         for (suspect, same) in
-            vet(&self.store.reader(), 0, std::mem::take(&mut self.intake.suspects)).unwrap()
+            vet(&self.store.reader(), vec![(0, std::mem::take(&mut self.intake.suspects))]).remove(0).1
         {
             self.intake.on_vetted(suspect, same, &mut self.worker.counters);
         }
@@ -240,7 +240,9 @@ fn a_slot_is_acked_only_to_the_reading_that_the_log_has() {
     let other_power = Reading { values: Values { power_w: 101, ..saved[1].values }, ..saved[1] };
     bench.take(&[saved[0], other_power, reading(2, 1999), saved[3]].map(sealed));
     assert!(bench.intake.close(NOW, CREDIT).repeats.is_empty());
-    for (suspect, same) in vet(&store.reader(), 0, std::mem::take(&mut bench.intake.suspects)).unwrap() {
+    for (suspect, same) in
+        vet(&store.reader(), vec![(0, std::mem::take(&mut bench.intake.suspects))]).remove(0).1
+    {
         bench.intake.on_vetted(suspect, same, &mut bench.worker.counters);
     }
     let mut receipts = bench.intake.close(NOW, CREDIT);

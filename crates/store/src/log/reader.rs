@@ -81,7 +81,8 @@ impl Reader {
         let (trimmed, spans) = (Span::of(self.trimmed()), sought.spans());
         let holding = |span: &Span| self.0.lock().holding(&(*span..span.next()), 0);
         for id in BTreeSet::from_iter(spans.range(trimmed..).flat_map(holding)) {
-            let is_sought = |entry: &Entry| entry.span >= trimmed && sought.touches(entry.feeder, &entry.windows());
+            let is_sought =
+                |entry: &Entry| entry.span >= trimmed && sought.touches(entry.feeder, &entry.windows());
             let wanted = Vec::from_iter(self.0.entries(id)?.iter().copied().filter(is_sought));
             self.0.read(id, &wanted, &mut found)?;
         }
