@@ -9,6 +9,21 @@ const MOST_UNSETTLED_MARKS: usize = 512;
 /// Only so many commits at a time do that, since each keeps the windows' totals until it is answered.
 const MOST_COMPARING: usize = 3;
 
+/// A move or a restart has all feeders compared at once. A gateway that did that in one go would fall silent, and be
+/// taken for dead. So no full comparison begins while a copy owes answers for this many marks. From half as many on,
+/// a commit compares only a few unsettled windows.
+const MOST_OWED_MARKS: usize = 64_000;
+const FEW_UNSETTLED_MARKS: usize = 8;
+
+/// What a batch compares beyond a few windows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bulk {
+    None,
+    Unsettled,
+    /// All windows of the ledger.
+    All,
+}
+
 /// The comparison of the whole ledger with the copy's, which each new pairing starts with.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum FullComparison {
@@ -57,18 +72,22 @@ impl Agreement {
         *self = Self { full: FullComparison::Left, ..Self::default() };
     }
 
-    /// Adds the windows that batch `number` is to compare again. True if it is to compare all from `floor` on.
-    pub fn on_packed(&mut self, number: u64, floor: Window, windows: &mut Vec<Window>) -> bool {
+    /// Adds the unsettled windows that batch `number` is to compare again. The copy has yet to answer `owed` marks in bulk.
+    pub fn on_packed(&mut self, number: u64, floor: Window, owed: usize, windows: &mut Vec<Window>) -> Bulk {
         self.unsettled = self.unsettled.split_off(&floor);
+        let mut bulk = Bulk::None;
         if !self.unsettled.is_empty() && self.comparing.len() < MOST_COMPARING {
             self.comparing.push(number);
-            windows.extend(self.unsettled.iter().rev().take(MOST_UNSETTLED_MARKS));
+            if self.unsettled.len() > FEW_UNSETTLED_MARKS && owed < MOST_OWED_MARKS / 2 {
+                bulk = Bulk::Unsettled;
+            }
+            let count = if bulk == Bulk::None { FEW_UNSETTLED_MARKS } else { MOST_UNSETTLED_MARKS };
+            windows.extend(self.unsettled.iter().rev().take(count));
         }
-        let compares_all = self.full == FullComparison::Due;
-        if compares_all {
-            self.full = FullComparison::InFlight(number);
+        if self.full == FullComparison::Due && owed < MOST_OWED_MARKS {
+            (self.full, bulk) = (FullComparison::InFlight(number), Bulk::All);
         }
-        compares_all
+        bulk
     }
 
     /// The copy has answered a batch.
@@ -98,12 +117,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_copy_that_owes_many_answers_is_sent_few_marks_and_then_full_comparisons_first() {
+        let mut agreement = Agreement::default();
+        agreement.unsettle((0..3000).map(Window));
+        let owed = [MOST_OWED_MARKS, MOST_OWED_MARKS / 2, MOST_OWED_MARKS / 2, 0];
+        let packed = (0..).zip(owed).map(|(number, owed)| {
+            let mut windows = Vec::new();
+            let bulk = agreement.on_packed(number, Window(0), owed, &mut windows);
+            agreement.on_saved(number);
+            (bulk, windows.len())
+        });
+        let (few, most) = (FEW_UNSETTLED_MARKS, MOST_UNSETTLED_MARKS);
+        assert_eq!(
+            Vec::from_iter(packed),
+            [(Bulk::None, few), (Bulk::All, few), (Bulk::None, few), (Bulk::Unsettled, most)]
+        );
+    }
+
+    #[test]
     fn a_silent_copy_is_sent_few_marks_and_one_that_answers_gets_them_again() {
         let mut agreement = Agreement::default();
         agreement.unsettle((0..3000).map(Window));
         let marks = |agreement: &mut Agreement, number| {
             let mut windows = Vec::new();
-            agreement.on_packed(number, Window(0), &mut windows);
+            agreement.on_packed(number, Window(0), 0, &mut windows);
             windows.len()
         };
         let waiting: usize = (0..75).map(|number| marks(&mut agreement, number)).sum();

@@ -137,7 +137,8 @@ fn serve(gateway: &mut Gateway, node: &mut Node, socket: &DeviceSocket, disk: &D
                 gateway.on_message(now, from, message, &mut out);
                 worked = true;
             }
-            if let Ok(done) = disk.done.try_recv() {
+            // All of them: a look at the disk that waited behind others would make the disk seem to hang.
+            for done in disk.done.try_iter() {
                 gateway.on_done(now, done, &mut out);
                 worked = true;
             }

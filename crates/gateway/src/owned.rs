@@ -9,7 +9,7 @@ use nordlicht_core::{ClusterTime, Placement};
 use nordlicht_store::{Block, Encoder, Span};
 use nordlicht_wire::{FeederId, Window};
 
-use crate::agreement::Agreement;
+use crate::agreement::{Agreement, Bulk};
 use crate::counters::Counters;
 use crate::intake::Intake;
 use crate::ledger::Ledger;
@@ -124,13 +124,14 @@ impl Owned {
         blocks
     }
 
-    /// Makes a commit into batch `number`. `ledger` must have counted `blocks`.
+    /// Makes a commit into batch `number`. `ledger` must have counted `blocks`. The copy has yet to answer `owed` marks in bulk.
     pub fn pack(
         &mut self,
         number: u64,
         blocks: &[Block],
         ledger: &Ledger,
         floor: Window,
+        owed: usize,
         receipts: Receipts,
     ) -> (Batch, PendingAcks) {
         let mut windows: Vec<Window> =
@@ -139,7 +140,8 @@ impl Owned {
         windows.dedup();
         let fresh = windows.clone();
         windows.extend(receipts.repeated_windows());
-        let compares_all = self.agreement.on_packed(number, floor, &mut windows);
+        let bulk = self.agreement.on_packed(number, floor, owed, &mut windows);
+        let compares_all = bulk == Bulk::All;
         if compares_all {
             windows.extend(ledger.since(floor).map(|(window, _)| window));
         }
@@ -156,8 +158,9 @@ impl Owned {
         };
         let totals =
             |window: Window| (window, ledger.get(window).map(|entry| entry.totals()).unwrap_or_default());
+        let bulk_marks = if bulk == Bulk::None { 0 } else { windows.len() };
         let totals = windows.into_iter().map(totals).collect();
-        (batch, PendingAcks { feeder: self.feeder, receipts, totals, fresh, number })
+        (batch, PendingAcks { feeder: self.feeder, receipts, totals, fresh, number, bulk_marks })
     }
 
     fn for_the_copy(&mut self, blocks: &[Block]) -> Vec<Bytes> {

@@ -32,6 +32,8 @@ pub struct PendingAcks {
     pub fresh: Vec<Window>,
     /// Higher in each later batch of its feeder.
     pub number: u64,
+    /// How many marks it has, if it compares in bulk.
+    pub bulk_marks: usize,
 }
 
 pub struct InFlight {
@@ -40,6 +42,7 @@ pub struct InFlight {
     left: Mono,
     ticket: Ticket,
     pub pending: Vec<PendingAcks>,
+    acks: usize,
     /// The copy's answer.
     pub comparison: Option<Comparison>,
     /// The copy has answered a later commit, and answers come in order.
@@ -61,19 +64,26 @@ pub struct Replication {
     answers: VecDeque<Answer>,
     /// For each peer, when the oldest commit left that it has not answered.
     silent_since: BTreeMap<u16, Mono>,
+    /// For each peer, the bulk marks of what is unsent or in flight.
+    owed_marks: BTreeMap<u16, usize>,
 }
 
 impl Replication {
     pub fn new(boot: u64) -> Self {
-        let (unsent, in_flight, answers, silent_since) = Default::default();
+        let (unsent, in_flight, answers, silent_since, owed_marks) = Default::default();
         // Ids start at random, so that an answer to an earlier boot matches nothing.
-        Self { boot, next_id: boot, unsent, in_flight, answers, silent_since }
+        Self { boot, next_id: boot, unsent, in_flight, answers, silent_since, owed_marks }
     }
 
     pub fn add(&mut self, peer: u16, batch: Batch, pending: PendingAcks) {
+        *self.owed_marks.entry(peer).or_default() += pending.bulk_marks;
         let (batches, all_pending) = self.unsent.entry(peer).or_default();
         batches.push(batch);
         all_pending.push(pending);
+    }
+
+    pub fn owed_marks(&self, peer: u16) -> usize {
+        self.owed_marks.get(&peer).copied().unwrap_or(0)
     }
 
     /// Sends what has been added. `ticket` is the commit that will put it on this gateway's disk.
@@ -90,6 +100,7 @@ impl Replication {
                 peer,
                 left: now,
                 ticket,
+                acks: pending.iter().map(|it| it.receipts.count()).sum(),
                 pending,
                 comparison: None,
                 passed_over: false,
@@ -135,17 +146,24 @@ impl Replication {
     pub fn take_saved(&mut self, committed: Ticket) -> Option<InFlight> {
         let index =
             self.in_flight.iter().position(|sent| sent.ticket <= committed && sent.comparison.is_some());
-        self.in_flight.remove(index?)
+        self.remove(index?)
     }
 
     pub fn overdue(&mut self, now: Mono) -> Option<InFlight> {
         let mut acks = 0;
         let index =
             self.in_flight.iter().take_while(|sent| now.since(sent.left) > OVERDUE).position(|sent| {
-                acks += sent.pending.iter().map(|it| it.receipts.count()).sum::<usize>();
+                acks += sent.acks;
                 sent.passed_over || acks > MOST_OVERDUE_ACKS || now.since(sent.left) > LONGEST_COMMIT
             });
-        self.in_flight.remove(index?)
+        self.remove(index?)
+    }
+
+    fn remove(&mut self, index: usize) -> Option<InFlight> {
+        let sent = self.in_flight.remove(index)?;
+        *self.owed_marks.entry(sent.peer).or_default() -=
+            sent.pending.iter().map(|it| it.bulk_marks).sum::<usize>();
+        Some(sent)
     }
 
     /// The peers of commits that are overdue, whichever disk they wait for.

@@ -53,9 +53,12 @@ impl CatchingUp {
         let (floor, mut claims) = (ledgers.floor(), Vec::new());
         for (feeder, standing) in &mut self.0 {
             let ledger = ledgers.of(*feeder);
-            standing
-                .theirs
-                .retain(|window, theirs| *window >= floor && !ledger.mark(*window).has_same_slots(theirs));
+            // In the order of fetching, so that a report looks at each mark once, and not at all that are yet to come.
+            while let Some(newest) = standing.theirs.last_entry()
+                && (*newest.key() < floor || ledger.mark(*newest.key()).has_same_slots(newest.get()))
+            {
+                newest.remove();
+            }
             standing.saved_by =
                 standing.theirs.is_empty().then(|| standing.saved_by.unwrap_or(log.barrier()));
             if standing.saved_by.is_some_and(|it| it <= log.state.committed)

@@ -19,7 +19,7 @@ impl Gateway {
         let (floor, credit, workers) =
             (self.ledgers.floor(), self.credit.per_reading, self.workers_for(feeders.len()));
         self.commits += 1;
-        let number = self.commits;
+        let (number, replication) = (self.commits, &self.replication);
         let mut jobs =
             crate::owned::jobs(&mut self.owned, self.ledgers.all_mut(), feeders.iter().map(|it| (*it, None)));
         pool::share(&mut self.workers[..workers], &mut jobs, 1, |worker, jobs| {
@@ -29,7 +29,8 @@ impl Gateway {
                 let receipts = owned.intake.close(time.window(), credit);
                 let blocks = owned.encode(&mut worker.encoder);
                 blocks.iter().for_each(|block| ledger.add_own(block));
-                *packed = Some((owned.pack(number, &blocks, ledger, floor, receipts), blocks, rivals));
+                let owed = replication.owed_marks(owned.placement.copy);
+                *packed = Some((owned.pack(number, &blocks, ledger, floor, owed, receipts), blocks, rivals));
             }
         });
         for (owned, _, packed) in jobs {
