@@ -28,7 +28,7 @@ const KEEP_BUFFER_BYTES: usize = 1 << 20;
 
 pub async fn serve(links: Arc<Links>, listener: TcpListener) {
     let (mut handshakes, mut oldest_first) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
-    let mut readers: BTreeMap<NodeId, (Arc<Semaphore>, Option<AbortHandle>)> = BTreeMap::new();
+    let mut readers: BTreeMap<(NodeId, bool), (Arc<Semaphore>, Option<AbortHandle>)> = BTreeMap::new();
     loop {
         tokio::select! {
             accepted = listener.accept() => match accepted {
@@ -46,10 +46,12 @@ pub async fn serve(links: Arc<Links>, listener: TcpListener) {
                 Ok(Ok((stream, OPERATOR, _))) => _ = tokio::spawn(operator::serve(links.clone(), stream)),
                 Ok(Ok((stream, peer, address))) => {
                     links.learn(peer, address);
+                    // A machine that has been replaced must not end its successor's connection.
+                    let caller = (peer, links.is_outsider(peer, address));
                     let (room, reader) =
-                        readers.entry(peer).or_insert_with(|| (Arc::new(Semaphore::new(INBOX_BYTES)), None));
+                        readers.entry(caller).or_insert_with(|| (Arc::new(Semaphore::new(INBOX_BYTES)), None));
                     // Ending the peer's older connection keeps its messages in order.
-                    let new = tokio::spawn(read(links.clone(), peer, stream, room.clone())).abort_handle();
+                    let new = tokio::spawn(read(links.clone(), (peer, address), stream, room.clone())).abort_handle();
                     reader.replace(new).inspect(AbortHandle::abort);
                 }
                 failed => {
@@ -67,7 +69,12 @@ async fn answer(links: Arc<Links>, tcp: TcpStream) -> io::Result<(Incoming, Node
     timeout(HANDSHAKE_WITHIN, links.tls.answer(tcp)).await?
 }
 
-async fn read(links: Arc<Links>, peer: NodeId, mut stream: Incoming, room: Arc<Semaphore>) -> io::Result<()> {
+async fn read(
+    links: Arc<Links>,
+    (peer, address): (NodeId, SocketAddr),
+    mut stream: Incoming,
+    room: Arc<Semaphore>,
+) -> io::Result<()> {
     let mut buffer = Vec::new();
     loop {
         let len = stream.read_u32_le().await? as usize;
@@ -80,7 +87,7 @@ async fn read(links: Arc<Links>, peer: NodeId, mut stream: Incoming, room: Arc<S
             buffer = vec![0; len];
         }
         stream.read_exact(&mut buffer[..len]).await?;
-        if let Some(message) = links.admit(peer, &buffer[..len]) {
+        if let Some(message) = links.admit(peer, address, &buffer[..len]) {
             let wakes = links.me.role != Role::Coordinator || !message.can_wait();
             links.inbox.push(peer, message, place.ok());
             if wakes {

@@ -59,7 +59,7 @@ counters!(Counters {
     dropped_replayed,
     /// Authentic, but no message that this version knows.
     dropped_undecodable,
-    /// From a node that has been removed, or not yet added.
+    /// From a node that has been removed or not yet added, or that the map has at another address.
     dropped_not_in_map,
     dropped_by_drill,
 });
@@ -324,12 +324,12 @@ impl Links {
     }
 
     /// Decodes an authenticated message. `None` if it is malformed or not allowed, or a drill lost or delayed it.
-    fn admit(self: &Arc<Self>, from: NodeId, encoded: &[u8]) -> Option<Message> {
+    fn admit(self: &Arc<Self>, from: NodeId, source: SocketAddr, encoded: &[u8]) -> Option<Message> {
         let Ok(message) = postcard::from_bytes(encoded) else {
             self.counters.dropped_undecodable.add(1);
             return None;
         };
-        if !self.outsider_may_send(from, &message) && self.is_outsider(from) {
+        if !self.outsider_may_send(from, &message) && self.is_outsider(from, source) {
             self.counters.dropped_not_in_map.add(1);
             return None;
         }
@@ -354,10 +354,15 @@ impl Links {
         }
     }
 
-    /// A removed node's keys stay valid until the next rotation, so only the map tells it from a member.
-    fn is_outsider(&self, id: NodeId) -> bool {
+    /// A removed node's keys stay valid until the next rotation, so only the map tells it from a member. So do
+    /// those of a machine that has been replaced. Coordinators settle their own addresses, since they make the map.
+    fn is_outsider(&self, id: NodeId, source: SocketAddr) -> bool {
+        let place = |it: SocketAddr| (it.ip().to_canonical(), it.port());
+        let is_member = |peer: &Peer| {
+            peer.listed && (id.role == Role::Coordinator || place(peer.address) == place(source))
+        };
         let peers = lock(&self.peers);
-        self.map_version.load(Ordering::Relaxed) != NO_MAP && !peers.get(&id).is_some_and(|peer| peer.listed)
+        self.map_version.load(Ordering::Relaxed) != NO_MAP && !peers.get(&id).is_some_and(is_member)
     }
 
     /// A coordinator's own map may be the old one. Then heartbeats tell it so, and the leader that teaches it

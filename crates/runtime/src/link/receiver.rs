@@ -54,7 +54,7 @@ impl Receiver {
             match self.opener.open(datagram) {
                 Ok((from, encoded)) => {
                     links.learn(from, source);
-                    self.urgent.extend(links.admit(from, encoded).map(|message| (from, message)));
+                    self.urgent.extend(links.admit(from, source, encoded).map(|message| (from, message)));
                 }
                 Err(Refused::Forged) => links.counters.dropped_forged.add(1),
                 Err(Refused::Replayed) => links.counters.dropped_replayed.add(1),

@@ -49,6 +49,29 @@ fn a_removed_node_is_heard_only_asking_for_the_map_until_it_is_added_again() {
 }
 
 #[test]
+fn a_replaced_machine_is_not_heard_and_ends_no_connection_of_its_successor() {
+    let cluster = Cluster::new();
+    let (mut listener, old) = (cluster.start(OTHER_GATEWAY), cluster.start(GATEWAY));
+    let (mut moved, mut config) = (ClusterMap { version: 2, ..cluster.map() }, cluster.config(GATEWAY));
+    config.peer.set_port(free_port().unwrap());
+    moved.nodes.get_mut(&GATEWAY).unwrap().peer = config.peer;
+    let folder = TempDir::new().unwrap();
+    config.data = folder.path().into();
+    let mut new = Node::start(&config).unwrap();
+    old.set_peers(&cluster.map());
+    [&listener, &new].iter().for_each(|node| node.set_peers(&moved));
+    assert_linked(&mut new, &mut listener);
+
+    [urgent(2), bulk(2, 9)].iter().for_each(|message| old.send(OTHER_GATEWAY, message));
+    until(|| {
+        assert!(listener.try_recv().is_none());
+        (counter(&listener, "dropped_not_in_map") == 2).then_some(())
+    });
+    assert_linked(&mut new, &mut listener);
+    assert_eq!(counter(&new, "connects"), 1);
+}
+
+#[test]
 fn every_pair_of_nodes_is_linked_over_ipv6() {
     let mut spec = Cluster::new().dir.spec;
     spec.nodes.iter_mut().for_each(|node| node.peer.set_ip(Ipv6Addr::LOCALHOST.into()));
