@@ -285,7 +285,8 @@ class Device:
             self.greet(now)
         if self.seat is None or self.clock_offset is None:
             return
-        if self.window != self.sampled_window and cluster_time % WINDOW >= (self.seat.phase_ms() - 2) * MS:
+        # A tick may be some milliseconds late, and must still fall into the window.
+        if self.window != self.sampled_window and cluster_time % WINDOW >= min(self.seat.phase_ms() - 2, 190) * MS:
             self.sample(now, self.seat)
             self.tell_headroom(now, self.seat)
         elif now - self.checked >= WINDOW + 5 * MS:  # The clock was set back.
@@ -609,11 +610,16 @@ def main() -> None:
         boot_count = raise_boot_count(path.with_name(path.name + ".boots"))
     except (OSError, ValueError) as error:
         parser.error(f"{path}: {error}")
-    link = socket.socket(socket.AF_INET6 if keys["relays"][0][0] == "[" else socket.AF_INET, socket.SOCK_DGRAM)
+    # Any server may have either version of IP.
+    is_dual = socket.has_dualstack_ipv6()
+    link = socket.socket(socket.AF_INET6 if is_dual else socket.AF_INET, socket.SOCK_DGRAM)
+    if is_dual:
+        link.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
 
     def send(datagram: bytes, address: Address) -> None:
+        host, port = address
         with contextlib.suppress(OSError):  # A link that is down is loss like any other.
-            link.sendto(datagram, address)
+            link.sendto(datagram, (f"::ffff:{host}" if is_dual and ":" not in host else host, port))
 
     def report(event: str, **facts: object) -> None:
         if event == "key_list":

@@ -108,6 +108,12 @@ class Vectors(unittest.TestCase):
         self.device.on_ack(3 * SECOND, b"\x20" + bytes(5) + (9_000_000_001).to_bytes(5, "little") + b"\1\0\0\0\4")
         self.assertEqual(sent_for(range(10, 12)), 2)
 
+    def test_the_last_phase_of_a_window_is_sampled_with_ticks_five_ms_apart(self) -> None:
+        self.device.seat = max((Seat(17, index) for index in range(1000)), key=Seat.phase_ms)
+        for ms in range(1, 2000, 5):
+            self.device.tick(SECOND + ms * MS)
+        self.assertEqual(len(self.device.unacked), 10)
+
     def test_it_takes_a_new_seat_once_its_oldest_reading_has_moved(self) -> None:
         self.device.welcomed_seat = Seat(18, 1)
         self.device.change_seat()

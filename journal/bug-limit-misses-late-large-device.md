@@ -12,4 +12,11 @@
 
 **Cost:** two more sums for each reading at a gateway, which was not measured.
 
-**Left:** in two runs of the case on a crowded machine, the feeder was held at 97% only after 9 and 15 s. Until then it was at up to 125% and 107%. Why was not established.
+**It still took up to 15 s** when the site's readings were not only late, but missing. The example device caused that: with a phase of 199 ms it had 3 ms to take its sample in, and missed most windows.
+Each load without the site then passed for a fall of the demand.
+
+**Fix:** a load also has its watts without signs, and its largest reading. For 3 s, the demand doesn't fall by what the devices that a load lacks may draw. The example samples by 190 ms.
+
+**Tests:** `a_large_device_counts_while_its_readings_are_late_or_lost`, `test_the_last_phase_of_a_window_is_sampled_with_ticks_five_ms_apart`.
+
+**Left:** a device whose readings all take over 400 ms is unheard, and counts with the mean of the others.

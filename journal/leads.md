@@ -35,15 +35,10 @@ Not tried: the systemd units, real concentrators under load, the master keys, `r
 
 ## Clients, at 46b6a1d
 
-- A dispatch with no headroom left sits at the full order. When all headroom returns at once, it gives up to 800% for 0.75 s. Seen once. See `controller/src/steering/dispatch.rs`, `offset`.
-- Half of the devices return from a power cut during a dispatch: 157% for a second. Seen once. See `steering/makeup.rs:196`.
-- Baselines that step twice within 5 s, as under clouds, swing a dispatch's true power between 65% and 178%. A step under the reporting threshold leaves 113% until the routine report. Seen once. See `steering/makeup.rs:116`.
-- Enrolling 150,000 devices that don't run yet, beside 80 that do, cuts a dispatch to 53% for 4 s, and then leaves 96%. 30,000 do no harm. Seen once. See `estimator/mod.rs`, `take_census` (`running`); `steering/mod.rs`, `take_stock`.
 - A direct device and a bundled twin were both acked for five slots around a gateway's pause. Probably `twins-acked-not-saved-after-gateway-pause`. Seen once. See `gateway/src/gateway/copy.rs:82`.
 - `from` equal to `to`, inside a window, returns that window. Seen once. See `aggregator/src/http/params.rs`, `windows_of`.
 - `export commands` checks a gap's first window and whole minutes only. So it can exit 0 with up to 2 minutes of devices heard, where the docs allow one. Read. See `export/src/commands.rs:67-68`.
 - Megawatts that are made up later use today's feeder limits for the reserve of past windows. Read. See `aggregator/src/balancer.rs`, `make_up`.
-- A new region copies region 0's droop and arming. Read. See `coordinator/src/state/enrolment.rs`, `enrol`.
 
 ## Fixes of answers, at 1c4a909
 
@@ -74,15 +69,6 @@ Not tried: history files of 516b27e under the new format, TLS, the console in a 
 - Round trips of over 100 ms make restarted coordinators ignore the survivors' and the devices' time. Read. This kernel has no netem. See coordinator/src/timekeeper.rs, `on_told`.
 
 Not tried: whole-disk snapshots, partitions, and nodes that run on through a restore.
-
-## Fixes of control, at 1e77906
-
-- If 39 of 40 devices get no commands, the one that obeys defeats `is_deaf`. Their return gives -500%, and the load is at 55% after 15 s. Seen once. See controller/src/steering/feeder.rs:100.
-- An overloaded feeder with no headroom winds up to the full order. When all headroom returns at once, it passes the opposite limit, then stays at 125% (once 211%) for 3 s. A return over 10 s passes no limit. See controller/src/steering/overloads.rs:69.
-- With dead times, a step from 50.2 to 49.8 Hz on a limited feeder swung from -128% to 96% for 14 s. Once in two runs. See controller/src/steering/limit.rs, `update`.
-- A feeder with no device left has a default limit of 0, and `status` shows it as LIMITED. That may be why moving all its devices dips a dispatch to 75%. See core/src/settings.rs:60.
-
-Not tried: relays that shed hellos, a concentrator with 2,000 links or many regions, split commands on a detour, and the Rust device library.
 
 ## The latest fixes, at 8787526
 

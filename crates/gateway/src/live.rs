@@ -46,7 +46,8 @@ impl LoadSums {
         self.sums.largest_w = self.sums.largest_w.max(values.power_w.unsigned_abs());
         self.sums.battery_eighths += eighths * u32::from(values.state.class() == Class::Battery);
         self.sums.overruling_eighths += eighths * u32::from(values.state.mode() == Mode::Overruling);
-        self.sums.obeys |= matches!(values.state.mode(), Mode::Following | Mode::Overruling);
+        self.sums.obeying_eighths +=
+            eighths * u32::from(matches!(values.state.mode(), Mode::Following | Mode::Overruling));
     }
 }
 
@@ -119,7 +120,19 @@ impl LiveView {
                     .map(|eighths| (eighths + 4) / 8);
             let (time, power_w) = (ClusterTime(end * HALF_MS * 1000), sums.watt_eighths / 8);
             if devices > 0 {
-                let load = Load { feeder, time, devices, batteries, overruling, obeys: sums.obeys, power_w };
+                let (obeying, gross_w, largest_w) =
+                    (sums.obeying_eighths.div_ceil(8), sums.gross_eighths / 8, sums.largest_w);
+                let load = Load {
+                    feeder,
+                    time,
+                    devices,
+                    batteries,
+                    overruling,
+                    obeying,
+                    power_w,
+                    gross_w,
+                    largest_w,
+                };
                 loads.push((self.regions[usize::from(feeder)], load));
             }
         }

@@ -217,9 +217,10 @@ impl Dispatch {
         self.jobs.iter().map(|job| job.left).sum()
     }
 
-    pub fn add_counters(&self, report: &mut Report) {
-        report.gauges.insert("loop_command_seconds".into(), self.slowest_arrival.seconds());
-        report.gauges.insert("loop_fan_out_seconds".into(), self.slowest_fan_out.seconds());
+    pub fn add_counters(&self, now: Mono, report: &mut Report) {
+        let hops =
+            [("loop_command_seconds", self.slowest_arrival), ("loop_fan_out_seconds", self.slowest_fan_out)];
+        report.gauges.extend(hops.into_iter().filter_map(|(name, it)| Some((name.into(), it.seconds(now)?))));
         report.counters.extend([
             ("relay_commands_sent".into(), self.finished),
             ("relay_commands_replaced".into(), self.replaced),

@@ -125,7 +125,7 @@ impl Shared {
             }
             if member.report_due(now) {
                 let mut report = lock(&self.reception_counters).clone();
-                lock(&self.dispatch).add_counters(&mut report);
+                lock(&self.dispatch).add_counters(now, &mut report);
                 self.socket.add_counters(&mut report);
                 node.add_counters(&mut report);
                 member.report(now, report, &mut out);

@@ -15,6 +15,7 @@ mod invitations;
 mod lookups;
 mod pacer;
 mod reception;
+mod round_trips;
 mod slowest;
 mod subscriptions;
 mod throttle;

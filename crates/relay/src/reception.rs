@@ -24,6 +24,7 @@ use crate::directory::Directory;
 use crate::hello_limiter::HelloLimiter;
 use crate::invitations::Invitations;
 use crate::lookups::Lookups;
+use crate::round_trips::RoundTrips;
 use crate::subscriptions::{Greeting, LIFETIME, Subscriptions};
 
 /// How often a region's deliveries are listed anew, for expiry and for links that changed their speed.
@@ -86,27 +87,6 @@ struct Counters {
     stray_votes: u64,
 }
 
-/// How many recent hellos stated each round trip, in milliseconds.
-struct RoundTrips([u16; 256]);
-
-impl RoundTrips {
-    fn add(&mut self, ms: u8) {
-        self.0[usize::from(ms)] += 1;
-        if self.0[usize::from(ms)] == u16::MAX {
-            self.0.iter_mut().for_each(|count| *count /= 2);
-        }
-    }
-
-    /// A round trip of 0 is unknown.
-    fn p99_ms(&self) -> Option<u8> {
-        let mut beyond = self.0[1..].iter().map(|&count| i64::from(count)).sum::<i64>() / 100;
-        (1..=u8::MAX).rev().find(|&ms| {
-            beyond -= i64::from(self.0[usize::from(ms)]);
-            beyond < 0
-        })
-    }
-}
-
 pub struct Reception {
     me: NodeId,
     boot: u64,
@@ -155,7 +135,7 @@ impl Reception {
             unique: u128::from(boot) << 16,
             refusals: (0, 0),
             counters: Counters::default(),
-            round_trips: RoundTrips([0; 256]),
+            round_trips: RoundTrips::default(),
             hello_limiter: HelloLimiter::default(),
         }
     }
@@ -256,6 +236,7 @@ impl Reception {
     /// Sends the digest that is due. Call it after each batch of datagrams.
     pub fn tick(&mut self, now: Mono, time: ClusterTime, out: &mut Outbox) {
         self.digester.tick(time, |to, digest| out.send(to, Message::Control(ControlMessage::Digest(digest))));
+        self.round_trips.age(now);
         self.directory.sweep(&self.roster);
         self.map.iter().for_each(|map| self.lookups.ask(now, map, out));
         self.digest_due = now + self.digester.due_in(time);
@@ -323,9 +304,10 @@ impl Reception {
             ("votes_dropped", self.digester.dropped),
         ];
         report.counters.extend(counters.map(|(name, count)| (name.into(), count)));
-        if let Some(ms) = self.round_trips.p99_ms() {
-            report.gauges.insert("loop_downlink_seconds".into(), f64::from(ms) / 2000.0);
-        }
+        match self.round_trips.p99_ms() {
+            Some(ms) => report.gauges.insert("loop_downlink_seconds".into(), f64::from(ms) / 2000.0),
+            None => report.gauges.remove("loop_downlink_seconds"),
+        };
         let listeners: usize = self.regions.iter().map(|region| region.listed).sum();
         let outdated: u32 = self.feeders.values().map(|feeder| feeder.subscriptions.outdated()).sum();
         report.gauges.insert("devices_with_old_firmware".into(), outdated.into());

@@ -252,7 +252,9 @@ impl Estimator {
         let (mut heard, mut abstained, mut alive, mut nominal, mut newest_us) = (0, 0, 0, 0, 0);
         let mut running = vec![0; self.members.feeders.len()];
         for row in self.members.heard(alive_us) {
-            running[usize::from(row.feeder)] += self.schedule.stands_for(row, &self.members, heard_us);
+            let is_asked = row.rank < self.quota();
+            running[usize::from(row.feeder)] +=
+                u32::from(is_asked) * self.schedule.stands_for(row, &self.members, heard_us);
             (alive, newest_us) = (alive + 1_u32, row.sampled_us.max(newest_us));
             nominal += u32::from(row.rank < NOMINAL_QUOTA);
             heard += u32::from(row.sampled_us >= heard_us);

@@ -147,7 +147,9 @@ fn many_limits_are_split_over_commands_that_reach_each_feeder_once() {
         let mut bench = Bench::new(relay_count);
         for feeder in 0..FEEDERS {
             let load = Load {
-                obeys: true,
+                obeying: 100,
+                gross_w: 0,
+                largest_w: 0,
                 feeder,
                 time: ClusterTime(START_MS * 1000),
                 overruling: 0,

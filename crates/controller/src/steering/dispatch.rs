@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use nordlicht_core::ClusterTime;
-use nordlicht_core::message::power::Dispatching;
+use nordlicht_core::message::power::{ByClass, Dispatching};
 use nordlicht_core::settings::Dispatch;
 
-use super::response::{FULL, Response, STEP, Swing, sides};
+use super::LEAST_OBEYING;
+use super::response::{FULL, Response, STEP, Swing, side_of, sides};
 
 /// Slow classes are made up for with at most so many times what the devices' word asks, in case they are not slow.
 const MOST_LEAD: f32 = 4.0 / 3.0;
@@ -37,7 +38,11 @@ impl Dispatcher {
             return (0, 0);
         };
         let reserve = [[dispatch.reserve_w as f32; 2], [0.0; 2], [0.0; 2], [0.0; 2]];
-        let swing = Swing(self.state.swing.unwrap_or(reserve));
+        // Where next to nothing can be given, a higher order gains nothing. The headroom's return must not find it.
+        let can_give = |swing: &ByClass| {
+            Swing(*swing).total()[side_of(asked_w as f32)] >= LEAST_OBEYING * asked_w.abs() as f32
+        };
+        let swing = Swing(self.state.swing.filter(can_give).unwrap_or(reserve));
         let aim = Response(self.state.response).order_for(&swing, asked_w as f32, LEAST_QUICK);
         let settled = swing.order_for(asked_w as f32);
         let size = self

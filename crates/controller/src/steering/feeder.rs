@@ -6,11 +6,14 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{ClassPower, FeederPower, Learned};
 use nordlicht_core::settings::LIMIT_TARGET;
-use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit};
+use nordlicht_wire::{Class, FULL_ACTIVATION, FeederId, Limit};
 
+use super::LEAST_OBEYING;
+use super::doubts::{Absent, Returned};
 use super::gauge::Sample;
-use super::limit::{Bounds, Measured};
+use super::limit::{Bounds, Measured, SIGNS};
 use super::makeup::{self, Makeup};
+use super::peak::Peak;
 use super::response::{FULL, LAG_S, LONGEST_DELAY, Past, STEP, Swing, side_of, sides};
 use super::speeds;
 use super::voters::Voters;
@@ -27,6 +30,12 @@ const CALM: f32 = 0.15;
 const AROUND: Duration = Duration::from_millis(300);
 /// or while it is not well above this share of the headroom.
 const FAINT: f32 = 0.01;
+/// A limit under this share of the swing is passed by the least error, so overshoots say nothing of a dead time.
+const NARROW: f32 = 0.03;
+/// Under a smaller order, a fall of the load says nothing of the headroom.
+const LEAST_TOLD: f32 = 0.1;
+/// A report shows by then what a load has shown.
+const REPORTED: Duration = Duration::from_secs(3);
 /// A controller that has known the orders for longer keeps its own account of what quick classes gave.
 const JUST_STARTED: Duration = Duration::from_secs(1);
 
@@ -50,6 +59,8 @@ pub struct Feeder {
     pub bounds: Bounds,
     pub makeup: Makeup,
     pub voters: Voters,
+    pub returned: Returned,
+    absent: Absent,
     /// What its devices that obey give at full activation, up and down.
     pub headroom_w: [f32; 2],
     past: Past,
@@ -64,9 +75,12 @@ pub struct Feeder {
     followed: Duration,
     /// Its devices have said that they hold a command. Some firmware never does.
     has_obeyed: bool,
+    most_holding: Peak,
     limited: Option<Mono>,
-    /// Of the last load: the devices that obeyed, and the shares of batteries and of those that overrule.
+    /// Of the last load: the devices that had a link, those of them that an order can count on, and the shares of
+    /// batteries and of those that overrule.
     devices: f32,
+    obeying: f32,
     batteries: f32,
     overruling: f32,
 }
@@ -103,32 +117,91 @@ impl Feeder {
             share(load.batteries),
             share(load.overruling),
         );
-        let (age, swing) = (now.since(at) + DOWN, self.swing(typical));
-        // Commands that reach nobody give no relief, however long they are given.
-        self.has_obeyed |= load.obeys;
-        let is_deaf =
-            self.has_obeyed && !load.obeys && armed_since.is_some_and(|since| at >= since + 2 * AROUND);
-        if is_deaf {
+        let age = now.since(at) + DOWN;
+        // Commands give no relief where they don't arrive, however long they are given.
+        self.has_obeyed |= load.obeying > 0;
+        let is_commanded = self.has_obeyed && armed_since.is_some_and(|since| at >= since + 2 * AROUND);
+        let reached = if is_commanded { self.reached(at, share(load.obeying), typical) } else { 1.0 };
+        if reached == 0.0 {
             self.past.undo(age);
         }
-        let (response, is_armed) = (self.past.window(age), armed_since.is_some() && !is_deaf);
-        let range_w = |delay| self.past.range_w([age.saturating_sub(SLACK), age + SLACK + delay], &swing);
-        let delay = self.bounds.overloads.delay;
-        let given_w = [delay, delay.max(self.makeup.longest_delay())].map(range_w);
-        let obeying_w = load.power_w as f32 * self.devices / load.devices as f32;
+        let (is_deaf, obeying) = (reached < LEAST_OBEYING, self.devices * reached);
+        self.obeying = if is_deaf { self.devices } else { obeying };
+        let (response, is_armed) = (self.past.window(age) * obeying, armed_since.is_some() && !is_deaf);
+        let linked_w = load.power_w as f32 * self.devices / load.devices as f32;
+        let absent_w = self.absent.on_load(at, load, self.devices);
+        let is_narrow = self.limit_w < NARROW * self.each_for_limit(typical).size() * self.devices;
+        let is_reported = self.makeup.is_reported();
+        if is_reported && !is_narrow && absent_w == 0.0 {
+            self.look_for_headroom((at, age), [linked_w, self.devices / devices], obeying, typical);
+        }
+        let each = self.each_for_limit(typical);
+        let given_w = self.given_w(age, &(each * obeying));
         let each_w =
-            self.voters.mean_demand_w(at, given_w[1].map(|given_w| (obeying_w + given_w) / self.devices));
+            self.voters.mean_demand_w(at, given_w[1].map(|given_w| (linked_w + given_w) / self.devices));
         // Devices that are cut off have the same demand as those heard, and give no relief. But they may be off, so they
         // never make room, and are made up for only until the others draw nothing.
         let (others_w, most_w) = (each_w * (devices - self.devices), LIMIT_TARGET * self.limit_w);
-        let load_w = [obeying_w + others_w.clamp(0.0, most_w), -obeying_w + (-others_w).clamp(0.0, most_w)];
-        let measured = Measured { at, heard: load.devices, load_w, response, given_w, is_armed };
-        self.bounds.on_load(now, &measured, &swing, self.limit_w);
+        let load_w = [linked_w + others_w.clamp(0.0, most_w), -linked_w + (-others_w).clamp(0.0, most_w)];
+        let measured = Measured {
+            at,
+            heard: load.devices,
+            load_w,
+            absent_w,
+            response,
+            given_w,
+            is_armed,
+            is_narrow,
+            is_reported,
+        };
+        self.bounds.on_load(now, &measured, &each, self.limit_w);
         self.update_bounds(now, typical);
     }
 
+    /// The share of its headroom whose devices hold a command, when this share of them does. Reports show that in
+    /// watts, and loads sooner.
+    fn reached(&mut self, at: Mono, holding: f32, typical: &Swing) -> f32 {
+        let of_late = holding / self.most_holding.note(at, holding, REPORTED).max(f32::EPSILON);
+        let reported = self.makeup.latest.map_or(1.0, |(_, power)| {
+            let [all_w, obeying_w] = self.makeup.obedience(&power, typical).map(|[up, down]| up + down);
+            obeying_w / all_w.max(1.0)
+        });
+        holding.max(of_late.min(reported))
+    }
+
+    /// The least and the most that a swing gave in a load so old: with the feeder's own delay, and with the longest.
+    fn given_w(&self, age: Duration, swing: &Swing) -> [[f32; 2]; 2] {
+        let delay = self.bounds.overloads.delay;
+        [delay, delay.max(self.makeup.longest_delay())]
+            .map(|delay| self.past.range_w([age.saturating_sub(SLACK), age + SLACK + delay], swing))
+    }
+
+    /// A load far below what the relief explains shows more headroom. It is that of this `share` of the devices.
+    fn look_for_headroom(
+        &mut self,
+        (at, age): (Mono, Duration),
+        [load_w, share]: [f32; 2],
+        obeying: f32,
+        typical: &Swing,
+    ) {
+        let known = self.each_for_limit(typical);
+        let Some((side, held_w)) = self.bounds.held(&known) else { return };
+        let told = self.past.window(age).0[Class::Battery as usize][side] * obeying;
+        if told > LEAST_TOLD * obeying {
+            let most_w = SIGNS[side] * (load_w + self.given_w(age, &(known * obeying))[1][1 - side]);
+            let (fall_w, limit_w) = (held_w * share - most_w, LIMIT_TARGET * self.limit_w);
+            self.returned.on_fall(at, side, [fall_w, limit_w], told, known.total()[side]);
+            self.bounds.rebase(&known, &self.each_for_limit(typical));
+        }
+    }
+
     pub fn update_bounds(&mut self, now: Mono, typical: &Swing) {
-        self.bounds.update(now, &self.past.now(), &self.swing(typical), self.limit_w);
+        self.bounds.update(
+            now,
+            &self.past.now(),
+            (&self.each_for_limit(typical), self.obeying),
+            self.limit_w,
+        );
     }
 
     /// `at` is the end of the window.
@@ -159,7 +232,7 @@ impl Feeder {
         if obeying.iter().sum::<f32>() < 0.9 * offered.total().iter().sum::<f32>() {
             self.makeup.speeds.interrupt();
         } else if (is_sharp || is_limited) && self.makeup.speeds.on_power(power, responses, is_limited) {
-            self.makeup.doubt_delivery();
+            self.makeup.trust.doubt();
             self.bounds.forget_demand();
         }
         let offered = self.makeup.reported(power);
@@ -184,7 +257,7 @@ impl Feeder {
             let sign = promised_w.signum();
             let delay = self.makeup.speeds.longest_delay();
             let [one, other] = range_w(&offered, delay).map(|watts| sign * watts * obeying_w / all_w);
-            self.makeup.on_delivery(
+            self.makeup.trust.on_delivery(
                 sign * delivered_w,
                 [one.min(other), promised_w.abs() * obeying_w / all_w, one.max(other)],
                 weight,
@@ -224,9 +297,8 @@ impl Feeder {
         self.makeup.each(typical).or_else(|| (self.devices > 0.0).then(|| makeup::guess(self.batteries)))
     }
 
-    /// Of the devices that obey.
-    fn swing(&self, typical: &Swing) -> Swing {
-        self.each(typical).unwrap_or_default() * self.devices
+    fn each_for_limit(&self, typical: &Swing) -> Swing {
+        self.returned.added_to(self.each(typical).unwrap_or_default())
     }
 }
 

@@ -13,14 +13,12 @@ use nordlicht_wire::FULL_ACTIVATION;
 
 use super::makeup::SUBSCRIPTION;
 use super::overloads::{FORGIVING, Overloads};
-use super::response::{FULL, OLDEST, Response, Swing};
+use super::response::{FULL, LONGEST_DELAY, OLDEST, Response, Swing};
 
 /// The time constant with which a fall of the demand is believed. It doubles each time that the feeder passes its
 /// limit again within [`FORGIVING`], and halves in each such time.
 const RELEASE: Duration = Duration::from_millis(2500);
 const LONGEST_RELEASE: Duration = Duration::from_secs(80);
-/// A limit under this share of the swing is passed by the least error, so overshoots say nothing of a dead time.
-const NARROW: f32 = 0.03;
 /// For this long after a step of what is asked, a change of the demand may only be the devices' own way of following.
 /// It is acted on, but not remembered.
 const SETTLING: Duration = Duration::from_millis(1500);
@@ -32,19 +30,20 @@ const MOST_SCALE: f32 = 10.0;
 /// So many devices can stand for a feeder of any size.
 const SAMPLE: f32 = 30.0;
 /// Towards the limit on load, and towards that on injection.
-const SIGNS: [f32; 2] = [1.0, -1.0];
+pub const SIGNS: [f32; 2] = [1.0, -1.0];
 
 /// The most that a feeder may be drawing of itself, and the most that it may be feeding in.
 #[derive(Clone, Copy)]
 struct Demand {
-    /// Without the part that orders had taken off, since what is known of the swing may change.
+    /// Without the part that orders had taken off, since what is known of a device's swing may change.
     load_w: [f32; 2],
+    /// Summed over the devices that obeyed then.
     response: Response,
 }
 
 impl Demand {
-    fn watts(&self, swing: &Swing) -> [f32; 2] {
-        [0, 1].map(|side| self.load_w[side] + SIGNS[side] * self.response.watts(swing))
+    fn watts(&self, each: &Swing) -> [f32; 2] {
+        [0, 1].map(|side| self.load_w[side] + SIGNS[side] * self.response.watts(each))
     }
 }
 
@@ -54,12 +53,18 @@ pub struct Measured {
     pub heard: u32,
     /// The most that the whole feeder may be drawing, and feeding in.
     pub load_w: [f32; 2],
-    /// What its devices had been told to give.
+    /// What devices that the load lacks may add to that.
+    pub absent_w: f32,
+    /// What its devices had been told to give, summed over those that obeyed.
     pub response: Response,
     /// The least and the most that this makes in watts: with the feeder's own delay, and with the longest.
     pub given_w: [[f32; 2]; 2],
     /// Commands that name the classes are in force.
     pub is_armed: bool,
+    /// The limit is passed by the least error.
+    pub is_narrow: bool,
+    /// The swing is by the devices' word, and no guess.
+    pub is_reported: bool,
 }
 
 #[derive(Default)]
@@ -67,6 +72,8 @@ pub struct Bounds {
     /// `None` bounds nothing.
     orders: Option<[i16; 2]>,
     demand: Option<Demand>,
+    /// As it was when most devices were last heard.
+    of_all: Option<Demand>,
     pub overloads: Overloads,
     /// What it was last asked, and when that last moved its order by a step.
     wanted: i16,
@@ -97,7 +104,7 @@ impl Bounds {
     /// For how many devices a load stands, unless it is old or of too few.
     pub fn admit(&mut self, at: Mono, load: &Load, enrolled: f32) -> Option<f32> {
         let heard = load.devices as f32;
-        if at <= self.newest || (self.demand.is_some() && at <= self.known) {
+        if enrolled == 0.0 || at <= self.newest || (self.demand.is_some() && at <= self.known) {
             return None;
         }
         if heard >= 0.9 * self.usual.0 || at.since(self.usual.1) > SUBSCRIPTION {
@@ -108,46 +115,76 @@ impl Bounds {
         is_enough.then(|| (MOST_SCALE * heard).max(self.usual.0).min(enrolled))
     }
 
-    pub fn on_load(&mut self, now: Mono, measured: &Measured, swing: &Swing, limit_w: f32) {
-        let Measured { at, heard, load_w, response, given_w, is_armed } = *measured;
+    pub fn on_load(&mut self, now: Mono, measured: &Measured, each: &Swing, limit_w: f32) {
+        let Measured { at, heard, load_w, absent_w, response, given_w, is_armed, is_narrow, is_reported } =
+            *measured;
         let passed = at.since(std::mem::replace(&mut self.known, at));
         self.newest = at;
         let mut new = Demand { load_w, response };
-        let (old_w, new_w) = (self.demand.unwrap_or(new).watts(swing), new.watts(swing));
+        let (old_w, new_w) = (self.demand.unwrap_or(new).watts(each), new.watts(each));
         let is_settling = self.stepped.is_some_and(|it| at < it + SETTLING);
         self.caution = (self.caution - passed.div_duration_f32(FORGIVING)).max(0.0);
-        let is_narrow = limit_w < NARROW * swing.size();
         self.overloads.forgive(if is_narrow { Duration::MAX } else { passed });
         let release = RELEASE.mul_f32(self.caution.exp2());
+        let are_few = 2.0 * (heard as f32) < self.usual.0;
         for side in 0..2 {
-            let is_again = self.overloads.on_load([at, now], side, [new.load_w[side], limit_w], is_armed);
+            // No overload has ended while the devices that the load lacks may keep it up.
+            let is_clear = load_w[side] > limit_w || load_w[side] + absent_w <= limit_w;
+            let least_w = load_w[side] + SIGNS[side] * given_w[1][side];
+            let demand_w = (is_reported && !is_narrow)
+                .then(|| ([least_w, new_w[side]], each.share_within(side, LONGEST_DELAY)));
+            let is_again = is_clear
+                && self.overloads.on_load([at, now], side, [load_w[side], limit_w], demand_w, is_armed);
             self.caution += f32::from(is_again && release < LONGEST_RELEASE);
-            let beyond_w = |range_w: [f32; 2], end: usize| (range_w[end] - response.watts(swing)).abs();
+            let beyond_w = |range_w: [f32; 2], end: usize| (range_w[end] - response.watts(each)).abs();
             let unsure_w = beyond_w(given_w[0], 0).max(beyond_w(given_w[0], 1));
             // A limit that has not been passed yet is approached as if the devices had the longest delay.
             let is_untried = !self.overloads.was_over(side, at) && !is_narrow;
             let late_w = unsure_w.max(beyond_w(given_w[1], 1 - side) * f32::from(is_untried));
-            // A few devices can show an overload at once, but not that it has ended.
-            let believed = match 2.0 * heard as f32 >= self.usual.0 {
-                false => passed.div_duration_f32(LONGEST_RELEASE),
-                true if self.acts[side] && !is_settling => passed.div_duration_f32(release),
-                true => 1.0,
-            };
+            let believed =
+                if self.acts[side] && !is_settling { passed.div_duration_f32(release) } else { 1.0 };
             let fall_w = old_w[side] - new_w[side];
-            let doubt_w = (fall_w * (1.0 - believed.min(1.0))).min(LIMIT_TARGET * limit_w + late_w);
+            let mut doubt_w = fall_w * (1.0 - believed.min(1.0));
+            // A few devices can show an overload at once, but not that the one which all had shown has ended.
+            if let Some(of_all) = self.of_all.as_mut().filter(|_| are_few) {
+                let fall_w = (of_all.watts(each)[side] - new_w[side]).min(fall_w).max(0.0);
+                of_all.load_w[side] -= fall_w * passed.div_duration_f32(LONGEST_RELEASE).min(1.0);
+                doubt_w = doubt_w.max(fall_w);
+            }
+            let doubt_w = doubt_w.min(LIMIT_TARGET * limit_w + late_w);
             // While the power moves, the demand changes only as far as it must. And what is not believed yet never takes
             // the load past zero.
             new.load_w[side] +=
-                if fall_w < 0.0 { fall_w.max(-unsure_w) } else { doubt_w.max(fall_w.min(late_w)) };
+                if fall_w < 0.0 { fall_w.max(-unsure_w) } else { doubt_w.max(fall_w.min(late_w + absent_w)) };
+            let most_w = self.overloads.most_relief_w(side, now) + LIMIT_TARGET * limit_w;
+            new.load_w[side] -= (new.watts(each)[side] - most_w.max(least_w)).max(0.0);
         }
         self.demand = Some(new);
+        self.of_all = self.of_all.filter(|_| are_few).or(self.demand);
     }
 
-    pub fn update(&mut self, now: Mono, response: &Response, swing: &Swing, limit_w: f32) {
-        let Some(demand_w) = self.demand.map(|demand| demand.watts(swing)) else { return };
+    /// The side whose bound gives relief, and the demand there.
+    pub fn held(&self, each: &Swing) -> Option<(usize, f32)> {
+        let side = self.acts.iter().position(|acts| *acts)?;
+        Some((side, self.demand?.watts(each)[side]))
+    }
+
+    /// A device's swing has truly changed since the last load, so the demand stays.
+    pub fn rebase(&mut self, old: &Swing, new: &Swing) {
+        if let Some(demand) = &mut self.demand {
+            let more_w = demand.response.watts(new) - demand.response.watts(old);
+            (0..2).for_each(|side| demand.load_w[side] -= SIGNS[side] * more_w);
+        }
+    }
+
+    /// An order can count on so many `devices`.
+    pub fn update(&mut self, now: Mono, response: &Response, (each, devices): (&Swing, f32), limit_w: f32) {
+        let Some(demand_w) = self.demand.map(|demand| demand.watts(each)) else { return };
+        let swing = &(*each * devices);
         let [low, high] = [0, 1].map(|side| {
             let more_w = self.overloads.more_w(side) * f32::from(now.since(self.known) < OLDEST);
-            let needed_w = demand_w[side] + more_w - LIMIT_TARGET * limit_w;
+            let needed_w = (demand_w[side] + more_w - LIMIT_TARGET * limit_w)
+                .min(self.overloads.most_relief_w(side, now));
             let (sign, watts) = (SIGNS[side], SIGNS[side] * needed_w);
             // Slow classes are hurried into relief, but never into load.
             let orders = [swing.order_for(watts), response.order_for(swing, watts, LEAST_QUICK)];
@@ -198,7 +235,7 @@ impl Bounds {
 
     /// What the devices were taken to give was wrong. The bounds stand until the next load.
     pub fn forget_demand(&mut self) {
-        (self.demand, self.caution) = (None, 0.0);
+        (self.demand, self.of_all, self.caution) = (None, None, 0.0);
         self.overloads.forget();
     }
 

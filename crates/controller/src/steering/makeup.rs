@@ -7,9 +7,11 @@ use nordlicht_core::Mono;
 use nordlicht_core::message::power::{ByClass, FeederPower, Learned};
 use nordlicht_wire::FeederId;
 
+use super::RECENT;
 use super::gauge::Gauge;
 use super::response::{LONGEST_DELAY, Swing};
-use super::speeds::Speeds;
+use super::speeds::{self, Speeds};
+use super::trust::Trust;
 
 /// What a device of each class is taken to give while none of its class in the region has said.
 const GUESS: Swing = Swing([[5000.0; 2], [300.0; 2], [300.0; 2], [300.0; 2]]);
@@ -21,13 +23,6 @@ pub const FAILOVER: Duration = Duration::from_secs(10);
 pub const SUBSCRIPTION: Duration = Duration::from_secs(100);
 /// Devices that stop obeying are made up for after so many reports, which are 400 ms apart.
 const LAPSE: usize = 4;
-/// How far one report takes the trust in the devices' word to what it shows.
-const LEARNING: f32 = 0.35;
-/// While a dead time can make a difference of only this factor, as in a ramp, the trust also moves by this share
-/// towards what it would be without one. That is too slow to ring.
-const CREEPING: (f32, f32) = (1.3, 0.12);
-/// No report counts as further than this from their word, since its baselines may be stale.
-const MOST_SURPRISE: f32 = 0.6;
 
 fn devices(eighths: u32) -> f32 {
     eighths as f32 / 8.0
@@ -82,9 +77,7 @@ pub struct Makeup {
     departed: (f32, Mono),
     pub gauge: Gauge,
     pub speeds: Speeds,
-    /// The share by which the devices that report give more than they say.
-    pub surplus: f32,
-    is_surplus_doubted: bool,
+    pub trust: Trust,
     /// In each of the last reports: the share of the headroom up and down whose devices held no command.
     idle: [[f32; 2]; LAPSE],
 }
@@ -115,7 +108,9 @@ impl Makeup {
     /// `unheard_vote` says whether most of the region's unheard devices still vote.
     pub fn expire(&mut self, now: Mono, unheard_vote: bool) {
         self.departed.0 *= f32::from(now < self.departed.1);
-        self.latest.take_if(|(at, _)| now.since(*at) > FAILOVER);
+        // No report follows the last one of a feeder that all have left.
+        let patience = if self.departed.0 >= WHOLE * self.heard() { RECENT } else { FAILOVER };
+        self.latest.take_if(|(at, _)| now.since(*at) > patience);
         if !unheard_vote && self.whole.is_some_and(|(at, _)| now.since(at) > SUBSCRIPTION) {
             (self.whole, self.most) = (self.latest, self.heard());
         }
@@ -135,24 +130,9 @@ impl Makeup {
     pub fn obedience(&self, power: &FeederPower, typical: &Swing) -> [[f32; 2]; 2] {
         let both = |reported_w: [f32; 2], unreported: [f32; 4]| {
             let unreported_w = (typical.times(unreported) * self.gauge.gain.unwrap_or(1.0)).total();
-            [0, 1].map(|side| reported_w[side] * (1.0 + self.surplus) + unreported_w[side])
+            [0, 1].map(|side| reported_w[side] * (1.0 + self.trust.surplus) + unreported_w[side])
         };
         [both(offered(power).total(), unreported(power)), both(obeying(power), unreported_obeying(power))]
-    }
-
-    /// The devices that report have given so much. By their word they owed the middle figure, or with a dead time
-    /// anything between the others. `weight` is 1 if the figures are sure.
-    pub fn on_delivery(&mut self, given_w: f32, [least_w, owed_w, most_w]: [f32; 3], weight: f32) {
-        let surplus = |owed_w: f32| (given_w / owed_w.max(1.0) - 1.0).clamp(-MOST_SURPRISE, MOST_SURPRISE);
-        let is_doubted = std::mem::take(&mut self.is_surplus_doubted);
-        // It goes quickly only as far as every dead time demands.
-        let highest = if least_w > 0.0 { surplus(least_w) } else { MOST_SURPRISE };
-        let nearest = (self.surplus * f32::from(!is_doubted)).min(highest).max(surplus(most_w));
-        let rate = if is_doubted { 1.0 } else { LEARNING };
-        self.surplus += rate * weight * (nearest - self.surplus);
-        if most_w < CREEPING.0 * least_w {
-            self.surplus += CREEPING.1 * weight * (surplus(owed_w) - self.surplus);
-        }
     }
 
     /// Whether about as many held a command in the last two reports.
@@ -160,35 +140,34 @@ impl Makeup {
         (0..2).all(|side| (self.idle[0][side] - self.idle[1][side]).abs() < 0.05)
     }
 
-    /// It was measured against the wrong lags, so the next measurement replaces it.
-    pub fn doubt_delivery(&mut self) {
-        self.is_surplus_doubted = true;
-    }
-
-    /// What was measured in one dispatch says little of the next.
-    pub fn forget_delivery(&mut self) {
-        self.surplus = 0.0;
-    }
-
     pub fn learned(&self, feeder: FeederId, response: ByClass, is_limited: bool) -> Learned {
         let whole =
             self.whole.map(|(_, whole)| whole).filter(|_| is_limited || self.heard() < WHOLE * self.most);
-        let (gain, surplus, lags) = (self.gauge.gain, self.surplus, self.speeds.learned());
+        let (gain, surplus, lags) = (self.gauge.gain, self.trust.surplus, self.speeds.learned());
         Learned { feeder, gain, lags, surplus, response, whole }
     }
 
     pub fn adopt(&mut self, now: Mono, learned: &Learned) {
-        (self.gauge.gain, self.surplus) = (learned.gain.or(self.gauge.gain), learned.surplus);
+        (self.gauge.gain, self.trust.surplus) = (learned.gain.or(self.gauge.gain), learned.surplus);
         if let Some(whole) = learned.whole.filter(|it| WHOLE * devices(it.heard_eighths) > self.most) {
             (self.whole, self.most) = (Some((now, whole)), devices(whole.heard_eighths));
         }
     }
 
+    /// Whether nearly all of its devices report their headroom.
+    pub fn is_reported(&self) -> bool {
+        self.whole.is_some_and(|(_, it)| devices(it.known_eighths) >= WHOLE * devices(it.heard_eighths))
+    }
+
     /// The longest dead time that its devices may have. Only those that report can show a shorter one.
     pub fn longest_delay(&self) -> Duration {
-        let is_known =
-            |(_, it): (_, FeederPower)| devices(it.known_eighths) >= WHOLE * devices(it.heard_eighths);
-        if self.whole.is_some_and(is_known) { self.speeds.longest_delay() } else { LONGEST_DELAY }
+        let shown = if self.is_reported() { self.speeds.longest_delay() } else { LONGEST_DELAY };
+        // It may lie anywhere below the next one that was tried.
+        (shown + shown.min(speeds::delays()[1])).min(LONGEST_DELAY)
+    }
+
+    pub fn most_heard(&self) -> f32 {
+        self.most
     }
 
     pub fn heard(&self) -> f32 {
@@ -220,7 +199,7 @@ impl Makeup {
     pub fn obeying(&self, enrolled: f32, alive: f32, typical: &Swing, each: Swing) -> Swing {
         let of = |report: Option<(Mono, FeederPower)>| {
             report.map_or(Swing::default(), |(_, power)| {
-                self.reported(&power) * (1.0 + self.surplus)
+                self.reported(&power) * (1.0 + self.trust.surplus)
                     + self.assumed(unreported(&power), typical) * self.gauge.gain.unwrap_or(1.0)
             })
         };
@@ -228,7 +207,7 @@ impl Makeup {
         let lost = self.whole.map_or(0.0, |(_, whole)| devices(whole.heard_eighths) - self.heard());
         let remembered = lost.clamp(0.0, unheard);
         let of_lost = of(self.whole).beyond(of(self.latest)) * (remembered / lost.max(0.1));
-        let of_unknown = each * ((unheard - remembered) * (1.0 + self.surplus));
+        let of_unknown = each * ((unheard - remembered) * (1.0 + self.trust.surplus));
         let obeying = [0, 1].map(|side| 1.0 - self.idle.iter().map(|idle| idle[side]).fold(1.0, f32::min));
         (of(self.latest) + (of_lost + of_unknown) * alive).by_side(obeying)
     }

@@ -4,6 +4,7 @@
 //! standbys every order, so they know the same. `docs/control.md` and `docs/power.md` explain the rules.
 
 mod dispatch;
+mod doubts;
 mod feeder;
 mod gauge;
 mod limit;
@@ -12,12 +13,14 @@ mod overloads;
 mod peak;
 mod response;
 mod speeds;
+mod trust;
 mod voters;
 
 use std::time::Duration;
 
 use nordlicht_core::message::control::Load;
 use nordlicht_core::message::power::{Dispatching, FeederPower, Learned, Told};
+use nordlicht_core::panel::{NOMINAL_QUOTA, Panel};
 use nordlicht_core::settings::Dispatch;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::{FULL_ACTIVATION, FeederId, Limit, MAX_HOLD_MS, RegionId};
@@ -38,6 +41,10 @@ const RECENT: Duration = Duration::from_millis(1200);
 const LEAST_OBEYING: f32 = 0.1;
 /// A dispatch that limits hold back takes at most this share of the room that an answer to the frequency makes.
 const MOST_TAKEN: f32 = 0.2;
+/// A count of voters shows more devices than are known if it is so many standard errors higher.
+const SURE: f32 = 3.0;
+/// Those who have lost their vote are counted for at most this long.
+const FORMER_VOTERS: Duration = Duration::from_millis(1500);
 /// How often the holder passes on what it has learned.
 const SHARING: Duration = Duration::from_millis(300);
 
@@ -65,6 +72,8 @@ pub struct Steering {
     ids: Vec<FeederId>,
     dispatcher: Dispatcher,
     has_dispatch: bool,
+    /// What it asked when that last moved by a tenth.
+    settled_w: i64,
     /// When the last known order was given, and since when they have named the classes without a gap.
     told: Option<Mono>,
     armed_since: Option<Mono>,
@@ -76,7 +85,12 @@ pub struct Steering {
     /// Whether any feeder reports, and whether hardly any of their devices obey.
     is_heard: bool,
     is_ignored: bool,
+    /// The share of its devices that vote, unless the quota is raised.
+    voting: f32,
+    /// Until then, counts have voters of a larger share.
+    counts_from: Mono,
     meters: Peak,
+    alive: f32,
     /// The share of the devices that no gateway hears which still vote, and so obey.
     unheard_alive: f32,
 }
@@ -97,8 +111,16 @@ impl Steering {
             if limit_w < 0.9 * std::mem::replace(&mut feeder.limit_w, limit_w) {
                 feeder.bounds.forget_demand();
             }
+            if feeder.enrolled == 0 {
+                feeder.bounds = Default::default();
+            }
             self.feeders.push(feeder);
         }
+        let voting = Panel::of(self.feeders.iter().map(|feeder| feeder.enrolled).sum()).share(NOMINAL_QUOTA);
+        if voting < 0.95 * std::mem::replace(&mut self.voting, voting) {
+            self.counts_from = self.stepped + FORMER_VOTERS;
+        }
+        self.feeders.iter_mut().for_each(|feeder| feeder.voters.is_sample = self.voting < 1.0);
         (self.region, self.ids) = (region, self.feeders.iter().map(|feeder| feeder.id).collect());
     }
 
@@ -163,8 +185,11 @@ impl Steering {
         self.step_to(now);
         if now.since(self.counted) >= STOCKTAKING {
             self.counted = now;
-            self.feeders.iter_mut().for_each(|feeder| feeder.voters.on_count(meters_of(feeder.id)));
-            self.take_stock(now, meters);
+            let is_sound = now >= self.counts_from;
+            for feeder in &mut self.feeders {
+                feeder.voters.on_count(now, meters_of(feeder.id).filter(|_| is_sound));
+            }
+            self.take_stock(now, meters.filter(|_| is_sound));
         }
     }
 
@@ -172,7 +197,12 @@ impl Steering {
     pub fn offset(&mut self, dispatch: Option<Dispatch>, time: ClusterTime) -> (i16, i64) {
         let (offset, asked_w) = self.dispatcher.offset(dispatch, time);
         if std::mem::replace(&mut self.has_dispatch, asked_w != 0) && asked_w == 0 {
-            self.feeders.iter_mut().for_each(|feeder| feeder.makeup.forget_delivery());
+            // What was measured in one dispatch says little of the next.
+            self.feeders.iter_mut().for_each(|feeder| feeder.makeup.trust = Default::default());
+        }
+        if asked_w.abs_diff(self.settled_w) > asked_w.unsigned_abs() / 10 {
+            self.settled_w = asked_w;
+            self.feeders.iter_mut().for_each(|feeder| feeder.makeup.trust.restart());
         }
         (offset, asked_w)
     }
@@ -237,13 +267,21 @@ impl Steering {
         for feeder in &mut self.feeders {
             feeder.makeup.expire(now, unheard_vote);
             feeder.bounds.expire(now, unheard_vote);
+            feeder.returned.expire(now);
         }
         let sum = |part: &dyn Fn(&Feeder) -> f32| self.feeders.iter().map(part).sum::<f32>();
         let (heard, enrolled) = (sum(&|it| it.makeup.heard()), sum(&|it| it.enrolled as f32));
         if let Some(meters) = meters {
-            let alive = self.meters.note(now, meters, makeup::FAILOVER / 2);
-            self.unheard_alive = ((alive - heard) / (enrolled - heard).max(0.5)).clamp(0.0, 1.0);
+            let alive = self.meters.note(now, meters, makeup::FAILOVER * 3 / 4);
+            // Where a sample votes, its error must not pass for devices that no gateway has ever heard.
+            let known = sum(&|it| it.makeup.most_heard().min(it.enrolled as f32));
+            self.alive = if alive < known + SURE * (known / self.voting - known).sqrt() {
+                alive.min(known)
+            } else {
+                alive
+            };
         }
+        self.unheard_alive = ((self.alive - heard) / (enrolled - heard).max(0.5)).clamp(0.0, 1.0);
         self.typical = makeup::typical(self.feeders.iter().flat_map(|it| &it.makeup.whole).map(|it| &it.1));
 
         (self.is_ignored, self.is_heard) = (self.hardly_any_obey(), heard > 0.0);
@@ -263,7 +301,8 @@ impl Steering {
         // With no feeder heard, the dispatch holds.
         if self.is_heard {
             self.dispatcher.state.swing = Some(all.0);
-            let surplus = self.feeders.iter().map(|it| it.makeup.surplus * it.enrolled as f32).sum::<f32>();
+            let surplus =
+                self.feeders.iter().map(|it| it.makeup.trust.surplus * it.enrolled as f32).sum::<f32>();
             self.dispatcher.surplus = surplus / enrolled.max(1.0);
         }
     }

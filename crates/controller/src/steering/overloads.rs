@@ -14,6 +14,8 @@ pub const FORGIVING: Duration = Duration::from_secs(200);
 /// devices give less than is assumed. From then on its excess counts double every [`DOUBLING`], up to the full order.
 const PATIENCE: Duration = Duration::from_millis(400);
 const DOUBLING: Duration = Duration::from_millis(150);
+/// Relief that may only be late takes the load down to this share of the limit, or is this many times the excess.
+const WHILE_WAITING: (f32, f32) = (0.15, 1.5);
 /// An overload stands still while it changes by less than this share.
 const STILL: f32 = 0.15;
 /// Relief came late if it takes the load further below the limit than it was above, and this far, this soon after.
@@ -26,6 +28,10 @@ struct Overload {
     /// The relief that is asked on top.
     more_w: f32,
     most_excess_w: f32,
+    /// The most relief that may be asked while it may only be late.
+    most_relief_w: f32,
+    /// For how long the relief that is asked on top has stood at that.
+    held_back: Duration,
     /// Since when it has stood still, at which excess, and the longest that it has.
     still: (Mono, f32),
     longest_still: Duration,
@@ -42,18 +48,21 @@ pub struct Overloads {
 }
 
 impl Overloads {
-    /// Takes a load that was measured `at`. Returns whether it begins another overload soon after the last.
+    /// Takes a load that was measured `at`, with the least and the likely demand if the swing is known, and the share of that which acts soon.
+    /// Returns whether it begins another overload soon after the last.
     pub fn on_load(
         &mut self,
         [at, now]: [Mono; 2],
         side: usize,
         [load_w, limit_w]: [f32; 2],
+        demand_w: Option<([f32; 2], f32)>,
         is_armed: bool,
     ) -> bool {
         let (excess_w, present) = (load_w - limit_w, self.present[side].take());
         if excess_w <= 0.0 {
             if let Some((seen, last)) = self.last[side]
                 && at < seen + OVERSHOOT.1
+                && last.longest_still < LONGEST_DELAY + PATIENCE
                 && -excess_w > last.most_excess_w.max(OVERSHOOT.0 * limit_w)
             {
                 self.delay = self.delay.max(last.longest_still).min(LONGEST_DELAY);
@@ -61,11 +70,29 @@ impl Overloads {
             return false;
         }
         let is_again = present.is_none() && (0..2).any(|side| self.was_over(side, at));
+        let most_w = |demand_w: f32| {
+            (demand_w - WHILE_WAITING.0 * limit_w).max(WHILE_WAITING.1 * (demand_w - limit_w))
+        };
+        let relief_w =
+            |which: usize| demand_w.map_or(f32::INFINITY, |(demand_w, soon)| most_w(demand_w[which]) / soon);
         let (still, longest_still) = ((now, excess_w), Duration::ZERO);
-        let fresh = Overload { answered: now, more_w: 0.0, most_excess_w: 0.0, still, longest_still };
+        let fresh = Overload {
+            answered: now,
+            more_w: 0.0,
+            most_excess_w: 0.0,
+            most_relief_w: relief_w(1),
+            held_back: Duration::ZERO,
+            still,
+            longest_still,
+        };
         // While no order acts, none has answered it.
         let mut it = present.filter(|_| is_armed).unwrap_or(fresh);
-        let doublings = at.since(it.answered + PATIENCE + self.delay).div_duration_f32(DOUBLING).min(20.0);
+        it.most_relief_w = it.most_relief_w.max(relief_w(0));
+        if let Some((seen, _)) = self.last[side].filter(|_| it.more_w >= self.most_relief_w(side, now)) {
+            it.held_back += at.since(seen);
+        }
+        let doublings =
+            at.since(it.answered + PATIENCE + self.delay + it.held_back).div_duration_f32(DOUBLING).min(20.0);
         it.more_w = (load_w - LIMIT_TARGET * limit_w) * (doublings.exp2() - 1.0);
         it.most_excess_w = it.most_excess_w.max(excess_w);
         if (excess_w - it.still.1).abs() > STILL * it.still.1 {
@@ -78,6 +105,13 @@ impl Overloads {
 
     pub fn more_w(&self, side: usize) -> f32 {
         self.present[side].map_or(0.0, |it| it.more_w)
+    }
+
+    /// The most that may be asked. Until a dead time is ruled out, relief that is missing may yet come.
+    pub fn most_relief_w(&self, side: usize, now: Mono) -> f32 {
+        let waiting =
+            self.last[side].map(|it| it.1).filter(|it| now < it.answered + PATIENCE + LONGEST_DELAY);
+        waiting.map_or(f32::INFINITY, |it| it.most_relief_w)
     }
 
     pub fn was_over(&self, side: usize, now: Mono) -> bool {

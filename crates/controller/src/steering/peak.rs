@@ -4,20 +4,23 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 
+const PARTS: usize = 4;
+
 #[derive(Clone, Copy, Default)]
 pub struct Peak {
-    /// Of this period and of the last.
-    highest: [f32; 2],
+    /// Of this part of the span, and of those before.
+    highest: [f32; PARTS + 1],
     began: Mono,
 }
 
 impl Peak {
-    /// The highest value of the last one to two periods.
-    pub fn note(&mut self, now: Mono, value: f32, period: Duration) -> f32 {
-        if now.since(self.began) >= period {
-            (self.highest, self.began) = ([value, self.highest[0]], now);
+    /// The highest value of the last `span`, or of up to a quarter more. It stands through a pause of the values.
+    pub fn note(&mut self, now: Mono, value: f32, span: Duration) -> f32 {
+        if now.since(self.began) >= span / PARTS as u32 {
+            self.highest.rotate_right(1);
+            (self.highest[0], self.began) = (value, now);
         }
         self.highest[0] = self.highest[0].max(value);
-        self.highest[0].max(self.highest[1])
+        self.highest.into_iter().fold(value, f32::max)
     }
 }

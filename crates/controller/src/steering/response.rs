@@ -78,6 +78,11 @@ impl Swing {
         self
     }
 
+    /// The share of a side that acts within this time.
+    pub fn share_within(&self, side: usize, time: Duration) -> f32 {
+        self.times(closed_in(time)).total()[side].max(1e-3) / self.total()[side].max(1e-3)
+    }
+
     pub fn beyond(self, other: Self) -> Self {
         Self(combine(self.0, other.0, |one, other| (one - other).max(0.0)))
     }
@@ -133,6 +138,14 @@ impl Response {
         let haste = ((least_quick * all_w - quick_w) / (all_w - quick_w).max(1.0)).max(0.0);
         let closed = CLOSED.map(|closed| closed + haste * (1.0 - closed));
         swing.times(closed).order_for(watts - self.watts(&swing.times(closed.map(|closed| 1.0 - closed))))
+    }
+}
+
+impl Mul<f32> for Response {
+    type Output = Self;
+
+    fn mul(self, devices: f32) -> Self {
+        Self((Swing(self.0) * devices).0)
     }
 }
 

@@ -126,7 +126,12 @@ impl Speeds {
             let size_w = up_w.max(down_w).max(1.0);
             for (old, then) in earlier.into_iter().flatten() {
                 let old = old.classes[index];
-                if 32 * old.known_eighths.abs_diff(class.known_eighths) < class.known_eighths {
+                // A change of the headroom moves the delivery too.
+                let is_alike = |old_w: i64, new_w: f32| (old_w as f32 - new_w).abs() < 0.1 * size_w;
+                if is_alike(old.offered.up_w, up_w)
+                    && is_alike(old.offered.down_w, down_w)
+                    && 32 * old.known_eighths.abs_diff(class.known_eighths) < class.known_eighths
+                {
                     let at =
                         |it: &Response, lag: usize| (it.0[lag][0] * up_w - it.0[lag][1] * down_w) / size_w;
                     let expected: [[f32; 4]; DELAYS] = std::array::from_fn(|delay| {

@@ -4,14 +4,21 @@ use std::time::Duration;
 
 use nordlicht_core::Mono;
 
+use super::peak::Peak;
+
 /// A feeder is wholly heard from this share of its devices on.
 const WHOLE: f32 = 0.9;
+/// A device leaves the count 700 ms after its last vote, and holds its order for this much longer.
+const HOLDING: Duration = Duration::from_millis(1200);
 /// The time constant of the mean demand. Few devices may stand for many, and so may each error in what they give.
 const SMOOTHING: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Voters {
     count: Option<f32>,
+    most: Peak,
+    /// Only some of the region's devices vote.
+    pub is_sample: bool,
     /// The devices for each one counted, when it was last wholly heard. In a large region few of them vote.
     scale: Option<f32>,
     demand: Option<(Mono, f32)>,
@@ -19,8 +26,8 @@ pub struct Voters {
 
 impl Voters {
     /// The last count stands while there is none.
-    pub fn on_count(&mut self, count: Option<f32>) {
-        self.count = count.or(self.count);
+    pub fn on_count(&mut self, now: Mono, count: Option<f32>) {
+        self.count = count.map(|count| self.most.note(now, count, HOLDING)).or(self.count);
     }
 
     /// What a device draws of itself. A load has put that within a range, and it changes only as far as it must.
@@ -33,7 +40,7 @@ impl Voters {
     /// How many of its `devices` obey, when gateways hear so many. Without a count, all do.
     pub fn obeying(&mut self, heard: f32, devices: f32) -> f32 {
         let Some(count) = self.count else { return devices };
-        if heard >= WHOLE * devices && count > 0.0 {
+        if self.is_sample && heard >= WHOLE * devices && count > 0.0 {
             self.scale = Some((heard / count).clamp(0.5, 2.0));
         }
         (count * self.scale.unwrap_or(1.0)).max(heard).min(devices)

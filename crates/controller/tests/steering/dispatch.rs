@@ -134,15 +134,24 @@ fn a_later_change_of_their_demand_does_not_pass_for_their_response() {
 
 #[test]
 fn devices_that_move_to_another_feeder_count_once() {
+    assert_eq!(offsets([500, 1500, 1000, 1000], |_| 4000.0).filter(|it| !(99..=102).contains(it)).count(), 0);
+    // The last report of a feeder that all have left can't be told from a late one at first.
+    assert!(offsets([0, 2000, 1000, 1000], |_| 4000.0).filter(|it| !(99..=102).contains(it)).count() <= 3);
+}
+
+/// The offset for a tenth of the reserve after each report, if the feeders get these sizes meanwhile.
+fn offsets(after: [u32; 4], meters: impl Fn(u64) -> f32) -> impl Iterator<Item = i16> {
     let (mut steering, settings) = (region(&[BATTERIES]).steering(), Settings::new(1, Droop::default()));
     let (from, until) = (ClusterTime(0), ClusterTime(u64::MAX / 2));
     let dispatch = Dispatch { power_w: 1_200_000, earlier_w: 0, from, until, ramp_s: 0, reserve_w: 1 };
-    for report in 0..60 {
+    (0..60).map(move |report| {
         let (now, time) = (Mono(10_000_000 + report * 400_000), ClusterTime(90_000_000 + report * 400_000));
         // An enrolment counts from 2 s after it is ordered.
-        let sizes = |from| if report < from { [1000; 4] } else { [500, 1500, 1000, 1000] };
+        let sizes = |from| if report < from { [1000; 4] } else { after };
         steering.configure(0, &Roster::numbered(&sizes(20), 1), &settings);
-        for (feeder, devices) in (0..).zip(sizes(25)) {
+        for (feeder, devices) in (0..).zip(sizes(25)).filter(|(_, devices)| *devices > 0) {
+            // The others are enrolled, and never run.
+            let devices = if devices > 2000 { 1000 } else { devices };
             let (eighths, watts) = (8 * devices, 3000 * i64::from(devices));
             let mut power = FeederPower { feeder, window: time.window().minus(1), ..FeederPower::default() };
             (power.heard_eighths, power.known_eighths) = (eighths, eighths);
@@ -150,10 +159,21 @@ fn devices_that_move_to_another_feeder_count_once() {
             power.classes[0].offered = Headroom { up_w: watts, down_w: watts };
             steering.on_power(now, time, &power);
         }
-        steering.follow(now, Some(4000.0), |_| None);
-        let offset = steering.offset(Some(dispatch), time).0;
-        assert!((99..=102).contains(&offset), "{offset} in report {report}");
-    }
+        steering.follow(now, Some(meters(report)), |_| None);
+        steering.offset(Some(dispatch), time).0
+    })
+}
+
+#[test]
+fn enrolled_devices_that_do_not_run_count_for_nothing() {
+    // The votes from before each stand for 30 meters at first, and then the sample is 10% too large.
+    let meters = |report| match report {
+        ..20 => 4000.0,
+        20..22 => 120_000.0,
+        _ => 4400.0,
+    };
+    let offsets = Vec::from_iter(offsets([150_000, 1000, 1000, 1000], meters));
+    assert!(offsets.iter().all(|it| (99..=102).contains(it)), "{offsets:?}");
 }
 
 #[test]

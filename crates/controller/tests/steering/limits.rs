@@ -1,6 +1,7 @@
 use nordlicht_controller::steering::Asked;
 use nordlicht_core::message::control::Load;
-use nordlicht_core::{ClusterTime, Mono};
+use nordlicht_core::settings::Droop;
+use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_wire::Class;
 
 use crate::model::{BATTERIES, DEVICES, Feeder, Make, Region, Trace, USUAL, alike, make};
@@ -14,13 +15,13 @@ fn batteries(watts: f64, says: Option<f64>) -> [Make; 2] {
 }
 
 /// One feeder, whose demand goes from 30% of its limit to this share at 2 s.
-fn overloaded(makes: &[Make], share: f64) -> Region {
+pub fn overloaded(makes: &[Make], share: f64) -> Region {
     let demand_w = vec![(0.0, 0.3 * LIMIT_W.copysign(share)), (2.0, share * LIMIT_W)];
     Region::of(vec![Feeder { demand_w, ..Feeder::of(makes) }])
 }
 
 #[track_caller]
-fn assert_held(region: &Region, seconds: std::ops::Range<f64>, least: f64, most: f64) -> Trace {
+pub fn assert_held(region: &Region, seconds: std::ops::Range<f64>, least: f64, most: f64) -> Trace {
     let trace = region.run(seconds.end);
     let (low, high) = trace.span(seconds, |moment| moment.loads[0].abs());
     assert!(low >= least && high <= most, "{low:.3} to {high:.3} in {region:?}");
@@ -106,8 +107,20 @@ fn devices_that_act_after_a_dead_time_overshoot_once_and_settle() {
                 let trace = assert_held(&region, 60.0..400.0, 0.9, 1.0);
                 assert!(trace.span(12.0..400.0, |it| it.loads[0].abs()).1 <= 1.01, "{region:?}");
                 // Those that are stronger than the guess overshoot by as much.
-                assert!(says.is_none() || trace.span(0.0..12.0, |it| it.loads[0]).0 > -1.1, "{region:?}");
+                assert!(says.is_none() || trace.span(0.0..12.0, |it| it.loads[0]).0 > 0.05, "{region:?}");
             }
+        }
+    }
+}
+
+#[test]
+fn and_pass_no_limit_when_the_frequency_takes_them_from_one_to_the_other() {
+    for dead_s in [[0.5; 2], [0.7, 1.5], [1.0; 2], [1.7; 2], [2.0; 2]] {
+        let makes = dead_s.map(|dead_s| Make { dead_s, ..make(Class::Battery, 500, 12e3, 12e3) });
+        for share in [0.6, 1.25] {
+            let region = Region { response: vec![(20.0, -1000), (40.0, 1000)], ..overloaded(&makes, share) };
+            assert_held(&region, 20.0..70.0, 0.0, 1.01);
+            assert_held(&region, 44.0..70.0, 0.9, 1.01);
         }
     }
 }
@@ -240,8 +253,17 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
     let (now, time) = (Mono(1_000_000), ClusterTime(1_000_000));
     for (feeder, share) in (0..).zip([1.5, 0.1, 0.1, 0.1]) {
         let power_w = (share * LIMIT_W) as i64;
-        let load =
-            Load { feeder, time, devices: DEVICES, batteries: 250, overruling: 0, obeys: true, power_w };
+        let load = Load {
+            feeder,
+            time,
+            devices: DEVICES,
+            batteries: 250,
+            overruling: 0,
+            obeying: DEVICES,
+            power_w,
+            gross_w: 0,
+            largest_w: 0,
+        };
         steering.on_load(now, time, &load);
     }
     steering.follow(now, Some(4000.0), |_| None);
@@ -253,6 +275,23 @@ fn the_other_feeders_make_up_for_a_limited_one_but_not_for_its_overload() {
     assert_eq!(order(-300), (-100, vec![(0, 1000)]));
     assert_eq!(order(600), (200, vec![(0, 1000)]));
     assert_eq!(order(-900), (-100, vec![(0, 1000)]));
+}
+
+#[test]
+fn a_feeder_that_all_devices_have_left_is_not_limited() {
+    let mut steering = Region::of(vec![Feeder::of(&USUAL); 2]).steering();
+    for (ms, enrolled) in [(1000, DEVICES), (1100, 0), (1200, 0)] {
+        let (now, time) = (Mono(ms * 1000), ClusterTime(ms * 1000));
+        steering.configure(
+            0,
+            &Roster::numbered(&[enrolled, DEVICES], 1),
+            &Settings::new(1, Droop::default()),
+        );
+        let load = Load { time, devices: DEVICES, obeying: DEVICES, power_w: 50_000_000, ..Load::default() };
+        steering.on_load(now, time, &load);
+        let told = steering.order(now, time, Some(Asked { response: 300, offset: 0, is_dispatch: false }));
+        assert_eq!(told.limits.len(), usize::from(enrolled > 0));
+    }
 }
 
 #[test]

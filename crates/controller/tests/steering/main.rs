@@ -2,5 +2,6 @@
 
 mod dispatch;
 mod limits;
+mod mishaps;
 mod model;
 mod seeded;

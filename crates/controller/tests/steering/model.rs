@@ -54,9 +54,30 @@ pub fn alike(lag_s: f64) -> [Make; 4] {
     Class::ALL.map(|class| Make { lag_s, ..make(class, 250, 3000.0, 3000.0) })
 }
 
+/// What befalls the devices of one make for a while.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mishap {
+    /// They are not heard, don't vote, and get no commands.
+    Offline,
+    /// Only their readings are lost.
+    Unheard,
+    /// They get no commands.
+    Deaf,
+    /// They have no headroom, and say so.
+    Empty,
+    /// They are offline and have no power.
+    Off,
+}
+
 #[derive(Clone, Debug)]
 pub struct Feeder {
     pub makes: Vec<Make>,
+    /// Each with the index of its make.
+    pub mishaps: Vec<(usize, Mishap, Range<f64>)>,
+    /// The part of the demand that the first make has, if that is not by its count.
+    pub first_draws: Option<f64>,
+    /// The time between two reports of a baseline.
+    pub baseline_s: f64,
     /// Its own demand moves from each of these seconds to these watts, within `rise_s`.
     pub demand_w: Vec<(f64, f64)>,
     pub rise_s: f64,
@@ -75,6 +96,9 @@ impl Feeder {
     pub fn of(makes: &[Make]) -> Self {
         Self {
             makes: makes.to_vec(),
+            mishaps: Vec::new(),
+            first_draws: None,
+            baseline_s: 5.0,
             demand_w: vec![(0.0, 0.0)],
             rise_s: TICK_S,
             waves: 0.0,
@@ -90,10 +114,29 @@ impl Feeder {
         self.makes.iter().map(|it| f64::from(it.count) * if order < 0.0 { it.down_w } else { it.up_w }).sum()
     }
 
+    fn has(&self, index: usize, any: &[Mishap], second: f64) -> bool {
+        self.mishaps
+            .iter()
+            .any(|(make, it, seconds)| *make == index && any.contains(it) && seconds.contains(&second))
+    }
+
+    fn share_of_demand(&self, index: usize) -> f64 {
+        let count = f64::from(self.makes[index].count);
+        match self.first_draws {
+            Some(first) if index == 0 => first,
+            Some(first) => (1.0 - first) * count / f64::from(DEVICES - self.makes[0].count),
+            None => count / f64::from(DEVICES),
+        }
+    }
+
     fn voters(&self, second: f64) -> f32 {
-        let online =
-            self.makes.iter().filter(|make| second - 0.7 < make.offline_s && !self.off.contains(&second));
-        online.map(|make| make.count as f32).sum()
+        let is_silent = |index, ago_s: f64| self.has(index, &[Mishap::Offline, Mishap::Off], second - ago_s);
+        let online = self.makes.iter().enumerate().filter(|(index, make)| {
+            second - 0.7 < make.offline_s
+                && !self.off.contains(&second)
+                && !(is_silent(*index, 0.0) && is_silent(*index, 0.5))
+        });
+        online.map(|(_, make)| make.count as f32).sum()
     }
 
     fn demand_at(&self, second: f64) -> f64 {
@@ -184,8 +227,13 @@ struct State {
     demand_w: f64,
     /// What they last reported as their baselines.
     baseline_w: f64,
-    /// By make.
-    given_w: Vec<f64>,
+    makes: Vec<Devices>,
+}
+
+/// Those of one make.
+#[derive(Clone, Copy, Default)]
+struct Devices {
+    given_w: f64,
     /// Until when they hold a command that names their class, and its two orders.
     command: (f64, [i16; 2]),
     is_following: bool,
@@ -238,7 +286,10 @@ impl Region {
     pub fn run(&self, seconds: f64) -> Trace {
         let mut rng = SmallRng::seed_from_u64(self.seed);
         let mut controllers = [self.steering(), self.steering()];
-        let fresh = |feeder: &Feeder| State { given_w: vec![0.0; feeder.makes.len()], ..State::default() };
+        let fresh = |feeder: &Feeder| State {
+            makes: vec![Devices::default(); feeder.makes.len()],
+            ..State::default()
+        };
         let mut pasts: Vec<Vec<State>> = self.feeders.iter().map(|feeder| vec![fresh(feeder)]).collect();
         let (mut mail, mut last) = (BTreeMap::<usize, Vec<Mail>>::new(), (0, None));
         let each_tick = |tick: usize| {
@@ -313,9 +364,13 @@ impl Region {
                 for ((id, feeder), past) in (0..).zip(&self.feeders).zip(pasts) {
                     let limit = told.limits.iter().find(|limit| limit.feeder == id);
                     let (low, high) = limit.map_or((-1000, 1000), |limit| (limit.low, limit.high));
-                    if !feeder.deaf.contains(&second) {
-                        let until = if told.is_armed { second + 2.0 } else { 0.0 };
-                        past.last_mut().unwrap().command = (until, told.wanted.map(|it| it.clamp(low, high)));
+                    for (index, devices) in past.last_mut().unwrap().makes.iter_mut().enumerate() {
+                        if !feeder.deaf.contains(&second)
+                            && !feeder.has(index, &[Mishap::Offline, Mishap::Deaf, Mishap::Off], second)
+                        {
+                            let until = if told.is_armed { second + 2.0 } else { 0.0 };
+                            devices.command = (until, told.wanted.map(|it| it.clamp(low, high)));
+                        }
                     }
                 }
             }
@@ -327,28 +382,29 @@ impl Region {
         let mut moment = Moment { second, loads: Vec::new(), orders: Vec::new(), given_w: 0.0 };
         for (feeder, past) in self.feeders.iter().zip(pasts) {
             let mut state = past.last().unwrap().clone();
-            let is_on = !feeder.off.contains(&second);
-            state.is_following = is_on && second < state.command.0;
-            let order = state.command.1[usize::from(feeder.overrules.contains(&second))]
-                * i16::from(state.is_following);
-            state.order = order;
-            for (given_w, make) in state.given_w.iter_mut().zip(&feeder.makes) {
-                let order =
-                    past.get(past.len().saturating_sub(ticks(make.dead_s))).map_or(order, |it| it.order);
-                let order = order * i16::from(second - 2.0 < make.offline_s);
-                let count = f64::from(make.count) * f64::from(make.obeys);
-                let headroom_w = count * if order < 0 { make.down_w } else { make.up_w };
-                let closed = if is_on { 1.0 - (-TICK_S / make.lag_s).exp() } else { 1.0 };
-                *given_w += closed * (f64::from(order) / 1000.0 * headroom_w - *given_w);
-            }
-            state.demand_w = feeder.demand_at(second) * f64::from(is_on);
-            // A baseline is reported at most every 5 s.
-            if tick.is_multiple_of(ticks(5.0)) {
+            state.demand_w = feeder.demand_at(second) * f64::from(!feeder.off.contains(&second));
+            if tick.is_multiple_of(ticks(feeder.baseline_s)) {
                 state.baseline_w = state.demand_w;
             }
-            let given_w: f64 = state.given_w.iter().sum();
-            moment.loads.push((state.demand_w - given_w) / self.limit_w);
-            moment.orders.push(order);
+            let mut demand_w = state.demand_w;
+            for (index, (it, make)) in state.makes.iter_mut().zip(&feeder.makes).enumerate() {
+                let is_on = !feeder.off.contains(&second) && !feeder.has(index, &[Mishap::Off], second);
+                it.is_following = is_on && second < it.command.0;
+                it.order = it.command.1[usize::from(feeder.overrules.contains(&second))]
+                    * i16::from(it.is_following);
+                let then = past.get(past.len().saturating_sub(ticks(make.dead_s)));
+                let order = then.map_or(it.order, |then| then.makes[index].order)
+                    * i16::from(second - 2.0 < make.offline_s);
+                let count = f64::from(make.count)
+                    * f64::from(make.obeys && !feeder.has(index, &[Mishap::Empty], second));
+                let headroom_w = count * if order < 0 { make.down_w } else { make.up_w };
+                let closed = if is_on { 1.0 - (-TICK_S / make.lag_s).exp() } else { 1.0 };
+                it.given_w += closed * (f64::from(order) / 1000.0 * headroom_w - it.given_w);
+                demand_w -= f64::from(!is_on) * feeder.share_of_demand(index) * state.demand_w;
+            }
+            let given_w: f64 = state.makes.iter().map(|it| it.given_w).sum();
+            moment.loads.push((demand_w - given_w) / self.limit_w);
+            moment.orders.push(state.makes.last().unwrap().order);
             moment.given_w += given_w;
             past.push(state);
         }
@@ -373,18 +429,11 @@ impl Region {
                 continue;
             }
             let noise_w = feeder.noise_w * rng.random_range(-1.7..1.7) * heard.sqrt();
-            let arrived = window_of(feeder, &past[tick - 20..tick], heard, second);
-            let batteries = arrived.classes[0].known_eighths + arrived.classes[0].unreported_eighths;
-            let load = Load {
-                feeder: id,
-                time: time_of(tick),
-                devices: arrived.heard_eighths / 8,
-                batteries: batteries / 8,
-                overruling: arrived.heard_eighths / 8 * u32::from(feeder.overrules.contains(&(second - 0.1))),
-                obeys: past[tick - 20..tick].iter().any(|state| state.is_following),
-                power_w: arrived.load_w + noise_w as i64,
-            };
-            let mut power = window_of(feeder, &past[tick - 20..tick], heard, second);
+            let (mut power, mut load) = window_of(feeder, &past[tick - 20..tick], heard, second);
+            if power.heard_eighths == 0 {
+                continue;
+            }
+            (load.feeder, load.time, load.power_w) = (id, time_of(tick), power.load_w + noise_w as i64);
             (power.feeder, power.window) = (id, Window::of_ms(time_of(tick).ms() - 1));
             power.unreported_w += noise_w as i64;
             power.classes[0].delivered_w -= noise_w as i64;
@@ -401,18 +450,25 @@ impl Region {
 }
 
 /// The sums that a gateway makes of these ticks, if it hears this share of each make.
-fn window_of(feeder: &Feeder, states: &[State], heard: f64, second: f64) -> FeederPower {
+fn window_of(feeder: &Feeder, states: &[State], heard: f64, second: f64) -> (FeederPower, Load) {
     let mean =
         |figure: &dyn Fn(&State) -> f64| heard * states.iter().map(figure).sum::<f64>() / states.len() as f64;
-    let following = mean(&|state| f64::from(state.is_following));
-    let mut power = FeederPower::default();
-    for (index, make) in feeder.makes.iter().enumerate().filter(|(_, make)| second < make.offline_s) {
+    let (mut power, mut load) = (FeederPower::default(), Load::default());
+    let is_heard = |(index, make): &(usize, &Make)| {
+        second < make.offline_s
+            && !feeder.has(*index, &[Mishap::Offline, Mishap::Unheard, Mishap::Off], second)
+    };
+    for (index, make) in feeder.makes.iter().enumerate().filter(is_heard) {
         let (count, class) = (f64::from(make.count), &mut power.classes[make.class as usize]);
-        let share = count / f64::from(DEVICES);
-        let load_w = |state: &State| share * state.demand_w - state.given_w[index];
+        let (share, following) =
+            (feeder.share_of_demand(index), mean(&|state| f64::from(state.makes[index].is_following)));
+        let load_w = |state: &State| share * state.demand_w - state.makes[index].given_w;
         let eighths = (8.0 * count * heard).round() as u32;
         power.heard_eighths += eighths;
         power.load_w += mean(&load_w) as i64;
+        load.obeying += (count * following * f64::from(make.obeys)).ceil() as u32;
+        load.gross_w += mean(&load_w).abs() as u64;
+        load.largest_w = load.largest_w.max((mean(&load_w).abs() / (count * heard)) as u32);
         let Some(says) = make.says else {
             class.unreported_eighths += eighths;
             let obeying = following / heard * f64::from(make.obeys);
@@ -420,6 +476,7 @@ fn window_of(feeder: &Feeder, states: &[State], heard: f64, second: f64) -> Feed
             power.unreported_w += (obeying * mean(&load_w)) as i64;
             continue;
         };
+        let says = says * f64::from(!feeder.has(index, &[Mishap::Empty], second - 0.2));
         let headroom = |share: f64| Headroom {
             up_w: (share * count * says * make.up_w) as i64,
             down_w: (share * count * says * make.down_w) as i64,
@@ -429,8 +486,12 @@ fn window_of(feeder: &Feeder, states: &[State], heard: f64, second: f64) -> Feed
         class.offered += headroom(heard);
         *(if feeder.overrules.contains(&second) { &mut power.overruling } else { &mut class.following }) +=
             headroom(following);
-        class.delivered_w +=
-            mean(&|state| f64::from(state.is_following) * (share * state.baseline_w - load_w(state))) as i64;
+        class.delivered_w += mean(&|state| {
+            f64::from(state.makes[index].is_following) * (share * state.baseline_w - load_w(state))
+        }) as i64;
     }
-    power
+    load.devices = power.heard_eighths / 8;
+    load.batteries = (power.classes[0].known_eighths + power.classes[0].unreported_eighths) / 8;
+    load.overruling = load.devices * u32::from(feeder.overrules.contains(&(second - 0.1)));
+    (power, load)
 }

@@ -1,4 +1,4 @@
-//! Random regions with slow devices, late and lost loads, and changes of holder. `SEEDS=10000` plays more of them.
+//! Random regions with slow devices, late and lost loads, and changes of holder. `SEEDS=10000` or `SEEDS=700..800` plays others.
 
 use nordlicht_wire::Class;
 use rand::rngs::SmallRng;
@@ -42,10 +42,11 @@ fn region(seed: u64, rng: &mut SmallRng) -> Region {
 }
 
 fn for_seeds(play: impl Fn(u64, &mut SmallRng) -> Result<(), String>) {
-    let seeds = std::env::var("SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
+    let seeds = std::env::var("SEEDS").unwrap_or("200".into());
+    let (first, end) = seeds.split_once("..").unwrap_or(("0", &seeds));
     let failed =
         |seed| Some(format!("seed {seed}: {}", play(seed, &mut SmallRng::seed_from_u64(seed)).err()?));
-    let failures: Vec<_> = (0..seeds).filter_map(failed).collect();
+    let failures: Vec<_> = (first.parse().unwrap()..end.parse().unwrap()).filter_map(failed).collect();
     assert!(failures.is_empty(), "{} failed: {failures:#?}", failures.len());
 }
 

@@ -82,7 +82,7 @@ pub struct Listener {
 }
 
 /// A feeder's load over 200 ms of sample time, from readings that need not be saved yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
     pub feeder: FeederId,
     /// When the 200 ms ended.
@@ -92,10 +92,12 @@ pub struct Load {
     /// The batteries among them, and the devices that overrule.
     pub batteries: u32,
     pub overruling: u32,
-    /// Whether any of them holds a command.
-    pub obeys: bool,
-    /// What they draw together.
+    /// Those that hold a command, rounded up.
+    pub obeying: u32,
+    /// What they draw together, the same without signs, and the most that one of them draws or feeds in.
     pub power_w: i64,
+    pub gross_w: u64,
+    pub largest_w: u32,
 }
 
 /// A command that a controller has signed and sent.

@@ -7,7 +7,7 @@ use core::borrow::BorrowMut;
 
 use nordlicht_wire::{Servers, WINDOW_MS, Window};
 
-use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS};
+use super::{ACK_SILENCE_MS, Contacts, Device, LOST_MS, RESEND_MS};
 use crate::backlog::Status;
 use crate::{Backlog, DeviceTime, Host, Path};
 
@@ -19,8 +19,8 @@ const FIRST_TRIALS: u64 = 50;
 const RETURNS: u64 = 100;
 /// A gateway that sheds most readings acks one trial now and then, but hardly so many in a row.
 const PROOF: u8 = 3;
-/// A gateway drops a duplicate that comes sooner.
-const DUPLICATE_MS: u32 = 400 + WINDOW_MS as u32;
+/// Where only the acks are lost, a trial is a duplicate. A gateway that gets many drops those that are not overdue.
+const DUPLICATE_MS: u32 = RESEND_MS + WINDOW_MS as u32;
 
 #[derive(Default)]
 pub struct Trials {

@@ -23,7 +23,7 @@ pub struct Sums {
     pub largest_w: u32,
     pub battery_eighths: u32,
     pub overruling_eighths: u32,
-    pub obeys: bool,
+    pub obeying_eighths: u32,
 }
 
 impl Sums {
@@ -55,7 +55,7 @@ impl Add for Sums {
             largest_w: self.largest_w.max(other.largest_w),
             battery_eighths: self.battery_eighths + other.battery_eighths,
             overruling_eighths: self.overruling_eighths + other.overruling_eighths,
-            obeys: self.obeys | other.obeys,
+            obeying_eighths: self.obeying_eighths + other.obeying_eighths,
         }
     }
 }

@@ -1,0 +1,113 @@
+//! Some of a feeder's devices are unheard, cut off or empty for a while, and come back.
+
+use std::ops::Range;
+
+use nordlicht_wire::Class;
+
+use crate::limits::{assert_held, overloaded};
+use crate::model::{DEVICES, Feeder, Make, Mishap, Region, make};
+
+/// So many devices, and the rest of a feeder.
+fn split(class: Class, first: u32, watts: f64) -> Vec<Make> {
+    [first, DEVICES - first]
+        .into_iter()
+        .filter(|count| *count > 0)
+        .map(|count| make(class, count, watts, watts))
+        .collect()
+}
+
+/// It befalls the first make of each feeder.
+fn with(mut region: Region, mishap: Mishap, times: impl IntoIterator<Item = Range<f64>>) -> Region {
+    let mishaps = Vec::from_iter(times.into_iter().map(|seconds| (0, mishap, seconds)));
+    region.feeders.iter_mut().for_each(|feeder| feeder.mishaps = mishaps.clone());
+    region
+}
+
+fn every(period_s: f64, for_s: f64, from_s: f64) -> impl Iterator<Item = Range<f64>> {
+    (0..20).map(move |turn| from_s + period_s * f64::from(turn)).map(move |start| start..start + for_s)
+}
+
+/// An eighth of the reserve.
+fn dispatching(first: u32) -> Region {
+    let feeders = vec![Feeder::of(&split(Class::Battery, first, 3000.0)); 4];
+    Region { limit_w: 4e7, dispatch_w: 1.5e6, ..Region::of(feeders) }
+}
+
+#[test]
+fn outages_that_are_shorter_than_the_hold_change_nothing() {
+    for class in [Class::Battery, Class::Charger] {
+        for for_s in [0.6, 1.0, 1.5] {
+            let region = overloaded(&split(class, 500, 12e3), 1.75);
+            assert_held(&with(region, Mishap::Offline, every(2.0, for_s, 20.0)), 20.0..70.0, 0.95, 0.98);
+        }
+    }
+}
+
+#[test]
+fn a_large_device_counts_while_its_readings_are_late_or_lost() {
+    for for_s in [0.6, 1.5, 2.5] {
+        let mut region = overloaded(&split(Class::Battery, 1, 20e3), 1.25);
+        region.feeders[0].first_draws = Some(0.7);
+        assert_held(&with(region, Mishap::Unheard, every(for_s + 0.3, for_s, 0.0)), 4.0..30.0, 0.95, 0.99);
+    }
+}
+
+#[test]
+fn devices_that_get_no_commands_are_not_taken_to_give_relief() {
+    for (deaf, least) in [(500, 0.6), (800, -0.2), (975, 0.4)] {
+        let region =
+            with(overloaded(&split(Class::Battery, deaf, 24e3), 1.25), Mishap::Deaf, Some(10.0..20.0));
+        assert_held(&region, 14.0..20.0, 0.95, if deaf < 900 { 0.98 } else { 1.25 });
+        assert!(region.run(25.0).span(20.0..25.0, |it| it.loads[0]).0 > least, "{deaf}");
+        assert_held(&region, 26.0..40.0, 0.8, 0.98);
+    }
+}
+
+#[test]
+fn devices_that_never_obey_and_have_no_headroom_take_nothing_from_the_others() {
+    for count in [250, 50] {
+        let meters = Make { obeys: false, ..make(Class::HeatPump, DEVICES - count, 0.0, 0.0) };
+        let region = overloaded(&[make(Class::Battery, count, 1e5, 1e5), meters], 1.25);
+        assert_held(&region, 3.0..30.0, 0.9, 0.98);
+    }
+}
+
+#[test]
+fn headroom_that_returns_under_a_high_order_overshoots_once() {
+    for (empty, watts) in [(1000, 24e3), (900, 24e3), (1000, 6e3), (900, 6e3)] {
+        for (from_s, sign) in [(0.0, 1.0), (10.0, 1.0), (10.0, -1.0)] {
+            let region = overloaded(&split(Class::Battery, empty, watts), 1.25 * sign);
+            let region = with(region, Mishap::Empty, Some(from_s..20.0));
+            assert_held(&region, 20.6..40.0, 0.0, 1.0);
+            assert_held(&region, 22.0..40.0, 0.88, 1.0);
+        }
+    }
+}
+
+#[test]
+fn a_dispatch_that_nobody_can_give_does_not_wind_up() {
+    let trace = with(dispatching(DEVICES), Mishap::Empty, Some(10.0..20.0)).run(60.0);
+    assert!(trace.miss(20.5..60.0, 1.5e6) < 0.02);
+}
+
+#[test]
+fn a_dispatch_is_met_again_soon_after_half_of_the_devices_are_back() {
+    for mishap in [Mishap::Empty, Mishap::Deaf, Mishap::Off] {
+        let trace = with(dispatching(500), mishap, Some(10.0..40.0)).run(80.0);
+        assert!(trace.miss(22.0..40.0, 1.5e6) < 0.02 && trace.miss(41.5..80.0, 1.5e6) < 0.02, "{mishap:?}");
+    }
+}
+
+#[test]
+fn stale_baselines_do_not_move_a_dispatch() {
+    let (mut clouds, mut creeping) = (dispatching(DEVICES), dispatching(DEVICES));
+    for feeder in &mut clouds.feeders {
+        feeder.demand_w.extend((1..30).map(|turn| (20.0 + 3.3 * f64::from(turn), 1e6 * f64::from(turn % 2))));
+    }
+    for feeder in &mut creeping.feeders {
+        (feeder.baseline_s, feeder.demand_w) = (20.0, vec![(0.0, 0.0), (41.0, 5e4)]);
+    }
+    for region in [clouds, creeping] {
+        assert!(region.run(100.0).miss(5.0..100.0, 1.5e6) < 0.02);
+    }
+}
