@@ -16,7 +16,11 @@
 
 **Cost:** a controller that starts and takes over within a second of a dispatch's start converges 0.5 s later, and its test allows that. Devices without a report that are weaker than the guess are made up for 2 s later.
 
-**Left:** the first overload still overshoots, to the other limit at worst, or beyond it if the devices report no headroom and are stronger than the guess. Until a dead time has passed,
-such devices look just like empty batteries, which must get the full order within 2 s.
+**The first overload** still went to the other limit. Where devices report their headroom, relief that may only be late now stops at 15% of the limit, or at 1.5 times the excess, for 2.6 s.
+Devices that give far less than they say get the rest only then.
+
+**Left:** devices that report no headroom, and are stronger than the guess, can still pass the other limit once (`known_loops_ring_with_dead_time`). Until their dead time has passed,
+their readings are just those of empty batteries, which must get the full order within 1.5 s. So no rule serves both.
 
 **Failed:** one range of 2.2 s for all feeders made narrow limits unsteady and quick feeders sluggish. Sharing every feeder's modelled response with a new standby made 1% of random dispatches overshoot by over 40%.
+The stop at 15% for devices without a report kept weak ones over the limit for 7 s. A stop at 35% or 50% was too late for slow batteries.

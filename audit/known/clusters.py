@@ -6,10 +6,9 @@ import signal
 import subprocess
 import threading
 import time
-from collections import deque
 from pathlib import Path
 
-from device import Battery, Seat
+from device import Battery
 from testbed import wait_for
 
 from .case import NoVerdict, named
@@ -220,64 +219,6 @@ def stale_audit(binary: Path, folder: Path) -> str | None:
     return "the audit log lacks a `node add` that has succeeded, and has it later"
 
 
-class Loaded(Battery):
-    def __init__(self, baseline_w: int = 2_000, swing_w: int = 5_000) -> None:
-        super().__init__()
-        self.baseline_w, self.swing_w = baseline_w, swing_w
-
-    def headroom_w(self) -> tuple[int, int, int]:
-        return self.baseline_w, self.swing_w, self.swing_w
-
-
-def limit_misses_late_large_device(binary: Path, folder: Path) -> str | None:
-    """110 homes and one site draw 125% of their limit. The site samples late, and its readings take 250 ms."""
-    site = max(range(111), key=lambda index: Seat(0, index).phase_ms())
-    batteries = [Loaded(50_000 if device == site else 200, 3_000) for device in range(111)]
-    cluster, fleet = started(binary, folder, [111], batteries)
-    time.sleep(5)
-    fleet.delays_s[site] = 0.25
-    time.sleep(2)
-    cluster.order("feeder-limit", "0", "--watts", "57600", "--force")
-    over = 0
-    for _ in range(200):
-        time.sleep(0.1)
-        if None in (orders := fleet.orders()):
-            raise NoVerdict("a device had no command")
-        over += sum(it.power_w(order or 0) for it, order in zip(batteries, orders, strict=True)) > 1.02 * 57_600
-    return f"the feeder is over its limit for {over / 10} s of 20" if over > 30 else None
-
-
-class Tardy(Loaded):
-    """It acts a second after an order."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self.pending: deque[tuple[float, int]] = deque()
-        self.acting = self.last_w = 0
-
-    def power_w(self, order: int) -> int:
-        self.pending.append((time.monotonic() + 1, order))
-        while self.pending[0][0] <= time.monotonic():
-            self.acting = self.pending.popleft()[1]
-        self.last_w = super().power_w(self.acting)
-        return self.last_w
-
-
-def loops_ring_with_dead_time(binary: Path, folder: Path) -> str | None:
-    """A feeder that draws 50 kW gets a limit of 40. A fifth of its load is all that has to go."""
-    batteries = [Tardy() for _ in range(25)]
-    cluster, fleet = started(binary, folder, [25, 25], batteries)
-    fleet.collect(25)
-    cluster.order("feeder-limit", "0", "--watts", "40000")
-    loads = []
-    for _ in range(150):
-        time.sleep(0.1)
-        loads.append(sum(battery.last_w for battery in batteries))
-    if min(loads) > 41_000:
-        raise NoVerdict("the feeder was not relieved")
-    return f"the relief turns a load of 50 kW into one of {min(loads) // 1000} kW" if min(loads) < 0 else None
-
-
 CASES = [
     named(restore_false_loss_of_replaced_pair),
     named(pages_short_after_restore),
@@ -287,8 +228,6 @@ CASES = [
     named(torn_tail_unnoticed),
     named(rollback_unnoticed),
     named(megawatts_lost),
-    named(loops_ring_with_dead_time),
     named(stale_audit),
-    named(limit_misses_late_large_device),
     named(tiny_size_limit),
 ]

@@ -114,6 +114,14 @@ fn devices_that_act_after_a_dead_time_overshoot_once_and_settle() {
 }
 
 #[test]
+#[ignore = "known issue"]
+fn known_loops_ring_with_dead_time() {
+    let silent = Make { dead_s: 1.5, says: None, ..make(Class::Battery, DEVICES, 12e3, 12e3) };
+    let least = overloaded(&[silent], 1.25).run(15.0).span(0.0..15.0, |it| it.loads[0]).0;
+    assert!(least > -1.0, "known issue: relief takes a load of 1.25 limits to {least:.2}");
+}
+
+#[test]
 fn and_pass_no_limit_when_the_frequency_takes_them_from_one_to_the_other() {
     for dead_s in [[0.5; 2], [0.7, 1.5], [1.0; 2], [1.7; 2], [2.0; 2]] {
         let makes = dead_s.map(|dead_s| Make { dead_s, ..make(Class::Battery, 500, 12e3, 12e3) });
