@@ -14,4 +14,6 @@ and restore are `stale` until the operator resumes, and for good for a device th
 
 **Cost:** for up to 20 minutes after a restore, each page asks every gateway.
 
-**Left:** if the operator resumes without repeating a move or a `node add`, pages of that time are short and unmarked. Nothing in the restored cluster knows of either.
+**Orders that are not repeated.** Pages were still short and unmarked if the operator resumed without repeating a move or a `node add`. The gateways' [memos](restore-memos.md) now tell of both. Pages of
+the undone time stay `stale` for every device of a feeder that one has left. An unknown gateway counts as an untracked log that is away, until it is added again. The tests are in
+`coordinator/tests/machine/restores.rs`, and `a_move_that_a_restore_has_undone_leaves_its_pages_and_windows_stale`.

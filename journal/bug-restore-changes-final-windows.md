@@ -13,4 +13,5 @@ a region's window with readings of a feeder that the roster lacks. A drill now r
 
 **Failed:** saving each window's `enrolled` with it. Windows that are counted again would take it from the restored roster all the same.
 
-**Left:** if the operator doesn't repeat an enrolment within a day, its silent devices are missing from `enrolled` without a mark. Nothing in the restored cluster knows of them.
+**An enrolment that is not repeated** left its silent devices out of `enrolled` without a mark. The gateways' [memos](restore-memos.md) now name its feeders and regions, whose windows of the undone time stay
+`stale`. A repeat is also noticed if it leaves the count as it was. The test is `windows_of_an_enrolment_that_is_known_to_be_undone_stay_stale_though_it_is_not_repeated`.

@@ -6,6 +6,11 @@
 
 **Cause:** the backup's last tenure names the two, and nothing in the restored cluster says that they handed their readings on.
 
-**Not fixed.** Cutting the loss back by the sealed files that are taken over was considered. But if the two had died and been removed by force, the same files
-would be there, with fewer readings, and the loss that was named then would vanish with the restore. The old disks withdraw the loss, if they are started.
-`docs/backup.md` now asks for a backup after each change of nodes.
+**Fix:** the other gateways' [memos](restore-memos.md) say that the two had left, and whether that lost anything. Their tenures then end without a loss, and their time counts as untracked on every other log.
+A loss that was named at the first removal is named again.
+
+**Failed:** cutting the loss back by the sealed files that are taken over. If the two had died and been removed by force, the same files would be there, with fewer readings.
+
+**Test:** `repeating_the_removal_of_a_pair_names_a_loss_only_if_there_was_one`.
+
+**Left:** if another gateway has lost its disk at the restore, the loss is named, since that one may have taken the readings.

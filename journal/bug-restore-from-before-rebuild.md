@@ -6,9 +6,10 @@
 
 **Cause:** the younger cluster's files were taken for a rehearsal's.
 
-**Fix:** if a cluster was rebuilt after the restored one last wrote, its files that no gateway has are named as a loss, and so are its own losses. They are not
-taken over, since a rehearsal beside a cluster that can't write looks the same. `rebuild` asks for a new backup.
+**Fix:** the gateways' [memos](restore-memos.md) name the cluster that they have served, which a rehearsal's gateways never show to the real one. Its files are taken over, with those that it inherited, and
+its losses. `rebuild` asks for a new backup all the same.
 
-**Tests:** `a_backup_from_before_a_rebuild_names_what_was_archived_since_as_lost`.
+If no gateway has kept its disk, the archive alone can't tell that cluster from a rehearsal beside one that could not write. Its files are then named as a loss, and `rebuild` is the
+tool: there is no unarchived reading left that a restore would save.
 
-**Left:** no one cluster serves both those files and what was acked after the restore.
+**Tests:** `it_takes_that_over_if_its_gateways_have_served_the_last_rebuilt_cluster`, `a_backup_from_before_a_rebuild_names_what_was_archived_since_as_lost`.

@@ -12,4 +12,5 @@ manifest left them out.
 
 **Tests:** `a_restore_without_the_archive_takes_over_its_files_once_it_is_back`. It uses the new changes, so only the case was seen to fail before.
 
-**Left:** while neither the backup nor the configs know of an archive, pages lack its files and are not `stale`.
+**A backup from before the archive.** While neither it nor the configs knew of one, pages lacked the archive's files and were not `stale`. The gateways' [memos](restore-memos.md) now say that there is one.
+Then the time since the backup is `stale`, and the size limit gives up nothing. The test is `an_archive_that_neither_the_backup_nor_the_configs_know_leaves_its_time_in_doubt`.

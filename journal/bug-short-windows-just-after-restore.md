@@ -4,7 +4,10 @@
 
 **Showed:** for about a second after a restore, a feeder that had moved since the backup had windows with 0 of 10 readings, and not `stale`.
 
-**Cause:** gateways that the restored map doesn't name had saved them. The restored owner and copy agreed before they had gathered those logs.
+**Cause:** gateways that the restored map doesn't name had saved them. The restored owner and copy agreed before they had gathered those logs. Marking the undone time until the
+resume hid that only if the operator was slower than the gateways.
 
-**Fix:** that of [restore-changes-final-windows](bug-restore-changes-final-windows.md) marks the undone time as `stale` until the resume, which by reading covers it. It has
-not shown since, in too few runs to prove that. It has no test of its own.
+**Fix:** windows from before an aggregator's start are `stale` until the feeder's owner has taken the offer of every untracked log that is present, and while a pair of them
+is away (`copies.rs`).
+
+**Test:** `after_a_restore_recent_windows_are_stale_until_their_owners_have_taken_what_the_other_logs_have`.

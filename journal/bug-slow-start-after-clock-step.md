@@ -1,12 +1,17 @@
 # slow-start-after-clock-step
 
-**Open.** Not reached. It is new since 0.3.0.
+**Open**, as a limit of the design. It is not new: 0.3.0 showed it in 2 runs of 2.
 
 **Found by** the outside check.
 
-**Showed:** after a blackout in which the wall clocks stepped by an hour, two of three coordinators had not caught up 2 s after their start, where that had taken 0.4 s. Their disks
+**Showed:** after a blackout of servers and devices in which the wall clocks stepped by an hour, the coordinators had not caught up 2 s after their start. Two disks
 then filled, and no command was applied until one had room again. Devices were in their defaults, and nothing was lost.
 
-**Cause:** not known. The suspect is the change by which a history's term [comes from the median wall clock](bug-coordinator-returns-after-restore.md).
+**Cause:** not the election, which takes 0.3 s, and so not the history's first term. A coordinator's start enters the log with the time. The devices come on 1 s after the servers,
+and after a power cut that seems long, relays listen for 1 s more for one that has kept its clock. So the time is known just as the disks fill.
 
-**Test:** `audit/known/drills/seal-not-saved.toml`. It is a race, and showed in 3 runs of 4.
+**Tried:** entering the start at once, at a tentative time. The epochs beyond the cluster's true age must still be reserved once that is known, and that write meets the same full
+disks. Granting without it would leave only one of the [two bounds on epochs](../docs/safety.md#the-lease). Reserving ahead by the wall clocks would stop all leases for as long as those are wrong.
+These were worked through, and not built. A restarted coordinator needs [a majority of working disks](../docs/coordinators.md).
+
+**Test:** `audit/known/drills/seal-not-saved.toml`.

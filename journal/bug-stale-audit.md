@@ -15,5 +15,6 @@
 **The last 0.3 s.** A review of the fix found that an order which had just succeeded through another aggregator could still be missing. The aggregator now asks every coordinator that it hears, needs half
 of all, and takes the newest page (`http/audit.rs`). The test is `the_audit_log_has_every_order_that_has_succeeded_or_is_refused`.
 
-**Left:** an enrolment or a change of nodes is confirmed once one coordinator has applied it. If that one dies in the same instant, the log lacks it until the election is over.
-`stale_audit` in `audit/known/clusters.py` shows it.
+**An election.** An enrolment or a change of nodes was confirmed once one coordinator had applied it, and the log lacked it if that one died in the same instant. Now no
+order is confirmed before a majority has applied it, and any half of the coordinators has one of those (`requests.rs`). That costs such orders one more round trip. The test is
+`an_order_is_confirmed_only_once_most_coordinators_have_it_in_their_audit_logs`.

@@ -16,4 +16,8 @@ the newest log has that coordinator as down, and nodes have run since.
 One older test stopped the
 third coordinator before the emptied one had caught up, and now waits for that.
 
-**Left:** a snapshot of a whole disk, of a coordinator that the stale one knows as down, passes if no node with a later map is heard.
+**Left:** a snapshot of a whole disk, of a coordinator that the stale one knows as down, passes while no node that has had a later map is heard. Every gateway and aggregator now counts as such a node too.
+
+No fix exists that keeps a majority enough. Take A, B and C. In one run A goes down, C is lost later, and A returns with its true disk: B's log has every order, and the two should serve. In
+the other, A returned while B was cut off, confirmed a stop with C, and is then put back to that same disk. A, B and every node that is heard have the same state in both. Only waiting for C tells
+them apart, and then a lost site would keep control off after any restart.

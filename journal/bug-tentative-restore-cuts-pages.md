@@ -1,14 +1,14 @@
 # tentative-restore-cuts-pages
 
-**Open.** Not reached.
-
 **Found by** a review of the fixes.
 
 **Showed:** restored coordinators started 8 s before the other nodes, one gateway had lost its disk, and the operator resumed before any device was heard. Pages lacked
-the acked readings since the backup, with `next: null` and `stale: false`. Nothing is lost, and it ends when a device is heard.
+the acked readings since the backup, with `next: null` and `stale: false`.
 
-**Cause,** by reading: `aggregator/src/http/readings.rs` ends a range just after cluster time, which then lies before saved readings. Nothing marks that cut after the resume.
+**Cause:** a page ends just after cluster time, which then lies before saved readings.
 
-**Not tried:** marking a page that is cut while the time is tentative.
+**Fix:** a page whose range reaches beyond a tentative time is `stale` (`http/readings.rs`).
 
-**Test:** `tentative_restore_cuts_pages` in `audit/known/clusters.py`.
+**Failed:** moving the tentative time up to the last saved reading. Orders of a tentative time are dated anew by its one step, and there would be several.
+
+**Test:** `a_page_that_reaches_beyond_a_tentative_time_is_stale`.

@@ -19,3 +19,6 @@ devices counts, up to 10 minutes beyond what is proven. Stolen keys gain nothing
 the same as one with a shorter power cut in which they are off, and by then the others' readings are acked under their dates. For the refusals it
 holds only if time may never be ahead. Resuming 10 minutes ahead would give every reading a free slot, and misdate all of them by minutes for two
 weeks. That was not done.
+
+A second look found the argument sound, and tried one more way: stepping forward when a late device proves the time to be behind. That frees its slots, but every device that has been welcomed
+is then behind by the step until its next hello, so its votes are stale for up to 20 s and the fleet falls to its defaults. That trades unacked readings, refused with a reason, for a loss of control. It was not built.

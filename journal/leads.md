@@ -10,9 +10,6 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 ## The core, at 46b6a1d
 
 - aggregator/src/http/readings.rs, `still = confirm(&view)`: it reuses the request's first view, so the checks after the fetch can't see a sealing, trim or deletion during it.
-- coordinator/src/history/sealing.rs, `sealers` and `is_short`: `held` outranks `elsewhere`. After several moves a file can be in one site when the logs are trimmed.
-- core/src/catalogue/edit.rs, `follow`: readings from before the founding are in no tenure, so their loss may go unnamed.
-- coordinator/src/state/enrolment.rs:133: an entry that commits over 10 minutes after its proposal would change `enrolled` of `final` windows. Two tries with a lost majority dropped the entry.
 - aggregator/src/survival.rs, `readings_survive`: it ignores `unvouched`, unlisted files and untracked logs (P40).
 - aggregator/src/history/recount.rs, `plan`: with an old catalogue it may grade a count `Final` after the feeder has moved to a gateway that it doesn't know.
 - core/src/catalogue/logs.rs, `doubt_log`: a plain power cut that tears an unfinished commit on both holders names a false loss (P38; the docs admit it).
@@ -21,14 +18,9 @@ Testers noted these, and had no time to show or rule them out. None has been rep
 
 - Other entries of format 2 may replay differently. A forced removal or a wiped pair could widen a loss, since former tenures stay open. Read. Six random histories of 516b27e upgraded without a difference. See core/src/catalogue/edit.rs:316; coordinator/src/state/orders.rs:47.
 - A period that a restore under 516b27e orphaned is not taken over at the upgrade. The first new manifest lacks it, and archive.md then allows deleting the old manifests. Read. See archive/src/upkeep.rs, `list`.
-- After a restore, a store that lists nothing yet, such as a replica that is filling, ends the audit for good. Read. The same effect as `restore-without-archive-orphans-it`. See archive/src/audit.rs, `Legacy::find`.
-- `rebuild` on a machine whose clock is ahead records a loss that reaches into the future. Read. See archive/src/rebuild.rs, `now.window()`.
-- `rebuild` says "complete" for an object that the catalogue knows to be damaged, and counts salvaged readings twice (2,643 for 2,015). Seen. Pages and exports were right once the object was back. See coordinator/src/rebuild.rs, `summary`.
+- After a restore, a store that lists nothing yet, such as a replica that is filling, ends the audit. Its files are taken over at a later listing, but until then pages lack those since the backup and are not `stale`. See archive/src/audit.rs, `Legacy::find`.
 - The first 2 s after a rebuild were still `stale` long after, outside the named loss, so their export exits 2. Seen twice, with stepped clocks. See Counting again, in the aggregator.
 - After a gateway's return or a restore, windows at the horizon's edge stay `stale` for 20 to over 30 s with two copies everywhere, so an export can exit 2. Seen three times. See the recount.
-- `node add` just after an orderly stop of a coordinator is refused with "restart it with its new config first". Following that advice, and moving the next, left no majority. Seen once. A retry after 1 s works. See coordinator/src/state/orders.rs, `add_node`.
-- Once every relay has a new address, as `rebuild` and a restore on new machines suggest, a rebooted device knows none. No step warns of it. Read. See docs/archive.md, backup.md, deployment.md.
-- `node remove --force` of two dead gateways out of three is refused until others are added. The runbook doesn't say so. Read. See coordinator/src/state/orders.rs, `drain_node`.
 - Revocations are compared by their count, which a restore lowers. Read. See aggregator/src/access.rs:47.
 
 Not tried: the systemd units, real concentrators under load, the master keys, `readings_bytes` and `history_bytes`, deletion of windows by age, and five coordinators.
@@ -61,19 +53,10 @@ Not tried: history files of 516b27e under the new format, TLS, the console in a 
 
 ## Fixes of coordinators, at 1e77906
 
-- After a restore at a tentative time, acks did not resume for every device within 60 s. One had been revoked since the backup. Placements keep the backup's low epoch. Seen once, at a load of over 300; five reruns were right. See coordinator/src/state/restore.rs, `outrank`.
-- Coordinators that were down for long while gateways acked, then a power cut: if they start first, the tentative time lies inside published history without any restore. Read. As `tentative-restore-backdates-enrolment`. See coordinator/src/timekeeper.rs, `tick`.
-- A backup has voters 0 to 2, the config 0 to 4, and all answer: the config's don't take their place, though backup.md says so. Read. See coordinator/src/raft/guard.rs, `bar`.
-- A write that follows a stall of over 2 s and is torn by a power cut leaves a ctime later than the last `Written`, so the log counts as a copy. Read. See coordinator/src/raft/origin.rs, `copy`.
-- One coordinator is dead, and another, whose fsync takes over 1.2 s, restarts: its saved mark lags, so both wait for the dead one. Read. See coordinator/src/raft/guard.rs, `is_believed`.
-- Round trips of over 100 ms make restarted coordinators ignore the survivors' and the devices' time. Read. This kernel has no netem. See coordinator/src/timekeeper.rs, `on_told`.
 
 Not tried: whole-disk snapshots, partitions, and nodes that run on through a restore.
 
 ## The latest fixes, at 8787526
 
-- After a restore, one log is gone, and its partner is checked and then lost before it has been compared or sealed, as when it is full. No loss would be named. Read. See core/src/catalogue/untracked.rs:95.
 - Coordinators restored 8 s before the rest, and no device heard: every feeder has `no_copy` though all gateways run, and region windows give 503. It ends when a device is heard. `no_copy` twice, 503 once. See coordinator/src/history/gateways.rs, perhaps.
-- A repeated revocation and enrolment that count from the same window leave a feeder's count unchanged, so changed `final` windows would not be `stale`. Read. With 200 ms between them it held. See aggregator/src/region_view.rs, `may_be_undone`.
-- A torn Raft write whose later sector arrived and whose earlier one didn't still counts as damage. Read. See coordinator/src/raft/file.rs, `split_record`.
 - Windows and exports may be cut at a tentative time as pages are. A guess. See aggregator/src/http, uses of `view.time`.

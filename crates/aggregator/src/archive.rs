@@ -74,9 +74,8 @@ fn tend(
         );
     }
     let recorded = round.is_recorded.then_some(SealedMessage::ArchiveRecorded(catalogue.version));
-    for message in
-        round.stock.map(SealedMessage::ArchiveStock).into_iter().chain(recorded).map(Message::Sealed)
-    {
+    let stock = round.stock.map(|stock| SealedMessage::ArchiveStock(stock, round.lists));
+    for message in stock.into_iter().chain(recorded).map(Message::Sealed) {
         view.map.with_role(Role::Coordinator).for_each(|(coordinator, _)| node.send(coordinator, &message));
     }
     round.troubles

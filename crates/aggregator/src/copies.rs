@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use nordlicht_api::reply;
-use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Replica, has_archive};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, DiskStamp, Holdings, Miscount, Replica, has_archive};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Report};
 use nordlicht_core::ranges::overlap;
 use nordlicht_core::{ClusterMap, NodeState, Role};
@@ -181,14 +181,26 @@ impl Copies {
         })
     }
 
-    /// Whether both holders of readings that no tenure names may be away. They are in two sites, if there are any.
+    /// Whether both holders of readings that no tenure names may be away.
     fn lacks_untracked(&self, catalogue: &Catalogue, windows: &Range<Window>) -> bool {
-        let gateways = || self.map.with_role(Role::Gateway);
-        let mut away = gateways().filter(|(node, _)| {
+        let away = self.map.with_role(Role::Gateway).filter(|(node, _)| {
             !self.is_present(node.index) && catalogue.may_have_untracked(node.index, windows)
         });
-        let Some((_, first)) = away.next() else { return false };
-        away.any(|(_, other)| other.site != first.site || gateways().all(|(_, any)| any.site == first.site))
+        let sites = away.map(|(_, info)| info.site.as_str());
+        self.map.may_hold_a_pair(sites.chain(catalogue.sites_of_unknown_logs(windows)))
+    }
+
+    /// Whether a restore is known to have undone an enrolment of `windows`, of which `concerns` holds.
+    pub fn has_undone(&self, windows: &Range<Window>, concerns: impl Fn(&Miscount) -> bool) -> bool {
+        self.catalogue().is_some_and(|catalogue| catalogue.recalled.miscounts(windows).any(concerns))
+    }
+
+    /// Whether a log that no tenure names may have readings of `windows` that a feeder's `owner` has yet to take.
+    fn has_yet_to_gather(&self, catalogue: &Catalogue, owner: u16, windows: &Range<Window>) -> bool {
+        let gathered = || self.report(owner).into_iter().flat_map(|report| &report.gathered);
+        let mut others = catalogue.untracked_logs(windows).filter(|it| *it != owner && self.is_present(*it));
+        self.lacks_untracked(catalogue, windows)
+            || others.any(|other| gathered().all(|it| it.gateway != other))
     }
 
     /// Whether a restore may have undone an enrolment that counted in `windows`, or the addition of a gateway. The
@@ -219,5 +231,6 @@ impl Copies {
         let mut losses = catalogue.losses.iter().filter(|loss| !loss.contested);
         losses.any(|loss| loss.at.window() >= started && loss.touches(feeder, windows))
             || catalogue.holders(feeder, windows).any(is_apart)
+            || self.has_yet_to_gather(catalogue, placement.owner, windows)
     }
 }

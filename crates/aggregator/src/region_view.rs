@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Aggregate, Command, FeederFrequency, FeederOrder, Step};
+use nordlicht_core::catalogue::Miscount;
 use nordlicht_core::frequency::Spread;
 use nordlicht_core::{ClusterMap, ClusterTime, Roster, Totals, lock};
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, WINDOW_MS, Window};
@@ -207,13 +208,14 @@ impl RegionView {
         let mut strangers = row.cells.iter().skip(self.feeders.len()).filter(|_| group.is_region());
         let is_repeated = |undone: &Range<Window>| {
             let after = undone.end..undone.end.plus(REPEATED_WITHIN_WINDOWS);
-            self.feeders[group.places.clone()].iter().any(|feeder| {
-                let roll = &self.roster.feeders()[usize::from(*feeder)];
-                roll.device_windows(after.clone())
-                    != u64::from(roll.enrolled(after.start)) * REPEATED_WITHIN_WINDOWS
-            })
+            let mut feeders = self.feeders[group.places.clone()].iter();
+            feeders.any(|feeder| self.roster.feeders()[usize::from(*feeder)].changes_in(after.clone()))
         };
-        strangers.any(|cell| cell.readings > 0) || self.copies.may_have_undone(windows, is_repeated)
+        let concerns =
+            |it: &Miscount| if group.is_region() { &it.regions } else { &it.feeders }.contains(&group.id);
+        strangers.any(|cell| cell.readings > 0)
+            || self.copies.has_undone(windows, concerns)
+            || self.copies.may_have_undone(windows, is_repeated)
     }
 
     pub(crate) fn aggregates<'a>(

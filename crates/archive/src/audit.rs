@@ -9,9 +9,9 @@ use nordlicht_core::ranges::hull;
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
 
-use crate::contents::{Contents, Search, loss_of_all};
+use crate::contents::{Contents, Doubt, Search, loss_of_all};
 use crate::lives::Lives;
-use crate::record::{Life, Objects};
+use crate::record::{Life, Manifest, Objects};
 
 /// The sealed files of one listing, with the sizes that their names give.
 pub struct Listing {
@@ -55,6 +55,27 @@ impl Listing {
     }
 }
 
+/// The files of an undone time whose objects have turned up since its audit. None if they may be another life's.
+pub fn latecomers(
+    archive: &Archive,
+    objects: &Objects,
+    lives: &Lives,
+    catalogue: &Catalogue,
+    feeders: usize,
+) -> io::Result<Vec<File>> {
+    let own = Life(Some(catalogue.founded));
+    let restored =
+        catalogue.undone().iter().map(|undone| undone.end).filter(|end| *end != Window::NEVER).max();
+    let Some(restored) = restored.filter(|_| !lives.has_younger(own, own)) else { return Ok(Vec::new()) };
+    let wanted = |id: FileId| {
+        (catalogue.founded.ms()..restored.start_ms()).contains(&id.attempt()) && catalogue.can_adopt(id)
+    };
+    let Contents { mut files, unreadable, .. } =
+        Search { archive, objects, manifest: None, is_shared: false, feeders }.run(wanted, |_| ())?;
+    files.retain(|id, _| !unreadable.contains(id));
+    Ok(files.into_values().take(FILES_IN_AN_ENTRY).collect())
+}
+
 /// After a restore or a rebuild: the files that the archive must have, for the catalogue to take over in parts.
 pub struct Legacy {
     listing: Listing,
@@ -62,9 +83,12 @@ pub struct Legacy {
     unreadable: BTreeSet<FileId>,
     kept_from: Window,
     losses: Vec<Loss>,
-    /// The files of clusters that were rebuilt after the backup. One may be a rehearsal, so they are not taken over, and
-    /// those that no gateway has are lost to this one.
-    successors: Vec<File>,
+    pub lost_lists: BTreeMap<String, Loss>,
+    /// The files of clusters that were rebuilt after the backup, by their foundings. One may be a rehearsal, so they are
+    /// taken over only once a gateway turns out to have served it.
+    successors: BTreeMap<ClusterTime, Vec<File>>,
+    /// All of those that the catalogue lacks. Any that it can't take over is lost to this cluster.
+    lacking: Vec<File>,
     written: ClusterTime,
 }
 
@@ -88,23 +112,35 @@ impl Legacy {
         };
         let wanted =
             |id: FileId| is_own(id) && catalogue.kept_from < id.until && catalogue.file(id).is_none();
-        let Contents { files, unreadable, doubts } =
+        let Contents { files, mut unreadable, doubts } =
             Search { archive, objects, manifest, is_shared, feeders }.run(wanted, |_| ())?;
         let (kept_from, mut written) = manifest.map(|(_, it)| (it.kept_from, it.at)).unwrap_or_default();
-        let (mut losses, mut successors) = (Vec::new(), Vec::new());
+        let (mut losses, mut lost_lists, mut successors) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         // Otherwise the rebuild has named them.
         if let Some((life, manifest)) = manifest.filter(|_| inherited.is_none()) {
-            let doubted =
-                doubts.into_iter().map(|(it, _)| it.start.max(kept_from)..it.end.min(written.window()));
-            losses.extend(doubted.filter(|it| !it.is_empty()).map(|it| loss_of_all(written, feeders, it)));
-            losses.extend(manifest.final_losses());
+            let mut note = |doubts: Vec<Doubt>, manifest: &Manifest| {
+                for Doubt { windows, list, .. } in doubts {
+                    let windows = windows.start.max(kept_from)..windows.end.min(manifest.at.window());
+                    let loss = (!windows.is_empty()).then(|| loss_of_all(manifest.at, feeders, windows));
+                    match list {
+                        Some(list) => lost_lists.extend(loss.map(|loss| (list, loss))),
+                        None => losses.extend(loss),
+                    }
+                }
+                losses.extend(manifest.final_losses());
+            };
+            note(doubts, manifest);
             for (life, later) in lives.successors(life) {
                 let search =
                     Search { archive, objects, manifest: Some((life, later)), is_shared: true, feeders };
-                let is_new = |id: FileId| id.attempt() >= life.0.unwrap_or_default().ms();
-                successors.extend(search.run(is_new, |_| ())?.files.into_values());
-                // Among them is what its rebuild could not bring back.
-                losses.extend(later.final_losses().filter(|_| !successors.is_empty()));
+                let found =
+                    search.run(|id| catalogue.file(id).is_none() && !files.contains_key(&id), |_| ())?;
+                if !found.files.is_empty() {
+                    // Among them is what its rebuild could not bring back.
+                    note(found.doubts, later);
+                    successors.insert(life.0.unwrap_or_default(), Vec::from_iter(found.files.into_values()));
+                }
+                unreadable.extend(found.unreadable);
                 written = written.max(later.at);
             }
         }
@@ -114,6 +150,8 @@ impl Legacy {
             unreadable,
             kept_from,
             losses,
+            lost_lists,
+            lacking: successors.values().flatten().cloned().collect(),
             successors,
             written,
         })
@@ -121,16 +159,20 @@ impl Legacy {
 
     /// The newest files that the catalogue can take now.
     pub fn next_stock(&mut self, catalogue: &Catalogue) -> ArchiveStock {
+        for (_, files) in self.successors.extract_if(.., |life, _| catalogue.recalled.lives.contains(life)) {
+            self.files.extend(files);
+            self.files.sort_by_key(|file| (file.id.until, file.id));
+            self.files.dedup_by_key(|file| file.id);
+        }
         self.files.retain(|file| file.id.until > catalogue.sealed_until || catalogue.can_adopt(file.id));
         let ahead = self.files.partition_point(|file| file.id.until <= catalogue.sealed_until);
         let first = ahead.saturating_sub(FILES_IN_AN_ENTRY);
-        // Gateways' files are taken over before their time counts as sealed.
-        self.successors
-            .retain(|file| catalogue.file(file.id).is_none() && file.id.until > catalogue.kept_from);
-        let is_waiting = self.successors.iter().any(|file| file.id.until > catalogue.sealed_until);
-        let waiting = self.successors.iter().filter(|_| is_waiting);
+        // Gateways' files and memos are taken over before their time counts as sealed.
+        self.lacking.retain(|file| catalogue.file(file.id).is_none() && file.id.until > catalogue.kept_from);
+        let is_waiting = self.lacking.iter().any(|file| file.id.until > catalogue.sealed_until) || ahead > 0;
+        let waiting = self.lacking.iter().filter(|_| is_waiting);
         let left = self.files[..first].iter().chain(&self.files[ahead..]).chain(waiting);
-        let lacking = self.successors.iter().filter(|_| !is_waiting);
+        let lacking = self.lacking.iter().filter(|_| !is_waiting);
         let lost = lacking.clone().map(|file| file.id.windows()).reduce(|a, b| hull(&a, &b)).map(|windows| {
             let feeders = BTreeSet::from_iter(lacking.flat_map(|file| file.feeders.iter().copied()));
             Loss { feeders: Vec::from_iter(feeders), ..loss_of_all(self.written, 0, windows) }

@@ -20,10 +20,23 @@ const REQUESTS: usize = 32;
 pub struct Contents {
     /// No two overlap unless they are of one period.
     pub files: BTreeMap<FileId, File>,
-    /// Those that no list has and whose index is damaged. Each is taken to have every feeder.
+    /// Those that are damaged. One that no list has, and whose index can't be read, is taken to have every feeder.
     pub unreadable: BTreeSet<FileId>,
-    /// Time of which some files are left out, each with the reason.
-    pub doubts: Vec<(Range<Window>, String)>,
+    pub doubts: Vec<Doubt>,
+}
+
+/// Time of which some files are left out.
+pub struct Doubt {
+    pub windows: Range<Window>,
+    pub reason: String,
+    /// The list that would name them.
+    pub list: Option<String>,
+}
+
+impl Doubt {
+    pub fn new(windows: Range<Window>, reason: String) -> Self {
+        Self { windows, reason, list: None }
+    }
 }
 
 pub struct Search<'a> {
@@ -57,8 +70,17 @@ impl Search<'_> {
                 let found = held.keys().filter(|id| List::number(id.from) == number).count() as u64;
                 let doubt =
                     format!("{name} is damaged or gone, and {found} objects stand for its {count} files");
-                contents.doubts.extend((found != count).then_some((List::windows(number), doubt)));
+                let doubt = Doubt { list: Some(name.clone()), ..Doubt::new(List::windows(number), doubt) };
+                contents.doubts.extend((found != count).then_some(doubt));
                 unlisted.insert(number);
+            }
+        }
+        // They may have been put back since.
+        let damaged = self.manifest.iter().flat_map(|(_, manifest)| &manifest.damaged);
+        for file in damaged.filter_map(|id| contents.files.get(id)).filter(|it| held.contains_key(&it.id)) {
+            match self.archive.verify(file.id, file.seal) {
+                Err(error) if is_damage(&error) => _ = contents.unreadable.insert(file.id),
+                other => other?,
             }
         }
         let is_own = |id: FileId| match self.manifest {
@@ -123,9 +145,10 @@ impl Contents {
         let id = file.id;
         let before = self.files.range(..FileId { from: id.until, ..FileId::default() }).next_back();
         if before.is_some_and(|(other, _)| other.until > id.from && other.windows() != id.windows()) {
-            return self
-                .doubts
-                .push((id.windows(), format!("readings-{id} overlaps an earlier file, and is left out")));
+            return self.doubts.push(Doubt::new(
+                id.windows(),
+                format!("readings-{id} overlaps an earlier file, and is left out"),
+            ));
         }
         self.unreadable.extend((!is_readable).then_some(id));
         self.files.insert(id, file);

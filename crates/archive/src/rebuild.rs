@@ -7,7 +7,7 @@ use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::Window;
 
-use crate::contents::{Contents, Search, loss_of_all};
+use crate::contents::{Contents, Doubt, Search, loss_of_all};
 use crate::lives::Lives;
 use crate::record::{Life, Manifest, Record};
 
@@ -44,14 +44,14 @@ pub fn rebuild(
         let doubt = format!(
             "the newest roster is damaged or gone, so enrolments and revocations after {roster_name} are undone"
         );
-        doubts.push((since.max(manifest.kept_from)..Window::NEVER, doubt));
+        doubts.push(Doubt::new(since.max(manifest.kept_from)..Window::NEVER, doubt));
     }
     if let Some((name, _)) = Manifest::newest(archive, life, objects)?
         && Manifest::is_outdone(life, name, objects)
     {
         let doubt =
             format!("the newest manifest is damaged, so orders and revoked tokens after {name} are undone");
-        doubts.push((manifest.complete_until..Window::NEVER, doubt));
+        doubts.push(Doubt::new(manifest.complete_until..Window::NEVER, doubt));
     }
 
     let (held, misshapen) = (Archive::files(objects), Archive::misshapen(objects));
@@ -75,7 +75,7 @@ pub fn rebuild(
     catalogue.sealed_until = until;
     catalogue.inherited = Some(Inheritance { of: life.0.unwrap_or_default(), until });
     catalogue.losses = manifest.final_losses().collect();
-    let (doubted, reasons): (Vec<_>, Vec<_>) = doubts.into_iter().unzip();
+    let (doubted, reasons): (Vec<_>, Vec<_>) = doubts.into_iter().map(|it| (it.windows, it.reason)).unzip();
     let doubted = nordlicht_core::ranges::merged(doubted.into_iter().map(|it| (it.start, it.end.min(until))));
     for (from, until) in doubted
         .into_iter()

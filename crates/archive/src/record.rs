@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use nordlicht_core::catalogue::{ARCHIVE, File, FileId, Loss, Seal};
+use nordlicht_core::catalogue::{ARCHIVE, Catalogue, File, FileId, Loss, Seal};
 use nordlicht_core::{ClusterTime, Roster, Settings};
 use nordlicht_store::{Archive, is_damage};
 use nordlicht_wire::{FeederId, Window};
@@ -76,6 +76,9 @@ pub struct Manifest {
     /// The names of the lists of all files that the archive must have. None in format 2.
     #[serde(default)]
     pub lists: Option<Vec<String>>,
+    /// The listed files whose objects are known to be damaged.
+    #[serde(default)]
+    pub damaged: Vec<FileId>,
 }
 
 impl Manifest {
@@ -107,6 +110,18 @@ impl List {
     pub fn name(&self, life: Life) -> Option<String> {
         let number = Self::number(self.0.first()?.0.from);
         Some(Self::name_of(life, [number, self.0.len() as u64, crc32c::crc32c(&self.encode()).into()]))
+    }
+
+    /// Whether the catalogue has all files of the list with this name. Those were the first of its time to be sealed.
+    pub fn is_within(name: &str, catalogue: &Catalogue) -> bool {
+        let life = Life::of_name(name);
+        let Some(&[number, count, _]) = Self::numbers(life, name).as_deref() else { return false };
+        let mut files =
+            Vec::from_iter(catalogue.periods.range(Self::windows(number)).flat_map(|it| &it.1.files));
+        files.sort_by_key(|file| file.id.tag);
+        files.truncate(count as usize);
+        files.sort_by_key(|file| file.id);
+        Self::new(files.into_iter()).name(life).is_some_and(|own| own == name)
     }
 
     pub fn into_files(self) -> impl Iterator<Item = File> {

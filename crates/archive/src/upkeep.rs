@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId};
+use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, FileId, ListNews};
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
 use nordlicht_store::Archive;
 use nordlicht_wire::{WINDOW_MS, Window};
 
-use crate::audit::{Legacy, Listing};
+use crate::audit::{Legacy, Listing, latecomers};
 use crate::lives::Lives;
-use crate::record::Life;
+use crate::record::{Life, List};
 use crate::recorder::Recorder;
 use crate::scrub::Scrub;
 
@@ -36,6 +36,8 @@ pub struct Cluster<'a> {
 pub struct Round {
     /// Where the archive differs from the catalogue.
     pub stock: Option<ArchiveStock>,
+    /// It comes with a `stock`.
+    pub lists: ListNews,
     /// A rebuild would find every archived file of the catalogue, and know their seats.
     pub is_recorded: bool,
     /// The duties that are not done, each with its reason.
@@ -127,6 +129,7 @@ impl Upkeep {
         round.troubles.extend(self.listing_error.clone());
         if let Some(legacy) = &mut self.legacy {
             round.stock = Some(legacy.next_stock(catalogue));
+            round.lists.lost.clone_from(&legacy.lost_lists);
             round.troubles.push("the catalogue has yet to take over its files".to_owned());
         }
         if !is_audited {
@@ -148,7 +151,9 @@ impl Upkeep {
             self.next_listing = self.next_listing.min(now + AGAIN);
         }
         self.scrub.report(catalogue, round.stock.get_or_insert_default());
-        round.stock.take_if(|stock| *stock == ArchiveStock::default());
+        let lost_lists = catalogue.recalled.lost_lists.keys();
+        round.lists.whole = lost_lists.filter(|name| List::is_within(name, catalogue)).cloned().collect();
+        round.stock.take_if(|stock| *stock == ArchiveStock::default() && round.lists.whole.is_empty());
         round.stock.iter_mut().for_each(|stock| stock.is_routine = true);
         round
     }
@@ -179,7 +184,8 @@ impl Upkeep {
         // Objects that were found damaged may have been put back since.
         let damaged = catalogue.damage.copies.get(&ARCHIVE).into_iter().flatten().copied();
         self.scrub.look_again(damaged.filter(|id| catalogue.file(*id).is_some_and(|file| listing.has(file))));
-        Ok(listing.compare(catalogue))
+        let unlisted = latecomers(&self.archive, &objects, &lives, catalogue, roster.feeders().len())?;
+        Ok(ArchiveStock { unlisted, ..listing.compare(catalogue) })
     }
 
     fn record(

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nordlicht_archive::{Cluster, Rebuilt, Round, Upkeep, rebuild};
-use nordlicht_core::catalogue::{ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Seal};
+use nordlicht_core::catalogue::{
+    ARCHIVE, ArchiveStock, Catalogue, Change, Edit, File, FileId, Recollection, Seal,
+};
 use nordlicht_core::disk::{Disk, MemoryDisk};
 use nordlicht_core::settings::Droop;
 use nordlicht_core::{ClusterTime, Mono, Roster, Settings};
@@ -142,7 +144,10 @@ impl Life {
         let settings = &Settings { restored_to: self.restored_to, ..Settings::new(1, Droop::default()) };
         let cluster = Cluster { now: self.now, at: self.at, catalogue: &self.catalogue, roster, settings };
         let round = self.upkeep.tend(&cluster, || Ok(roster.clone()));
-        round.stock.iter().for_each(|stock| self.change(Change::Audited(stock.clone())));
+        if let Some(stock) = &round.stock {
+            self.change(Change::Audited(stock.clone()));
+            self.change(Change::Lists(round.lists.clone()));
+        }
         round
     }
 
@@ -155,6 +160,7 @@ impl Life {
     fn restored(store: &Store, backup: Catalogue, sealed_until: Window) -> Self {
         let mut life = Self::on(store, backup);
         life.catalogue.restore(100);
+        life.catalogue.undo(ClusterTime(0), life.at.window(), Default::default());
         life.catalogue.seal(sealed_until, Vec::new());
         life
     }
@@ -442,6 +448,26 @@ fn a_backup_from_before_a_rebuild_names_what_was_archived_since_as_lost() {
 }
 
 #[test]
+fn it_takes_that_over_if_its_gateways_have_served_the_last_rebuilt_cluster() {
+    let mut old = Life::with(&[1, 2]);
+    old.settle();
+    let mut last = old.catalogue.clone();
+    for (seconds, period) in [(100, 20), (200, 21)] {
+        let mut new = Life::rebuilt(&old.store, ClusterTime(old.at.0 + seconds * 1_000_000));
+        new.settle();
+        new.seal(&[period]);
+        new.settle();
+        last = new.catalogue;
+    }
+    let mut restored = Life::restored(&old.store, old.catalogue.clone(), last.sealed_until);
+    restored.change(Change::Recalled(Recollection { founded: last.founded, ..Recollection::default() }));
+    restored.settle();
+    assert_eq!(restored.ids().len(), 4);
+    assert!(restored.catalogue.files().eq(last.files()));
+    assert_eq!(restored.catalogue.losses, last.losses);
+}
+
+#[test]
 fn a_rehearsal_and_the_real_cluster_leave_each_other_alone() {
     let mut real = Life::with(&[1, 2]);
     real.settle();
@@ -538,46 +564,47 @@ fn of_an_archive_of_0_3_a_rebuild_names_what_is_damaged_or_overlaps() {
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_restore_from_before_rebuild() {
-    let mut old = Life::with(&[1, 2]);
-    old.settle();
-    let mut new = Life::rebuilt(&old.store, ClusterTime(old.at.0 + 1_000_000));
-    new.seal(&[20]);
-    new.settle();
-    let mut restored = Life::restored(&old.store, old.catalogue.clone(), new.catalogue.sealed_until);
-    restored.settle();
-    assert!(restored.ids() == new.ids(), "known issue: the rebuilt cluster's files are not served");
-}
-
-#[test]
-#[ignore = "known issue"]
-fn known_restore_drops_doubt_of_list() {
+fn an_object_that_was_gone_with_its_list_at_a_restore_withdraws_its_loss_when_it_is_put_back() {
     let mut whole = Life::with(&[1]);
     let backup = whole.catalogue.clone();
     whole.seal(&[2]);
     whole.settle();
-    let (store, all) = (&whole.store, whole.store.0.snapshot());
+    let store = &whole.store;
     [&store.named("list-")[0], &store.named(".sealed")[1]]
         .into_iter()
         .for_each(|it| store.0.remove(it).unwrap());
     let mut restored = Life::restored(store, backup, whole.catalogue.sealed_until);
     restored.settle();
-    store.0.restore(&all);
+    restored.seal(&[4]);
     restored.tend(3600);
-    assert!(restored.ids() == whole.ids(), "known issue: an object that is put back doesn't count");
+    assert!(restored.catalogue.has_lost(0, &whole.ids()[1].windows()));
+    store.upload(whole.ids()[1].windows(), whole.ids()[1].attempt());
+    restored.tend(3600);
+    restored.settle();
+    assert_eq!((&restored.ids()[..2], restored.catalogue.losses), (&whole.ids()[..], vec![]));
 }
 
 #[test]
-#[ignore = "known issue"]
-fn known_restore_without_archive_orphans_it() {
+fn files_that_a_store_lists_only_after_the_audit_are_taken_over_too() {
     let mut whole = Life::with(&[]);
-    let mut restored = Life::on(&whole.store, whole.catalogue.clone());
+    let backup = whole.catalogue.clone();
     whole.seal(&[1, 2]);
-    whole.settle();
-    restored.catalogue.restore(100);
-    restored.change(Change::AuditPutOff);
-    restored.catalogue.seal(whole.catalogue.sealed_until, Vec::new());
-    let is_doubted = restored.catalogue.may_lack_files(&whole.ids()[1].windows());
-    assert!(is_doubted, "known issue: a time that only the archive has passes for empty");
+    let mut restored = Life::restored(&Store::default(), backup, whole.catalogue.sealed_until);
+    restored.settle();
+    restored.store.0.restore(&whole.store.0.snapshot());
+    restored.tend(3600);
+    assert_eq!(restored.ids(), whole.ids());
+}
+
+#[test]
+fn a_rebuild_names_an_object_that_the_cluster_knew_to_be_damaged_unless_it_has_been_put_back() {
+    let mut life = Life::with(&[1, 2]);
+    life.settle();
+    let name = &life.store.named(".sealed")[1];
+    life.store.0.flip_bit(name, 100);
+    life.upkeep.suspect(life.ids()[1]);
+    life.settle();
+    assert_eq!(life.store.rebuild().faults, [format!("{name} is damaged")]);
+    life.store.0.flip_bit(name, 100);
+    assert!(life.store.rebuild().faults.is_empty());
 }

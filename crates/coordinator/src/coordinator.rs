@@ -21,7 +21,7 @@ use crate::notices::{self, Notices};
 use crate::partings::Partings;
 use crate::peers::{Gossip, PeerMessage, Peers};
 use crate::planner::{Input, Round};
-use crate::requests::{Context, Requests};
+use crate::requests::{Context, Requests, Spread};
 use crate::shown::{Seen, Shown};
 use crate::state::{Cluster, Command, Founding, Restore, State, Step};
 use crate::timekeeper::{TimeMark, Timekeeper};
@@ -369,9 +369,12 @@ impl<B: Background> Coordinator<B> {
     }
 
     fn answer_requests(&mut self, now: Mono, out: &mut Outbox) {
-        let in_force = |voter| self.peers.recent(now, voter).map(|gossip| gossip.settings_in_force);
-        let in_force = self.voters().majority(in_force).unwrap_or(0);
-        self.requests.answer(in_force, out);
+        let of_most = |version: fn(&Gossip) -> u64| {
+            self.voters().majority(|voter| self.peers.recent(now, voter).map(version)).unwrap_or(0)
+        };
+        let spread =
+            Spread { settings: of_most(|it| it.settings_in_force), map: of_most(|it| it.map_version) };
+        self.requests.answer(spread, out);
     }
 
     fn on_member(&mut self, now: Mono, from: NodeId, message: MemberMessage, out: &mut Outbox) {
@@ -506,7 +509,8 @@ impl<B: Background> Coordinator<B> {
         let opinion =
             cluster.map(|cluster| self.liveness.opinion(now, self.me, &cluster.map)).unwrap_or_default();
         let unchanged = self.peers.recent(now, self.me.index).is_some_and(|last| {
-            (&last.opinion, last.settings_in_force, last.drafted) == (&opinion, settings_in_force, drafted)
+            (&last.opinion, last.settings_in_force, last.drafted, last.map_version)
+                == (&opinion, settings_in_force, drafted, self.state.map_version())
         });
         if now < self.next_gossip && unchanged && self.time(now).is_some() {
             return;
@@ -567,9 +571,12 @@ impl<B: Background> Coordinator<B> {
         }
         if let Some((id, true)) = self.state.next_enrolment()
             && voters.majority(|voter| Some(self.peers.recent(now, voter)?.drafted == Some(id))) == Some(true)
-            && let Some(unheard) = self.notices.give(now, id, (&self.state, cluster), out)
+            && let Some(mut unheard) = self.notices.give(now, id, (&self.state, cluster), out)
             && self.enrolment_pace.take(now, id)
         {
+            if unheard.is_empty() {
+                unheard = self.timekeeper.may_have_later_readings(now, &cluster.map);
+            }
             self.proposals.push(Command::Enrol {
                 id,
                 at: self.timekeeper.past_readings(now).unwrap_or(time),

@@ -288,6 +288,9 @@ fn log_changes(before: &Cluster, after: &Cluster) {
     if after.periods.len() > before.periods.len() {
         tracing::info!(until_ms = after.sealed_until.start_ms(), "sealed");
     }
+    for (gateway, _) in after.unknown_logs().filter(|new| before.unknown_logs().all(|old| old != *new)) {
+        tracing::warn!("gateway:{gateway} was added after the backup, and has readings; `node add` it again");
+    }
     for loss in after.losses.iter().filter(|loss| before.losses.iter().all(|known| known.at != loss.at)) {
         tracing::error!(feeders = ?loss.feeders, "the last copy of some acked readings of these feeders is gone");
     }

@@ -4,6 +4,7 @@
 //! the second's entries, and a simulation may put any log in its place.
 
 pub mod background;
+mod checksummed;
 pub mod cli;
 mod coordinator;
 pub mod driver;

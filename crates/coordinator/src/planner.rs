@@ -82,7 +82,8 @@ impl Planner {
                     self.pace.take(now, cluster.map.version);
                     proposals.push(Command::Plan(plan));
                 }
-                proposals.extend(self.history.lead(now, time, term, cluster, out).map(Command::Catalogue));
+                let edit = self.history.lead(now, time, term, (&self.state, cluster), out);
+                proposals.extend(edit.map(Command::Catalogue));
             }
         }
     }

@@ -14,6 +14,7 @@ use nordlicht_core::catalogue::File;
 use nordlicht_core::{ClusterTime, Role, Settings};
 use nordlicht_runtime::{ClusterDir, FORM_CLUSTER};
 
+use crate::checksummed;
 use crate::raft::LOG_FILE;
 use crate::state::Founding;
 
@@ -71,9 +72,7 @@ pub fn run(dir: &Path, founded_ms: Option<u64>) -> Result<ExitCode> {
         settings: Settings { restored_to: None, ..settings },
         archived: Some((catalogue, ClusterTime(complete_until.start_ms() * 1000))),
     };
-    let mut bytes = MAGIC_AND_VERSION.to_vec();
-    ciborium::into_writer(&founding, &mut bytes)?;
-    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    let bytes = checksummed::encode(&MAGIC_AND_VERSION, &founding);
     let places = if folders.is_empty() { vec![cluster.path.clone()] } else { folders.clone() };
     for folder in places {
         let path = folder.join(FORM_CLUSTER);
@@ -108,10 +107,8 @@ pub fn founding(data: &Path) -> Result<Option<Founding>> {
         }
         _ => return Ok(None),
     };
-    let body =
-        bytes.split_last_chunk().filter(|(body, checksum)| crc32c::crc32c(body).to_le_bytes() == **checksum);
-    let founding =
-        body.and_then(|(body, _)| ciborium::from_reader(body.strip_prefix(&MAGIC_AND_VERSION)?).ok());
+    let founding = checksummed::body(&bytes)
+        .and_then(|body| ciborium::from_reader(body.strip_prefix(&MAGIC_AND_VERSION)?).ok());
     let mut founding: Founding = founding.with_context(|| {
         format!("{} is damaged; run `nordlicht rebuild` again, and copy it whole", path.display())
     })?;

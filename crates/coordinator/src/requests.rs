@@ -43,8 +43,17 @@ struct Waiting {
     order: Option<(Order, Precondition)>,
     /// The version at which an enrolment had last been put off when it came.
     put_off: Option<u64>,
-    /// The settings that must be in force first, and the reply.
-    fate: Option<(u64, Result<Reply, Refusal>)>,
+    /// The reply, and what must hold before it is given.
+    fate: Option<(Spread, Result<Reply, Refusal>)>,
+}
+
+/// The versions that a majority of coordinators has come to.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spread {
+    /// No controller commands on older settings.
+    pub settings: u64,
+    /// They have applied this map, so the audit log has its order whoever is asked.
+    pub map: u64,
 }
 
 impl Waiting {
@@ -55,12 +64,16 @@ impl Waiting {
         let put_off = state.put_off.as_ref().filter(|it| it.id == id && Some(it.version) != self.put_off);
         self.fate = match (state.outcome(id), &self.order) {
             (Some(done @ Ok(Reply::Done { map_version })), _) => {
-                Some((state.settings_version().min(*map_version), done.clone()))
+                let settings = state.settings_version().min(*map_version);
+                Some((Spread { settings, map: *map_version }, done.clone()))
             }
-            (Some(outcome), _) => Some((0, outcome.clone())),
+            (Some(done @ Ok(Reply::Enrolled { .. })), _) => {
+                Some((Spread { settings: 0, map: state.map_version() }, done.clone()))
+            }
+            (Some(outcome), _) => Some((Spread::default(), outcome.clone())),
             (None, Some((order, precondition))) => {
                 let why = state.voids(order, precondition).or(put_off.map(|it| it.refusal.clone()));
-                why.map(|why| (0, Err(why)))
+                why.map(|why| (Spread::default(), Err(why)))
             }
             (None, None) => None,
         };
@@ -118,10 +131,11 @@ impl Requests {
         self.waiting.iter_mut().for_each(|((id, _), waiting)| waiting.follow(*id, state));
     }
 
-    /// Answers those whose fate is known. No controller commands on settings older than `in_force`.
-    pub fn answer(&mut self, in_force: u64, out: &mut Outbox) {
+    /// Answers those whose fate is known.
+    pub fn answer(&mut self, spread: Spread, out: &mut Outbox) {
         self.waiting.retain(|&(id, aggregator), waiting| {
-            let Some((_, reply)) = waiting.fate.take_if(|(needed, _)| *needed <= in_force) else {
+            let has_spread = |needed: &Spread| needed.settings <= spread.settings && needed.map <= spread.map;
+            let Some((_, reply)) = waiting.fate.take_if(|(needed, _)| has_spread(needed)) else {
                 return true;
             };
             out.send(aggregator, Message::Admin(AdminMessage::Reply { id, reply }));

@@ -34,6 +34,8 @@ const MARK_AHEAD_US: u64 = 700_000;
 /// Long enough for every running node's heartbeat.
 const LISTEN: Duration = HEARTBEAT.saturating_add(Duration::from_millis(20));
 const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// Once only slower answers have come for [`PATIENCE`], this will do, as for any other node's first time.
+const LONGEST_SLOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// If the wall clocks of a bare majority disagree by more than this, they wait a while for the rest.
 const AGREEMENT_US: u64 = 100_000;
 const PATIENCE: Duration = Duration::from_millis(1000);
@@ -111,6 +113,8 @@ pub struct Timekeeper {
     guesses: BTreeMap<u16, (u64, ClockSample)>,
     survivors: BTreeMap<NodeId, ClockSample>,
     device_clocks: BTreeMap<NodeId, ClockSample>,
+    /// The first of those that came too slowly, if none has been quick since.
+    slow_since: Option<Mono>,
     serving_since: Option<Mono>,
     /// When it became clear that the devices may be unable to tell the time.
     no_device_clocks_since: Option<Mono>,
@@ -137,6 +141,7 @@ impl Timekeeper {
             guesses: BTreeMap::from([(me, (0, own))]),
             survivors: BTreeMap::new(),
             device_clocks: BTreeMap::new(),
+            slow_since: None,
             serving_since: None,
             no_device_clocks_since: None,
             rebooted: BTreeMap::new(),
@@ -168,6 +173,14 @@ impl Timekeeper {
     /// The time, but after every saved reading. After a restore, a tentative one lies before those since the backup.
     pub fn past_readings(&self, now: Mono) -> Option<ClusterTime> {
         self.sure_time(now).or_else(|| Some(self.time(now)?.max(self.floor(now))))
+    }
+
+    /// The silent gateways, if two of them may have saved readings beyond [`Self::past_readings`].
+    pub fn may_have_later_readings(&self, now: Mono, map: &ClusterMap) -> Vec<u16> {
+        let gateways = || map.with_role(Role::Gateway);
+        let silent = || gateways().filter(|(gateway, _)| !self.saved.contains_key(gateway));
+        let is_open = self.sure_time(now).is_none() && map.may_hold_a_pair(silent().map(|(_, it)| &*it.site));
+        silent().filter(|_| is_open).map(|(gateway, _)| gateway.index).collect()
     }
 
     pub fn mark(&self, now: Mono, wall: WallTime) -> Option<TimeMark> {
@@ -232,7 +245,12 @@ impl Timekeeper {
     /// A node read `time` between `asked` and `now`. One that was long on its way would set the time back.
     pub fn on_told(&mut self, from: NodeId, asked: Mono, now: Mono, time: ClusterTime, device_clocks: bool) {
         let round_trip = now.since(asked);
-        if round_trip < LONGEST_ROUND_TRIP && (!device_clocks || from.role == Role::Relay) {
+        if device_clocks && from.role != Role::Relay {
+            return;
+        }
+        let has_waited = now.since(*self.slow_since.get_or_insert(now)) >= PATIENCE;
+        self.slow_since.take_if(|_| round_trip < LONGEST_ROUND_TRIP);
+        if round_trip < if has_waited { LONGEST_SLOW_ROUND_TRIP } else { LONGEST_ROUND_TRIP } {
             let told = if device_clocks { &mut self.device_clocks } else { &mut self.survivors };
             told.insert(from, ClockSample(time, asked + round_trip / 2));
         }

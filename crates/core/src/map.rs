@@ -101,6 +101,13 @@ impl ClusterMap {
         self.nodes.range(role.node(0)..=role.node(u16::MAX)).map(|(id, info)| (*id, info))
     }
 
+    /// Whether gateways in these `sites`, one in each, may have both copies of a reading. Those are in two sites, if
+    /// there are any.
+    pub fn may_hold_a_pair<'a>(&self, mut sites: impl Iterator<Item = &'a str>) -> bool {
+        let Some(first) = sites.next() else { return false };
+        sites.any(|other| other != first || self.with_role(Role::Gateway).all(|(_, any)| any.site == first))
+    }
+
     /// Where devices reach a feeder's owner and its copy.
     pub fn gateway_addresses(&self, feeder: FeederId) -> Option<[SocketAddr; 2]> {
         let placement = self.placement(feeder)?;

@@ -80,6 +80,12 @@ impl Roll {
         self.headcounts.last().map_or(Window(0), |(from, _)| *from)
     }
 
+    /// Whether a seat is taken or given up from one of these windows.
+    pub fn changes_in(&self, windows: Range<Window>) -> bool {
+        let first = self.headcounts.partition_point(|(from, _)| *from < windows.start);
+        self.headcounts.get(first).is_some_and(|(from, _)| *from < windows.end)
+    }
+
     /// Without the table, and without [`Self::enrolled`] unless `with_headcounts`.
     pub fn counts(&self, with_headcounts: bool) -> Self {
         let headcounts = if with_headcounts { self.headcounts.clone() } else { Arc::default() };

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anstream::{eprintln, println};
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use nordlicht_core::message::member::Place;
 use nordlicht_wire::DeviceId;
 
+use crate::config::refuse_mistakes;
 use crate::files::Source;
 use crate::{ClusterDir, ClusterSpec, ConcentratorConfig, NodeConfig, NodeSpec, RotationStep, provision};
 
@@ -104,28 +105,14 @@ impl Command {
     }
 }
 
-/// Only those that the configs in `dir` don't have yet.
-fn refuse_mistakes(spec: &ClusterSpec, devices: Option<u64>, dir: Option<&Path>) -> Result<()> {
-    let cluster = dir.and_then(|dir| ClusterDir::open(dir).ok());
-    let config = |cluster: ClusterDir| {
-        cluster.spec.nodes.iter().find_map(|node| NodeConfig::load(&cluster.config_path(node.id)).ok())
-    };
-    let mistakes = spec.mistakes(devices, cluster.and_then(config).map(|config| config.retention));
-    ensure!(
-        mistakes.is_empty(),
-        "{}; if you mean it, run `nordlicht init` with --force",
-        mistakes.join("; ")
-    );
-    Ok(())
-}
-
 /// Compares a node with the config that it has so far.
 fn readdressed(dir: &Path, node: &NodeSpec) -> Option<String> {
     let old = NodeConfig::load(&ClusterDir::open(dir).ok()?.config_path(node.id)).ok()?.info();
     let (id, new) = (node.id, node.info());
     (old != new).then(|| {
         format!(
-            "{id} moves from {} to {}. Stop it, run `nordlicht node add {id}`, and start it with its new config",
+            "{id} moves from {} to {}. If the cluster has been started, stop the node, run `nordlicht node add {id}`, and \
+             start it with its new config",
             Place::of(&old),
             Place::of(&new)
         )
@@ -160,8 +147,6 @@ fn check(file: &Path, devices: Option<u64>) -> Result<String> {
 }
 
 fn rotate(keys: Rotated, dir: &Path) -> Result<String> {
-    // It writes the configs anew, and so would take up an edit of the cluster file.
-    refuse_mistakes(&ClusterDir::open(dir)?.spec, None, Some(dir))?;
     let again = "When all have restarted, and not before, run this command again.";
     let (done, nodes, then) = match keys {
         Rotated::Links => match ClusterDir::rotate_links(dir)? {

@@ -1,7 +1,7 @@
 //! The highest map version that a node has had, kept across its starts.
 //!
-//! Coordinators whose disks have all gone back can't tell that from a power cut. Controllers and relays can tell
-//! them: no command is given without one of each, and their disks have nothing else to do.
+//! Coordinators whose disks have all gone back can't tell that from a power cut. Any other node whose disk has
+//! not gone back with theirs can tell them.
 
 use std::io;
 use std::sync::Arc;

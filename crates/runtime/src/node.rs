@@ -73,7 +73,7 @@ impl Node {
         tracing::info!(node = %id, peer = %config.peer, drill = drill.is_some(), "started");
         let (boot, clients) = (u64::from_le_bytes(random()), config.public_listen().ok());
         let (space, place) = (SpaceGauge::start(&disk)?, config.place());
-        let keeps_version = matches!(id.role, Role::Controller | Role::Relay);
+        let keeps_version = id.role != Role::Coordinator;
         let last_version = keeps_version.then(|| LastVersion::start(&disk)).transpose()?;
         let handle = Handle { id, boot, links, disk, space, last_version, drill, clients, place };
         Ok(Self { handle, receiver, _thread: thread })

@@ -72,6 +72,7 @@ async fn readings(
     let largest = sizes.max().unwrap_or(1);
     let (asked, copies) = (params::windows_of(&range), api.calls.confirm(&view).await);
     let seated = Vec::from_iter(seats.iter().map(|(_, term)| term.from));
+    let feeders = Vec::from_iter(seats.iter().map(|(seat, _)| seat.feeder));
     let enrolled_from = seated.iter().copied().min().unwrap_or(Window::NEVER);
     let (mut sources, mut stale) = (Vec::new(), false);
     for (nordlicht_wire::Seat { feeder, index: seat }, term) in seats {
@@ -85,6 +86,8 @@ async fn readings(
     }
 
     let end = asked.end.min(Window::of_ms(view.time.ms() + params::AHEAD_MS));
+    // A tentative time may lie before saved readings.
+    stale |= view.is_tentative && view.time.window() < asked.end;
     let span = (FEEDER_READINGS_PER_PAGE / u64::from(largest)).clamp(PAGE_WINDOWS.start, PAGE_WINDOWS.end);
     let start = skip_empty(&api, &sources, asked.start..end, span).await?;
     let page = start..end.min(start.plus(span));
@@ -113,6 +116,8 @@ async fn readings(
     stale |= still.catalogue().is_some_and(|it| has_deleted(it, asked.start.max(enrolled_from)..page.end));
     stale |= still
         .may_have_undone(&(asked.start..page.end), |undone| seated.iter().any(|from| *from >= undone.end));
+    stale |=
+        still.has_undone(&(asked.start..page.end), |it| feeders.iter().any(|own| it.reseated.contains(own)));
     stale |= view.roster_until.min(newest.roster_until) < page.end;
     let next = (page.end < end).then(|| page.end.start_ms());
     let page = ReadingPage { device, readings: found.into_values().collect(), next, stale };

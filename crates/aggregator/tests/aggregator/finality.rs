@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use nordlicht_aggregator::history::Retention;
 use nordlicht_api::reply::{Aggregate, Step};
+use nordlicht_core::catalogue::Miscount;
 use nordlicht_core::roster::Roll;
 use nordlicht_core::{ClusterTime, Roster};
 
@@ -165,4 +166,41 @@ fn windows_that_a_restore_has_undone_are_stale_until_the_resume_and_for_good_whe
     (world.roster, world.gateways_roster) = (Roster::new(2, rolls), 2);
     Arc::make_mut(&mut world.map).roster_version = 2;
     assert_eq!(stale(&mut world, None), [1]);
+}
+
+#[test]
+fn windows_of_an_enrolment_that_is_known_to_be_undone_stay_stale_though_it_is_not_repeated() {
+    let mut world = World::after(700.0);
+    let miscount = Miscount {
+        windows: World::span(20, 700),
+        feeders: [2].into(),
+        regions: [0].into(),
+        ..Miscount::default()
+    };
+    Arc::make_mut(&mut world.catalogue.recalled).add_miscount(miscount);
+    world.catalogue.version += 1;
+    world.run_s(2.0);
+    let stale = |second| {
+        let read = world.read(0, Step::Second, World::span(second, second + 1)).unwrap();
+        Vec::from_iter(read.iter().filter(|window| window.stale).map(|window| window.id))
+    };
+    assert_eq!([19, 30].map(stale), [vec![], vec![2]]);
+}
+
+#[test]
+fn after_a_restore_recent_windows_are_stale_until_their_owners_have_taken_what_the_other_logs_have() {
+    let mut world = World::after(20.0);
+    world.catalogue.undo(
+        ClusterTime(World::span(5, 5).start.start_ms() * 1000),
+        world.window(),
+        Default::default(),
+    );
+    world.catalogue.version += 1;
+    world.start(0);
+    for has_gathered in [false, true] {
+        world.has_gathered = has_gathered;
+        world.run_s(3.0);
+        let read = world.read(0, Step::Window, World::span(10, 11)).unwrap();
+        assert!(read.iter().all(|window| window.stale != has_gathered));
+    }
 }

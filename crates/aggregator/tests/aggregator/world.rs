@@ -19,7 +19,7 @@ use nordlicht_core::message::admin::{AdminMessage, HeldLease, Overview};
 use nordlicht_core::message::control::{Basis, ControlMessage, Issued};
 use nordlicht_core::message::history::{HistoryMessage, Recounted};
 use nordlicht_core::message::lease::{LeaseMessage, Promises, Stamp, Voters};
-use nordlicht_core::message::member::{Echo, GatewayReport, MemberMessage, Report};
+use nordlicht_core::message::member::{Echo, GatewayReport, Gathered, MemberMessage, Report};
 use nordlicht_core::message::power::{FeederPower, PowerMessage};
 use nordlicht_core::message::query::QueryMessage;
 use nordlicht_core::message::sealed::SealedMessage;
@@ -66,6 +66,8 @@ pub struct World {
     pub cuts: Vec<(u16, usize)>,
     /// False while gateways have restarted, and not yet compared their copies.
     pub compared: bool,
+    /// Each has taken what the other had of its feeders.
+    pub has_gathered: bool,
     /// The windows with acked readings that gateways have yet to publish.
     pub withheld: Vec<(u16, Range<Window>)>,
     /// Everything that gateways have saved.
@@ -129,6 +131,7 @@ impl World {
             reporting: SIZES,
             cuts: Vec::new(),
             compared: true,
+            has_gathered: true,
             withheld: Vec::new(),
             saved: BTreeMap::new(),
             catalogue,
@@ -409,7 +412,10 @@ impl World {
             withheld: self.withheld.iter().filter(|(feeder, _)| feeder / 2 == gateway).cloned().collect(),
             ..Watermark::default()
         };
-        let mut report = Report { gateway: Some(GatewayReport::default()), ..Report::default() };
+        let gathered =
+            (0..2).filter(|_| self.has_gathered).map(|gateway| Gathered { gateway, boot: 0, map_version: 1 });
+        let own = Some(GatewayReport { gathered: gathered.collect(), ..GatewayReport::default() });
+        let mut report = Report { gateway: own, ..Report::default() };
         report.set_roster(self.gateways_roster, self.window());
         let report = MemberMessage::Report(report);
         if !self.cuts.contains(&(gateway, index)) {

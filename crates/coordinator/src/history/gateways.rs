@@ -188,11 +188,14 @@ impl Gateways {
         // If the catalogue has checked a boot that this coordinator missed, what it heard before says nothing.
         let heard = (gateway.heard.take())
             .filter(|it| [it.checked_boot, Some(it.report.stamp.boot)].contains(&checked_boot));
+        let is_stocked = || {
+            cluster.stocked.contains(&index) || cluster.catalogue.unknown_logs().any(|(it, _)| it == index)
+        };
         let (former_boot, start) = match heard {
             Some(heard) if heard.report.stamp.boot == boot => (heard.former_boot, heard.start),
             last => (
                 last.as_ref().map(|last| last.report.stamp.boot),
-                Some(Start::new(report, last, checked, cluster.stocked.contains(&index))),
+                Some(Start::new(report, last, checked, is_stocked())),
             ),
         };
         let start = start.filter(|_| checked_boot != Some(boot));

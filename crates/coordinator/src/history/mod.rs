@@ -7,6 +7,7 @@ mod contests;
 mod gateways;
 mod gathering;
 mod inventories;
+mod memos;
 mod mending;
 mod parting;
 mod repair;
@@ -20,6 +21,7 @@ use std::time::Duration;
 
 use gateways::Gateways;
 use inventories::{Inventories, Told};
+use memos::Memos;
 use mending::Mending;
 use nordlicht_core::catalogue::{Change, Edit};
 use nordlicht_core::message::member::GatewayReport;
@@ -32,7 +34,7 @@ use sealing::Sealing;
 use supplement::Supplements;
 
 use crate::duties::ProposalGate;
-use crate::state::Cluster;
+use crate::state::{Cluster, State};
 
 /// Of one gateway's unlisted files at a time.
 const MOST_DESCRIBED: usize = 500;
@@ -62,6 +64,7 @@ pub struct History {
     thresholds: Thresholds,
     gateways: Gateways,
     inventories: Inventories,
+    memos: Memos,
     /// The term in which the next five began their jobs.
     term: u64,
     sealing: Sealing,
@@ -85,6 +88,7 @@ impl History {
             repair,
             mending: Mending::default(),
             inventories: Inventories::default(),
+            memos: Memos::default(),
             retention: Retention::new(thresholds.limits),
             next_round,
             pace,
@@ -106,8 +110,9 @@ impl History {
             }
             (
                 Role::Gateway,
-                SealedMessage::Inventory { stamp, files, damaged, kept_from, had_log, holes },
+                SealedMessage::Inventory { stamp, files, damaged, kept_from, memos, had_log, holes },
             ) => {
+                self.memos.on_inventory(from.index, &memos);
                 self.inventories.on_inventory(from.index, Told { stamp, damaged, had_log, holes }, kept_from);
                 self.gateways.on_inventory(from.index, stamp, files);
             }
@@ -116,7 +121,9 @@ impl History {
                     out.send(from, Message::Sealed(SealedMessage::Catalogue(Box::new(update))));
                 }
             }
-            (Role::Aggregator, SealedMessage::ArchiveStock(stock)) => self.retention.on_stock(stock),
+            (Role::Aggregator, SealedMessage::ArchiveStock(stock, lists)) => {
+                self.retention.on_stock(stock, lists)
+            }
             (Role::Aggregator, SealedMessage::ArchiveRecorded(version)) => {
                 self.retention.uploads.on_recorded(self.next_round, version);
             }
@@ -130,7 +137,7 @@ impl History {
         now: Mono,
         at: ClusterTime,
         term: u64,
-        cluster: &Cluster,
+        (state, cluster): (&State, &Cluster),
         out: &mut Outbox,
     ) -> Option<Edit> {
         if now < self.next_round {
@@ -142,7 +149,9 @@ impl History {
             self.retention.start_term();
         }
         let catalogue = &cluster.catalogue;
-        let mut changes = self.gateways.changes(at, cluster);
+        self.memos.update(at, state, cluster, self.thresholds.limits.archive_after.is_some());
+        let mut changes = self.memos.changes(state, cluster);
+        changes.extend(self.gateways.changes(at, cluster));
         self.inventories.add_to(catalogue, &mut changes);
         let states = self.gateways.states(now, cluster, self.thresholds.repair_after);
         contests::plan(catalogue, &states, &mut changes);
@@ -185,6 +194,7 @@ impl History {
                 salvage: None,
                 deletes: disk.iter().flat_map(|disk| &disk.surplus).copied().collect(),
                 recorded: repair::recorded(gateway, state, catalogue),
+                memo: state.progress.and_then(|progress| self.memos.due(progress.memo)),
             };
             self.mending.add_to(now, gateway, &mut jobs);
             out.send(Role::Gateway.node(gateway), Message::Sealed(SealedMessage::Jobs(jobs.into())));

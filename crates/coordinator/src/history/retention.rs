@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File};
+use nordlicht_core::catalogue::{ArchiveStock, Catalogue, Change, File, ListNews};
 use nordlicht_core::message::sealed::ArchiveWork;
 use nordlicht_core::time::Ageing;
 use nordlicht_core::{ClusterTime, Mono};
@@ -46,7 +46,7 @@ pub struct Retention {
     expired: Window,
     leaving: Window,
     pub uploads: Uploads,
-    stock: Option<ArchiveStock>,
+    stock: Option<(ArchiveStock, ListNews)>,
 }
 
 impl Retention {
@@ -54,8 +54,8 @@ impl Retention {
         Self { limits, ..Self::default() }
     }
 
-    pub fn on_stock(&mut self, stock: ArchiveStock) {
-        self.stock = Some(stock);
+    pub fn on_stock(&mut self, stock: ArchiveStock, lists: ListNews) {
+        self.stock = Some((stock, lists));
     }
 
     /// A new leader starts afresh, but for what it has seen of the time.
@@ -78,12 +78,8 @@ impl Retention {
         let bad = bad.copied().find(|id| catalogue.file(*id).is_some_and(File::is_archived));
         if let Some(id) = bad {
             let (missing, damaged) = (vec![id], vec![id]);
-            self.stock.get_or_insert(ArchiveStock {
-                missing,
-                damaged,
-                is_routine: true,
-                ..Default::default()
-            });
+            let stock = ArchiveStock { missing, damaged, is_routine: true, ..Default::default() };
+            self.stock.get_or_insert((stock, ListNews::default()));
         }
         match self.limits.archive_after {
             None if !catalogue.unaudited.is_empty() => changes.push(Change::AuditPutOff),
@@ -91,7 +87,8 @@ impl Retention {
             _ => {}
         }
         // The aggregator says it again if this is lost.
-        if let Some(stock) = self.stock.take() {
+        if let Some((stock, lists)) = self.stock.take() {
+            changes.extend((lists != ListNews::default()).then_some(Change::Lists(lists)));
             // No file may leave a gateway in the edit that finds it missing from the archive.
             return changes.push(Change::Audited(stock));
         }
@@ -132,7 +129,7 @@ impl Retention {
         // The catalogue has the last word on whether there is one, since this leader's config may have left it out.
         (self.expired, self.leaving) = match self.limits.archive_after {
             Some(after) => (aged, older(after).max(overflow)),
-            None if met_archived => (aged, overflow),
+            None if met_archived || catalogue.recalled.has_archive => (aged, overflow),
             None => (aged.max(overflow), Window(0)),
         };
     }

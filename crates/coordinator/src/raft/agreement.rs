@@ -25,7 +25,7 @@ impl Digest {
     /// It takes as long as a snapshot does.
     pub fn of(after: LogId, state: &State) -> Self {
         let sink = std::io::BufWriter::new(Crc32cWriter::new(std::io::sink()));
-        let mut sink = postcard::to_io(state, sink).expect("plain data always encodes");
+        let mut sink = state.encode(sink);
         std::io::Write::flush(&mut sink).expect("a sink takes everything");
         Self { after, checksum: sink.get_ref().crc32c() }
     }

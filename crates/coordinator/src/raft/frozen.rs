@@ -18,8 +18,7 @@ pub type Converted = Option<io::Result<Record>>;
 /// Converts a snapshot whose state has the type `Old`.
 pub fn snapshot<Old: Serialize + DeserializeOwned>(meta: SnapshotMeta, data: &[u8]) -> Converted {
     let state = by_name::<crate::state::State>(postcard::from_bytes::<Old>(data).ok()?);
-    let encode = |state| postcard::to_stdvec(&state).expect("plain data always encodes");
-    Some(state.map(|state| Record::Snapshot(meta, encode(state).into())))
+    Some(state.map(|state| Record::Snapshot(meta, state.encode(Vec::new()).into())))
 }
 
 pub fn by_name<New: DeserializeOwned>(old: impl Serialize) -> io::Result<New> {

@@ -30,6 +30,9 @@ const ANSWER_LIFE: Duration = Duration::from_millis(500);
 const TOGETHER_US: u64 = 1_200_000;
 /// Coordinators that start together should come to the same term.
 const TERM_STEP_MS: u64 = 250;
+/// The vote that begins a history names no coordinator. Raft never stands again on a node that meets a later vote for
+/// itself, which it didn't cast.
+const NOBODY: Index = Index::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Phase {
@@ -199,7 +202,7 @@ impl Guard {
         let any = |phase| poll.all().any(|log_status| log_status.phase == phase);
         let runs = any(Phase::Trusted) || any(Phase::Joining) && !any(Phase::Beginning);
         let begins = restore.is_some() || poll.is_founded() && !runs;
-        let leap = (begins && !any(Phase::Beginning)).then(|| Vote::new(poll.first_term(newest), 0));
+        let leap = (begins && !any(Phase::Beginning)).then(|| Vote::new(poll.first_term(newest), NOBODY));
         let votes = poll.all().filter_map(|log_status| log_status.vote).chain(leap);
         let is_blank = seen.in_use == 0 && newest.last_log.is_none_or(|last| last.index == 0);
         Ok(Bar {

@@ -123,8 +123,7 @@ impl RaftStateMachine<Types> for Machine {
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: Bytes) -> io::Result<()> {
         let bytes = data.clone();
-        let state =
-            spawn_blocking(move || postcard::from_bytes::<State>(&bytes).inspect(State::index_roster));
+        let state = spawn_blocking(move || State::decode(&bytes).inspect(State::index_roster));
         let state = state.await?.map_err(io::Error::other)?;
         self.note_base(&state);
         if self.store.read(|saved| saved.snapshot.as_ref().is_none_or(|(saved, _)| saved != meta)) {
@@ -148,9 +147,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let state = self.state.clone();
-        let data = Bytes::from(
-            spawn_blocking(move || postcard::to_stdvec(&*state)).await?.map_err(io::Error::other)?,
-        );
+        let data = Bytes::from(spawn_blocking(move || state.encode(Vec::new())).await?);
         self.store.compact(self.meta.clone(), data.clone());
         Ok(Snapshot { meta: self.meta.clone(), snapshot: data })
     }

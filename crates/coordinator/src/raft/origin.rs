@@ -72,8 +72,7 @@ pub fn file_time_us() -> u64 {
 impl Origin {
     /// For a log that doesn't state it.
     pub fn find(contents: &Contents) -> Option<Self> {
-        let snapshot =
-            contents.snapshot.as_ref().and_then(|(_, data)| postcard::from_bytes::<State>(data).ok());
+        let snapshot = contents.snapshot.as_ref().and_then(|(_, data)| State::decode(data).ok());
         // Until the coordinator has been in a majority, its founding entry may yet be replaced by another.
         let committed = contents.entries.iter().filter(|_| contents.mark.in_majority > ClusterTime(0));
         let mut founded = committed.filter_map(|entry| match entry.payload {

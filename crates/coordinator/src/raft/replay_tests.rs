@@ -113,7 +113,7 @@ async fn every_batching_of_one_log_and_a_snapshot_anywhere_give_the_same_bytes()
     assert!(
         state.outcome(4).unwrap().is_err() && [3, 5].iter().all(|id| state.outcome(*id).unwrap().is_ok())
     );
-    let encode = |state: Arc<State>| postcard::to_stdvec(&*state).unwrap();
+    let encode = |state: Arc<State>| state.encode(Vec::new());
     let expected = encode(state);
     for ends in 0..1 << (log.len() - 1) {
         assert!(encode(replay(&store, &log, ends, false).await) == expected, "batches end at {ends:b}");

@@ -4,14 +4,15 @@
 //! the queue's first beside the log, and once most have, and the gateways have notice of it, a second entry applies it.
 //! So no other entry waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use nordlicht_core::catalogue::Miscount;
 use nordlicht_core::message::admin::{Refusal, Reply};
 use nordlicht_core::message::roster::LEAD_WINDOWS;
 use nordlicht_core::roster::{Roll, SeatSet};
 use nordlicht_core::settings::RegionSettings;
-use nordlicht_core::{ClusterTime, Role, Roster};
+use nordlicht_core::{ClusterTime, Role, Roster, Settings};
 use nordlicht_wire::{FeederId, WINDOW_MS, Window};
 use serde::{Deserialize, Serialize};
 
@@ -94,7 +95,7 @@ impl State {
         }
     }
 
-    /// The `unheard` gateways have no notice of it, and may go on acking in pairs.
+    /// The `unheard` gateways have no notice of it, and may go on acking in pairs, or have acked beyond `at`.
     pub(super) fn finish_enrolment(&mut self, index: u64, id: u64, at: ClusterTime, unheard: &[u16]) {
         let Some(queued) = self.enrolments.front().filter(|it| it.signed.id == id) else { return };
         if unheard.is_empty() || queued.signed.precondition.force {
@@ -103,7 +104,7 @@ impl State {
             let names =
                 Vec::from_iter(unheard.iter().map(|it| Role::Gateway.node(*it).to_string())).join(", ");
             let refusal = Refusal::Unheard(format!(
-                "{names} don't answer, and may go on saving these devices' readings on their old seats; try again, \
+                "{names} don't answer, and may have or take readings that this would count wrongly; try again, \
                  or add --force if they are off for good"
             ));
             self.put_off = Some(PutOff { id, version: index, refusal });
@@ -153,18 +154,31 @@ pub fn enrol(
         let map = Arc::make_mut(&mut cluster.map);
         cluster.roster = Arc::new(Roster::indexed(map.version, rolls.collect(), draft.index.clone()));
         map.roster_version = map.version;
-        if let Some(&first) = map.settings.regions.first() {
-            map.settings
-                .regions
-                .resize(draft.regions, RegionSettings { manual: None, dispatch: None, ..first });
-        }
+        add_regions(&mut map.settings, draft.regions);
         if state.upgraded && old.feeders().iter().all(|roll| roll.seats() == 0) {
             // Their sizes were not known, and nothing has to be copied yet.
             map.placements.clear();
         }
         placement::place_new_feeders(map, &cluster.roster);
+        // The restore's time is tentative, so windows after `from` may have been published before it.
+        if cluster.catalogue.undone().last().is_some_and(|undone| undone.end == Window::NEVER) {
+            let changed = (0..=FeederId::MAX).zip(&draft.feeders).filter(|(_, (_, change))| change.is_some());
+            let (feeders, regions): (BTreeSet<_>, _) = changed.map(|(it, (region, _))| (it, *region)).unzip();
+            let miscount =
+                Miscount { windows: from..Window::NEVER, reseated: feeders.clone(), feeders, regions };
+            let catalogue = Arc::make_mut(&mut cluster.catalogue);
+            catalogue.version = map.version;
+            Arc::make_mut(&mut catalogue.recalled).add_miscount(miscount);
+        }
     }
     Ok((Reply::Enrolled { from, enrolled, moved, revoked, unchanged: draft.unchanged }, note))
+}
+
+/// Up to `count`. A new region has the first one's droop and arming.
+pub fn add_regions(settings: &mut Settings, count: usize) {
+    if let Some(&first) = settings.regions.first().filter(|_| count > settings.regions.len()) {
+        settings.regions.resize(count, RegionSettings { manual: None, dispatch: None, ..first });
+    }
 }
 
 /// Never before an earlier change, whose terms these may end.

@@ -105,7 +105,7 @@ pub enum Command {
     Enrol {
         id: u64,
         at: ClusterTime,
-        /// Gateways that have no notice of it, and may go on acking in pairs.
+        /// Gateways that have no notice of it, and may go on acking in pairs, or have acked beyond `at`.
         #[serde(default)]
         unheard: Vec<u16>,
     },
@@ -317,6 +317,23 @@ impl State {
         self.remember(id, outcome.map(|(reply, _)| reply));
     }
 
+    /// As a snapshot has it. What the catalogue has recalled follows the rest, and only if there is any.
+    pub fn encode<W: std::io::Write>(&self, out: W) -> W {
+        let out = postcard::to_io(self, out).expect("plain data always encodes");
+        match self.cluster.as_ref().map(|it| &it.catalogue.recalled).filter(|it| **it != Arc::default()) {
+            Some(recalled) => postcard::to_io(recalled, out).expect("plain data always encodes"),
+            None => out,
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (mut state, rest) = postcard::take_from_bytes::<Self>(bytes)?;
+        if let Some(cluster) = state.cluster.as_mut().filter(|_| !rest.is_empty()) {
+            Arc::make_mut(&mut cluster.catalogue).recalled = postcard::from_bytes(rest)?;
+        }
+        Ok(state)
+    }
+
     /// What became of an operator's request.
     pub fn outcome(&self, id: u64) -> Option<&Outcome> {
         self.outcomes.iter().rev().find(|(known, _)| *known == id).map(|(_, outcome)| &**outcome)
@@ -366,9 +383,17 @@ impl Cluster {
             roster_version: version,
             settings: founding.settings.clone(),
         };
+        // An archive's roster may be newer than its settings.
+        let regions = roster.feeders().iter().map(|roll| usize::from(roll.region) + 1).max();
+        enrolment::add_regions(&mut map.settings, regions.unwrap_or(0));
         placement::place_new_feeders(&mut map, &roster);
         let mut catalogue =
             founding.archived.as_ref().map(|(catalogue, _)| catalogue.clone()).unwrap_or_default();
+        // `rebuild` has dated them by its own machine's clock.
+        for loss in &mut catalogue.losses {
+            (loss.at, loss.windows.end) =
+                (loss.at.min(at), loss.windows.end.min(at.window().max(loss.windows.start)));
+        }
         catalogue.follow(version, at, &map.placements);
         catalogue.founded = at;
         Self {

@@ -175,7 +175,8 @@ fn add_node(cluster: &mut Cluster, node: NodeId, info: &NodeInfo, upgraded: bool
     if (known.peer, known.public, &known.site) != (info.peer, info.public, &info.site) {
         if known.state != NodeState::Down || !upgraded {
             return Err(Refusal::Conflict(format!(
-                "{node} runs with another address or site; stop it first, and start it with its new config afterwards"
+                "{node} runs with another address or site; stop it, try again a second later, and start it with \
+                 its new config only then"
             )));
         }
         *known = NodeInfo { state: NodeState::Down, ..info.clone() };

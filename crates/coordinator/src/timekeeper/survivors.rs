@@ -76,6 +76,17 @@ mod tests {
     }
 
     #[test]
+    fn slow_answers_count_once_no_quick_one_has_come_for_a_second() {
+        let mut keeper = keeper(TRUE.0);
+        let heard = [0, 500_000, 1_000_000].map(|asked| {
+            let now = Mono(asked + 150_000);
+            keeper.on_told(Role::Relay.node(0), Mono(asked), now, TRUE, false);
+            keeper.by_survivors(now)
+        });
+        assert_eq!(heard, [None, None, Some(ClusterTime(TRUE.0 + 75_000))]);
+    }
+
+    #[test]
     fn it_takes_two_gateways_to_raise_the_floor_far() {
         let (mut keeper, far) = (keeper(TRUE.0), ClusterTime(TRUE.0 + YEAR_US));
         keeper.on_saved(Role::Gateway.node(0), far);

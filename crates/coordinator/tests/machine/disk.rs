@@ -1,10 +1,12 @@
 //! A scripted gateway's disk. It does every job at once, and each feeder has one reading a window.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use nordlicht_core::catalogue::{DiskStamp, File, FileId, Holes, LogMark, Remains, Seal};
 use nordlicht_core::message::member::GatewayReport;
-use nordlicht_core::message::sealed::{ArchiveWork, CopyJob, FileJob, Jobs, Progress, SealedMessage, Survey};
+use nordlicht_core::message::sealed::{
+    ArchiveWork, CopyJob, FileJob, Jobs, Memo, MemoId, Progress, SealedMessage, Survey,
+};
 use nordlicht_wire::{FeederId, Window};
 
 use crate::world::WALL_US;
@@ -41,6 +43,9 @@ pub struct Disk {
     damaged: BTreeSet<FileId>,
     kept_from: Window,
     had_log: bool,
+    /// By their histories.
+    pub memos: BTreeMap<u64, Memo>,
+    saved_memo: Option<MemoId>,
     /// All that it has ever owned.
     pub feeders: BTreeSet<FeederId>,
     trimmed: Window,
@@ -80,7 +85,12 @@ impl Disk {
                 kept_from: self.kept_from,
                 had_log: self.had_log,
                 holes: self.holes.clone(),
+                memos: self.memos.values().map(|memo| memo.bytes.clone()).collect(),
             };
+        }
+        if let Some(memo) = jobs.memo.clone() {
+            self.saved_memo = Some(memo.id);
+            self.memos.insert(memo.id.history, memo);
         }
         let seal = |file: &FileJob| {
             let readings = (file.id.until.0 - file.id.from.0) * file.feeders.len() as u64;
@@ -158,6 +168,7 @@ impl Disk {
             bad_objects: Vec::new(),
             uploaded: if self.archive_is_down { Vec::new() } else { jobs.uploads },
             deleted: jobs.deletes,
+            memo: self.saved_memo,
         }))
     }
 }

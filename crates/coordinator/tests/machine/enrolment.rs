@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use crate::world::{WALL_US, World, founding};
 
 /// Returns the order that would apply them.
-fn stage(world: &mut World, upload: u64, rows: &[Row]) -> Order {
+pub fn stage(world: &mut World, upload: u64, rows: &[Row]) -> Order {
     let parts = rows.chunks(40);
     for (part, rows) in (0..).zip(parts.clone()) {
         // The second is a retry under a new id.
@@ -25,7 +25,7 @@ fn stage(world: &mut World, upload: u64, rows: &[Row]) -> Order {
     Order::Enrol { upload, parts: parts.len() as u32 }
 }
 
-fn enrol(world: &mut World, rows: &[Row]) -> Result<Reply, Refusal> {
+pub fn enrol(world: &mut World, rows: &[Row]) -> Result<Reply, Refusal> {
     let order = stage(world, world.now, rows);
     let reply = world.order(order);
     world.run(400);

@@ -8,6 +8,7 @@ mod owners;
 mod pairs;
 mod placement;
 mod precedence;
+mod restores;
 mod retention;
 mod sealing;
 mod symptoms;

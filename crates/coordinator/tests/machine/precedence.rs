@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use nordlicht_coordinator::state::{Beginning, Command, Restore, State};
-use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply};
-use nordlicht_core::token::dated_id;
-use nordlicht_core::{ClusterTime, Role};
+use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply, Request};
+use nordlicht_core::token::{Token, TokenRole, dated_id};
+use nordlicht_core::{ClusterTime, Message, Outbox, Role};
+use nordlicht_wire::SigningKey;
 
-use crate::world::{WALL_US, World, founding};
+use crate::world::{WALL_US, World, founding, info};
 
 const STOP: Order = Order::EmergencyStop { stop: true };
 const RESUME: Order = Order::EmergencyStop { stop: false };
@@ -110,4 +111,25 @@ fn no_node_gets_the_map_of_a_backup_whose_coordinators_have_been_replaced() {
         );
     }
     assert!(world.members.values().all(|member| member.map().is_some()));
+}
+
+#[test]
+fn an_order_is_confirmed_only_once_most_coordinators_have_it_in_their_audit_logs() {
+    let (mut world, mut out) = (World::start(founding(2, 2, 4, 1)), Outbox::default());
+    let token =
+        Token { id: 1, name: "Ingrid".into(), role: TokenRole::Admin, expires_ms: None, errand: None };
+    let token = token.mint(&SigningKey::from_bytes(&[1; 32])).unwrap();
+    let request = Request::Order(Order::AddNode { node: Role::Gateway.node(2), info: info(99, 2) });
+    let message =
+        AdminMessage::Request { id: 1 << 40, token, request, precondition: Precondition::default() };
+    out.send(Role::Coordinator.node(0), Message::Admin(message));
+    world.lagging = [1, 2].into();
+    world.send(Role::Aggregator.node(0), out);
+    world.run(1000);
+    assert_eq!((world.state.audit.len(), world.replies.len()), (1, 0));
+
+    world.lagging = [2].into();
+    world.commit(&Command::SettleVoters { version: 0 });
+    world.run(20);
+    assert!(matches!(world.replies[..], [Ok(Reply::Done { .. })]));
 }

@@ -18,7 +18,7 @@ use crate::world::{Devices, WALL_US, World, founding};
 const MINUTE_MS: u64 = 60_000;
 
 /// Periods are a minute long, and the first is sealed after 12.
-fn world(gateways: u16, limits: Limits) -> World {
+pub fn world(gateways: u16, limits: Limits) -> World {
     let thresholds = Thresholds { period_windows: 300, limits, repair_after: Duration::from_secs(30) };
     let mut world = World::start_with(founding(gateways, 2, 12, 3), thresholds);
     world.devices = Devices::Running;
@@ -26,11 +26,11 @@ fn world(gateways: u16, limits: Limits) -> World {
     world
 }
 
-fn archiving() -> Limits {
+pub fn archiving() -> Limits {
     Limits { archive_after: Some(Duration::ZERO), ..Limits::default() }
 }
 
-fn catalogue(world: &World) -> &Catalogue {
+pub fn catalogue(world: &World) -> &Catalogue {
     &world.state.cluster.as_ref().unwrap().catalogue
 }
 
@@ -346,7 +346,7 @@ fn a_rebuilt_cluster_uploads_nothing_before_it_has_written_a_manifest() {
 }
 
 /// Restores a backup of 20 minutes ago, with its time, and starts the coordinators well before the others.
-fn restore_tentatively(world: &mut World, lost: &[u16]) {
+pub fn restore_tentatively(world: &mut World, lost: &[u16]) {
     let (backup, marks, ends) = (world.state.clone(), world.marks, ClusterTime(WALL_US + world.now));
     world.run(20 * MINUTE_MS);
     let nodes = Vec::from_iter(world.map().nodes.keys().copied());

@@ -8,7 +8,7 @@ use nordlicht_coordinator::state::{Command, Founding, State};
 use nordlicht_coordinator::timekeeper::TimeMark;
 use nordlicht_coordinator::{Coordinator, Setup, Thresholds};
 use nordlicht_core::member::{ClockReport, Member};
-use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply};
+use nordlicht_core::message::admin::{AdminMessage, Order, Precondition, Refusal, Reply};
 use nordlicht_core::message::member::{FeederReport, GatewayReport, Gathered, Report, Waiting};
 use nordlicht_core::message::roster::EnrolmentMessage;
 use nordlicht_core::message::sealed::SealedMessage;
@@ -77,6 +77,10 @@ pub struct World {
     pub members: BTreeMap<NodeId, Member>,
     /// A coordinator that hears only the other coordinators.
     pub cut_off: BTreeSet<u16>,
+    /// Coordinators that apply no entry.
+    pub lagging: BTreeSet<u16>,
+    /// All that aggregators have been told of requests.
+    pub replies: Vec<Result<Reply, Refusal>>,
     pub wall_steps_s: [i64; 3],
     pub devices: Devices,
     /// The moment of the last reading that gateways have saved.
@@ -113,6 +117,8 @@ impl World {
             coordinators: BTreeMap::new(),
             members: BTreeMap::new(),
             cut_off: BTreeSet::new(),
+            lagging: BTreeSet::new(),
+            replies: Vec::new(),
             wall_steps_s: [0; 3],
             devices: Devices::Few,
             saved_until: 0,
@@ -228,7 +234,8 @@ impl World {
                 *copied_at = self.now + COPY_US;
             }
         }
-        for index in self.coordinators.keys().copied().collect::<Vec<_>>() {
+        for index in Vec::from_iter(self.coordinators.keys().copied().filter(|it| !self.lagging.contains(it)))
+        {
             let mut out = Outbox::default();
             self.coordinators.get_mut(&index).unwrap().on_state(Mono(self.now), self.state.clone(), &mut out);
             self.send(Role::Coordinator.node(index), out);
@@ -317,7 +324,7 @@ impl World {
         report
     }
 
-    fn send(&mut self, from: NodeId, out: Outbox) {
+    pub fn send(&mut self, from: NodeId, out: Outbox) {
         for (to, message) in out.0 {
             let (now, mut replies) = (Mono(self.now), Outbox::default());
             match (self.members.get_mut(&to), self.coordinators.get_mut(&to.index), message) {
@@ -340,6 +347,7 @@ impl World {
                     }
                     replies.send(from, Message::Sealed(answer));
                 }
+                (Some(_), _, Message::Admin(AdminMessage::Reply { reply, .. })) => self.replies.push(reply),
                 (_, Some(coordinator), message)
                     if to.role == Role::Coordinator
                         && (from.role == to.role || !self.cut_off.contains(&to.index)) =>

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::logs::common;
 use super::{
     ARCHIVE, ArchiveStock, Catalogue, CheckedDisk, CheckedLog, DiskStamp, File, FileId, FormerLog, Holes,
-    Period, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, all_time, settled_before,
+    ListNews, Period, Recollection, Remains, Restart, SPAN_WINDOWS, SavedLog, Tenure, all_time,
+    settled_before,
 };
 use crate::ranges::{hull, overlap};
 use crate::{ClusterTime, Placement};
@@ -144,6 +145,10 @@ pub enum Change {
         gateway: u16,
         holes: Holes,
     },
+    /// A gateway has kept a memo of a time that a restore has undone.
+    Recalled(Recollection),
+    /// It goes with [`Self::Audited`].
+    Lists(ListNews),
 }
 
 impl Edit {
@@ -207,7 +212,10 @@ impl Catalogue {
                 if holes.is_some() {
                     self.lose_log(at, gateway, None, holes);
                 }
-                self.note_checked(gateway);
+                if self.is_unchecked(gateway) {
+                    self.note_checked(gateway);
+                    self.rely_on_untracked(|_, witness| witness == gateway);
+                }
                 self.advance(gateway, log_from);
                 // A log is trimmed only for files that were accepted.
                 let is_unlisted = |id: &FileId| {
@@ -328,12 +336,14 @@ impl Catalogue {
             Change::Expire { before } => self.expire(before),
             Change::AuditPutOff => {
                 let from = self.unasked.as_ref().map_or(self.sealed_until, |it| it.start);
-                let has_had_one = self.files().any(File::is_archived);
+                let has_had_one = self.recalled.has_archive || self.files().any(File::is_archived);
                 self.unasked = Some(from..if has_had_one { at.window() } else { from });
                 self.unaudited = Range::default();
             }
             Change::Holes { .. } => {}
             Change::AuditResumed => (self.unasked, self.unaudited) = (None, all_time()),
+            Change::Recalled(ref told) => self.recall(at, told),
+            Change::Lists(ref news) => self.follow_lists(news),
         }
     }
 
@@ -405,6 +415,7 @@ impl Catalogue {
         let former =
             |it: &CheckedDisk| FormerLog { gateway, end: it.log_mark(), open_from: it.log_open_from };
         self.lose_log(at, gateway, self.disks.get(&gateway).map(former), None);
+        self.note_checked(gateway);
         self.disks.remove(&gateway);
         self.awaited.remove(&gateway);
         self.spare_needed(None);
@@ -490,7 +501,11 @@ impl Catalogue {
     fn lose_log(&mut self, at: ClusterTime, gateway: u16, former: Option<FormerLog>, holes: Option<&Holes>) {
         let former = former.filter(|it| it.end.position > 0);
         let mut lost = self.lose_witness(gateway, former, holes.is_some());
-        lost.extend(self.lose_untracked(gateway, former));
+        let has_handed_on = self.has_handed_on(gateway);
+        if !has_handed_on {
+            lost.extend(self.lose_untracked(gateway, former));
+        }
+        let mut handed_on = Window::NEVER;
         for (feeder, tenures) in (0..=FeederId::MAX).zip(Arc::make_mut(&mut self.tenures)) {
             part(tenures, at, |holders| holders.contains(&gateway));
             // It stays in office, and has whatever is acked from now on.
@@ -505,6 +520,7 @@ impl Catalogue {
                 tenure.formers.extend(former.filter(|_| tenure.holders.contains(&gateway)));
                 tenure.holders.retain(|holder| *holder != gateway);
                 match tenure.holders.is_empty() {
+                    true if has_handed_on => handed_on = handed_on.min(tenure.windows.start),
                     true => lost.push((feeder, tenure)),
                     false => add(tenures, tenure),
                 }
@@ -513,6 +529,10 @@ impl Catalogue {
                 let from = windows.start.max(at.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS));
                 add(tenures, Tenure::new(from..Window::NEVER, holders));
             }
+        }
+        self.untrack_all_from(handed_on);
+        if self.is_unchecked(gateway) {
+            self.rely_on_untracked(|lost, _| lost == gateway);
         }
         if let Some(holes) = holes {
             lost.iter_mut().for_each(|(feeder, it)| it.windows = common(&it.windows, &holes.of(*feeder)));

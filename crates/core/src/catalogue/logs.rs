@@ -176,7 +176,7 @@ impl Catalogue {
         self.lose_tenures(at, lost);
     }
 
-    fn add_unvouched(&mut self, new: Unvouched) {
+    pub(super) fn add_unvouched(&mut self, new: Unvouched) {
         if new.windows.is_empty() || new.feeders.is_empty() {
             return;
         }

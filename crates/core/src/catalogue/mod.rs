@@ -10,6 +10,7 @@ mod file;
 mod holdings;
 mod logs;
 mod losses;
+mod recalled;
 mod replica;
 mod untracked;
 
@@ -24,6 +25,7 @@ pub use holdings::Holdings;
 pub use logs::{CheckedLog, FormerLog, Holes, LogMark, RUNS_KEPT, Restart, SavedLog, Unvouched};
 pub use losses::LOSSES_KEPT;
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
+pub use recalled::{ListNews, Miscount, Recalled, Recollection};
 pub use replica::{Cursor, Replica, Update};
 use serde::{Deserialize, Serialize};
 pub use untracked::Untracked;
@@ -85,6 +87,9 @@ pub struct Catalogue {
     pub unasked: Option<Range<Window>>,
     /// Oldest first.
     pub losses: Vec<Loss>,
+    /// The stored form has no place for it, so a snapshot and an [`Update`] carry it beside the rest.
+    #[serde(skip)]
+    pub recalled: Arc<Recalled>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

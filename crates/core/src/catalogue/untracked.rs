@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use nordlicht_wire::{FeederId, HORIZON_WINDOWS, Window};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, FormerLog, SPAN_WINDOWS, Tenure};
+use super::{Catalogue, FormerLog, SPAN_WINDOWS, Tenure, Unvouched};
 use crate::ClusterTime;
 use crate::ranges::{hull, overlap};
 
@@ -19,7 +20,7 @@ pub struct Untracked {
     logs: BTreeMap<u16, Range<Window>>,
     /// From the end of each backup to its restore.
     undone: Vec<Range<Window>>,
-    /// The gateways' sites at the last restore, for as long as any log is untracked.
+    /// The gateways' sites at the last restore, and of those that it has undone, for as long as any log is untracked.
     sites: BTreeMap<u16, String>,
     /// Those of them that have not shown their disks since.
     unchecked: BTreeSet<u16>,
@@ -27,13 +28,25 @@ pub struct Untracked {
     lost: BTreeMap<u16, (Range<Window>, Option<FormerLog>)>,
 }
 
+/// The oldest window that may get a reading after a backup that `ends` then.
+fn open_from(ends: Window) -> Window {
+    ends.minus(HORIZON_WINDOWS + SPAN_WINDOWS)
+}
+
+fn may_be_a_pair(sites: &BTreeMap<u16, String>, one: u16, other: u16) -> bool {
+    let is_one_site = || sites.values().all(|site| Some(site) == sites.get(&one));
+    one != other && (sites.get(&one) != sites.get(&other) || is_one_site())
+}
+
 impl Catalogue {
     /// It was restored in window `at` from a backup that `ends` then, and has gateways in these `sites`. While the time
     /// is tentative, that window is [`Window::NEVER`].
-    pub fn undo(&mut self, ends: ClusterTime, at: Window, sites: BTreeMap<u16, String>) {
+    pub fn undo(&mut self, ends: ClusterTime, at: Window, mut sites: BTreeMap<u16, String>) {
+        sites.extend(self.unknown_logs().map(|(gateway, site)| (gateway, site.to_owned())));
         self.untracked.unchecked = sites.keys().copied().collect();
         self.untracked.sites = sites;
-        let from = ends.window().minus(HORIZON_WINDOWS + SPAN_WINDOWS);
+        Arc::make_mut(&mut self.recalled).start_over();
+        let from = open_from(ends.window());
         Vec::from_iter(self.disks.keys().copied())
             .into_iter()
             .for_each(|gateway| self.untrack(gateway, from, at));
@@ -54,7 +67,11 @@ impl Catalogue {
         let end = enrolled.unwrap_or(at).min(at).window();
         undone.iter_mut().filter(|it| it.end == Window::NEVER).for_each(|it| it.end = end);
         let all = logs.values_mut().chain(lost.values_mut().map(|it| &mut it.0));
-        all.for_each(|windows| windows.end = windows.end.min(at.window()));
+        let miscounts = Arc::make_mut(&mut self.recalled).miscounts.iter_mut().map(|it| &mut it.windows);
+        self.unasked.iter_mut().filter(|it| it.start < it.end).for_each(|it| it.end = at.window());
+        let unvouched =
+            self.unvouched.iter_mut().map(|it| &mut it.windows).filter(|it| it.end == Window::NEVER);
+        all.chain(miscounts).chain(unvouched).for_each(|windows| windows.end = windows.end.min(at.window()));
         let is_open = |windows: &Range<Window>| windows.end >= since;
         let tentative = since..=from.window().plus(SPAN_WINDOWS);
         for loss in self.losses.iter_mut().filter(|it| tentative.contains(&it.at.window())) {
@@ -66,9 +83,53 @@ impl Catalogue {
         }
     }
 
-    /// It has shown its disk since the restore. What it had then is compared or sealed within seconds.
+    /// It has shown its disk since the restore, or has left. What it had then is compared or sealed within seconds.
     pub(super) fn note_checked(&mut self, gateway: u16) {
         self.untracked.unchecked.remove(&gateway);
+        if self.recalled.left.contains(&gateway) {
+            Arc::make_mut(&mut self.recalled).left.remove(&gateway);
+        }
+    }
+
+    /// Exactly these unknown gateways, in these sites, have saved readings in the `undone` time.
+    pub(super) fn expect_logs(&mut self, added: &BTreeMap<u16, String>, undone: &Range<Window>) {
+        for gateway in Vec::from_iter(self.unknown_logs().map(|(gateway, _)| gateway)) {
+            self.untracked.unchecked.remove(&gateway);
+        }
+        for (&gateway, site) in added {
+            self.untrack(gateway, open_from(undone.start), undone.end);
+            self.untracked.sites.insert(gateway, site.clone());
+            self.untracked.unchecked.insert(gateway);
+        }
+    }
+
+    /// The gateways that were added after the backup, and have not shown their disks since, with their sites.
+    pub fn unknown_logs(&self) -> impl Iterator<Item = (u16, &str)> {
+        let Untracked { logs, sites, unchecked, .. } = &self.untracked;
+        let unknown = unchecked.iter().filter(|it| logs.contains_key(it) && !self.disks.contains_key(it));
+        unknown.filter_map(|gateway| Some((*gateway, sites.get(gateway)?.as_str())))
+    }
+
+    /// The sites of those of them that may have readings of `windows`, and of the lost logs that they may make up for.
+    pub fn sites_of_unknown_logs(&self, windows: &Range<Window>) -> Vec<&str> {
+        let Untracked { logs, sites, lost, .. } = &self.untracked;
+        let unknown = self.unknown_logs().filter(|(gateway, _)| overlap(&logs[gateway], windows));
+        let mut found = Vec::from_iter(unknown.map(|(_, site)| site));
+        if !found.is_empty() {
+            found.extend(lost.keys().filter_map(|gateway| Some(sites.get(gateway)?.as_str())));
+        }
+        found
+    }
+
+    /// Whether it had left in the undone time, and the logs that may have taken its readings are not known to be lost.
+    /// If it had left with a last copy, the memo that tells of its leaving has that loss.
+    pub(super) fn has_handed_on(&self, gateway: u16) -> bool {
+        self.recalled.left.contains(&gateway) && self.untracked.lost.is_empty()
+    }
+
+    /// Any untracked log may have readings from this window on.
+    pub(super) fn untrack_all_from(&mut self, from: Window) {
+        self.untracked.logs.values_mut().for_each(|windows| windows.start = windows.start.min(from));
     }
 
     pub(super) fn untrack(&mut self, gateway: u16, from: Window, at: Window) {
@@ -80,7 +141,8 @@ impl Catalogue {
         let mut logs = std::mem::take(&mut self.untracked.logs);
         logs.retain(|gateway, windows| {
             windows.start = windows.start.max(self.trimmable(*gateway));
-            self.disks.contains_key(gateway) && windows.start < windows.end
+            let is_expected = self.disks.contains_key(gateway) || self.untracked.unchecked.contains(gateway);
+            is_expected && windows.start < windows.end
         });
         if logs.is_empty() {
             (self.untracked.sites, self.untracked.unchecked, self.untracked.lost) = Default::default();
@@ -96,10 +158,8 @@ impl Catalogue {
     ) -> Vec<(FeederId, Tenure)> {
         let Untracked { logs, sites, lost, unchecked, .. } = &mut self.untracked;
         let own = logs.get(&gateway).filter(|_| unchecked.contains(&gateway));
-        let Some((own, site)) = own.zip(sites.get(&gateway)) else { return Vec::new() };
-        let is_one_site = sites.values().all(|other| other == site);
-        let partners =
-            lost.iter().filter(|(it, _)| **it != gateway && (is_one_site || sites.get(it) != Some(site)));
+        let Some(own) = own else { return Vec::new() };
+        let partners = lost.iter().filter(|(it, _)| may_be_a_pair(sites, **it, gateway));
         let tenures = Vec::from_iter(partners.map(|(_, (windows, other))| Tenure {
             windows: own.start.max(windows.start)..own.end.min(windows.end),
             holders: Vec::new(),
@@ -108,6 +168,23 @@ impl Catalogue {
         lost.entry(gateway).or_insert((own.clone(), former));
         let feeders = (0..=FeederId::MAX).take(self.tenures.len());
         feeders.flat_map(|feeder| tenures.iter().map(move |it| (feeder, it.clone()))).collect()
+    }
+
+    /// An untracked log that has come back may have the last copy of what a lost one had, until it has been compared or
+    /// sealed. Notes that for the `chosen` pairs of a lost log and such a witness.
+    pub(super) fn rely_on_untracked(&mut self, chosen: impl Fn(u16, u16) -> bool) {
+        let Untracked { logs, sites, lost, unchecked, .. } = &self.untracked;
+        let back = logs.iter().filter(|(it, _)| !unchecked.contains(it) && !lost.contains_key(it));
+        let mut doubts = Vec::new();
+        for (&witness, own) in back {
+            for (&gateway, (gone, _)) in lost.iter().filter(|(it, _)| may_be_a_pair(sites, **it, witness)) {
+                let windows = own.start.max(gone.start)..own.end.min(gone.end);
+                let feeders = Vec::from_iter((0..=FeederId::MAX).take(self.tenures.len()));
+                let doubt = Unvouched { gateway, witness, feeders, windows, is_torn: true };
+                doubts.extend(chosen(gateway, witness).then_some(doubt));
+            }
+        }
+        doubts.into_iter().for_each(|doubt| self.add_unvouched(doubt));
     }
 
     /// The gateway has come back with a log that it had lost.
@@ -126,6 +203,11 @@ impl Catalogue {
             true => self.untracked.logs.get(&gateway).is_some_and(|own| overlap(own, windows)),
             false => self.inherited.is_none() && windows.start < self.founded.window().min(windows.end),
         }
+    }
+
+    /// Whether the gateway has yet to show its disk after a restore.
+    pub fn is_unchecked(&self, gateway: u16) -> bool {
+        self.untracked.unchecked.contains(&gateway)
     }
 
     /// The times whose enrolments and changes of nodes a restore has undone, oldest first.

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use nordlicht_wire::{FeederId, Window};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::{ArchiveStock, Cursor, DiskStamp, File, FileId, Holes, Remains, Seal, Update};
+use crate::catalogue::{
+    ArchiveStock, Cursor, DiskStamp, File, FileId, Holes, ListNews, Remains, Seal, Update,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SealedMessage {
@@ -23,6 +25,8 @@ pub enum SealedMessage {
         damaged: Vec<FileId>,
         /// Retention has made it delete files that end by this window.
         kept_from: Window,
+        /// The bytes of each [`Memo`] that it has kept.
+        memos: Vec<Bytes>,
         /// Its log was not empty at its start.
         had_log: bool,
         /// Where all the blocks were that its log has lost, if it can tell.
@@ -44,7 +48,7 @@ pub enum SealedMessage {
     Verify(FileId),
     /// Aggregator to coordinator.
     FetchCatalogue(Cursor),
-    ArchiveStock(ArchiveStock),
+    ArchiveStock(ArchiveStock, ListNews),
     /// The archive has a roster, and a manifest that lists every archived file of this version of the catalogue.
     ArchiveRecorded(u64),
     Catalogue(Box<Update>),
@@ -76,6 +80,22 @@ pub struct Jobs {
     pub deletes: Vec<FileId>,
     /// Copies that it need no longer report.
     pub recorded: Vec<FileId>,
+    /// Until it has saved this one.
+    pub memo: Option<Memo>,
+}
+
+/// What the coordinators know, for those that are restored from a backup. Only they read it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Memo {
+    pub id: MemoId,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoId {
+    /// It replaces only the memo of the same history.
+    pub history: u64,
+    pub version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -154,6 +174,8 @@ pub struct Progress {
     /// Objects that a supplement has found damaged.
     pub bad_objects: Vec<FileId>,
     pub deleted: Vec<FileId>,
+    /// The last that it has saved.
+    pub memo: Option<MemoId>,
 }
 
 /// What a gateway has that is in no listed file.

@@ -3,6 +3,7 @@
 //! It keeps no catalogue. [`Files`] decides, and the [`Worker`] does the waiting for the disk.
 
 mod copying;
+mod memos;
 mod sealing;
 mod uploading;
 mod verifying;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use copying::Copying;
+use memos::Memos;
 use nordlicht_core::catalogue::{DiskStamp, FileId, Remains, settled_before};
 use nordlicht_core::message::sealed::{Jobs, Progress, SealedMessage, Survey};
 use nordlicht_core::{ClusterTime, Message, Mono, NodeId, Outbox};
@@ -69,6 +71,7 @@ pub struct Files {
     /// The leader is told until the log is trimmed of that time.
     pub contested: Contested,
     copying: Copying,
+    memos: Memos,
     uploading: Uploading,
     verifying: Verifying,
     /// The new id of the last job of salvage, and what came of it.
@@ -153,6 +156,7 @@ impl Files {
                 .collect(),
             false => Vec::new(),
         };
+        self.memos.follow(now, jobs.memo, &mut self.tasks);
         self.sealing.follow(seal, &mut self.tasks);
         self.copying.follow(copies, &recorded, &mut self.tasks);
         self.uploading.follow(uploads);
@@ -194,6 +198,7 @@ impl Files {
             salvaged: self.salvage.clone().and_then(|(new, outcome)| Some((new, outcome?))),
             bad_objects: Vec::from_iter(self.bad_object.map(|(file, _)| file)),
             deleted: self.deleted.iter().copied().collect(),
+            memo: self.memos.saved,
         };
         out.send(from, Message::Sealed(SealedMessage::Progress(progress.into())));
     }
@@ -233,12 +238,13 @@ impl Files {
                 self.listing.end(now + RETRY);
                 let (Some((damaged, listing)), Some(leader)) = (listed, self.leader) else { return };
                 self.on_damaged(damaged);
-                let (Listing { files, damaged, kept_from, holes }, stamp) = (listing, self.stamp);
+                let (Listing { files, damaged, kept_from, holes, memos }, stamp) = (listing, self.stamp);
                 let inventory = SealedMessage::Inventory {
                     stamp,
                     files: files.into(),
                     damaged,
                     kept_from,
+                    memos,
                     had_log: self.had_log,
                     holes,
                 };
@@ -262,6 +268,7 @@ impl Files {
                     *outcome = Some(remains);
                 }
             }
+            Outcome::SavedMemo(id) => self.memos.on_saved(now, id),
             Outcome::BadObject(file) => self.bad_object = Some((file, now)),
             Outcome::Sealed(file, seal, damaged, contested) => {
                 self.contested.merge(contested);

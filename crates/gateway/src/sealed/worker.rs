@@ -10,11 +10,13 @@ use itertools::Itertools;
 use nordlicht_core::Mono;
 use nordlicht_core::catalogue::{File, FileId, Holes, Remains, Seal};
 use nordlicht_core::disk::{Disk, Space};
-use nordlicht_core::message::sealed::{ArchiveJob, FileJob, SalvageJob, Survey};
+use nordlicht_core::message::sealed::{ArchiveJob, FileJob, Memo, MemoId, SalvageJob, Survey};
 use nordlicht_store::{
     Archive, Check, Contested, Incoming, Reader, Scrub, Sealed, SealedFile, Sealer, Span, Verifier, is_damage,
 };
 use nordlicht_wire::Window;
+
+use super::memos;
 
 const UNLISTED_IN_A_SURVEY: usize = 500;
 
@@ -22,6 +24,7 @@ pub enum Task {
     /// Scrubs a little, and says how the folder stands.
     Look(Mono),
     List,
+    SaveMemo(Memo),
     /// No reading before the window will come to the log any more.
     Tidy(Tidy, Window),
     Delete(Vec<FileId>),
@@ -72,6 +75,7 @@ pub enum Outcome {
     },
     /// The folder as it was after so much had been found damaged.
     Listed(Option<(Damaged, Listing)>),
+    SavedMemo(Option<MemoId>),
     Tidied(Option<(Tidy, Survey)>),
     Deleted(Vec<FileId>),
     Verified(FileId, bool),
@@ -90,6 +94,7 @@ pub enum Outcome {
 pub struct Listing {
     pub files: Vec<FileId>,
     pub damaged: Vec<FileId>,
+    pub memos: Vec<Bytes>,
     pub kept_from: Window,
     pub holes: Option<Holes>,
 }
@@ -150,6 +155,9 @@ impl Worker {
                 let files = logged("list", self.list()).filter(|_| self.damaged() == damaged);
                 Outcome::Listed(files.map(|files| (damaged, files)))
             }
+            Task::SaveMemo(memo) => {
+                Outcome::SavedMemo(logged("save a memo beside", memos::save(&*self.disk, &memo)))
+            }
             Task::Tidy(tidy, settled) => {
                 Outcome::Tidied(logged("tidy", self.tidy(&tidy, settled)).map(|it| (tidy, it)))
             }
@@ -193,6 +201,7 @@ impl Worker {
             damaged: self.sealed.list_damaged()?,
             kept_from: self.sealed.kept_from()?,
             holes: self.log.holes(),
+            memos: memos::load(&*self.disk)?,
         })
     }
 

@@ -53,10 +53,8 @@ fn a_size_limit_in_the_wrong_unit_needs_force() {
         );
         succeeds(folder, "init c.toml --dir dir --force");
         succeeds(folder, "init c.toml --dir dir");
+        assert!(fails(folder, "init c.toml --dir new").contains("--force"), "{limit}: a new cluster");
     }
-    let (folder, _) = init();
-    edit(&folder.path().join("c.toml"), |text| format!("[retention]\nreadings_bytes = 22\n{text}"));
-    assert!(fails(folder.path(), "init c.toml --dir new").contains("--force"));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! A cluster that starts from a backup is stopped, and says so. One that merely restarts is not.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use nordlicht_api::client::Scope;
 use nordlicht_api::reply::{Basis, ReadingPage};
 use nordlicht_core::Role;
 use nordlicht_wire::Window;
@@ -10,6 +12,9 @@ use crate::cluster::{Cluster, Files, eventually, permit};
 
 /// A copy is known by being over 2 s younger than what is in it.
 const AGEING: Duration = Duration::from_millis(2100);
+/// The record with which a coordinator ends a write in that year.
+const WRITTEN_IN_2100: &[u8] =
+    b"\x09\x00\x00\x00\x99\x82\x66\x63\x1a\x48\x6c\x18\x09\x80\x80\x8f\xe8\xed\xe4\xa4\x07";
 
 fn assert_starts_stopped(cluster: &mut Cluster) {
     let since = cluster.client();
@@ -76,4 +81,78 @@ fn a_restored_cluster_starts_stopped_and_a_restarted_one_does_not() {
     assert_starts_stopped(&mut cluster);
     assert_eq!(cluster.audit()[0], "default limit 3000 W for each device");
     assert!(cluster.await_running().map_version > version);
+}
+
+/// Ends every node, and gives the coordinators new folders with this log. Devices stay on.
+fn restore(cluster: &mut Cluster, backup: &Files) {
+    cluster.kill_all();
+    std::thread::sleep(AGEING);
+    (0..3).for_each(|index| cluster.put_files(Role::Coordinator.node(index), backup));
+}
+
+fn page(cluster: &Cluster, device: u32, times: &Range<u64>) -> Option<ReadingPage> {
+    cluster.client().get(&format!("/v1/devices/{device}/readings?from={}&to={}", times.start, times.end)).ok()
+}
+
+#[test]
+fn a_move_that_a_restore_has_undone_leaves_its_pages_and_windows_stale() {
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    let backup = cluster.files(cluster.leader()).into_iter().filter(|(name, _)| name == "raft.log").collect();
+    cluster.run(cluster.enrol("0,2,,move"));
+    let times = eventually("readings on the new feeder", || {
+        let page = cluster.client().get::<ReadingPage>("/v1/devices/0/readings").ok()?;
+        page.readings.iter().filter(|it| it.feeder == 2).nth(5).map(|it| it.time..it.time + 1)
+    });
+    restore(&mut cluster, &backup);
+    assert_starts_stopped(&mut cluster);
+    cluster.run("resume");
+    let window = Window::of_ms(times.start);
+    let is_stale = |feeder| {
+        let windows = cluster.client().windows(Scope::Feeders, &[feeder], window..window.plus(1)).ok()?;
+        Some(windows.first()?.stale)
+    };
+    eventually("the other feeders to be whole", || {
+        (!page(&cluster, 599, &times)?.stale && !is_stale(1)? && !is_stale(3)?).then_some(())
+    });
+    assert!(eventually("a page", || page(&cluster, 0, &times)).stale);
+    assert!([0, 2].into_iter().all(|feeder| eventually("a window", || is_stale(feeder))));
+}
+
+#[test]
+fn a_page_that_reaches_beyond_a_tentative_time_is_stale() {
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    let saved = eventually("a reading", || {
+        cluster.client().get::<ReadingPage>("/v1/devices/0/readings").ok()?.readings.first().map(|it| it.time)
+    });
+    cluster.kill_devices();
+    cluster.kill_all();
+    cluster.start_all();
+    eventually("a whole page", || page(&cluster, 0, &(saved..saved + 1)).filter(|page| !page.stale));
+    assert!(eventually("a page", || page(&cluster, 0, &(saved..saved + 3_600_000))).stale);
+}
+
+#[test]
+fn a_rollback_of_all_but_the_gateways_and_aggregators_stops_the_fleet() {
+    let (_permit, mut cluster) = (permit(), Cluster::with_devices());
+    let (kept, rolled): (Vec<_>, Vec<_>) =
+        cluster.nodes().into_iter().partition(|node| matches!(node.role, Role::Gateway | Role::Aggregator));
+    let snapshots = Vec::from_iter(rolled.into_iter().map(|node| (node, cluster.files(node))));
+    cluster.run("emergency-stop");
+    let version = cluster.await_status("the stop", |status| status.emergency_stop).map_version;
+    let saved = |node| cluster.files(node).get("map-version")?.first_chunk().copied().map(u64::from_le_bytes);
+    eventually("the others to save it", || {
+        kept.iter().all(|node| saved(*node) >= Some(version)).then_some(())
+    });
+    cluster.kill_all();
+    for (node, files) in snapshots {
+        for (name, mut bytes) in files {
+            // A snapshot of a disk keeps the ctime. Here a last record is made to fit that instead.
+            if name == "raft.log" {
+                bytes.extend(WRITTEN_IN_2100);
+            }
+            std::fs::write(cluster.dir.data_path(node).join(name), bytes).unwrap();
+        }
+    }
+    cluster.start_all();
+    cluster.await_status("the stop", |status| status.emergency_stop && status.restored_to.is_some());
 }

@@ -109,6 +109,10 @@ impl Cluster {
         self.devices = Some(Process(child));
     }
 
+    pub fn kill_devices(&mut self) {
+        self.devices = None;
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

@@ -1,20 +1,39 @@
 //! What a cluster file may say, and yet most likely doesn't mean. `init` takes it only with `--force`.
 
-use super::{ClusterSpec, Retention};
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+
+use super::{ClusterSpec, NodeConfig, Retention};
+use crate::ClusterDir;
 
 /// systemd gives a unit 1 MB of credentials, which also hold a coordinator's nodes and secrets.
 const MOST_FLEET_BYTES: usize = 900_000;
 
+/// Only those that the configs in `dir` don't have yet.
+pub fn refuse_mistakes(spec: &ClusterSpec, devices: Option<u64>, dir: Option<&Path>) -> Result<()> {
+    let cluster = dir.and_then(|dir| ClusterDir::open(dir).ok());
+    let config = |cluster: ClusterDir| {
+        cluster.spec.nodes.iter().find_map(|node| NodeConfig::load(&cluster.config_path(node.id)).ok())
+    };
+    let mistakes = spec.mistakes(devices, cluster.and_then(config).map(|config| config.retention));
+    ensure!(
+        mistakes.is_empty(),
+        "{}; if you mean it, run `nordlicht init` with --force",
+        mistakes.join("; ")
+    );
+    Ok(())
+}
+
 impl ClusterSpec {
     /// Only those that are new, if the cluster's nodes have configs with this retention.
-    pub fn mistakes(&self, devices: Option<u64>, in_force: Option<Retention>) -> Vec<String> {
+    fn mistakes(&self, devices: Option<u64>, in_force: Option<Retention>) -> Vec<String> {
         let is_meant = |key: &str, bytes: u64| match in_force {
             _ if self.drill => true,
             Some(old) => {
                 Some(bytes) == if key == "readings_bytes" { old.readings_bytes } else { old.history_bytes }
             }
-            // That is how to keep no sealed file, and a new cluster has none to lose.
-            None => (key, bytes) == ("readings_bytes", 1),
+            None => false,
         };
         let tiny =
             self.outlook(devices).tiny_limits.into_iter().filter(|(key, bytes)| !is_meant(key, *bytes));

@@ -15,6 +15,7 @@ pub use archive::{ArchiveConfig, ArchiveKey};
 pub use cluster::{ClusterSpec, Fleet, NodeSpec, Retention};
 pub use concentrator::ConcentratorConfig;
 pub use loopback::{Counts, free_port};
+pub(crate) use mistakes::refuse_mistakes;
 pub use node::{Coordinator, DrillConfig, Initial, NodeConfig};
 pub use secrets::{ApiTls, ElderKey, Key32, LinkGeneration, LinkSecrets, OPERATOR, Secrets};
 pub(crate) use secrets::{dns_name, read_private};

@@ -56,7 +56,7 @@ pub struct DrillConfig {
     pub dir: PathBuf,
 }
 
-/// The state from which coordinators start a new cluster. It lists the nodes of the first `init` only.
+/// The state from which coordinators start a new cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Initial {

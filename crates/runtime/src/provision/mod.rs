@@ -22,7 +22,7 @@ use nordlicht_core::{NodeId, Role};
 use nordlicht_wire::{KeyList, MasterKey, SigningKey, VerifyingKey};
 
 use self::keys::RootKeys;
-use crate::config::{Coordinator, LinkSecrets, read_private};
+use crate::config::{Coordinator, LinkSecrets, read_private, refuse_mistakes};
 use crate::files::{OWNER_ONLY, PUBLIC, replace, write_toml};
 use crate::{ClusterSpec, DrillConfig, DrillControl, Initial, NodeConfig, NodeSpec, Secrets};
 
@@ -75,6 +75,13 @@ impl ClusterDir {
                 Ok(spec)
             })
         })
+    }
+
+    /// For whoever writes the configs anew, and so takes up an edit of the cluster file. It refuses what `init` would.
+    pub fn open_edited(dir: &Path) -> Result<Self> {
+        let cluster = Self::open_with(dir, ClusterSpec::load)?;
+        refuse_mistakes(&cluster.spec, None, Some(dir))?;
+        Ok(cluster)
     }
 
     fn open_with(dir: &Path, load: impl Fn(&Path) -> Result<ClusterSpec>) -> Result<Self> {
@@ -194,7 +201,7 @@ impl ClusterDir {
         name: &str,
         take_step: fn(&mut RootKeys) -> Result<RotationStep>,
     ) -> Result<RotationStep> {
-        Self::open_with(dir, ClusterSpec::load)?;
+        Self::open_edited(dir)?;
         let _only_writer = lock_admin(dir)?;
         let mut cluster = Self::open_with(dir, ClusterSpec::load)?;
         cluster.initial()?;
@@ -240,7 +247,7 @@ impl ClusterDir {
         write_toml(&path, "The cluster file that `nordlicht init` last ran on.", &self.spec, PUBLIC)
     }
 
-    /// Fixed by the first run: a coordinator added later must not found a cluster of its own.
+    /// The fleet and the droop are fixed by the first run. So are the coordinators that may form the cluster unasked.
     fn initial(&self) -> Result<Initial> {
         let (path, spec) = (self.path.join(INITIAL), &self.spec);
         if !path.exists() {
@@ -264,7 +271,7 @@ impl ClusterDir {
              running one through its API, or use a new folder",
             path.display()
         );
-        Ok(initial)
+        Ok(Initial { founders: spec.nodes.clone(), ..initial })
     }
 
     fn node_config(&self, node: &NodeSpec, initial: &Initial) -> NodeConfig {

@@ -1,6 +1,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use nordlicht_runtime::{NodeSpec, free_port};
+
 use crate::*;
 
 const EXAMPLE: &str = include_str!("../../../../deploy/cluster.toml");
@@ -115,6 +117,20 @@ fn init_refuses_to_lose_the_keys_or_to_change_the_past() {
     assert!(provision(&larger, dir).err().unwrap().to_string().contains("first start"));
     fs::remove_file(dir.join("admin/keys.toml")).unwrap();
     assert!(provision(spec, dir).err().unwrap().to_string().contains("restore it"));
+}
+
+#[test]
+fn a_cluster_is_formed_with_the_nodes_of_the_last_init_and_only_by_the_coordinators_of_the_first() {
+    let cluster = Cluster::new();
+    let (mut spec, later) = (cluster.dir.spec.clone(), Role::Coordinator.node(7));
+    let peer = ([127, 0, 0, 1], free_port().unwrap()).into();
+    spec.nodes.push(NodeSpec { id: later, peer, public: None, listen: None, site: None });
+    spec.nodes.iter_mut().for_each(|node| node.site = Some(format!("new-{}", node.id.index)));
+    let dir = provision(&spec, &cluster.dir.path).unwrap();
+    let described = spec.nodes.iter().map(|node| (node.id, node.info())).collect();
+    assert_eq!(cluster.config(COORDINATOR).initial().unwrap().nodes(), described);
+    let may_form = |id| dir.data_path(id).join(nordlicht_runtime::FORM_CLUSTER).exists();
+    assert_eq!([COORDINATOR, later].map(may_form), [true, false]);
 }
 
 #[test]

@@ -182,7 +182,6 @@ fn a_node_added_later_needs_no_change_to_the_others() {
     spec.nodes.insert(0, NodeSpec { id, peer, public: None, listen: None, site: None });
     let grown = provision(&spec, &cluster.dir.path).unwrap();
     assert!(secrets() == before && grown.telemetry_key() == cluster.dir.telemetry_key());
-    assert!(!cluster.config(COORDINATOR).initial().unwrap().nodes().contains_key(&id));
     assert_linked(&mut cluster.start(id), &mut coordinator);
 }
 

@@ -91,7 +91,7 @@ fn open_or_make(dir: &Path, devices: Option<u32>) -> Result<(Scenario, ClusterDi
             "{} holds a cluster that `nordlicht up` did not make; choose another --dir",
             dir.display()
         );
-        let (scenario, cluster) = (Scenario::load(&path)?, ClusterDir::open(dir)?);
+        let (scenario, cluster) = (Scenario::load(&path)?, ClusterDir::open_edited(dir)?);
         let island = scenario.grid.entries.iter().any(|entry| matches!(entry.shape, Shape::Island { .. }));
         ensure!(
             scenario.faults.is_empty() && !island,
@@ -211,6 +211,20 @@ mod tests {
         for devices in [1, 5, 10_000, 4_000_000, 100_000_000] {
             let scenario = Scenario::parse(&scenario_text(devices), Path::new(SCENARIO)).unwrap();
             assert_eq!(scenario.fleet.devices, devices);
+        }
+    }
+
+    #[test]
+    fn a_faulty_edit_of_the_cluster_file_is_refused_and_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        open_or_make(dir.path(), Some(24)).unwrap();
+        let path = dir.path().join("cluster.toml");
+        let made = std::fs::read_to_string(&path).unwrap();
+        for (bytes, is_taken) in [("50GB", false), ("50", false), ("50_000_000_000", true)] {
+            let edited = made.replace(&(1 << 30).to_string(), bytes);
+            std::fs::write(&path, &edited).unwrap();
+            assert_eq!(open_or_make(dir.path(), None).is_ok(), is_taken, "{bytes}");
+            assert_eq!(std::fs::read_to_string(&path).unwrap(), edited);
         }
     }
 }

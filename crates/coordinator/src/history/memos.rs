@@ -1,0 +1,180 @@
+//! The memos that gateways keep for the coordinators, so that a restore knows what it has undone.
+//!
+//! A memo has what a backup can't know, and readers need: when each feeder's devices last changed, which gateways have
+//! readings, what was lost, and whether there is an archive. Each history has a memo of its own, which replaces none of
+//! an earlier one. So the same backup can be restored twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use nordlicht_core::catalogue::{Catalogue, Change, File, FormerLog, LogMark, Loss, Miscount, Recollection};
+use nordlicht_core::message::admin::Order;
+use nordlicht_core::message::sealed::{Memo, MemoId};
+use nordlicht_core::roster::Roll;
+use nordlicht_core::{ClusterTime, Role};
+use nordlicht_wire::{FeederId, HORIZON_WINDOWS, RegionId, Window};
+use serde::{Deserialize, Serialize};
+
+use crate::state::{Cluster, State};
+
+/// A backup's end is by its coordinator's clock, and its log may have lagged.
+const LAG_WINDOWS: u64 = HORIZON_WINDOWS;
+/// Sealing is this far behind at most, unless it is held up.
+const UNSEALED_WINDOWS: u64 = 3 * HORIZON_WINDOWS;
+
+/// It is stored in CBOR, so a further field needs only a default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Contents {
+    founded: ClusterTime,
+    /// By feeder: its region, and the windows of its last change and of the last move of a device away from it.
+    feeders: Arc<Vec<(RegionId, Window, Window)>>,
+    /// With their sites, and whether they have saved readings.
+    gateways: BTreeMap<u16, (String, bool)>,
+    losses: Vec<Loss>,
+    has_archive: bool,
+}
+
+#[derive(Default)]
+pub struct Memos {
+    /// The leader's, with the version of its roster.
+    own: Option<(Memo, u64, Contents)>,
+    /// Those that gateways have handed back, each with the time of its making.
+    told: BTreeMap<u16, Vec<(MemoId, ClusterTime, Contents)>>,
+}
+
+impl Memos {
+    pub fn on_inventory(&mut self, gateway: u16, memos: &[Bytes]) {
+        let read = |bytes: &Bytes| ciborium::from_reader(crate::checksummed::body(bytes)?).ok();
+        self.told.insert(gateway, memos.iter().filter_map(read).collect());
+    }
+
+    /// What a gateway is to save, if it `has` another.
+    pub fn due(&self, has: Option<MemoId>) -> Option<Memo> {
+        self.own.as_ref().map(|(memo, ..)| memo).filter(|memo| Some(memo.id) != has).cloned()
+    }
+
+    /// Brings the leader's memo up to date. Only a leader that `may_archive` looks for archived files.
+    pub fn update(&mut self, at: ClusterTime, state: &State, cluster: &Cluster, may_archive: bool) {
+        let Cluster { map, roster, catalogue, stocked, .. } = cluster;
+        let last = self.own.as_ref().filter(|(memo, ..)| memo.id.history == state.history.base);
+        let feeders = match last.filter(|(_, version, _)| *version == roster.version) {
+            Some((.., last)) => last.feeders.clone(),
+            None => Arc::new(roster.feeders().iter().map(last_changes).collect()),
+        };
+        let staying =
+            map.with_role(Role::Gateway).filter(|(it, _)| !catalogue.recalled.left.contains(&it.index));
+        let gateways = staying.map(|(it, info)| (it.index, (info.site.clone(), stocked.contains(&it.index))));
+        let unknown = catalogue.unknown_logs().map(|(gateway, site)| (gateway, (site.to_owned(), true)));
+        let contents = Contents {
+            founded: catalogue.founded,
+            feeders,
+            gateways: gateways.chain(unknown).collect(),
+            losses: catalogue.losses.clone(),
+            has_archive: last.is_some_and(|(.., last)| last.has_archive)
+                || catalogue.recalled.has_archive
+                || may_archive && catalogue.files().any(File::is_archived),
+        };
+        let memo = match last.filter(|(.., last)| *last == contents) {
+            Some((memo, ..)) => memo.clone(),
+            None => {
+                // A gateway's first readings change neither of the other versions.
+                let version =
+                    map.version.max(catalogue.version).max(last.map_or(0, |it| it.0.id.version + 1));
+                let id = MemoId { history: state.history.base, version };
+                Memo { id, bytes: crate::checksummed::encode(&[], &(id, at, &contents)).into() }
+            }
+        };
+        self.own = Some((memo, roster.version, contents));
+    }
+
+    /// What the catalogue has yet to learn from the memos of undone times. It goes before the checks of the gateways.
+    pub fn changes(&self, state: &State, cluster: &Cluster) -> Vec<Change> {
+        let (catalogue, mut changes) = (&cluster.catalogue, BTreeMap::new());
+        for (id, at, contents) in self.told.values().flatten() {
+            let is_new = id.history != state.history.base
+                && contents.founded >= catalogue.founded
+                && !catalogue.recalled.memos.contains(&id.version);
+            let has_it = |undone: &&Range<Window>| {
+                (undone.start.minus(LAG_WINDOWS)..undone.end).contains(&at.window())
+            };
+            if let Some(undone) = catalogue.undone().iter().rfind(has_it).filter(|_| is_new) {
+                let compare = || contents.compare(id.version, undone.clone(), state, cluster);
+                changes.entry(id.version).or_insert_with(compare);
+            }
+        }
+        changes.into_values().map(Change::Recalled).collect()
+    }
+}
+
+fn last_changes(roll: &Roll) -> (RegionId, Window, Window) {
+    let moves = roll.table().into_iter().flat_map(|table| table.terms()).filter(|(_, term)| term.moved);
+    let last_move = moves.map(|(_, term)| term.until.max(term.from)).max();
+    (roll.region, roll.last_change(), last_move.unwrap_or_default())
+}
+
+impl Contents {
+    fn compare(&self, memo: u64, undone: Range<Window>, state: &State, cluster: &Cluster) -> Recollection {
+        let Cluster { roster, catalogue, .. } = cluster;
+        let mut miscount = Miscount { windows: undone.clone(), ..Miscount::default() };
+        for (feeder, &(region, change, moved)) in (0..=FeederId::MAX).zip(self.feeders.iter()) {
+            let is_undone = |window: Window| {
+                window >= undone.start.minus(LAG_WINDOWS)
+                    && !roster.roll(feeder).is_some_and(|roll| roll.changes_in(window..window.plus(1)))
+            };
+            if is_undone(change) {
+                miscount.feeders.insert(feeder);
+                miscount.regions.insert(region);
+                miscount.reseated.extend(is_undone(moved).then_some(feeder));
+            }
+        }
+        // A tentative restore may have versions below the memo's.
+        let since = memo.min(state.history.restored);
+        let (mut joined, mut removed) = (BTreeSet::new(), BTreeSet::new());
+        for entry in state.audit.iter().rev().take_while(|entry| entry.version > since) {
+            match entry.order {
+                Order::AddNode { node, .. } if node.role == Role::Gateway => _ = joined.insert(node.index),
+                Order::RemoveNode { node } if node.role == Role::Gateway => _ = removed.insert(node.index),
+                _ => {}
+            }
+        }
+        let added = self.gateways.iter().filter(|(gateway, (_, is_stocked))| {
+            *is_stocked && !catalogue.disks.contains_key(gateway) && !removed.contains(*gateway)
+        });
+        let left = catalogue.disks.keys().copied().filter(|gateway| {
+            catalogue.is_unchecked(*gateway)
+                && !self.gateways.contains_key(gateway)
+                && !joined.contains(gateway)
+        });
+        let later =
+            self.losses.iter().filter(|loss| loss.at.window() >= undone.start && !loss.is_withdrawn());
+        Recollection {
+            memo,
+            founded: self.founded,
+            miscount,
+            has_archive: self.has_archive,
+            added: added.map(|(gateway, (site, _))| (*gateway, site.clone())).collect(),
+            left: left.collect(),
+            losses: later.filter_map(|loss| still_lost(loss, undone.start, catalogue)).collect(),
+        }
+    }
+}
+
+/// What the catalogue of a backup that `ends` then must take on trust of a later loss.
+fn still_lost(loss: &Loss, ends: Window, catalogue: &Catalogue) -> Option<Loss> {
+    if loss.sealed {
+        // It finds out about its own files. It has never heard of the later ones, so none can withdraw their loss.
+        let windows = loss.windows.start.max(ends.minus(UNSEALED_WINDOWS))..loss.windows.end;
+        return (!windows.is_empty()).then(|| Loss { windows, sealed: false, ..loss.clone() });
+    }
+    let is_back = |log: &FormerLog| {
+        catalogue.disks.get(&log.gateway).is_some_and(|disk| {
+            !catalogue.is_unchecked(log.gateway)
+                && LogMark::are_of_one_log(disk.log_run, log.end.run)
+                && disk.log_saved >= log.end.position
+        })
+    };
+    let is_made_good = loss.tenures.iter().all(|(_, tenure)| tenure.formers.iter().any(is_back));
+    (loss.tenures.is_empty() || !is_made_good).then(|| loss.clone())
+}

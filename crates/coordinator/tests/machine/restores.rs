@@ -1,0 +1,265 @@
+//! What restored coordinators learn from the gateways' memos.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_coordinator::Limits;
+use nordlicht_coordinator::state::{Founding, Restore, State};
+use nordlicht_core::catalogue::{Catalogue, Loss, Miscount};
+use nordlicht_core::message::admin::{Order, Precondition, Refusal, Reply, Row};
+use nordlicht_core::{ClusterTime, NodeId, Role};
+use nordlicht_wire::Window;
+
+use crate::enrolment::{enrol, stage};
+use crate::placement::gateway;
+use crate::sealing::{archiving, catalogue, restore_tentatively, world};
+use crate::world::{Devices, WALL_US, World, founding, info};
+
+struct Backup {
+    state: Arc<State>,
+    ends: ClusterTime,
+}
+
+impl Backup {
+    fn of(world: &mut World) -> Self {
+        let state = Arc::new(State::decode(&world.state.encode(Vec::new())).unwrap());
+        let backup = Self { state, ends: ClusterTime(WALL_US + world.now) };
+        world.run(3000);
+        backup
+    }
+
+    /// A moment of the undone time.
+    fn after(&self) -> Range<Window> {
+        self.ends.window().plus(50)..self.ends.window().plus(51)
+    }
+
+    /// The nodes that were running start again, but for those that are `late`.
+    fn restore(&self, world: &mut World, late: &[NodeId]) {
+        let members = Vec::from_iter(world.members.keys().copied().filter(|node| !late.contains(node)));
+        (world.state, world.members, world.coordinators) = (self.state.clone(), [].into(), [].into());
+        world.run(2000);
+        (0..3).map(|index| Role::Coordinator.node(index)).chain(members).for_each(|node| world.boot(node));
+        let found = Restore { ends: self.ends, last_index: 0, coordinators: None };
+        world.coordinators.values_mut().for_each(|it| it.start.restore = Some(found.clone()));
+        world.run(10_000);
+        assert!(world.map().settings.emergency_stop);
+    }
+}
+
+fn add(world: &mut World, index: u16) {
+    world.order(Order::AddNode { node: gateway(index), info: info(100 + index, index % 3) }).unwrap();
+    world.boot(gateway(index));
+    world.run(60_000);
+}
+
+/// One that runs hands everything on first.
+fn remove(world: &mut World, index: u16) {
+    world.order(Order::DrainNode { node: gateway(index) }).unwrap();
+    let is_removed = (0..200).any(|_| {
+        world.run(10_000);
+        world.order(Order::RemoveNode { node: gateway(index) }).is_ok()
+    });
+    assert!(is_removed);
+    world.kill(gateway(index));
+    world.run(1000);
+}
+
+fn unknown(world: &World) -> Vec<u16> {
+    catalogue(world).unknown_logs().map(|(gateway, _)| gateway).collect()
+}
+
+#[test]
+fn the_feeders_of_undone_enrolments_are_known_through_further_restores_and_no_others_are_doubted() {
+    let mut world = world(3, Limits::default());
+    enrol(&mut world, &[Row::Enrol { device: 900_000, feeder: 7, region: None }]).unwrap();
+    let backup = Backup::of(&mut world);
+    let rows = [
+        Row::Move { device: 0, feeder: 3, region: None },
+        Row::Enrol { device: 900_001, feeder: 12, region: Some(1) },
+    ];
+    enrol(&mut world, &rows).unwrap();
+    world.run(20_000);
+    let found = |world: &World| {
+        let all = catalogue(world).recalled.miscounts(&backup.after()).cloned().collect::<Vec<_>>();
+        Vec::from_iter(all.into_iter().map(|it| (it.feeders, it.regions, it.reseated)))
+    };
+    let undone = [([0, 3, 12].into(), [0, 1].into(), [0].into())];
+    for _ in 0..2 {
+        backup.restore(&mut world, &[]);
+        assert_eq!(found(&world), undone);
+        let now = ClusterTime(WALL_US + world.now).window();
+        assert_eq!(catalogue(&world).recalled.miscounts(&(now..Window::NEVER)).count(), 0);
+    }
+    // A later backup has it, and needs no memo.
+    let later = Backup::of(&mut world);
+    world.disks.values_mut().for_each(|disk| disk.memos.clear());
+    later.restore(&mut world, &[]);
+    assert_eq!(found(&world), undone);
+}
+
+#[test]
+fn a_restore_that_undoes_nothing_doubts_nothing() {
+    let mut world = world(3, Limits::default());
+    add(&mut world, 3);
+    remove(&mut world, 0);
+    enrol(&mut world, &[Row::Move { device: 0, feeder: 3, region: None }]).unwrap();
+    Backup::of(&mut world).restore(&mut world, &[]);
+    let recalled = &catalogue(&world).recalled;
+    assert!(recalled.miscounts.is_empty() && recalled.left.is_empty() && !recalled.has_archive);
+    assert_eq!((unknown(&world), &catalogue(&world).losses), (vec![], &vec![]));
+}
+
+#[test]
+fn gateways_that_were_added_since_are_awaited_and_their_loss_is_named() {
+    for have_disks in [true, false] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        [3, 4].into_iter().for_each(|index| add(&mut world, index));
+        backup.restore(&mut world, &[gateway(3), gateway(4)]);
+        world.run(25 * 60_000);
+        assert_eq!(catalogue(&world).sites_of_unknown_logs(&backup.after()), ["site-0", "site-1"]);
+
+        world.disks.retain(|index, _| have_disks || *index < 3);
+        [3, 4].into_iter().for_each(|index| add(&mut world, index));
+        assert_eq!(unknown(&world), [0u16; 0]);
+        assert_eq!(catalogue(&world).has_lost(0, &backup.after()), !have_disks);
+    }
+}
+
+#[test]
+fn repeating_the_removal_of_a_pair_names_a_loss_only_if_there_was_one() {
+    for was_drained in [true, false] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        [3, 4].into_iter().for_each(|index| add(&mut world, index));
+        if !was_drained {
+            [0, 1].into_iter().for_each(|index| world.kill(gateway(index)));
+        }
+        [0, 1].into_iter().for_each(|index| remove(&mut world, index));
+        let named = catalogue(&world).losses.clone();
+        assert_eq!(named.is_empty(), was_drained);
+
+        backup.restore(&mut world, &[gateway(3), gateway(4)]);
+        [3, 4].into_iter().for_each(|index| add(&mut world, index));
+        [0, 1].into_iter().for_each(|index| remove(&mut world, index));
+        assert_eq!(catalogue(&world).losses.is_empty(), was_drained);
+        for loss in named.iter().filter(|loss| !loss.sealed) {
+            assert!(catalogue(&world).has_named(loss), "{loss:?}");
+        }
+    }
+}
+
+#[test]
+fn the_memo_of_a_gateway_that_was_away_gives_way_to_a_later_one() {
+    for late in [0, 1] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        add(&mut world, 3);
+        world.kill(gateway(0));
+        remove(&mut world, 3);
+        world.boot(gateway(0));
+        let late = if late == 0 { vec![gateway(0)] } else { vec![gateway(1), gateway(2)] };
+        backup.restore(&mut world, &late);
+        assert_eq!(unknown(&world).len(), late.len() - 1);
+        late.into_iter().for_each(|node| world.boot(node));
+        world.run(5000);
+        assert_eq!(unknown(&world), [0u16; 0]);
+    }
+}
+
+#[test]
+fn a_loss_since_the_backup_stays_named_when_the_logs_no_longer_show_it() {
+    let mut world = world(3, Limits::default());
+    let backup = Backup::of(&mut world);
+    world.run(20_000);
+    world.disks.retain(|index, _| *index == 2);
+    world.ailment = Box::new(|gateway, _, report| {
+        let marks = report.log.found.iter_mut().chain([&mut report.log.saved]);
+        marks.filter(|_| gateway < 2).for_each(|mark| mark.run = 7 << 32);
+    });
+    [0, 1].into_iter().for_each(|index| world.boot(gateway(index)));
+    world.run(25 * 60_000);
+    let lost =
+        |world: &World| Vec::from_iter((0..12).filter(|it| catalogue(world).has_lost(*it, &backup.after())));
+    let named = lost(&world);
+    backup.restore(&mut world, &[]);
+    assert!(!named.is_empty());
+    assert_eq!(lost(&world), named);
+}
+
+#[test]
+fn an_archive_that_neither_the_backup_nor_the_configs_know_leaves_its_time_in_doubt() {
+    for was_added in [true, false] {
+        let mut world = world(3, Limits::default());
+        let backup = Backup::of(&mut world);
+        if was_added {
+            world.thresholds.limits = archiving();
+            (0..3).for_each(|index| world.boot(Role::Coordinator.node(index)));
+        }
+        world.run(15 * 60_000);
+        world.thresholds.limits = Limits::default();
+        backup.restore(&mut world, &[]);
+        assert_eq!(catalogue(&world).may_lack_files(&backup.after()), was_added);
+    }
+}
+
+#[test]
+fn an_enrolment_at_a_tentative_time_waits_for_the_gateways_and_doubts_what_it_may_change() {
+    let mut world = world(3, Limits::default());
+    restore_tentatively(&mut world, &[]);
+    // New coordinators have heard one gateway.
+    [0, 1].into_iter().for_each(|index| world.kill(gateway(index)));
+    (0..3).for_each(|index| world.boot(Role::Coordinator.node(index)));
+    world.run(3000);
+    let order = stage(&mut world, 1, &[Row::Enrol { device: 900_000, feeder: 7, region: None }]);
+    let give = |world: &mut World| world.order_with(order.clone(), Precondition::default());
+    assert!(matches!(give(&mut world), Err(Refusal::Unheard(_))));
+
+    world.boot(gateway(0));
+    world.run(1000);
+    let Ok(Reply::Enrolled { from, .. }) = give(&mut world) else { panic!() };
+    assert!(from > ClusterTime(WALL_US + world.saved_until).window());
+    world.devices = Devices::Running;
+    world.run(2000);
+    let [Miscount { windows, feeders, .. }] = &catalogue(&world).recalled.miscounts[..] else { panic!() };
+    assert!(windows.start == from && windows.end < Window::NEVER && *feeders == BTreeSet::from([7]));
+}
+
+#[test]
+fn a_log_that_outlives_its_partner_at_a_restore_is_a_loss_if_it_goes_before_it_is_compared() {
+    for is_compared in [true, false] {
+        let mut world = world(4, Limits::default());
+        let backup = Backup::of(&mut world);
+        world.run(20_000);
+        world.disks.remove(&0);
+        world.ailment = Box::new(move |_, _, report| report.gathered.retain(|_| is_compared));
+        backup.restore(&mut world, &[]);
+        world.run(20_000);
+        world.disks.remove(&1);
+        world.boot(gateway(1));
+        world.run(5000);
+        let named = (0..12).filter(|it| catalogue(&world).has_lost(*it, &backup.after())).count();
+        let apart = world.map().placements.iter().filter(|it| it.owner != 1 && it.copy != 1).count();
+        assert!(if is_compared { named == 0 } else { named >= apart && apart > 0 }, "{named}");
+    }
+}
+
+#[test]
+fn the_loss_of_a_rebuild_ends_at_the_founding_though_the_operators_clock_was_ahead() {
+    let (ends, ahead) = (ClusterTime(WALL_US - 600_000_000), ClusterTime(WALL_US + 3_600_000_000));
+    let (windows, tenures) = (ends.window()..ahead.window(), Vec::new());
+    let losses =
+        vec![Loss { at: ahead, feeders: vec![0], windows, sealed: false, tenures, contested: false }];
+    let archived = Some((Catalogue { losses, ..Catalogue::default() }, ends));
+    let world = World::start(Arc::new(Founding { archived, ..Founding::clone(&founding(3, 2, 12, 3)) }));
+    let is_lost = |at: ClusterTime| catalogue(&world).has_lost(0, &(at.window()..at.window().plus(1)));
+    assert_eq!([ends, ClusterTime(WALL_US + world.now)].map(is_lost), [true, false]);
+}
+
+#[test]
+fn a_rebuilt_cluster_has_every_region_of_its_roster_though_its_settings_are_older() {
+    let settings = founding(3, 2, 12, 2).settings.clone();
+    let world = World::start(Arc::new(Founding { settings, ..Founding::clone(&founding(3, 2, 12, 3)) }));
+    assert_eq!((world.map().settings.regions.len(), &world.map().owners(2).serving[..]), (3, &[0][..]));
+}

@@ -1,0 +1,127 @@
+//! What a catalogue from a backup has learnt of the time that the restore undid.
+//!
+//! Gateways keep a memo of what the coordinators knew, and hand it back. It brings back no order. It says which answers
+//! the restore has made doubtful, and which of the backup's holders had nothing left to lose.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use nordlicht_wire::{FeederId, RegionId, Window};
+use serde::{Deserialize, Serialize};
+
+use super::{Catalogue, Loss};
+use crate::ClusterTime;
+use crate::ranges::overlap;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recalled {
+    /// The versions of the memos that have been taken since the last restore.
+    pub memos: BTreeSet<u64>,
+    pub miscounts: Vec<Miscount>,
+    /// The lives of the cluster that its gateways have served, by their foundings.
+    pub lives: BTreeSet<ClusterTime>,
+    /// Files had gone to an archive.
+    pub has_archive: bool,
+    /// The backup's gateways that had left the cluster, by the newest memo, until they show a disk or are removed.
+    pub left: BTreeSet<u16>,
+    /// The losses that only that memo has told of, by their times.
+    losses: Vec<ClusterTime>,
+    /// The archive's lists that were gone with some of their files, by their names, and the loss that stands for each.
+    pub lost_lists: BTreeMap<String, Loss>,
+}
+
+/// What has become of the archive's lists.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ListNews {
+    pub lost: BTreeMap<String, Loss>,
+    /// The catalogue has every file of these again.
+    pub whole: Vec<String>,
+}
+
+/// In `windows`, other devices were enrolled than the roster says.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Miscount {
+    pub windows: Range<Window>,
+    pub feeders: BTreeSet<FeederId>,
+    /// Those of the `feeders`, some of which the roster may lack.
+    pub regions: BTreeSet<RegionId>,
+    /// The `feeders` whose devices may have readings on seats that the roster doesn't give them.
+    pub reseated: BTreeSet<FeederId>,
+}
+
+/// Where one memo differs from the restored state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recollection {
+    pub memo: u64,
+    pub founded: ClusterTime,
+    /// Its `windows` are the undone time in which the memo was made.
+    pub miscount: Miscount,
+    pub has_archive: bool,
+    /// The gateways with readings that the catalogue doesn't know, and their sites.
+    pub added: BTreeMap<u16, String>,
+    pub left: BTreeSet<u16>,
+    pub losses: Vec<Loss>,
+}
+
+impl Recalled {
+    pub fn miscounts(&self, windows: &Range<Window>) -> impl Iterator<Item = &Miscount> {
+        self.miscounts.iter().filter(move |it| overlap(&it.windows, windows))
+    }
+
+    pub fn add_miscount(&mut self, new: Miscount) {
+        match self.miscounts.iter_mut().find(|old| old.windows == new.windows) {
+            _ if new.feeders.is_empty() => {}
+            Some(old) => {
+                old.feeders.extend(new.feeders);
+                old.regions.extend(new.regions);
+                old.reseated.extend(new.reseated);
+            }
+            None => self.miscounts.push(new),
+        }
+    }
+
+    /// After a further restore every memo counts again, and none takes back what the backup knows.
+    pub(super) fn start_over(&mut self) {
+        (self.memos, self.losses) = Default::default();
+    }
+}
+
+impl Catalogue {
+    pub(super) fn recall(&mut self, at: ClusterTime, told: &Recollection) {
+        let recalled = Arc::make_mut(&mut self.recalled);
+        recalled.memos.insert(told.memo);
+        recalled.lives.insert(told.founded);
+        recalled.has_archive |= told.has_archive;
+        recalled.add_miscount(told.miscount.clone());
+        if let Some(unasked) = self.unasked.as_mut().filter(|_| told.has_archive) {
+            unasked.end = unasked.end.max(told.miscount.windows.end.min(at.window()));
+        }
+        // A gateway that was away has an old memo, with gateways that have left and losses that were withdrawn.
+        if recalled.memos.last() != Some(&told.memo) {
+            return;
+        }
+        recalled.left.clone_from(&told.left);
+        let outdated = std::mem::take(&mut recalled.losses);
+        self.losses.retain(|loss| !outdated.contains(&loss.at));
+        for loss in &told.losses {
+            if !self.has_named(loss) {
+                Arc::make_mut(&mut self.recalled).losses.push(loss.at);
+                self.add_loss(loss.clone());
+            }
+        }
+        self.expect_logs(&told.added, &told.miscount.windows);
+    }
+
+    pub(super) fn follow_lists(&mut self, news: &ListNews) {
+        for (name, loss) in &news.lost {
+            if Arc::make_mut(&mut self.recalled).lost_lists.insert(name.clone(), loss.clone()).is_none() {
+                self.add_loss(loss.clone());
+            }
+        }
+        for name in &news.whole {
+            let made_good = Arc::make_mut(&mut self.recalled).lost_lists.remove(name);
+            self.losses.retain(|loss| Some(loss) != made_good.as_ref());
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Keeps the leader's memos on the disk, the newest of each history. A gateway only hands them back.
+
+use std::io;
+
+use bytes::Bytes;
+use nordlicht_core::Mono;
+use nordlicht_core::disk::Disk;
+use nordlicht_core::message::sealed::{Memo, MemoId};
+
+use super::{PATIENCE, Task, TaskGate};
+
+const PREFIX: &str = "memo-";
+const UNFINISHED: &str = "memo.new";
+/// Each start of all coordinators begins a history.
+const HISTORIES_KEPT: usize = 16;
+
+#[derive(Default)]
+pub struct Memos {
+    pub saved: Option<MemoId>,
+    saving: TaskGate,
+}
+
+impl Memos {
+    pub fn follow(&mut self, now: Mono, due: Option<Memo>, tasks: &mut Vec<Task>) {
+        tasks.extend(
+            due.filter(|memo| Some(memo.id) != self.saved && self.saving.take(now)).map(Task::SaveMemo),
+        );
+    }
+
+    /// None after a failure.
+    pub fn on_saved(&mut self, now: Mono, id: Option<MemoId>) {
+        self.saving.end(if id.is_some() { now } else { now + PATIENCE });
+        self.saved = id.or(self.saved);
+    }
+}
+
+pub fn save(disk: &dyn Disk, memo: &Memo) -> io::Result<MemoId> {
+    let (file, own) = (disk.create(UNFINISHED)?, format!("{PREFIX}{:020}", memo.id.history));
+    file.set_size(0)?;
+    file.write_all_at(&memo.bytes, 0)?;
+    file.sync()?;
+    disk.rename(UNFINISHED, &own)?;
+    disk.sync_folder()?;
+    let others = names(disk)?.into_iter().rev().filter(|name| *name != own);
+    others.skip(HISTORIES_KEPT - 1).try_for_each(|name| disk.remove(&name))?;
+    Ok(memo.id)
+}
+
+/// Without those that can't be read. The other gateways have them too.
+pub fn load(disk: &dyn Disk) -> io::Result<Vec<Bytes>> {
+    let read = |name: String| {
+        let file = disk.open(&name).ok()?;
+        let mut bytes = vec![0; file.size().ok()? as usize];
+        file.read_exact_at(&mut bytes, 0).ok()?;
+        Some(bytes.into())
+    };
+    Ok(names(disk)?.into_iter().filter_map(read).collect())
+}
+
+/// Oldest first.
+fn names(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    disk.for_each_name(&mut |name| names.extend(name.starts_with(PREFIX).then(|| name.to_owned())))?;
+    names.sort_unstable();
+    Ok(names)
+}
+
+#[cfg(test)]
+mod tests {
+    use nordlicht_core::disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn the_newest_memo_of_each_recent_history_is_kept() {
+        let disk = MemoryDisk::default();
+        let memo = |history: u8, version: u8| Memo {
+            id: MemoId { history: history.into(), version: version.into() },
+            bytes: vec![history; usize::from(9 - version)].into(),
+        };
+        for (history, version) in (0..20).flat_map(|history| [(history, 1), (history, 2)]) {
+            save(&disk, &memo(history, version)).unwrap();
+        }
+        assert_eq!(load(&disk).unwrap(), Vec::from_iter((4..20).map(|history| memo(history, 2).bytes)));
+    }
+}
